@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use tallyfold_host::Host;
-use tallyfold_model::{PartitionId, Result, Shard, TableId};
+use tallyfold_model::{PartitionId, Result, Shard, Snapshot, TableId};
 
 use crate::{
     batch::{Batch, CopyName, Listing},
@@ -145,6 +145,8 @@ impl Folder {
         let vouchers = self.vouchers(marked);
         let mut holdings = self.holdings.lock();
         holdings.erasure.restore(marked);
+        // An old file of the log may have been copied in, with erased rows among its dead bytes.
+        holdings.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
         holdings.dead_bytes = log_bytes - holdings.live_bytes();
 
         let mut segments = Vec::new();

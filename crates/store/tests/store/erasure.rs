@@ -12,7 +12,7 @@ use arrow::{
     array::{AsArray, BooleanArray},
     datatypes::Int64Type,
 };
-use tallyfold_codec::{Condition, Expression};
+use tallyfold_codec::{Condition, Expression, Reader, Writer};
 use tallyfold_host::{Disk, DiskImage};
 use tallyfold_model::*;
 use tallyfold_store::{RemovalNews, Wanted};
@@ -51,12 +51,17 @@ impl Delete {
         delete.tell(world);
         go_on_alone(world).await;
         assert!(delete.is_erased(world));
-        world.newest.0 += 1;
-        delete.removals.version = world.newest;
-        delete.removals.erased = delete.removals.erasing;
-        delete.removals.deletions.clear();
+        delete.forget(world);
         delete.tell(world);
         delete
+    }
+
+    /// Has the ledger forget the predicate, without telling the store.
+    fn forget(&mut self, world: &mut World) {
+        world.newest.0 += 1;
+        self.removals.version = world.newest;
+        self.removals.erased = self.removals.erasing;
+        self.removals.deletions.clear();
     }
 
     fn tell(&self, world: &World) -> bool {
@@ -276,4 +281,76 @@ async fn an_old_segment_that_is_copied_into_a_running_store_does_not_count() {
         assert_eq!(answer(&world), None);
         go_on_alone(&world).await;
     }
+}
+
+/// Gives the store what it lacks, as a peer that has erased the row would.
+async fn refill(world: &World) {
+    for batch in world.store.lacking(SHARD, None, usize::MAX) {
+        let mut copies = world.committed.iter().filter(|it| it.entry.attempt == batch.attempt);
+        let mut copy = copies.next().unwrap().bytes.clone();
+        if batch.attempt.serial == VICTIM {
+            let rows = Reader::new(&copy).rows(&table().arrow_schema(), None).unwrap();
+            let mut trimmed = Writer::new();
+            trimmed.rows(&rows.slice(1, ROWS as usize - 1)).unwrap();
+            copy = trimmed.into_bytes().into();
+        }
+        let digest = world.store.erasure(SHARD).digest_of(&batch);
+        let _ = world.store.put(SHARD, batch.attempt, digest, copy).await;
+    }
+}
+
+/// Without old disks nothing is destroyed, so the store must also become whole without a peer.
+async fn erase_under_faults(mut world: World, has_old_disks: bool) {
+    world.save(2 + world.draw(12)).await;
+    let mut old = world.machine.image();
+    let mut delete = Delete::order(&mut world);
+    for _ in 0..60 {
+        delete.tell(&world);
+        world.feed();
+        match world.draw(24) {
+            0 => world.machine.fail_reads(Some(["shards", ".segment", ".log"][world.draw(3) as usize])),
+            1..4 => world.machine.fail_reads(None),
+            4 => world.machine.fail_once_after(world.draw(20)),
+            5 => world.begin_life(world.machine.power_loss()).await,
+            6 => world.begin_life(world.machine.restart()).await,
+            7 => world.scrub().await,
+            8..11 if world.send(1).await[0].is_ok() => world.commit(),
+            8..11 => world.fence(),
+            11 => world.store.collect(world.newest, |_| true),
+            12 if has_old_disks => old = world.machine.image(),
+            13 if has_old_disks => {
+                let mut image = [DiskImage::default(), world.machine.image()][world.draw(2) as usize].clone();
+                image.files.extend(old.files.clone());
+                world.begin_life(world.machine.restart_from(image)).await;
+                tokio::time::sleep(Duration::from_millis(world.draw(1100))).await;
+            }
+            14 if has_old_disks => refill(&world).await,
+            15..18 if !delete.removals.deletions.is_empty() && delete.is_erased(&world) => {
+                delete.forget(&mut world);
+            }
+            18..20 => assert!(answer(&world).is_none_or(|rows| rows == rows_left(&world))),
+            _ => tokio::time::sleep(Duration::from_millis(990 + world.draw(40))).await,
+        }
+    }
+    world.machine.fail_reads(None);
+    world.machine.fail_once_after(u64::MAX);
+    delete.tell(&world);
+    world.scrub().await;
+    go_on_alone(&world).await;
+    if has_old_disks {
+        refill(&world).await;
+        go_on_alone(&world).await;
+    }
+    assert_eq!(answer(&world), Some(rows_left(&world)));
+    assert!(delete.is_erased(&world) && !is_on_disk(&world, VICTIM));
+}
+
+#[test]
+fn no_mix_of_failed_reads_errors_and_crashes_makes_an_erasure_lose_or_keep_a_row() {
+    for_seeds_and_setups(400, async |world| erase_under_faults(world, false).await);
+}
+
+#[test]
+fn no_mix_of_those_and_old_disks_brings_an_erased_row_back() {
+    for_seeds_and_setups(1000, async |world| erase_under_faults(world, true).await);
 }
