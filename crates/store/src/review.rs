@@ -10,7 +10,7 @@
 //! Repair from peers goes on meanwhile, and whichever is first wins. All that is here blocks, and its
 //! caller must hold the lock of [`Folder::span_in_compaction`].
 
-use std::{sync::Arc, time::Duration};
+use std::{io::ErrorKind, sync::Arc, time::Duration};
 
 use tallyfold_model::{Result, Span};
 use tokio::time::Instant;
@@ -137,6 +137,10 @@ impl Folder {
 
     fn retry_segment(self: &Arc<Self>, path: &str, is_ordered: bool) -> Result<()> {
         let host = &self.around.host;
+        let is_gone = host.open(path).is_err_and(|error| error.kind() == ErrorKind::NotFound);
+        if let Some(aside) = self.holdings.lock().aside.segments.get_mut(path) {
+            aside.is_gone = is_gone;
+        }
         let erasure = self.holdings.lock().erasure();
         let vouchers = self.vouchers(erasure.clean);
         let may_count = |open: &OpenSegment| is_ordered || vouchers.cover(&open.outline);

@@ -301,7 +301,7 @@ impl Store {
 
     /// How many of a shard's files cannot be read in full, or have missed an erasure, and are kept.
     pub fn files_set_aside(&self, shard: Shard) -> u64 {
-        self.inspect(shard, |holdings| holdings.aside.files() as u64).unwrap_or_default()
+        self.inspect(shard, |holdings| holdings.files_set_aside() as u64).unwrap_or_default()
     }
 
     /// The committed batches of which there is no good copy here, oldest first.

@@ -55,7 +55,8 @@ impl Replica {
                 let attempts = store.attempts(shard, rest).await?;
                 let entries =
                     if wants_entries { store.entries(shard, span).await? } else { Vec::new() };
-                Ok(Inventory { followed, manifested, attempts, entries })
+                let files_set_aside = store.files_set_aside(shard);
+                Ok(Inventory { followed, manifested, attempts, entries, files_set_aside })
             }
         });
     }

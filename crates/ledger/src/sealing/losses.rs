@@ -39,6 +39,8 @@ pub struct Inventory {
     /// If they were asked for, the batches that it knows of, held or not. Each comes with whether its
     /// seq is known, which stores of format 3 did not keep.
     pub entries: Vec<(Entry, bool)>,
+    /// How many of the shard's files it keeps although it cannot use them.
+    pub files_set_aside: u64,
 }
 
 /// What the holders of a shard have said of one span.
@@ -97,6 +99,8 @@ pub struct Lost {
     pub entries: Vec<Entry>,
     /// The epochs or parts of epochs whose manifests are lost too, so that only their sizes are known.
     pub unlisted: Vec<Epoch>,
+    /// How many files the holders have set aside, which may yet give some of the batches.
+    pub files_set_aside: u64,
     /// The table's last `TRUNCATE`.
     truncated: Snapshot,
 }
@@ -134,6 +138,8 @@ impl Node {
                 first_survivor = first_survivor.min(span.after);
                 continue;
             }
+            let files_set_aside = heard.heard.iter().map(|it| it.files_set_aside).sum();
+            lost.files_set_aside = lost.files_set_aside.max(files_set_aside);
             let listing = self.entries_anywhere(&view, shard, span, epoch, &holders).await?;
             let Listing::Whole(entries) = listing else { continue };
             rest.after = span.through;

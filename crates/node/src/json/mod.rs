@@ -224,13 +224,14 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
 }
 
 /// The batches of a partition that could be given up.
-pub fn lost(table: &Table, Lost { loss, entries, unlisted, .. }: &Lost) -> Value {
+pub fn lost(table: &Table, Lost { loss, entries, unlisted, files_set_aside, .. }: &Lost) -> Value {
     let batch = |Entry { batch, rows, snapshot, .. }: &Entry| json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot});
     let epoch = |Epoch { span, batches, .. }: &Epoch| json!({"after": span.after, "through": span.through, "batches": batches});
     let mut described =
         outline(table, loss.partition, loss.counted_amount(table.floor), &loss.extent);
     described["listed"] = entries.iter().map(batch).collect();
     described["unlisted"] = unlisted.iter().map(epoch).collect();
+    described["files_set_aside"] = json!(files_set_aside);
     described
 }
 

@@ -31,6 +31,8 @@ pub struct AsideSegment {
     pub span: Span,
     /// Its fingerprint, if it is known to be as clean as the folder.
     pub clean_fingerprint: Option<u64>,
+    /// Whether there was no such file at the last try. It may come back, as a folder may.
+    pub is_gone: bool,
 }
 
 /// A file of the log with records that could not be read. Its other copies go on serving.
@@ -51,7 +53,7 @@ impl Aside {
 
     /// Takes in a segment of which nothing is known but its span.
     pub fn add(&mut self, path: String, span: Span) {
-        self.segments.insert(path, AsideSegment { span, clean_fingerprint: None });
+        self.segments.insert(path, AsideSegment { span, clean_fingerprint: None, is_gone: false });
     }
 }
 
@@ -62,9 +64,10 @@ impl Holdings {
             self.remove_segment(segment);
             let span = segment.span();
             let clean_fingerprint = Some(segment.outline.fingerprint());
-            self.aside
-                .segments
-                .insert(segment.path.clone(), AsideSegment { span, clean_fingerprint });
+            self.aside.segments.insert(
+                segment.path.clone(),
+                AsideSegment { span, clean_fingerprint, is_gone: false },
+            );
             self.cursor = self.cursor.min(span.after);
             self.recorded = self.recorded.min(self.cursor);
         }
@@ -119,6 +122,13 @@ impl Holdings {
     pub fn stale_copies(&self) -> impl Iterator<Item = (CopyName, &Place)> {
         let stale = self.unclaimed.iter().filter(|name| self.awaited(name.0).is_some());
         stale.map(|name| (*name, &self.copies[name]))
+    }
+
+    /// See [`crate::Store::files_set_aside`].
+    pub fn files_set_aside(&self) -> usize {
+        let gone = self.aside.segments.values().filter(|segment| segment.is_gone).count();
+        let stale = BTreeSet::from_iter(self.stale_copies().map(|(_, place)| &place.file.path));
+        self.aside.files() - gone + self.unmended().len() + stale.len()
     }
 
     /// Whether there is anything for [`crate::review`] to do.

@@ -155,7 +155,7 @@ async fn an_old_folder_neither_answers_nor_deletes_until_a_peer_has_refilled_it(
         for _life in 0..2 {
             assert_eq!(answer(&world), None);
             assert!((0..batches).all(|serial| is_on_disk(&world, serial)));
-            assert!(!delete.is_erased(&world));
+            assert!(!delete.is_erased(&world) && world.store.files_set_aside(SHARD) > 0);
             let image = world.machine.image();
             delete.restart_from(&mut world, image).await;
         }
@@ -308,7 +308,9 @@ async fn erase_under_faults(mut world: World, has_old_disks: bool) {
         delete.tell(&world);
         world.feed();
         match world.draw(24) {
-            0 => world.machine.fail_reads(Some(["shards", ".segment", ".log"][world.draw(3) as usize])),
+            0 => world
+                .machine
+                .fail_reads(Some(["shards", ".segment", ".log"][world.draw(3) as usize])),
             1..4 => world.machine.fail_reads(None),
             4 => world.machine.fail_once_after(world.draw(20)),
             5 => world.begin_life(world.machine.power_loss()).await,
@@ -319,7 +321,8 @@ async fn erase_under_faults(mut world: World, has_old_disks: bool) {
             11 => world.store.collect(world.newest, |_| true),
             12 if has_old_disks => old = world.machine.image(),
             13 if has_old_disks => {
-                let mut image = [DiskImage::default(), world.machine.image()][world.draw(2) as usize].clone();
+                let mut image =
+                    [DiskImage::default(), world.machine.image()][world.draw(2) as usize].clone();
                 image.files.extend(old.files.clone());
                 world.begin_life(world.machine.restart_from(image)).await;
                 tokio::time::sleep(Duration::from_millis(world.draw(1100))).await;

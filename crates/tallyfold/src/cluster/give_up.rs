@@ -39,6 +39,7 @@ struct Lost {
     rows: u64,
     listed: Vec<Batch>,
     unlisted: Vec<Epoch>,
+    files_set_aside: u64,
 }
 
 #[derive(Deserialize)]
@@ -85,12 +86,18 @@ pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
     Ok(())
 }
 
-fn print(Lost { partition, batches, rows, listed, unlisted }: &Lost) {
+fn print(Lost { partition, batches, rows, listed, unlisted, files_set_aside }: &Lost) {
     println!("partition {partition} has lost {batches} batches with {rows} rows:");
     for Batch { producer, seq, rows, snapshot } in listed {
         println!("  {}/{seq}: {rows} rows, snapshot {snapshot}", producer.escape_debug());
     }
     for Epoch { after, through, batches } in unlisted {
         println!("  {batches} batches of snapshots ({after}, {through}], whose names are lost too");
+    }
+    if *files_set_aside > 0 {
+        println!(
+            "  Its workers keep {files_set_aside} files that are unreadable, damaged or older than an \
+             erasure. Those may have these rows, and giving up deletes them."
+        );
     }
 }
