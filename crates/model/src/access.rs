@@ -190,5 +190,24 @@ pub struct Token {
     pub rights: Rights,
 }
 
+/// What the name of a table begins with while a restore fills it.
+pub const RESTORING: &str = "restoring_";
+
+impl Token {
+    /// Fails if a rename would put a table within its reach that is not. A table that is being restored
+    /// only gets its own name back.
+    pub fn check_rename(&self, former: &str, name: &str) -> Result<()> {
+        let reaches = |name| self.rights.require_table(name).is_ok();
+        if reaches(former) || !reaches(name) || former.starts_with(RESTORING) {
+            return Ok(());
+        }
+        let message = format!(
+            "the token {:?} is for {name:?} and would reach {former:?}; replace it by one for both or neither",
+            self.name
+        );
+        Err(Error::new(Code::Forbidden, message))
+    }
+}
+
 /// The hash of a token's secret.
 pub type TokenHash = [u8; 32];

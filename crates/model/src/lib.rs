@@ -17,7 +17,7 @@ mod names;
 mod removal;
 mod schema;
 
-pub use access::{Right, Rights, TableScope, Token, TokenHash};
+pub use access::{RESTORING, Right, Rights, TableScope, Token, TokenHash};
 pub use batch::{Attempt, BatchId, ClusterKey, Entry, Extent, KeySet, TimeSpan};
 pub use catalog::{Catalog, PlainView, Table, Uncommitted, View};
 pub use coverage::{Coverage, Overlap, Span};

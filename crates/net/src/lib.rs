@@ -6,12 +6,14 @@
 //! things on purpose.
 
 mod endpoint;
+mod lobby;
 mod memory;
 mod meter;
 mod net;
 mod request;
 mod tcp;
 
+pub use lobby::{Lobby, Visitor};
 pub use memory::{MemoryNetwork, Weather};
 pub use meter::{KernelCounts, Traffic};
 pub use net::Net;

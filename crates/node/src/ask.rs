@@ -14,12 +14,17 @@ use tallyfold_sql::{
     LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
     with_statement_time,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::SemaphorePermit,
+    time::{Instant, timeout_at},
+};
 
-use crate::{Facts, Front, Writes, system, writes::RowsSoFar};
+use crate::{Facts, Front, Writes, expiring::expiring, system, writes::RowsSoFar};
 
 /// Queries about the system that may run at once.
 pub(crate) const MOST_OF_SYSTEM: usize = 256;
+/// The texts of long statements that may be in hand at once. Each is copied a few times.
+pub(crate) const LONG_TEXTS_BYTES: usize = 32 << 20;
 /// Few enough that writing one piece does not hold up other tasks.
 const ROWS_A_PIECE: usize = 1024;
 /// Only a single row can be larger, since a sandbox sends its rows in smaller pieces.
@@ -114,6 +119,8 @@ impl Front {
         question: Question,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
+        let _charge = self.charge_text(&question)?;
+        let late = question.too_late();
         let listed =
             self.running.list(&question.sql, caller.protocol, self.host.wall_clock_micros());
         let deadline = question.deadline();
@@ -139,7 +146,19 @@ impl Front {
                 let _until_the_rows_are_dropped = &listed;
             })
             .boxed();
+        // Rows that the result cache keeps hold nothing else.
+        if !answer.columns.is_empty() && answer.cached.is_none() {
+            answer.rows = expiring(answer.rows, deadline, late, &self.host);
+        }
         Ok((answer, facts))
+    }
+
+    /// Long statements wait for a sandbox before they have a place, so this is what bounds their queue.
+    fn charge_text(&self, question: &Question) -> Result<Option<SemaphorePermit<'_>>> {
+        let bytes = question.sql.len() + question.session.as_ref().map_or(0, String::len);
+        let full = |_| Error::new(Code::Overloaded, "this gateway holds too many long statements");
+        let charge = || self.long_texts.try_acquire_many(bytes as u32).map_err(full);
+        (bytes > LONG_TEXT_BYTES).then(charge).transpose()
     }
 
     /// The columns that a question's answer would have.

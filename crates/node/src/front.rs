@@ -39,6 +39,7 @@ pub struct Front {
     pub(crate) host: Host,
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) running: Running,
+    pub(crate) long_texts: Arc<Semaphore>,
     pub(crate) system_places: Arc<Semaphore>,
 }
 

@@ -10,7 +10,9 @@
 //! node that production does.
 
 mod ask;
+mod bearer;
 mod cadence;
+mod expiring;
 mod facts;
 mod front;
 pub mod json;
@@ -36,6 +38,7 @@ use tallyfold_store::{Store, StoreConfig};
 use tokio::{sync::Semaphore, task::unconstrained};
 
 pub use ask::{Caller, encoded};
+pub use bearer::Bearer;
 pub use cadence::Cadence;
 pub use facts::Facts;
 pub use front::{Front, Listed};
@@ -144,6 +147,7 @@ impl Node {
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
+                    long_texts: Arc::new(Semaphore::new(ask::LONG_TEXTS_BYTES)),
                     system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
                 }
             });

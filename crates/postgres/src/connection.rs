@@ -9,7 +9,7 @@ use pgwire::messages::{
 };
 use tallyfold_host::aside;
 use tallyfold_model::Error;
-use tallyfold_sql::LONG_TEXT_BYTES;
+use tallyfold_sql::{LONG_TEXT_BYTES, mentions};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -29,6 +29,11 @@ pub struct Connection {
     pub portals: Portals,
 }
 
+/// Whether a text takes long to read. An `EXECUTE` may stand for one of any length.
+pub fn is_heavy(sql: &str) -> bool {
+    sql.len() > LONG_TEXT_BYTES || mentions(sql, "execute")
+}
+
 impl Connection {
     pub fn new(link: Link, session: Session) -> Self {
         Self { link, session, portals: Portals::new() }
@@ -43,6 +48,7 @@ impl Connection {
         self.ready().await?;
         let (mut is_between_requests, mut skips_to_sync) = (true, false);
         loop {
+            self.link.allowance.keep(self.portals_bytes() + self.session.bytes())?;
             let has_unread_rows = !self.portals.is_empty() || self.session.has_cursors();
             let is_in_transaction = self.session.is_in_transaction();
             let idle_timeout = self.session.settings.idle_timeout();
@@ -92,15 +98,20 @@ impl Connection {
 
     /// A statement is cut into tokens here, several times, before a sandbox is given it.
     async fn serve_aside(&mut self, request: Frontend) -> Result<()> {
-        let text_bytes = match &request {
-            Frontend::Query(query) => query.query.len(),
-            Frontend::Parse(parse) => parse.query.len(),
-            Frontend::Bind(bind) => self.text_bytes(&bind.statement_name),
-            Frontend::Describe(describe) => self.text_bytes(&describe.name),
-            Frontend::Execute(execute) => self.text_bytes(&execute.name),
-            _ => 0,
+        let is_heavy = match &request {
+            Frontend::Query(query) => is_heavy(&query.query),
+            Frontend::Parse(parse) => is_heavy(&parse.query),
+            Frontend::Bind(bind) => {
+                let values_bytes: usize = bind.parameters.iter().flatten().map(|it| it.len()).sum();
+                values_bytes > LONG_TEXT_BYTES || self.is_heavy(&bind.statement_name)
+            }
+            Frontend::Describe(describe) => self.is_heavy(&describe.name),
+            Frontend::Execute(execute) => self.is_heavy(&execute.name),
+            _ => false,
         };
-        aside(text_bytes > LONG_TEXT_BYTES, self.serve(request)).await
+        aside(is_heavy, self.serve(request)).await?;
+        // A client may have sent many more and gone, which only a write would show.
+        if is_heavy { self.link.flush().await } else { Ok(()) }
     }
 
     async fn serve(&mut self, request: Frontend) -> Result<()> {
@@ -134,6 +145,10 @@ impl Connection {
             self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
         }
         for bytes in &statements {
+            // Some statements never wait for anything, and so would notice no cancel and no hang-up.
+            if Some(bytes) != statements.first() {
+                self.session.cancel.or(&mut self.link, tokio::task::yield_now()).await?;
+            }
             let sql = &text[bytes.clone()];
             let in_text = |report: Report| report.after(&text[..bytes.start]);
             let mut rows = self.session.run(&mut self.link, sql, sql).await.map_err(in_text)?;
@@ -193,7 +208,8 @@ mod tests {
             assert_eq!(asked.fetch_add(1, Ordering::Relaxed), 0, "a bug");
             async { Ok(Rights::ALL) }.boxed()
         });
-        let door = Door { front: node.front().unwrap().clone(), tls: None, rights };
+        let door =
+            Door { front: node.front().unwrap().clone(), budget_bytes: 1 << 20, tls: None, rights };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = &mut TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         tokio::spawn(crate::serve(listener, door, CancellationToken::new()));

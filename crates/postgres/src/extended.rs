@@ -18,7 +18,7 @@ use pgwire::messages::{
 use tallyfold_sql::{OutputColumn, bind, parameter_count, postgres_type, statements};
 
 use crate::{
-    connection::Connection,
+    connection::{Connection, is_heavy},
     parameter::{self, TEXT, UNTYPED},
     report::{Report, Result},
     rows::{Formats, Rows},
@@ -39,10 +39,19 @@ pub struct Portal {
 }
 
 impl Connection {
-    /// The length of the statement or the portal with this name, whichever is longer.
-    pub fn text_bytes(&self, name: &Option<String>) -> usize {
-        let prepared = self.session.statements.get(name).map_or(0, |it| it.sql.len());
-        prepared.max(self.portals.get(name).map_or(0, |it| it.bound.len()))
+    /// Whether the statement or the portal with this name takes long to read.
+    pub fn is_heavy(&self, name: &Option<String>) -> bool {
+        self.session.statements.get(name).is_ok_and(|it| is_heavy(&it.sql))
+            || self.portals.get(name).is_some_and(|it| is_heavy(&it.bound))
+    }
+
+    /// The memory that its portals take. Each may be all that keeps its statement.
+    pub fn portals_bytes(&self) -> usize {
+        let bytes = |(name, it): (_, &Portal)| {
+            let rows_bytes = it.rows.as_ref().map_or(0, Rows::bytes);
+            it.statement.bytes(name) + it.bound.len() + size_of_val(&*it.formats.0) + rows_bytes
+        };
+        self.portals.iter().map(bytes).sum()
     }
 
     /// A portal that fails is not put back, so its rows can never be taken to have ended.

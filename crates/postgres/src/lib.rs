@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `server` | the listener, logging in, and cancelling |
 //! | `link` | messages on a socket, and how large and slow they may be |
+//! | `allowance` | how much memory a session may hold |
 //! | `connection` | the order of messages, and the simple protocol |
 //! | `extended` | prepared statements and portals |
 //! | `session`, `settings` | what a statement does, and what a connection remembers |
@@ -15,6 +16,7 @@
 //! The library `pgwire` reads and writes each message. This crate must not know how a question is
 //! answered: it hands text to a [`Front`], as HTTP does.
 
+mod allowance;
 mod connection;
 mod copy;
 mod extended;
@@ -40,6 +42,8 @@ pub use server::serve;
 pub struct Door {
     /// The gateway.
     pub front: Front,
+    /// The memory for the messages, statements and portals of all sessions.
+    pub budget_bytes: usize,
     /// With it, a client must use TLS and give a token as its password.
     pub tls: Option<TlsAcceptor>,
     /// What the bearer of a token may do. Asked again for each statement, so that revoking bites.

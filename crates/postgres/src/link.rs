@@ -17,7 +17,10 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::report::{Report, Result};
+use crate::{
+    allowance::Allowance,
+    report::{Report, Result},
+};
 
 /// The largest statement, and room to spare so that its refusal need not end the connection.
 const MOST_BYTES: usize = 2 << 20;
@@ -33,6 +36,7 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 pub struct Link {
+    pub allowance: Allowance,
     socket: Box<dyn Socket>,
     incoming: BytesMut,
     outgoing: BytesMut,
@@ -49,6 +53,7 @@ pub enum CopyInput {
 impl Link {
     pub fn new(socket: impl Socket + 'static) -> Self {
         Self {
+            allowance: Allowance::default(),
             socket: Box::new(socket),
             incoming: BytesMut::new(),
             outgoing: BytesMut::new(),
@@ -163,8 +168,15 @@ impl Link {
         if !(4..=most_bytes).contains(&length) {
             return Err(Report::violation(format!("a message may have 4 to {most_bytes} bytes")));
         }
+        // It is held once as it arrives, and once more when it is decoded.
+        self.allowance.work_on(2 * length)?;
         self.fill(type_bytes + length).await?;
-        Ok(self.incoming.split_to(type_bytes + length))
+        let frame = self.incoming.split_to(type_bytes + length);
+        if length > FLUSH_BYTES {
+            // The rest would keep all of the large buffer alive.
+            self.incoming = self.incoming[..].into();
+        }
+        Ok(frame)
     }
 
     async fn fill(&mut self, bytes: usize) -> Result<()> {

@@ -55,6 +55,12 @@ impl Report {
         Self::new(Severity::Fatal, "08P01", message)
     }
 
+    /// The session's token could not be checked, or has been revoked, which ends the session.
+    pub fn of_token(error: Error) -> Self {
+        let is_revoked = error.code == Code::Unauthenticated;
+        if is_revoked { Self::from(error).fatal() } else { error.into() }
+    }
+
     /// An error in `planned`, which was made from the client's `original`.
     pub fn located(error: Error, planned: &str, original: &str) -> Self {
         let (error, position) = tallyfold_sql::locate(error, planned, original);

@@ -15,6 +15,7 @@ use pgwire::messages::{
     extendedquery::PortalSuspended,
     response::CommandComplete,
 };
+use tallyfold_node::Bearer;
 use tallyfold_query::{CachedRows, EncodedRows};
 use tallyfold_sql::{OutputColumn, postgres_type};
 use tokio::sync::watch;
@@ -116,6 +117,11 @@ impl Rows {
         Ok(Self { tag: Tag::Fixed("SHOW".into()), ..rows })
     }
 
+    /// The memory of the rows that it has in hand.
+    pub fn bytes(&self) -> usize {
+        self.piece.all().len()
+    }
+
     pub fn counted_as(self, verb: &'static str) -> Self {
         Self { tag: Tag::Counted(verb), ..self }
     }
@@ -140,6 +146,8 @@ impl Rows {
             let complete = Backend::CommandComplete(CommandComplete::new(tag.clone()));
             return link.send(complete).await.map(|()| false);
         }
+        // A portal may have rows in hand from an earlier request.
+        cancel.bearer.while_honoured(async {}).await.map_err(Report::of_token)?;
         if let Some((batches, cached)) = self.source.take() {
             let are_binary = formats.are_binary(self.columns.len())?;
             let sql_types = self.columns.iter().map(|column| column.sql_type.clone());
@@ -176,18 +184,22 @@ impl Rows {
     }
 }
 
-/// A client's wish, sent on another connection, that the request in hand should stop.
+/// A client's wish, sent on another connection, that the request in hand should stop. To revoke its
+/// token stops it too, and ends the session.
 #[derive(Clone, Default)]
-pub struct Cancel(watch::Sender<bool>);
+pub struct Cancel {
+    requests: watch::Sender<bool>,
+    pub bearer: Bearer,
+}
 
 impl Cancel {
     pub fn request(&self) {
-        self.0.send_replace(true);
+        self.requests.send_replace(true);
     }
 
     /// One that came between two requests was too late for the first, and not meant for the second.
     pub fn forget(&self) {
-        self.0.send_replace(false);
+        self.requests.send_replace(false);
     }
 
     /// Drops the work, which stops it on every node, if the client cancels it or goes away.
@@ -202,13 +214,13 @@ impl Cancel {
 
     /// The same for work that reads from the client, and so notices by itself if that goes away.
     pub async fn or_requested<T>(&self, work: impl Future<Output = T>) -> Result<T> {
-        let mut requests = self.0.subscribe();
+        let mut requests = self.requests.subscribe();
         tokio::select! {
             biased;
             _ = requests.wait_for(|&is_requested| is_requested) => {
                 Err(Report::error("57014", "canceling statement due to user request"))
             }
-            outcome = work => Ok(outcome),
+            outcome = self.bearer.while_honoured(work) => outcome.map_err(Report::of_token),
         }
     }
 }

@@ -8,6 +8,8 @@ use pgwire::messages::{
     response::{GssEncResponse, SslResponse},
     startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
 };
+use tallyfold_net::{Lobby, Visitor};
+use tallyfold_node::Bearer;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -17,6 +19,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     Door,
+    allowance::Allowance,
     connection::Connection,
     link::Link,
     report::{Report, Result},
@@ -38,29 +41,26 @@ type Key = (i32, i32);
 struct Server {
     door: Arc<Door>,
     closing: CancellationToken,
+    /// The bytes that sessions may still take.
+    memory: Arc<Semaphore>,
     sessions: Mutex<BTreeMap<Key, Cancel>>,
 }
 
 /// Serves clients until `closing` is cancelled, and then until the statements in hand have ended.
 pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken) {
-    let server = Arc::new(Server { door: Arc::new(door), closing, sessions: Mutex::default() });
-    let (places, connections) = (Arc::new(Semaphore::new(MOST_SOCKETS)), TaskTracker::new());
+    let memory = Arc::new(Semaphore::new(door.budget_bytes));
+    let server =
+        Arc::new(Server { door: Arc::new(door), closing, memory, sessions: Mutex::default() });
+    let (lobby, connections) = (Lobby::new(listener, MOST_SOCKETS), TaskTracker::new());
     let accepting = async {
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let Ok((stream, _)) = listener.accept().await else {
-                // Most likely out of file descriptors.
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                continue;
-            };
+        loop {
+            let (stream, visitor) = lobby.accept().await;
             let server = server.clone();
-            connections.spawn(async move {
-                server.attend(stream).await;
-                drop(place);
-            });
+            connections.spawn(async move { server.attend(stream, visitor).await });
         }
     };
     server.closing.run_until_cancelled(accepting).await;
-    drop(listener);
+    drop(lobby);
     connections.close();
     connections.wait().await;
 }
@@ -79,14 +79,14 @@ impl Drop for Seat<'_> {
 }
 
 impl Server {
-    async fn attend(&self, stream: TcpStream) {
+    async fn attend(&self, stream: TcpStream, visitor: Visitor) {
         stream.set_nodelay(true).ok();
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE);
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok();
-        let Ok(Some((link, session, _seat))) = timeout(LOGIN, self.open(Link::new(stream))).await
-        else {
-            return;
-        };
+        let opening = visitor.stay(timeout(LOGIN, Box::pin(self.open(Link::new(stream)))));
+        let Some(Ok(Some((mut link, session, _seat)))) = opening.await else { return };
+        visitor.note_known();
+        link.allowance = Allowance::within(self.memory.clone());
         Connection::new(link, session).run(&self.closing).await;
     }
 
@@ -153,7 +153,12 @@ impl Server {
         }
         link.send(Backend::BackendKeyData(BackendKeyData::new(pid, SecretKey::I32(secret))))
             .await?;
-        Ok((Session::new(self.door.clone(), token, settings, seat.cancel.clone()), seat))
+        let mut cancel = seat.cancel.clone();
+        if let Some(secret) = &token {
+            let (door, token) = (self.door.clone(), token.clone());
+            cancel.bearer = Bearer::new(secret, move || (door.rights)(token.clone()));
+        }
+        Ok((Session::new(self.door.clone(), token, settings, cancel), seat))
     }
 
     fn seat(&self) -> Result<Seat<'_>> {

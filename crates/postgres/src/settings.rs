@@ -104,6 +104,13 @@ impl Settings {
         self.values.iter().map(|(&name, value)| (name.into(), value.clone())).collect()
     }
 
+    /// About the memory that a copy takes.
+    pub fn bytes(&self) -> usize {
+        let values =
+            [&self.initial, &self.values, &self.hidden].into_iter().flat_map(Values::values);
+        values.map(|value| size_of::<(&str, String)>() + value.len()).sum()
+    }
+
     pub fn wants_notices(&self) -> bool {
         !["warning", "error"].contains(&self.values["client_min_messages"].to_lowercase().as_str())
     }

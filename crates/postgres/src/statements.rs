@@ -11,12 +11,17 @@ use tallyfold_sql::{OutputColumn, PostgresType, postgres_type};
 
 use crate::report::{Report, Result};
 
+/// What one takes besides its name, its text and its types.
+const ENTRY_BYTES: usize = 256;
 const MOST_STATEMENTS: usize = 4096;
 const MOST_STATEMENT_BYTES: usize = 4 << 20;
 
 /// By name. The extended protocol also has one without a name.
 #[derive(Default)]
-pub struct Statements(BTreeMap<Option<String>, Statement>);
+pub struct Statements {
+    by_name: BTreeMap<Option<String>, Statement>,
+    bytes: usize,
+}
 
 /// Its portals have clones of it, which share its text and what its client has been told.
 #[derive(Clone)]
@@ -58,6 +63,10 @@ impl Statement {
         Err(Report { routine: Some("RevalidateCachedQuery"), ..stale })
     }
 
+    pub fn bytes(&self, name: &Option<String>) -> usize {
+        shown(name).len() + self.sql.len() + size_of_val(&*self.parameter_types)
+    }
+
     fn digest(&self, columns: &[OutputColumn]) -> u64 {
         let mut hasher = DefaultHasher::new();
         for column in columns {
@@ -73,37 +82,40 @@ impl Statement {
 impl Statements {
     pub fn get(&self, name: &Option<String>) -> Result<&Statement> {
         let message = || format!("prepared statement \"{}\" does not exist", shown(name));
-        self.0.get(name).ok_or_else(|| Report::error("26000", message()))
+        self.by_name.get(name).ok_or_else(|| Report::error("26000", message()))
     }
 
     /// Fails if the name is taken, or the session has too many.
     pub fn add(&mut self, name: Option<String>, statement: Statement) -> Result<()> {
-        if self.0.contains_key(&name) {
+        if self.by_name.contains_key(&name) {
             let message = format!("\"{}\" is prepared already", shown(&name));
             return Err(Report::error("42P05", message));
         }
-        let bytes = |(name, it): (_, &Statement)| {
-            shown(name).len() + it.sql.len() + size_of_val(&it.parameter_types[..])
-        };
-        let all_bytes: usize = self.0.iter().chain([(&name, &statement)]).map(bytes).sum();
-        if self.0.len() >= MOST_STATEMENTS || all_bytes > MOST_STATEMENT_BYTES {
+        let all_bytes = self.bytes + statement.bytes(&name);
+        if self.by_name.len() >= MOST_STATEMENTS || all_bytes > MOST_STATEMENT_BYTES {
             return Err(Report::error("54000", "this session has too many prepared statements"));
         }
-        self.0.insert(name, statement);
+        self.bytes = all_bytes;
+        self.by_name.insert(name, statement);
         Ok(())
     }
 
     /// Puts in a statement's place the same one with more known of it.
     pub fn replace(&mut self, name: Option<String>, statement: Statement) {
-        self.0.insert(name, statement);
+        self.by_name.insert(name, statement);
     }
 
     pub fn remove(&mut self, name: &Option<String>) {
-        self.0.remove(name);
+        self.bytes -= self.by_name.remove(name).map_or(0, |it| it.bytes(name));
     }
 
     pub fn clear(&mut self) {
-        self.0.clear();
+        *self = Self::default();
+    }
+
+    /// The memory that they take.
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.by_name.len() * ENTRY_BYTES
     }
 }
 

@@ -66,6 +66,7 @@ struct Savepoint {
     name: String,
     writes: Writes,
     settings: Settings,
+    bytes: usize,
 }
 
 impl Transaction {
@@ -85,6 +86,14 @@ impl Transaction {
             cursors: BTreeMap::new(),
             savepoints: Vec::new(),
         }
+    }
+
+    /// About the memory of its texts and savepoints.
+    pub fn bytes(&self) -> usize {
+        let saved = self.savepoints.iter().map(|savepoint| savepoint.bytes);
+        let texts =
+            self.cursors.keys().chain(self.last_write.iter().map(|it| &it.sql)).map(String::len);
+        saved.chain(texts).sum()
     }
 
     /// Whether it was opened by `BEGIN`.
@@ -153,6 +162,7 @@ impl Transaction {
             name: shortened(name).into(),
             writes: self.writes.clone(),
             settings: settings.clone(),
+            bytes: settings.bytes() + self.writes.steps().bytes(),
         });
         Ok(())
     }

@@ -40,7 +40,7 @@ mod worker;
 
 pub use gateway::{
     Answer, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows, Question, Stats,
-    authorize_step,
+    authorize_step, check_renames,
 };
 pub use log::QueryId;
 pub use memory::Memory;

@@ -1,6 +1,6 @@
 //! What the operating system knows about a process. The readings need Linux's `/proc`.
 
-use std::{fmt::Display, fs, time::Duration};
+use std::{ffi::CString, fmt::Display, fs, os::unix::ffi::OsStrExt, path::Path, time::Duration};
 
 use nix::{
     sys::resource::{Resource, UsageWho, getrusage, setrlimit},
@@ -46,6 +46,27 @@ pub(crate) fn cpu_time_of_reaped() -> Duration {
     let usage = getrusage(UsageWho::RUSAGE_CHILDREN);
     let micros = usage.map_or(0, |it| (it.user_time() + it.system_time()).num_microseconds());
     Duration::from_micros(micros as u64)
+}
+
+/// The size of all the files under a folder.
+pub(crate) fn bytes_in(folder: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { bytes_in(&entry.path()) } else { metadata.len() })
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(bytes).sum()
+}
+
+/// The room that is left on the disk of a folder.
+#[allow(unsafe_code, clippy::useless_conversion)]
+pub(crate) fn free_bytes(folder: &Path) -> Option<u64> {
+    let folder = CString::new(folder.as_os_str().as_bytes()).ok()?;
+    // SAFETY: the struct is plain numbers, and the call writes nothing else.
+    let (status, disk) = unsafe {
+        let mut disk: libc::statvfs = std::mem::zeroed();
+        (libc::statvfs(folder.as_ptr(), &raw mut disk), disk)
+    };
+    (status == 0).then(|| u64::from(disk.f_bavail) * u64::from(disk.f_frsize))
 }
 
 /// Has a process run mostly when nothing else wants the core. It cannot be undone.

@@ -22,7 +22,7 @@ use tokio::{
     net::UnixStream,
     process::{Child, Command},
     sync::{SetOnce, watch},
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -78,7 +78,9 @@ pub struct Usage {
 /// What a process shares with its task.
 struct Shared {
     account: Account,
-    /// Set if the process ends by itself, or cannot start.
+    /// For its files. The folders of the others lie beside it.
+    folder: PathBuf,
+    /// Set if the process ends by itself, cannot start, or has too many files.
     failure: SetOnce<Error>,
 }
 
@@ -97,13 +99,33 @@ pub(crate) struct Meter {
     next_sample: Instant,
     first_cpu_reading: Option<Duration>,
     cpu_time: Duration,
+    /// The latest look at its files.
+    weighing: Option<JoinHandle<()>>,
+}
+
+impl Shared {
+    /// Ends a process that has files if those of all sandboxes take more of the disk than they leave free.
+    /// The rest is for batches and for the ledger.
+    fn limit_files(&self) {
+        let Some(all) = self.folder.parent().filter(|_| os::bytes_in(&self.folder) > 0) else {
+            return;
+        };
+        if os::free_bytes(all).is_some_and(|free_bytes| os::bytes_in(all) > free_bytes) {
+            let why =
+                "queries may spill into half of the node's free disk, and this one needs more";
+            self.failure.set(Error::new(Code::TooLarge, why)).ok();
+            self.account.kill.cancel();
+        }
+    }
 }
 
 impl Process {
     /// Must be called within the node's runtime. Requests may be sent at once.
     pub(crate) fn start(config: Arc<Config>, budget: &Arc<Budget>, stays: bool) -> Result<Self> {
         let (socket, child_end) = socket_pair().map_err(cannot_start)?;
-        let shared = Arc::new(Shared { account: budget.open(), failure: SetOnce::new() });
+        let account = budget.open();
+        let folder = config.scratch_dir.join(account.number.to_string());
+        let shared = Arc::new(Shared { account, folder, failure: SetOnce::new() });
         let (leases, leased) = watch::channel(());
         tokio::spawn(supervise(config, shared.clone(), child_end, (!stays).then_some(leased)));
         let meter = Meter {
@@ -113,6 +135,7 @@ impl Process {
             next_sample: Instant::now() + SAMPLE_INTERVAL,
             first_cpu_reading: None,
             cpu_time: Duration::ZERO,
+            weighing: None,
         };
         Ok(Self { socket: BufReader::new(socket), meter })
     }
@@ -220,6 +243,12 @@ impl Meter {
                 os::lower_priority(pid);
             }
         }
+        if self.cpu_time >= CPU_TIME_IN_SLOT
+            && self.weighing.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let shared = self.shared.clone();
+            self.weighing = Some(spawn_blocking(move || shared.limit_files()));
+        }
         let resident_bytes = os::resident(pid).map_or(0, |it| it.private_bytes);
         // If this fails, the call learns of the kill by itself.
         self.shared.account.grow_to(resident_bytes).await.ok();
@@ -264,7 +293,7 @@ async fn supervise(
     leases: Option<watch::Receiver<()>>,
 ) {
     let account = &shared.account;
-    let folder = config.scratch_dir.join(account.number.to_string());
+    let folder = shared.folder.clone();
     if account.grow_to(OVERHEAD_BYTES + FIRST_GRANT_BYTES).await.is_ok() {
         match spawn(&config, &folder, requests).await {
             Err(error) => drop(shared.failure.set(cannot_start(error))),
@@ -328,5 +357,38 @@ fn failure(status: io::Result<ExitStatus>) -> Error {
         }
         Some(_) => Error::unavailable("the query's process was killed from outside"),
         None => Error::met_a_bug(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::budget::NodeMemory;
+
+    #[test]
+    fn a_process_is_ended_if_the_files_of_all_take_more_than_is_free() {
+        let scratch_dir =
+            std::env::temp_dir().join(format!("tallyfold-spills-{}", std::process::id()));
+        let budget = Budget::new(
+            1 << 30,
+            NodeMemory { resident_bytes: Box::new(|| 0), trim: Box::new(|| ()) },
+        );
+        // The files have holes, and so take no room.
+        let with_file = |name: &str, bytes: u64| {
+            let folder = scratch_dir.join(name);
+            std::fs::create_dir_all(&folder).unwrap();
+            std::fs::File::create(folder.join("run")).unwrap().set_len(bytes).unwrap();
+            Shared { account: budget.open(), folder, failure: SetOnce::new() }
+        };
+        let is_ended = |shared: &Shared| {
+            shared.limit_files();
+            shared.account.kill.is_cancelled()
+        };
+        let (without, small) = (with_file("1", 0), with_file("2", 1));
+        let at_first = is_ended(&small);
+        with_file("3", os::free_bytes(&scratch_dir).unwrap() / 2 * 3);
+        let ends = [at_first, is_ended(&without), is_ended(&small)];
+        std::fs::remove_dir_all(scratch_dir).unwrap();
+        assert_eq!(ends, [false, false, true]);
     }
 }

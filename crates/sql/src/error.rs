@@ -78,6 +78,7 @@ pub fn error_of(error: DataFusionError) -> Error {
 
 fn of_arrow(error: &ArrowError) -> Error {
     match error {
+        ArrowError::IoError(_, error) => Error::new(Code::Disk, error.to_string()),
         ArrowError::DivideByZero => Error::new(Code::BadValue, "division by zero"),
         ArrowError::ArithmeticOverflow(message) => Error::new(Code::Overflow, message),
         ArrowError::OffsetOverflowError(_) => Error::new(Code::Overflow, "too much text"),

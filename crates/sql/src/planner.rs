@@ -118,7 +118,7 @@ pub enum Statement {
 pub struct Planner {
     memory_bytes: usize,
     spill_dir: Option<PathBuf>,
-    session: OnceLock<Result<Arc<Session>>>,
+    session: OnceLock<Arc<Session>>,
     sandboxed: Arc<Sandboxed>,
     sides: Arc<SideStore>,
 }
@@ -270,12 +270,15 @@ impl Planner {
     }
 
     pub(crate) fn session(&self) -> Result<Arc<Session>> {
-        let start = || {
-            session::start(self.memory_bytes, self.spill_dir.clone())
-                .map(Arc::new)
-                .map_err(error_of)
-        };
-        self.session.get_or_init(start).clone()
+        if let Some(session) = self.session.get() {
+            return Ok(session.clone());
+        }
+        let start = |spill_dir| session::start(self.memory_bytes, spill_dir).map(Arc::new);
+        match start(self.spill_dir.clone()) {
+            Ok(session) => Ok(self.session.get_or_init(|| session).clone()),
+            // On a full disk, a query that need not spill must still be answered. The next tries again.
+            Err(_) => start(None).map_err(error_of),
+        }
     }
 
     fn statement(
@@ -393,4 +396,21 @@ pub(crate) fn guarded<T>(
 ) -> Result<T> {
     stacker::maybe_grow(Planner::STACK_BYTES, Planner::STACK_BYTES, plan)
         .map_err(|error| syntax::place(error_of(error), sql))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_was_full_is_not_remembered() {
+        let blocker = std::env::temp_dir().join(format!("tallyfold-full-{}", std::process::id()));
+        std::fs::write(&blocker, "").unwrap();
+        let planner = Planner::new(1 << 20, Some(blocker.join("sorts")));
+        let while_full = planner.session();
+        std::fs::remove_file(&blocker).unwrap();
+        let afterwards = planner.session();
+        let can_spill = std::fs::remove_dir_all(&blocker).is_ok();
+        assert!(while_full.is_ok() && afterwards.is_ok() && can_spill);
+    }
 }

@@ -43,8 +43,7 @@ pub(crate) struct Session {
 }
 
 pub(crate) fn start(memory_bytes: usize, spill_dir: Option<PathBuf>) -> Result<Session> {
-    // On a full disk, the queries that need not spill must still be answered.
-    let spill_dir = spill_dir.filter(|dir| std::fs::create_dir_all(dir).is_ok());
+    spill_dir.iter().try_for_each(std::fs::create_dir_all)?;
     let spills =
         spill_dir.map_or(DiskManagerMode::Disabled, |dir| DiskManagerMode::Directories(vec![dir]));
     let runtime = RuntimeEnvBuilder::new()

@@ -99,7 +99,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     let mut pg_server = None;
     if let Some(listener) = pg_clients {
         tracing::info!("{} serves PostgreSQL's clients at {}", me.id, listener.local_addr()?);
-        let door = door(node.front()?.clone(), guard);
+        let door = door(node.front()?.clone(), guard, settings.memory_bytes / 8);
         pg_server = Some(tokio::spawn(tallyfold_postgres::serve(listener, door, closing.clone())));
     }
 
@@ -195,13 +195,13 @@ async fn listen_for_pg(
     Ok(listener.inspect_err(|why| tracing::warn!("no port for PostgreSQL: {why:#}; see --pg")).ok())
 }
 
-fn door(front: Front, guard: Guard) -> Door {
+fn door(front: Front, guard: Guard, budget_bytes: usize) -> Door {
     let tls = guard.tls(b"postgresql");
     let rights = move |token: Option<String>| {
         let guard = guard.clone();
         async move { guard.rights(token.as_deref()).await }.boxed()
     };
-    Door { front, tls, rights: Box::new(rights) }
+    Door { front, budget_bytes, tls, rights: Box::new(rights) }
 }
 
 /// Tries for a moment, since a process that was just killed may not have let go yet.

@@ -223,6 +223,12 @@ impl Transaction {
         &self.steps
     }
 
+    /// About the memory that its steps take.
+    pub fn bytes(&self) -> usize {
+        postcard::to_stdvec(&self.steps).expect("steps are plain data").len()
+            + size_of_val(&self.steps[..])
+    }
+
     /// Adds a step, unless the transaction would grow too large.
     pub fn push(&mut self, step: Step) -> Result<()> {
         let bytes = postcard::to_stdvec(&(&self.steps, &step)).expect("steps are plain data").len();

@@ -29,7 +29,7 @@ use super::{
     tls::{End, PeerTls, Stream, socket_of},
 };
 use crate::{
-    Method, Purpose, Traffic,
+    Lobby, Method, Purpose, Traffic,
     endpoint::{Destination, Endpoint, Transport},
     request::Letter,
 };
@@ -121,19 +121,19 @@ impl Pool {
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let places = Arc::new(Semaphore::new(MAX_ACCEPTED));
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let Ok((stream, from)) = listener.accept().await else {
-                sleep(TICK).await; // Most likely out of file descriptors.
-                continue;
-            };
+        let lobby = Lobby::new(listener, MAX_ACCEPTED);
+        loop {
+            let (stream, visitor) = lobby.accept().await;
             let pool = self.clone();
             self.endpoint.host.spawn(async move {
-                match pool.greet(async { Ok(stream) }, End::Accepting).await {
-                    Ok(greeted) => pool.carry(pool.add(greeted.peer, greeted.peer), greeted).await,
-                    Err(error) => pool.complain(from, &error),
+                match visitor.stay(pool.greet(async { Ok(stream) }, End::Accepting)).await {
+                    Some(Ok(greeted)) => {
+                        visitor.note_known();
+                        pool.carry(pool.add(greeted.peer, greeted.peer), greeted).await;
+                    }
+                    Some(Err(error)) => pool.complain(visitor.address(), &error),
+                    None => {}
                 }
-                drop(place);
             });
         }
     }

@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use tallyfold_ledger::Staged;
 use tallyfold_model::{Code, Result, Snapshot};
-use tallyfold_query::{Question, authorize_step};
+use tallyfold_query::{Question, authorize_step, check_renames};
 
 use super::{PendingRows, Writes};
 use crate::{Front, ask::before};
@@ -17,6 +17,7 @@ impl Front {
         let deadline = question.deadline();
         before(deadline, self.stage_all(&mut writes)).await?;
         loop {
+            check_renames(&self.ledger, writes.steps.steps())?;
             let committing = self.ledger.transact_with(writes.steps.clone(), writes.staged());
             match before(deadline, committing).await {
                 Ok(snapshot) => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::{array::AsArray, datatypes::Int64Type};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt, future::join_all};
 use serde_json::json;
 use tallyfold_host::DiskImage;
 use tallyfold_model::{Code, NodeId};
@@ -23,6 +23,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_dropped_table_is_kept_for_its_grace_period", || purged().boxed_local()),
     ("a_lone_change_that_may_yet_commit_is_not_called_retryable", || hurried().boxed_local()),
     ("a_refilled_table_is_read_with_a_condition", || refilled().boxed_local()),
+    ("long_statements_that_wait_are_bounded_by_their_bytes", || piled_up().boxed_local()),
 ];
 
 /// So many nodes that the replicas of some partitions are no gateways.
@@ -157,5 +158,17 @@ async fn refilled() -> Result<()> {
     let (answer, _) = ask("SELECT sum(price) FROM prices WHERE price < 0").await?;
     let rows: Vec<_> = answer.rows.try_collect().await?;
     ensure!(rows[0].column(0).as_primitive::<Int64Type>().values() == &[-1], "{rows:?}");
+    Ok(())
+}
+
+async fn piled_up() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let sql = format!("SELECT 1 /* {} */", "x".repeat(1_000_000));
+    let outcomes = join_all((0..40).map(|_| cluster.put_at(0, Question::new(&sql)))).await;
+    let is_shed = |outcome: &&tallyfold_model::Result<_>| {
+        outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded)
+    };
+    ensure!(outcomes.iter().filter(is_shed).count() == 7);
+    ensure!(cluster.put_at(0, Question::new(sql)).await.is_ok());
     Ok(())
 }

@@ -9,7 +9,7 @@ mod split;
 mod write;
 
 use arrow::array::RecordBatch;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use pgwire::messages::{
     PgWireBackendMessage as Backend,
     copy::{CopyDone, CopyInResponse, CopyOutResponse},
@@ -60,7 +60,8 @@ pub fn incoming<'a>(
         let Some((link, mut reader, failure)) = state else { return Ok(None) };
         let mut is_last = false;
         while !is_last && !reader.has_enough() {
-            match link.copy_input().await {
+            let charged = link.allowance.work_on(2 * reader.waiting_bytes());
+            match async { charged }.and_then(|()| link.copy_input()).await {
                 Ok(CopyInput::Data(bytes)) => reader.push(&bytes)?,
                 Ok(CopyInput::Done) => is_last = true,
                 Err(report) => {

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use futures::{FutureExt, future::BoxFuture};
-use tallyfold_model::Code;
 use tallyfold_node::{Cadence, Caller, Facts};
 use tallyfold_query::{Answer, Question};
 use tallyfold_sql::{Fact, OutputColumn, query_keyword, words};
@@ -78,6 +77,11 @@ impl Session {
         let statements = Statements::default();
         let cadence = Cadence::default();
         Self { door, token, settings, statements, cancel, last: None, transaction, cadence }
+    }
+
+    /// About the memory that it keeps between requests. Its transaction's rows have a budget of their own.
+    pub fn bytes(&self) -> usize {
+        self.statements.bytes() + self.transaction.bytes()
     }
 
     /// Refuses a statement that an aborted transaction does not take.
@@ -154,7 +158,8 @@ impl Session {
         let question = Question { is_looping, began_micros, ..self.question(sql).await? };
         let Self { door, settings, last, transaction, cancel, .. } = self;
         let caller = Caller { protocol: PROTOCOL, settings: &|| all_settings(settings, last) };
-        let asking = cancel.or(link, door.front.ask_in(&mut transaction.writes, question, caller));
+        let asking =
+            cancel.or(link, Box::pin(door.front.ask_in(&mut transaction.writes, question, caller)));
         let (answer, facts) =
             asking.await?.map_err(|error| Report::located(error, sql, original))?;
         self.cadence.note_answer();
@@ -213,15 +218,12 @@ impl Session {
     }
 
     async fn question(&self, sql: &str) -> Result<Question> {
-        let rights =
-            (self.door.rights)(self.token.clone()).await.map_err(|error| match error.code {
-                Code::Unauthenticated => Report::from(error).fatal(),
-                _ => error.into(),
-            })?;
+        let rights = (self.door.rights)(self.token.clone()).await.map_err(Report::of_token)?;
+        let token = self.cancel.bearer.digest();
         let session = self.last.as_ref().map(|last| last.session.clone());
         let transaction = Some(self.transaction.writes.steps().clone());
         let pinned = self.transaction.pinned;
-        Ok(Question { session, rights, transaction, pinned, ..self.settings.question(sql)? })
+        Ok(Question { session, rights, token, transaction, pinned, ..self.settings.question(sql)? })
     }
 
     /// `None` if the statement is for the gateway.

@@ -9,6 +9,7 @@ use tallyfold_sql::{bind, parameter_count, token_places, words};
 
 use super::{Session, is_query, words_of_command};
 use crate::{
+    connection::is_heavy,
     link::Link,
     parameter::UNTYPED,
     report::{Report, Result},
@@ -74,7 +75,8 @@ impl Session {
     /// The statement that an `EXECUTE` stands for.
     pub(super) fn executed(&self, sql: &str) -> Result<String> {
         let usage = || Report::error("42601", "write EXECUTE name [(values)]");
-        let named = Named::parse(sql)?.filter(|named| named.rest.is_empty());
+        // One that spells its verb with escapes has not been set aside from the sockets.
+        let named = Named::parse(sql)?.filter(|named| named.rest.is_empty() && is_heavy(sql));
         let Named { name, items: values, .. } = named.ok_or_else(usage)?;
         let statement = self.statements.get(&Some(name.clone()))?;
         if values.len() != statement.parameter_types.len() {

@@ -5,7 +5,7 @@
 //! has a right. Which *tables* a token may use needs no check here, since a statement is planned
 //! against [a catalog](super::Question::catalog) that has no others.
 
-use tallyfold_ledger::Step;
+use tallyfold_ledger::{Ledger, Step};
 use tallyfold_model::{Result, Right, Rights};
 use tallyfold_sql::{Planned, PlannedQuery, Statement};
 
@@ -41,6 +41,21 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::DropPlainView(_) => Right::Admin,
         Step::Delete { .. } | Step::DeleteCounted(_) | Step::Truncate { .. } => Right::Remove,
     })
+}
+
+/// Fails if a step gives a committed table a name by which a limited token would newly reach it.
+pub fn check_renames(ledger: &Ledger, steps: &[Step]) -> Result<()> {
+    let (catalog, tokens) = (ledger.catalog(), ledger.tokens());
+    for step in steps {
+        if let Step::AlterTable(alter) = step
+            && let Some(table) = catalog.tables.get(&alter.id)
+        {
+            tokens
+                .values()
+                .try_for_each(|it| it.check_rename(&table.spec.name, &alter.spec.name))?;
+        }
+    }
+    Ok(())
 }
 
 fn right_for(statement: &Statement) -> Right {

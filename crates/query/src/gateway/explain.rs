@@ -133,7 +133,10 @@ impl Run<'_> {
                 format!("merged: {asked} partials, through a tree of depth {depth}"),
             ],
         };
-        lines.extend(planned.describe(suffix));
+        lines.extend(match self.sees_all_tables {
+            true => planned.describe(suffix),
+            false => planned.describe_without_partials(suffix),
+        });
         Ok(lines.into_iter().map(|line| format!("  {line}")).collect())
     }
 }

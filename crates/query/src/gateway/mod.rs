@@ -13,6 +13,7 @@ mod gathering;
 mod joins;
 mod names;
 mod own_writes;
+mod places;
 mod planner;
 mod question;
 mod results;
@@ -31,14 +32,14 @@ use tallyfold_ledger::Ledger;
 use tallyfold_model::{Error, Result, Snapshot, TableId};
 use tallyfold_net::Net;
 use tallyfold_sql::Planner;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 
-pub use self::access::authorize_step;
+pub use self::access::{authorize_step, check_renames};
 pub use self::own_writes::OwnRows;
 pub use self::question::{Answer, Missing, OnUnreachable, Question, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 use self::{
-    cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions,
+    cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions, places::Places,
     results::ResultCache,
 };
 use crate::{
@@ -57,7 +58,7 @@ struct Shared {
     ledger: Ledger,
     tree: Tree,
     planner: Arc<Planner>,
-    running: Arc<Semaphore>,
+    running: Places,
     directories: Directories,
     is_warm: watch::Sender<bool>,
     cache: Cache,
@@ -81,7 +82,7 @@ impl Gateway {
         let results_bytes = config.cache_budget_bytes / 4;
         let shared = Arc::new(Shared {
             origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
-            running: Arc::new(Semaphore::new(config.most_running)),
+            running: Places::new(config.most_running),
             directories: Directories::default(),
             is_warm: watch::Sender::new(false),
             results: ResultCache::new(results_bytes),

@@ -43,6 +43,8 @@ pub struct Question {
     pub is_looping: bool,
     /// What its asker may do.
     pub rights: Rights,
+    /// Tells its asker's token from others, if it has one.
+    pub token: Option<u64>,
     /// The open transaction that it is part of. Without one, it commits whatever it changes.
     pub transaction: Option<Transaction>,
     /// What `now()` stands for throughout that transaction. Its first statement sets it.
@@ -86,7 +88,8 @@ impl Question {
         self.cache && self.as_of.or(self.pinned).is_none() && !has_written
     }
 
-    pub(crate) fn too_late(&self) -> Error {
+    /// What it is told once its time is up.
+    pub fn too_late(&self) -> Error {
         Error::new(Code::Timeout, format!("no answer within {} ms", self.timeout.as_millis()))
     }
 
@@ -102,6 +105,7 @@ impl Question {
             cache: true,
             is_looping: false,
             rights: Rights::ALL,
+            token: None,
             transaction: None,
             began_micros: None,
             is_read_only: false,

@@ -32,6 +32,7 @@ pub struct Run<'a> {
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
     pub may_cache: bool,
+    pub sees_all_tables: bool,
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
@@ -68,6 +69,7 @@ impl<'a> Run<'a> {
             catalog,
             snapshot,
             may_cache: question.may_cache(),
+            sees_all_tables: question.rights.scope().is_none(),
             on_unreachable: question.on_unreachable,
             deadline,
             stats,

@@ -7,15 +7,13 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
-use tokio::{
-    sync::OwnedSemaphorePermit,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     Answer, Gateway, OnUnreachable, Question, Shared, Stats,
-    access::{authorize, authorize_query},
+    access::{authorize, authorize_query, check_renames},
     names::{check_names, plan_again},
+    places::Place,
     run::Run,
     session::Session,
 };
@@ -64,7 +62,7 @@ pub struct Statement<'a> {
     pub required: Snapshot,
     pub now_micros: i64,
     /// Its place among the running statements. One that the result cache answers needs none.
-    place: Option<OwnedSemaphorePermit>,
+    place: Option<Place>,
 }
 
 impl<'a> Statement<'a> {
@@ -78,7 +76,7 @@ impl<'a> Statement<'a> {
             question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
         // Only the places bound the memory of long texts, and the pile that grows in an outage.
         let place = (question.sql.len() > LONG_TEXT_BYTES || gateway.ledger.leader().is_none())
-            .then(|| gateway.running.clone().try_acquire_owned().map_err(|_| overloaded()))
+            .then(|| gateway.running.try_take(question).ok_or_else(overloaded))
             .transpose()?;
         let arrival = gateway.clock.mark();
 
@@ -192,6 +190,7 @@ impl<'a> Statement<'a> {
 
     /// Commits a change that is a transaction by itself. After any error but `InDoubt`, it never will.
     async fn commit(&self, change: Transaction) -> Result<Snapshot> {
+        check_renames(&self.gateway.ledger, change.steps())?;
         let outcome = timeout_at(self.deadline, self.gateway.ledger.transact(change)).await;
         outcome.unwrap_or_else(|_| Err(self.question.too_late())).map_err(Error::at_commit)
     }
@@ -220,8 +219,8 @@ impl<'a> Statement<'a> {
     async fn take_place(&mut self) -> Result<()> {
         if self.place.is_none() {
             let until = self.deadline.min(Instant::now() + LONGEST_QUEUEING);
-            let place = timeout_at(until, self.gateway.running.clone().acquire_owned()).await;
-            self.place = Some(place.ok().and_then(Result::ok).ok_or_else(overloaded)?);
+            let place = timeout_at(until, self.gateway.running.take(self.question)).await;
+            self.place = Some(place.ok().flatten().ok_or_else(overloaded)?);
         }
         Ok(())
     }

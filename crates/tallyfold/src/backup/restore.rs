@@ -26,7 +26,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
     BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest, ViewManifest,
 };
-use tallyfold_model::{Code, Extent, Floor, TableId};
+use tallyfold_model::{Code, Extent, Floor, RESTORING, TableId};
 use tallyfold_workload::client::{Client, Failure};
 use tokio::task::spawn_blocking;
 
@@ -179,7 +179,7 @@ impl Restore {
     }
 
     fn temporary_name(&self, table: &TableManifest) -> String {
-        format!("restoring_{}_{}", self.id, table.id)
+        format!("{RESTORING}{}_{}", self.id, table.id)
     }
 
     async fn check_files(&self) -> Result<()> {

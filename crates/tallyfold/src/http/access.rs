@@ -8,11 +8,17 @@ use std::net::IpAddr;
 
 use axum::{
     Json,
+    body::{Body, HttpBody},
     extract::{Path, Request, State},
     http::{HeaderMap, Method, header, uri::Authority},
+    middleware::Next,
 };
+use futures::stream;
+use http_body_util::{BodyExt, StreamBody};
 use serde_json::{Value, json};
 use tallyfold_model::{Code, Error, Result, Right, Rights};
+use tallyfold_net::Visitor;
+use tallyfold_node::Bearer;
 
 use super::{App, Reply, Shared, TIMEOUT, within};
 use crate::security::tokens::{DescribedToken, Issued, Listing};
@@ -45,14 +51,43 @@ pub async fn admit(
     if is_foreign {
         return Err(Error::new(Code::Forbidden, "a page of another origin may not call this node"));
     }
-    let credentials = text("authorization").and_then(|value| value.split_once(' '));
-    let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let rights = app.guard.rights(token.map(|(_, token)| token.trim())).await?;
+    let rights = app.guard.rights(token(headers)).await?;
     if route.contains("{table}") {
         rights.require_table(table.unwrap_or_default())?;
     }
     authorize(&rights, method, route)?;
     Ok(rights)
+}
+
+pub fn token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+/// Runs a request that has been let in, and streams its response, while its token is honoured.
+pub async fn run(app: &App, route: &str, mut request: Request, next: Next) -> Reply {
+    if !route.starts_with("/v1/") {
+        return Ok(next.run(request).await);
+    }
+    request.extensions().get::<Visitor>().inspect(|visitor| visitor.note_known());
+    let bearer = app.guard.bearer(token(request.headers()));
+    request.extensions_mut().insert(bearer.clone());
+    let response = match route {
+        // Only its handler knows whether a statement that is cut short may have changed anything.
+        "/v1/query" => next.run(request).await,
+        // It may be its own token that it revokes.
+        "/v1/tokens/{name}/revoke" => next.run(request).await,
+        _ => bearer.while_honoured(next.run(request)).await?,
+    };
+    if bearer.digest().is_none() || response.body().size_hint().exact().is_some() {
+        return Ok(response);
+    }
+    let next_frame = |(mut body, bearer): (Body, Bearer)| async move {
+        let frame = bearer.while_honoured(body.frame()).await.map_err(axum::Error::new)?;
+        Ok::<_, axum::Error>(frame.transpose()?.map(|frame| (frame, (body, bearer))))
+    };
+    Ok(response
+        .map(|body| Body::new(StreamBody::new(stream::try_unfold((body, bearer), next_frame)))))
 }
 
 /// A route that nobody has listed here is closed to all but admins.

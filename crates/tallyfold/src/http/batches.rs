@@ -1,9 +1,5 @@
 //! Saving and retracting a batch, listing a snapshot's batches, and fetching one's rows again.
 
-use arrow::{
-    array::RecordBatch, datatypes::DataType, error::ArrowError, ipc::writer::StreamWriter,
-    util::display::ArrayFormatter,
-};
 use axum::{
     Extension, Json,
     extract::{
@@ -176,39 +172,12 @@ pub async fn fetch(
     headers: HeaderMap,
 ) -> Reply {
     let batch = BatchId { producer: as_of.producer.unwrap_or(name.producer), seq: name.seq };
-    let fetching = app.node.front()?.fetcher.fetch(&name.table, &batch, as_of.snapshot);
-    let rows = within(TIMEOUT, "the batch is out of reach", fetching).await?;
-    let (content_type, write): (_, fn(&_) -> _) = match text(&headers, header::ACCEPT) {
-        accepted if accepted.contains("text/csv") => ("text/csv", csv),
-        _ => ("application/vnd.apache.arrow.stream", arrow_stream),
-    };
-    let bytes = app.node.host().compute(move || write(&rows)).await;
-    let bytes = bytes.map_err(|error| Failure::new(Code::Internal, error.to_string()))?;
-    Ok(([(header::CONTENT_TYPE, content_type)], bytes).into_response())
-}
-
-fn arrow_stream(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
-    let mut writer = StreamWriter::try_new(Vec::new(), rows.schema_ref())?;
-    writer.write(rows)?;
-    writer.into_inner()
-}
-
-/// Arrow's own CSV writer cannot tell NULL from empty text. Here text is always quoted, so the
-/// result can be saved again as the same rows.
-fn csv(rows: &RecordBatch) -> Result<Vec<u8>, ArrowError> {
-    let quoted = |text: &str| format!("\"{}\"", text.replace('"', "\"\""));
-    let options = Default::default();
-    let columns = rows.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
-    let columns = columns.collect::<Result<Vec<_>, _>>()?;
-    let names = rows.schema_ref().fields().iter().map(|field| quoted(field.name()));
-    let mut out = names.collect::<Vec<_>>().join(",") + "\n";
-    for row in 0..rows.num_rows() {
-        let fields = rows.columns().iter().zip(&columns).map(|(column, text)| {
-            let is_text = *column.data_type() == DataType::Utf8 && column.is_valid(row);
-            let field = text.value(row).to_string();
-            if is_text { quoted(&field) } else { field }
-        });
-        out += &(fields.collect::<Vec<_>>().join(",") + "\n");
-    }
-    Ok(out.into_bytes())
+    let fetcher = &app.node.front()?.fetcher;
+    let fetching = app.fetches.hold(fetcher.fetch(&name.table, &batch, as_of.snapshot));
+    let fetched = within(TIMEOUT, "the batch is out of reach", fetching).await?;
+    let host = app.node.host().clone();
+    Ok(match text(&headers, header::ACCEPT).contains("text/csv") {
+        true => body::respond("text/csv", fetched.csv(host)).await?,
+        false => body::respond(body::ARROW, fetched.arrow(host)?).await?,
+    })
 }

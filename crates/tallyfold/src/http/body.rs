@@ -16,7 +16,12 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    channel::oneshot,
+    future::ready,
+    stream::{self, BoxStream},
+};
 use hyper::body::{Frame, SizeHint};
 use serde::de::DeserializeOwned;
 use tallyfold_model::{Code, Error, Result};
@@ -27,6 +32,7 @@ use tokio::{
 
 use super::{TIMEOUT, within};
 
+pub const ARROW: &str = "application/vnd.apache.arrow.stream";
 /// What a request takes besides its body, so that the budget also bounds their number.
 const REQUEST_BYTES: usize = 16 << 10;
 const LARGEST_JSON_BYTES: usize = 4 << 20;
@@ -199,10 +205,58 @@ pub async fn respond(
             None => break Body::new(opening),
         }
         if opening.bytes > WHOLE_BYTES {
-            break Body::from_stream(stream::iter(opening.pieces).map(Ok).chain(pieces));
+            let pieces = stream::iter(opening.pieces).map(Ok).chain(pieces).boxed();
+            break Body::from_stream(never_whole_until_the_end(pieces, content_type != ARROW));
         }
     };
     Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+}
+
+/// The last byte of each piece waits for the next, so what has been sent never ends where a message or
+/// a line does. Text that fails also gets the error after a quote, which is never closed.
+fn never_whole_until_the_end(
+    pieces: BoxStream<'static, Result<Bytes>>,
+    is_text: bool,
+) -> impl Stream<Item = Result<Bytes>> {
+    let mut held = Bytes::new();
+    let pieces = pieces.try_filter(|piece| ready(!piece.is_empty())).map(Some);
+    pieces.chain(stream::iter([None])).flat_map(move |piece| {
+        let last_byte = std::mem::take(&mut held);
+        match piece {
+            None => stream::iter([Ok(last_byte)]).boxed(),
+            Some(Ok(mut piece)) => {
+                held = piece.split_off(piece.len() - 1);
+                stream::iter([last_byte, piece]).map(Ok).boxed()
+            }
+            Some(Err(error)) if is_text => {
+                let message = error.message.replace(['"', '\n'], " ");
+                let sign = [&last_byte, format!("\"error: {message}").as_bytes()].concat();
+                sent_before_failing(sign, error).boxed()
+            }
+            Some(Err(error)) => stream::iter([Err(error)]).boxed(),
+        }
+    })
+}
+
+/// The server drops what it has buffered when a body fails. So the error waits until it has let go of the bytes.
+fn sent_before_failing(bytes: Vec<u8>, error: Error) -> impl Stream<Item = Result<Bytes>> {
+    struct Watched {
+        bytes: Vec<u8>,
+        _until_written: oneshot::Sender<()>,
+    }
+    impl AsRef<[u8]> for Watched {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    let (until_written, written) = oneshot::channel();
+    let bytes = Bytes::from_owner(Watched { bytes, _until_written: until_written });
+    let failing = async move {
+        timeout(TIMEOUT, written).await.ok();
+        tokio::task::yield_now().await;
+        Err(error)
+    };
+    stream::iter([Ok(bytes)]).chain(stream::once(failing))
 }
 
 /// A body of a known length, whose pieces go to the socket without being copied together.

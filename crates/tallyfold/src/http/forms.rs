@@ -1,7 +1,8 @@
 //! The forms in which an answer can be asked for, by `Accept`.
 //!
 //! JSON that breaks off is not JSON. CSV and Arrow have no such end, so they rely on HTTP's: a
-//! length, or a last chunk that is sent only if all went well. Their facts go in headers.
+//! length, or a last chunk that is sent only if all went well. A file or a pipe loses that sign, so
+//! their bytes [break off](body::respond) where no reader takes them for whole. Their facts go in headers.
 
 use axum::{
     body::{Body, HttpBody},
@@ -16,11 +17,10 @@ use tallyfold_node::{Facts, json, tabular};
 use tallyfold_query::Answer;
 use tokio::time::Instant;
 
-use super::body;
+use super::body::{self, ARROW};
 
 const JSON: &str = "application/json";
 const CSV: &str = "text/csv";
-const ARROW: &str = "application/vnd.apache.arrow.stream";
 const STATS: HeaderName = HeaderName::from_static("tallyfold-stats");
 /// Clients and proxies limit the length of a header, but join those that share a name.
 const HEADER_BYTES: usize = 4096;

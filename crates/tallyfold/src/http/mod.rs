@@ -7,6 +7,7 @@ mod body;
 mod cluster;
 mod console;
 mod failure;
+mod fetches;
 mod forms;
 mod home;
 mod losses;
@@ -37,7 +38,7 @@ pub use cluster::Identity;
 pub use metrics::exposition;
 pub use server::Server;
 
-use self::{body::Uploads, failure::Failure, metrics::Metrics};
+use self::{body::Uploads, failure::Failure, fetches::Fetches, metrics::Metrics};
 use crate::{security::Guard, settings::Settings};
 
 /// The time allowed to a request that sets none of its own, once its body has arrived.
@@ -51,6 +52,7 @@ struct App {
     uploads: Uploads,
     /// A batch that came as terse text, or from an `INSERT`, is larger as Arrow than a new one may be.
     restored_uploads: Uploads,
+    fetches: Fetches,
     metrics: Metrics,
 }
 
@@ -69,8 +71,16 @@ pub fn router(
         Uploads::new(2 * settings.unpacked_bytes(), 2 * settings.unpacked_bytes());
     let is_only_for_this_machine = settings.is_only_for_this_machine();
     let metrics = Metrics::new(net, sandboxes);
-    let app =
-        Arc::new(App { node, guard, is_only_for_this_machine, uploads, restored_uploads, metrics });
+    let fetches = Fetches::within(settings.memory_bytes);
+    let app = Arc::new(App {
+        node,
+        guard,
+        is_only_for_this_machine,
+        uploads,
+        restored_uploads,
+        fetches,
+        metrics,
+    });
     let routes = Router::new()
         .route("/", get(console::page))
         .route("/console/{*file}", get(console::file))
@@ -127,7 +137,7 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
             Ok(rights) => request.extensions_mut().insert(rights),
             Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
         };
-        next.run(request).await
+        access::run(&app, route, request, next).await.into_response()
     };
     // A library may panic on a client's SQL. That must cost one request, and not the gateway.
     let response = match AssertUnwindSafe(handling).catch_unwind().await {

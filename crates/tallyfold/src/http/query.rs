@@ -9,8 +9,9 @@ use axum::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyfold_model::{Catalog, Column, Error, Rights, Snapshot, Table};
-use tallyfold_node::Caller;
+use tallyfold_node::{Bearer, Caller};
 use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_sql::query_keyword;
 use tokio::time::Instant;
 
 use super::{Reply, Shared, TIMEOUT, forms::Form, server::SharedCadence, within};
@@ -35,11 +36,13 @@ struct Asked {
 pub async fn ask(
     State(app): Shared,
     Extension(rights): Extension<Rights>,
+    Extension(bearer): Extension<Bearer>,
     Extension(cadence): Extension<SharedCadence>,
     request: Request,
 ) -> Reply {
     let form = Form::wanted_by(&request);
-    let asked: Asked = app.uploads.json(request).await?;
+    let asked: Asked = bearer.while_honoured(app.uploads.json(request)).await??;
+    let may_change = query_keyword(&asked.sql).is_none();
     let arrived = Instant::now();
     let question = Question {
         session: asked.session.filter(|session| !session.is_empty()),
@@ -49,10 +52,15 @@ pub async fn ask(
         cache: asked.cache.unwrap_or(true),
         is_looping: cadence.lock().note_query(),
         rights,
+        token: bearer.digest(),
         ..Question::new(asked.sql)
     };
-    let (answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
-    let response = form.respond(answer, arrived, asked.trace).await?;
+    let answering = async {
+        let (answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
+        form.respond(answer, arrived, asked.trace).await
+    };
+    let cut_short = |why| if may_change { Error::in_doubt(why) } else { why };
+    let response = bearer.while_honoured(Box::pin(answering)).await.map_err(cut_short)??;
     cadence.lock().note_answer();
     Ok(response)
 }

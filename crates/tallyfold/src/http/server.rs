@@ -15,11 +15,11 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use parking_lot::Mutex;
+use tallyfold_net::Lobby;
 use tallyfold_node::Cadence;
 use tokio::{
     io::{AsyncWriteExt, copy, sink},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
     task::JoinHandle,
     time::timeout,
 };
@@ -68,31 +68,29 @@ async fn accept(
     router: Router,
     connections: &GracefulShutdown,
 ) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let lobby = Lobby::new(listener, MAX_CONNECTIONS);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER_BYTES);
-    while let Ok(place) = places.clone().acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
-            // Most likely out of file descriptors.
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            continue;
-        };
+    loop {
+        let (stream, visitor) = lobby.accept().await;
         prepare(&stream).ok();
         let routes = TowerToHyperService::new(router.clone());
         let cadence = SharedCadence::default();
+        let sender = visitor.clone();
         let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(sender.clone());
             request.extensions_mut().insert(cadence.clone());
             routes.call(request)
         });
         let (http, tls, watcher) = (http.clone(), tls.clone(), connections.watcher());
-        tokio::spawn(async move {
-            let _place = place;
+        let serving = async move {
             let stream = match tls {
                 Some(tls) => Either::Right(timeout(HANDSHAKE, handshake(tls, stream)).await.ok()??),
                 None => Either::Left(stream),
             };
             watcher.watch(http.serve_connection(TokioIo::new(stream), service)).await.ok()
-        });
+        };
+        tokio::spawn(async move { visitor.stay(serving).await });
     }
 }
 

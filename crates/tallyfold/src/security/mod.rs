@@ -12,14 +12,15 @@ pub mod tokens;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use tallyfold_model::{Code, Error, Result, Rights, Token, TokenHash};
-use tallyfold_node::{Node, TOKEN_LEASE};
+use tallyfold_node::{Bearer, Node, TOKEN_LEASE};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use self::certs::Keys;
 
-/// Allows for clocks that run at different speeds.
+/// Allows for clocks that run at different speeds, and for the requests in hand to notice.
 const LEASE_AND_SLACK: Duration = TOKEN_LEASE.saturating_add(Duration::from_millis(200));
 /// Longer than an election.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -55,6 +56,16 @@ impl Guard {
         let cut_off = |_| Error::unavailable("no majority of the ledger, to check the token");
         let rights = timeout(PATIENCE, self.node.rights(hash)).await.map_err(cut_off)??;
         rights.ok_or_else(|| refusal("the token is unknown, or has been revoked"))
+    }
+
+    /// The client that has shown this token, for as long as its request runs.
+    pub fn bearer(&self, token: Option<&str>) -> Bearer {
+        let Some(token) = token.filter(|_| self.keys.is_some()) else { return Bearer::default() };
+        let (guard, secret) = (self.clone(), Arc::<str>::from(token));
+        Bearer::new(token, move || {
+            let (guard, secret) = (guard.clone(), secret.clone());
+            async move { guard.rights(Some(&secret)).await }.boxed()
+        })
     }
 
     /// Gives a new token's secret, once every node honours it.

@@ -1,12 +1,13 @@
 //! The PostgreSQL port, message by message. Real clients are tried in `crates/postgres/clients`.
 
 mod drivers;
+mod limits;
 mod rivals;
 mod sessions;
 mod transactions;
 
 use std::{
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
     sync::Arc,
 };
@@ -51,17 +52,23 @@ impl Client<TcpStream> {
     fn secure(cluster: &Cluster, token: &str) -> (Client<impl Read + Write + use<>>, String) {
         let (Self { mut socket, key }, mut reply) = (Self::new(cluster), [0]);
         socket.write_all(WANTS_TLS).and_then(|()| socket.read_exact(&mut reply)).unwrap();
-        let (mut roots, ca) = (RootCertStore::empty(), cluster.local.dir().join("certs/ca.pem"));
-        roots.add(CertificateDer::from_pem_file(ca).unwrap()).unwrap();
-        let config = ClientConfig::builder_with_provider(tallyfold_net::crypto());
-        let config = config.with_safe_default_protocol_versions().unwrap();
-        let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
-        let tls = ClientConnection::new(config, "127.0.0.1".try_into().unwrap()).unwrap();
-        let mut client = Client { socket: StreamOwned::new(tls, socket), key };
+        let mut client = Client { socket: with_tls(cluster, socket), key };
         client.socket.write_all(STARTUP).unwrap();
         let heard = client.say(b'p', format!("{token}\0")).hear();
         (client, heard)
     }
+}
+
+fn with_tls(cluster: &Cluster, socket: TcpStream) -> StreamOwned<ClientConnection, TcpStream> {
+    let (mut roots, ca) = (RootCertStore::empty(), cluster.local.dir().join("certs/ca.pem"));
+    roots.add(CertificateDer::from_pem_file(ca).unwrap()).unwrap();
+    let config = ClientConfig::builder_with_provider(tallyfold_net::crypto());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
+    StreamOwned::new(
+        ClientConnection::new(config, "127.0.0.1".try_into().unwrap()).unwrap(),
+        socket,
+    )
 }
 
 impl<S: Read + Write> Client<S> {
@@ -265,6 +272,32 @@ fn csv_or_arrow_that_breaks_off_has_no_end() {
         assert!(whole.contains("tallyfold-complete: true\r\n"));
         assert!(whole.contains("\r\n0\r\ntallyfold-stats: {"));
         assert!(broken.contains("transfer-encoding: chunked") && !broken.contains("\r\n0\r\n"));
+        let last_chunk = broken.rsplit("\r\n").nth(1).unwrap();
+        assert_eq!(
+            last_chunk == "\n\"error: division by zero",
+            accept == "text/csv",
+            "{last_chunk:.80}"
+        );
         assert!(reply(post("1.0", accept, &many)).starts_with("HTTP/1.0 413"));
     }
+}
+
+#[test]
+fn what_has_arrived_of_a_broken_arrow_stream_is_no_stream() {
+    let cluster = Cluster::start(1);
+    let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
+    let body = json!({"sql": BREAKS}).to_string();
+    let head =
+        format!("accept: application/vnd.apache.arrow.stream\r\ncontent-length: {}", body.len());
+    write!(socket, "POST /v1/query HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+    let mut reply = BufReader::new(socket);
+    let next_line = |reply: &mut BufReader<_>| reply.lines().next().and_then(Result::ok);
+    while next_line(&mut reply).is_some_and(|header| !header.is_empty()) {}
+    let mut arrived = Vec::new();
+    while let Some(Ok(length)) = next_line(&mut reply).map(|it| u64::from_str_radix(&it, 16)) {
+        reply.by_ref().take(length).read_to_end(&mut arrived).ok();
+        next_line(&mut reply);
+    }
+    let batches = arrow::ipc::reader::StreamReader::try_new(&arrived[..], None).unwrap();
+    assert!(batches.collect::<Result<Vec<_>, _>>().is_err(), "{} bytes", arrived.len());
 }

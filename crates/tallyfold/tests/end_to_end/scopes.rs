@@ -147,3 +147,33 @@ async fn a_limit_that_would_not_hold_is_refused() {
         assert_eq!(status(cluster.client(0).post("/v1/tokens", &token).await), 400, "{token}");
     }
 }
+
+#[tokio::test]
+async fn a_limited_token_learns_no_constant_of_another_clients_query() {
+    let cluster = Cluster::secure(1);
+    cluster.ask("CREATE TABLE t (k INT, x INT)").await;
+    let limited = cluster.bearer(0, Some(&cluster.token("create ann --rights read --tables t")));
+    for seq in 0..5 {
+        cluster.put(0, seq, "k,x\n1,1\n2,2\n").await.unwrap();
+        cluster
+            .ask("SELECT k, count(*), count(*) FILTER (WHERE x < 987654) FROM t GROUP BY 1")
+            .await;
+    }
+    let explain = "EXPLAIN SELECT k, count(*) FROM t GROUP BY 1";
+    assert!(cluster.rows(explain).await.to_string().contains("987654"));
+    let told = json!(limited.ask(&Question::new(explain)).await.unwrap().rows).to_string();
+    assert!(told.contains("ProjectPartial") && !told.contains("987654"), "{told}");
+}
+
+#[tokio::test]
+async fn a_rename_brings_no_table_within_reach_of_a_token() {
+    let cluster = Cluster::secure(1);
+    for table in ["shown", "staged", "secret"] {
+        cluster.ask(&format!("CREATE TABLE {table} (n INT)")).await;
+    }
+    cluster.token("create ann --rights read --tables shown,staged");
+    cluster.ask("ALTER TABLE shown RENAME TO former").await;
+    let rename = Question::new("ALTER TABLE secret RENAME TO shown");
+    assert_eq!(refusal(cluster.client(0).ask(&rename).await).code, "forbidden");
+    cluster.ask("ALTER TABLE staged RENAME TO shown").await;
+}

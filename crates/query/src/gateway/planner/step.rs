@@ -71,39 +71,26 @@ impl Step {
 }
 
 impl FragmentPlan {
+    /// The steps by their names alone. A cached partial may have been made by another client's query,
+    /// whose constants come from any table.
+    pub fn describe_without_partials(&self, suffix: &dyn Fn(&Step) -> String) -> Vec<String> {
+        let title = |step: &Step| match step {
+            Step::ReadPartial(_) => "ReadPartial".into(),
+            Step::ExtendPartial(..) => "ExtendPartial".into(),
+            Step::ProjectPartial { .. } => "ProjectPartial".into(),
+            other => self.title(other),
+        };
+        let mut lines = Vec::new();
+        describe_step(&self.root, "", "", &|step| title(step) + &suffix(step), &mut lines);
+        lines
+    }
+
     /// A line for each assumption and each step. `suffix` may add to the line of a step.
     pub fn describe(&self, suffix: &dyn Fn(&Step) -> String) -> Vec<String> {
         let times = self.assumed_empty.iter().filter_map(|region| region.times);
         let mut lines = Vec::from_iter(times.map(|it| format!("assuming no rows {}", during(it))));
-        self.describe_step(&self.root, "", "", suffix, &mut lines);
+        describe_step(&self.root, "", "", &|step| self.title(step) + &suffix(step), &mut lines);
         lines
-    }
-
-    fn describe_step(
-        &self,
-        step: &Step,
-        indent: &str,
-        condition: &str,
-        suffix: &dyn Fn(&Step) -> String,
-        lines: &mut Vec<String>,
-    ) {
-        lines.push(format!("{indent}{condition}{}{}", self.title(step), suffix(step)));
-        let indent = format!("{indent}  ");
-        let mut child =
-            |condition, step| self.describe_step(step, &indent, condition, suffix, lines);
-        match step {
-            Step::Union(parts) => parts.iter().for_each(|part| child("", part)),
-            Step::Fallback(first, others) => {
-                child("", first);
-                for (reason, step) in others {
-                    match reason {
-                        Reason::GaveUp => child("if given up: ", step),
-                        Reason::TooLarge => child("if too large: ", step),
-                    }
-                }
-            }
-            _ => {}
-        }
     }
 
     fn title(&self, step: &Step) -> String {
@@ -132,6 +119,31 @@ impl FragmentPlan {
             Step::Stream(stream) => format!("Stream {}", streamed(stream)),
             Step::Fallback(..) => "Fallback".into(),
         }
+    }
+}
+
+fn describe_step(
+    step: &Step,
+    indent: &str,
+    condition: &str,
+    line: &dyn Fn(&Step) -> String,
+    lines: &mut Vec<String>,
+) {
+    lines.push(format!("{indent}{condition}{}", line(step)));
+    let indent = format!("{indent}  ");
+    let mut child = |condition, step| describe_step(step, &indent, condition, line, lines);
+    match step {
+        Step::Union(parts) => parts.iter().for_each(|part| child("", part)),
+        Step::Fallback(first, others) => {
+            child("", first);
+            for (reason, step) in others {
+                match reason {
+                    Reason::GaveUp => child("if given up: ", step),
+                    Reason::TooLarge => child("if too large: ", step),
+                }
+            }
+        }
+        _ => {}
     }
 }
 

@@ -1,0 +1,60 @@
+//! The places of the statements that run at a gateway. No token but an admin's may hold more than half.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use parking_lot::Mutex;
+use tallyfold_model::Right;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Question;
+
+pub struct Places {
+    all: Arc<Semaphore>,
+    share: usize,
+    /// Those of the tokens that hold a place, or wait for one.
+    shares: Mutex<BTreeMap<u64, Weak<Semaphore>>>,
+}
+
+/// Free again once it is dropped.
+pub struct Place {
+    _of_token: Option<OwnedSemaphorePermit>,
+    _of_all: OwnedSemaphorePermit,
+}
+
+impl Places {
+    pub fn new(count: usize) -> Self {
+        Self {
+            all: Arc::new(Semaphore::new(count)),
+            share: count.div_ceil(2),
+            shares: Mutex::default(),
+        }
+    }
+
+    pub async fn take(&self, question: &Question) -> Option<Place> {
+        let of_token = match self.share_of(question) {
+            Some(share) => Some(share.acquire_owned().await.ok()?),
+            None => None,
+        };
+        Some(Place { _of_token: of_token, _of_all: self.all.clone().acquire_owned().await.ok()? })
+    }
+
+    pub fn try_take(&self, question: &Question) -> Option<Place> {
+        let of_token =
+            self.share_of(question).map(Semaphore::try_acquire_owned).transpose().ok()?;
+        Some(Place { _of_token: of_token, _of_all: self.all.clone().try_acquire_owned().ok()? })
+    }
+
+    fn share_of(&self, question: &Question) -> Option<Arc<Semaphore>> {
+        let token = question.token.filter(|_| question.rights.require(Right::Admin).is_err())?;
+        let mut shares = self.shares.lock();
+        shares.get(&token).and_then(Weak::upgrade).or_else(|| {
+            shares.retain(|_, share| share.strong_count() > 0);
+            let share = Arc::new(Semaphore::new(self.share));
+            shares.insert(token, Arc::downgrade(&share));
+            Some(share)
+        })
+    }
+}

@@ -1,0 +1,127 @@
+//! Fetched batches on their way to clients, within a budget.
+//!
+//! The size of a batch is known only once it is decoded. So only a few are decoded at once, and each then
+//! counts against the budget until its client has read it. Its reply is written a slice at a time.
+
+use std::{sync::Arc, time::Duration};
+
+use arrow::{
+    array::RecordBatch, datatypes::DataType, error::ArrowError, ipc::writer::StreamWriter,
+    util::display::ArrayFormatter,
+};
+use bytes::Bytes;
+use futures::{Stream, stream};
+use tallyfold_host::Host;
+use tallyfold_model::{Code, Error, Result};
+use tallyfold_sql::batch_bytes;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+/// The largest batch takes about a quarter of this while it is decoded.
+const MEMORY_FOR_A_TURN_BYTES: usize = 512 << 20;
+/// Long enough for clients that read at an ordinary pace to make room.
+const PATIENCE: Duration = Duration::from_secs(3);
+const SLICE_BYTES: usize = 256 << 10;
+/// A connection may buffer as much anyway.
+const FREE_KIB: usize = 64;
+
+pub struct Fetches {
+    turns: Semaphore,
+    budget: Arc<Semaphore>,
+    budget_kib: usize,
+}
+
+pub struct Fetched {
+    rows: RecordBatch,
+    _charge: OwnedSemaphorePermit,
+}
+
+impl Fetches {
+    pub fn within(memory_bytes: usize) -> Self {
+        let budget_kib = (memory_bytes / 8) >> 10;
+        let turns = Semaphore::new((memory_bytes / MEMORY_FOR_A_TURN_BYTES).max(2));
+        Self { turns, budget: Arc::new(Semaphore::new(budget_kib)), budget_kib }
+    }
+
+    /// A batch that is larger than the budget is given all of it.
+    pub async fn hold(
+        &self,
+        fetching: impl Future<Output = Result<RecordBatch>>,
+    ) -> Result<Fetched> {
+        let _turn = self.turns.acquire().await;
+        let rows = fetching.await?;
+        let kib = (batch_bytes(&rows) >> 10).saturating_sub(FREE_KIB).min(self.budget_kib);
+        let charge = timeout(PATIENCE, self.budget.clone().acquire_many_owned(kib as u32)).await;
+        let full = || Error::new(Code::Overloaded, "this gateway is sending too many batches");
+        let charge = charge.ok().and_then(Result::ok).ok_or_else(full)?;
+        Ok(Fetched { rows, _charge: charge })
+    }
+}
+
+impl Fetched {
+    pub fn arrow(self, host: Host) -> Result<impl Stream<Item = Result<Bytes>>> {
+        let mut writer = StreamWriter::try_new(Vec::new(), self.rows.schema_ref()).map_err(bug)?;
+        Ok(self.written(host, move |rows, is_last| {
+            writer.write(rows)?;
+            if is_last {
+                writer.finish()?;
+            }
+            Ok(std::mem::take(writer.get_mut()))
+        }))
+    }
+
+    /// Arrow's own CSV writer cannot tell NULL from empty text. Here text is always quoted, so the
+    /// result can be saved again as the same rows.
+    pub fn csv(self, host: Host) -> impl Stream<Item = Result<Bytes>> {
+        let names = self.rows.schema_ref().fields().iter().map(|field| quoted(field.name()));
+        let mut header = names.collect::<Vec<_>>().join(",") + "\n";
+        self.written(host, move |rows, _| csv_lines(rows, std::mem::take(&mut header)))
+    }
+
+    /// `write` is given each slice, and whether it is the last.
+    fn written(
+        self,
+        host: Host,
+        write: impl FnMut(&RecordBatch, bool) -> Result<Vec<u8>, ArrowError> + Send + 'static,
+    ) -> impl Stream<Item = Result<Bytes>> {
+        let count = self.rows.num_rows();
+        let most = count.div_ceil(batch_bytes(&self.rows) / SLICE_BYTES + 1);
+        stream::try_unfold(Some((self, write, 0)), move |state| {
+            let host = host.clone();
+            async move {
+                let Some((fetched, mut write, start)) = state else { return Ok(None) };
+                let end = count.min(start + most);
+                let writing = move || {
+                    let bytes = write(&fetched.rows.slice(start, end - start), end == count)?;
+                    Ok(Some((bytes.into(), (end < count).then_some((fetched, write, end)))))
+                };
+                host.compute(writing).await.map_err(bug)
+            }
+        })
+    }
+}
+
+fn csv_lines(rows: &RecordBatch, mut out: String) -> Result<Vec<u8>, ArrowError> {
+    let options = Default::default();
+    let columns = rows.columns().iter().map(|column| ArrayFormatter::try_new(column, &options));
+    let columns = columns.collect::<Result<Vec<_>, _>>()?;
+    for row in 0..rows.num_rows() {
+        let fields = rows.columns().iter().zip(&columns).map(|(column, text)| {
+            let is_text = *column.data_type() == DataType::Utf8 && column.is_valid(row);
+            let field = text.value(row).to_string();
+            if is_text { quoted(&field) } else { field }
+        });
+        out += &(fields.collect::<Vec<_>>().join(",") + "\n");
+    }
+    Ok(out.into_bytes())
+}
+
+fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('"', "\"\""))
+}
+
+fn bug(error: ArrowError) -> Error {
+    Error::new(Code::Internal, error.to_string())
+}

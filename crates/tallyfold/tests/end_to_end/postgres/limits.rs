@@ -1,0 +1,141 @@
+//! On either port, what a client holds ends with its time, its token or its share of the gateway.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use serde_json::json;
+
+use super::{Client, ENDLESS, with_tls};
+use crate::harness::{Cluster, eventually, text};
+
+const RUNNING: &str = "SELECT count(*) FROM system.queries";
+
+fn status_of(socket: &mut impl Read) -> String {
+    let mut line = [0; 12];
+    socket.read_exact(&mut line).unwrap();
+    text(&line[9..])
+}
+
+#[tokio::test]
+async fn no_request_outlasts_its_token() {
+    let cluster = Cluster::secure(1);
+    let token = cluster.token("create stolen --rights admin");
+    let post = |path: &str, body: &str, held_back: usize| {
+        let mut socket = with_tls(&cluster, TcpStream::connect(cluster.node(0).http).unwrap());
+        let head = format!("authorization: Bearer {token}\r\ncontent-length: {}", body.len());
+        let sent = &body[..body.len() - held_back];
+        write!(socket, "POST {path} HTTP/1.1\r\n{head}\r\n\r\n{sent}").unwrap();
+        socket
+    };
+    let mut held = post("/v1/tokens", r#"{"name": "back-door", "rights": ["admin"]}"#, 1);
+    let mut running = post("/v1/query", &json!({"sql": ENDLESS}).to_string(), 0);
+    let [mut cursor, mut portal] = [(); 2].map(|()| Client::secure(&cluster, &token).0);
+    let declare = "BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 3); FETCH c";
+    assert_eq!(cursor.ask(declare), "C N C T 1 C ZT");
+    portal.ask("BEGIN");
+    portal.say(b'P', "\0SELECT * FROM generate_series(1, 3)\0\0\0").say(b'B', [0; 8]);
+    assert_eq!(portal.say(b'E', "\0\0\0\0\x01").say(b'S', "").hear(), "1 2 N 1 s ZT");
+
+    cluster.token("revoke stolen");
+    held.write_all(b"}").ok();
+    assert_eq!([status_of(&mut held), status_of(&mut running)], ["401", "401"]);
+    assert_eq!(cluster.token("list"), "");
+    assert_eq!(cursor.ask("FETCH ALL FROM c"), "T 28P01");
+    assert_eq!(portal.say(b'E', "\0\0\0\0\x01").say(b'S', "").hear(), "28P01");
+}
+
+#[test]
+fn a_cursor_that_nobody_reads_ends_at_its_timeout() {
+    let cluster = Cluster::start(1);
+    let (mut client, mut watcher) = (Client::ready(&cluster), Client::ready(&cluster));
+    let declare = "BEGIN; SET LOCAL statement_timeout = '2s'; DECLARE c CURSOR FOR SELECT 1";
+    eventually("it is declared in time", || {
+        client.ask("ROLLBACK");
+        client.ask(declare) == "C C N C ZT"
+    });
+    eventually("it no longer runs", || watcher.ask(RUNNING) == "T 1 C Z");
+    assert_eq!(client.ask("FETCH c"), "T 57014 ZE");
+}
+
+#[tokio::test]
+async fn one_token_cannot_take_all_places() {
+    let cluster = Cluster::secure(1);
+    let token = cluster.token("create meter --rights write --tables t");
+    let cursors = String::from_iter((0..16).map(|n| format!("DECLARE c{n} CURSOR FOR SELECT 1;")));
+    let mut sessions = Vec::new();
+    loop {
+        let mut session = Client::secure(&cluster, &token).0;
+        if session.ask(&format!("BEGIN; SET statement_timeout = 0; {cursors}")).contains("53000") {
+            break;
+        }
+        sessions.push(session);
+    }
+    assert_eq!(cluster.rows("SELECT 7").await, json!([[7]]));
+}
+
+#[test]
+fn statements_that_never_wait_stop_for_a_cancel() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    let padded = format!("s\0SET{}jit = off\0\0\0", " ".repeat(500_000));
+    assert_eq!(client.say(b'P', padded).say(b'S', "").hear(), "1 Z");
+    // The first rows are sent at once, and show that the message is under way.
+    let first = "SELECT repeat('x', 100000)";
+    client.say(b'Q', format!("{first}; {}\0", "EXECUTE s;".repeat(1500)));
+    client.socket.peek(&mut [0]).unwrap();
+    let mut heard = Vec::new();
+    std::thread::scope(|scope| {
+        let cancel = [b"\0\0\0\x10\x04\xd2\x16\x2e", &client.key[..]].concat();
+        let mut canceller = Client::new(&cluster);
+        scope.spawn(move || {
+            // By then the first statement has ended, or else the cancel is for that one.
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            canceller.socket.write_all(&cancel).unwrap();
+        });
+        client.socket.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+        heard.extend(client.hear().split(' ').map(String::from));
+    });
+    assert!(heard.ends_with(&["57014".into(), "Z".into()]) && heard.len() < 1000);
+}
+
+#[test]
+fn sessions_share_one_budget_of_memory() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=536870912"]);
+    let message = |kind: &str, body: String| {
+        [kind.as_bytes(), &(body.len() as u32 + 4).to_be_bytes(), body.as_bytes()].concat()
+    };
+    let mut messages = message("P", format!("s\0SELECT '{}'\0\0\0", "x".repeat(1_000_000)));
+    messages.extend((0..16).flat_map(|n| message("B", format!("p{n}\0s\0\0\0\0\0\0\0"))));
+    messages.extend(message("S", String::new()));
+    let mut sessions = Vec::new();
+    let is_refused = (0..8).any(|_| {
+        let session = sessions.push_mut(Client::ready(&cluster));
+        session.ask("BEGIN");
+        // A session that is closed while it is sending may not hear why.
+        session.socket.write_all(&messages).is_err() || !session.hear().ends_with("2 2 ZT")
+    });
+    assert!(sessions.len() > 1);
+    assert!(is_refused, "128 portals of 1 MB are in a budget of 64 MiB");
+    assert_eq!(Client::ready(&cluster).ask("SELECT 7"), "T N 7 C Z");
+}
+
+#[tokio::test]
+async fn slow_readers_of_a_batch_share_one_budget_of_memory() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=536870912"]);
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    let csv = String::from_iter((0..2000).map(|n| format!("{n:020000}\n")));
+    cluster.put(0, 0, &format!("s\n{csv}")).await.unwrap();
+    let fetch = || {
+        let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
+        let head = "accept: text/csv\r\nconnection: close";
+        write!(socket, "GET /v1/tables/t/batches/p/0 HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+        (status_of(&mut socket), socket)
+    };
+    let (status, slow) = fetch();
+    assert_eq!([status, fetch().0], ["200", "429"]);
+    let body = std::io::read_to_string(slow).unwrap();
+    assert!(body.len() > csv.len() && body.ends_with("\r\n0\r\n\r\n"));
+    eventually("its room is free again", || fetch().0 == "200");
+}
