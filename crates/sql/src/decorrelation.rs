@@ -121,7 +121,8 @@ fn with_own_parts_apart(step: LogicalPlan) -> Result<LogicalPlan> {
     }
 }
 
-fn gives_total(mut step: &LogicalPlan) -> bool {
+/// Whether the step gives the one row of an aggregate without keys.
+pub(crate) fn gives_total(mut step: &LogicalPlan) -> bool {
     while matches!(step, LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_)) {
         step = step.inputs()[0];
     }

@@ -54,6 +54,9 @@ fn optimized(session: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> 
 /// DataFusion's rule for `DISTINCT` drops one whose rows it takes to be unique, and miscounts repeated keys.
 fn with_plain_keys(step: LogicalPlan) -> Result<LogicalPlan> {
     match step {
+        LogicalPlan::Distinct(Distinct::All(rows)) if decorrelation::gives_total(&rows) => {
+            Ok(Arc::unwrap_or_clone(rows))
+        }
         LogicalPlan::Distinct(Distinct::All(rows)) if !rows.schema().fields().is_empty() => {
             let keys = columns_of(rows.schema());
             Aggregate::try_new(rows, keys, Vec::new()).map(LogicalPlan::Aggregate)

@@ -7,6 +7,7 @@ PostgreSQL calls that column `id`, and sorts by it.
 
 **Fix.** Columns are named by PostgreSQL's rule, in which the name of a column or a function shows through a cast, a subscript and the
 `ELSE` of a `CASE`.
+So that such a query can still be sorted by the input column, `syntax/sorting.rs` keeps the two names apart below the sort.
 
 **Test.** `script::meaning` in the `queries` suite of `tallyfold-node`.
 

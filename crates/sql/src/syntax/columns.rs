@@ -20,6 +20,11 @@ use super::{
 /// mark and a number, which [`shown_name`] takes off.
 const REPEAT_MARK: char = '\u{1}';
 
+/// Another name for the column at this position, which is shown as the same.
+pub(super) fn marked_name(name: &str, at: usize) -> String {
+    format!("{name}{REPEAT_MARK}{at}")
+}
+
 /// A column's name as the client sees it.
 pub(crate) fn shown_name(name: &str) -> &str {
     name.split(REPEAT_MARK).next().unwrap_or(name)
@@ -46,7 +51,7 @@ pub(crate) fn name_columns(items: &mut [SelectItem], starred: Option<&[String]>)
         };
         let is_starred = !is_named && may_be_starred(&name) && (is_bare || starred.is_some());
         if !taken.insert(name.clone()) || is_starred {
-            name = format!("{name}{REPEAT_MARK}{at}");
+            name = marked_name(&name, at);
         } else if is_bare {
             continue;
         }

@@ -9,7 +9,7 @@ use datafusion::{
     sql::sqlparser::ast::{
         self, ArrayElemTypeDef::SquareBracket, BinaryOperator, CastKind, ExactNumberInfo, Expr,
         FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query, Select, SetExpr,
-        SetOperator, SetQuantifier, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+        TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
     },
 };
 
@@ -28,6 +28,7 @@ const UNMERGEABLE: &str = "bit_and bit_or bit_xor json_agg jsonb_agg any_value f
 const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofday";
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<()> {
+    super::clauses::check(query)?;
     query.visit(&mut Dialect { scope: Scope::new(tables) }).break_value().map_or(Ok(()), Err)
 }
 
@@ -41,7 +42,7 @@ impl VisitorMut for Dialect<'_> {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         flow(super::brackets::merge(query))?;
         self.scope.enter(query);
-        flow(check_query(query))
+        ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
@@ -50,13 +51,10 @@ impl VisitorMut for Dialect<'_> {
         number_sort_keys(query);
         flow(qualify_sort_keys(query, &self.scope))?;
         self.scope.leave(query);
-        ControlFlow::Continue(())
+        flow(super::sorting::free_input_names(query))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        if select.into.is_some() {
-            return ControlFlow::Break(unsupported("SELECT \"INTO\" is not supported"));
-        }
         let starred = self.scope.of_stars(select);
         name_columns(&mut select.projection, starred.as_deref());
         flow(super::keys::spell_out(select))
@@ -64,19 +62,14 @@ impl VisitorMut for Dialect<'_> {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
         flow(select.selection.iter_mut().try_for_each(super::rows::listed_as_exists))?;
-        flow(super::joins::mend(select, &self.scope))?;
-        flow(super::ambiguity::check_select(select, &self.scope))
+        flow(super::ambiguity::check_select(select, &self.scope))?;
+        flow(super::joins::mend(select, &self.scope))
     }
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
-        if let TableFactor::Table { sample: Some(_), .. } = from {
-            return ControlFlow::Break(unsupported("\"TABLESAMPLE\" is not supported"));
-        }
-        if let TableFactor::Table { with_ordinality: true, .. } = from {
-            return ControlFlow::Break(unsupported("WITH \"ORDINALITY\" is not supported"));
-        }
         // The one column of a function is called what the function is.
-        if let TableFactor::Table { args: Some(_), alias: Some(alias), .. } = from
+        if let TableFactor::Table { args: Some(_), alias: Some(alias), .. }
+        | TableFactor::Function { alias: Some(alias), .. } = from
             && alias.columns.is_empty()
         {
             alias
@@ -96,30 +89,6 @@ impl VisitorMut for Dialect<'_> {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         flow(respell(std::mem::replace(expr, Expr::value(Value::Null))).map(|new| *expr = new))
     }
-}
-
-fn check_query(query: &Query) -> Result<()> {
-    if query.with.as_ref().is_some_and(|with| with.recursive) {
-        return Err(unsupported("WITH \"RECURSIVE\" is not supported"));
-    }
-    if !query.locks.is_empty() {
-        let advice = "use BEGIN ISOLATION LEVEL SERIALIZABLE, and try again after 40001";
-        return Err(unsupported(format!("\"FOR\" cannot lock rows here; {advice}")));
-    }
-    let mut bodies = vec![&*query.body];
-    while let Some(body) = bodies.pop() {
-        match body {
-            SetExpr::Select(_) | SetExpr::Query(_) | SetExpr::Values(_) => {}
-            SetExpr::SetOperation { op, set_quantifier: SetQuantifier::All, .. }
-                if *op != SetOperator::Union =>
-            {
-                return Err(unsupported(format!("\"{op}\" ALL is not supported")));
-            }
-            SetExpr::SetOperation { left, right, .. } => bodies.extend([&**left, &**right]),
-            _ => return Err(unsupported("a query may hold only SELECT and VALUES")),
-        }
-    }
-    Ok(())
 }
 
 fn write_out_windows(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) -> Result<()> {
@@ -342,10 +311,6 @@ fn checked(mut function: ast::Function) -> Result<ast::Function> {
     let is_row = |it: &_| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
     if matches!(&function.args, FunctionArguments::List(list) if list.args.iter().any(is_row)) {
         Err(unsupported(format!("\"{name}\" cannot take a table's *; give it a column")))
-    } else if FUNCTIONS.scalars.contains_key(&name)
-        && (function.filter.is_some() || function.over.is_some())
-    {
-        Err(bad_sql(format!("\"{name}\" is not an aggregate or a window function")))
     } else if FUNCTIONS.names().any(|known| known == name) || name == "unnest" {
         Ok(function)
     } else if function.args == FunctionArguments::None {

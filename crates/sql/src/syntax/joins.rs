@@ -3,7 +3,7 @@
 //! DataFusion keeps both sides' columns. A bare name means the left one, and `*` shows that of the
 //! table whose name comes first in the alphabet, in that table's place.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeSet, ops::ControlFlow};
 
 use datafusion::{
     error::Result,
@@ -27,6 +27,10 @@ pub(super) fn mend(select: &mut Select, scope: &Scope) -> Result<()> {
             "the columns of * are not known here: check the tables' names, or list the columns",
         )
     })?;
+    let mut seen = BTreeSet::new();
+    if let Some(twin) = columns.iter().find(|it| !seen.insert((&it.table, &it.name))) {
+        return Err(super::ambiguity::ambiguous(&twin.name));
+    }
     let columns = columns.iter().map(|column| SelectItem::UnnamedExpr(column.reference()));
     select.projection.splice(star..=star, columns);
     Ok(())

@@ -2,6 +2,7 @@
 
 mod ambiguity;
 mod brackets;
+mod clauses;
 mod columns;
 mod dialect;
 mod grouping_sets;
@@ -13,6 +14,7 @@ mod precedence;
 mod print;
 mod rows;
 mod scope;
+mod sorting;
 mod windows;
 
 use std::ops::ControlFlow;

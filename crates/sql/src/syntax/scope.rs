@@ -152,7 +152,12 @@ impl<'a> Scope<'a> {
                 (alias, Some(columns.into_iter().map(|column| column.name).collect()))
             }
             TableFactor::Table { name, alias, args: None, .. } => (alias, self.of_name(name)),
-            TableFactor::Table { alias, .. } | TableFactor::UNNEST { alias, .. } => (alias, None),
+            TableFactor::Table { name, alias: None, .. } => {
+                return Some(vec![Column { table: None, name: parts_of(name).pop()? }]);
+            }
+            TableFactor::Table { alias, .. }
+            | TableFactor::Function { alias, .. }
+            | TableFactor::UNNEST { alias, .. } => (alias, None),
             TableFactor::Derived { subquery, alias, .. } => (alias, self.of_query(subquery)),
             _ => return None,
         };
@@ -228,7 +233,7 @@ fn listed_names(alias: &TableAlias) -> Option<Vec<String>> {
     (!alias.columns.is_empty()).then(|| names.collect())
 }
 
-fn output_name(item: &SelectItem) -> Option<String> {
+pub(super) fn output_name(item: &SelectItem) -> Option<String> {
     match item {
         SelectItem::ExprWithAlias { alias: name, .. }
         | SelectItem::UnnamedExpr(Expr::Identifier(name)) => Some(name_of(name)),

@@ -114,15 +114,20 @@ fn windowed(
     let keys = calls.iter_mut().flat_map(|WindowFunction { params, .. }| {
         params.partition_by.iter_mut().chain(params.order_by.iter_mut().map(|key| &mut key.expr))
     });
-    let input = with_keys(input, keys)?;
-    let name = |at: usize| format!("\0result {at}");
-    columns.extend((0..calls.len()).map(name).map(ident));
-    let calls = calls.into_iter().enumerate().map(|(at, call)| Expr::from(call).alias(name(at)));
-    renamed(
-        columns,
-        Arc::new(LogicalPlan::Window(Window::try_new(calls.collect(), input)?)),
-        &schema,
-    )
+    let mut rows = with_keys(input, keys)?;
+    // The calls of one step must have the same keys, but each has its own copy of a subquery among them.
+    let keys =
+        |call: &WindowFunction| (call.params.partition_by.clone(), call.params.order_by.clone());
+    for sharing in calls.chunk_by(|one, next| keys(one) == keys(next)) {
+        let mut named = Vec::new();
+        for call in sharing {
+            let name = format!("\0result {}", columns.len());
+            named.push(Expr::from(call.clone()).alias(&name));
+            columns.push(ident(name));
+        }
+        rows = Arc::new(LogicalPlan::Window(Window::try_new(named, rows)?));
+    }
+    renamed(columns, rows, &schema)
 }
 
 /// `DISTINCT ON` keeps the rows whose number among those of their key is 1.

@@ -182,7 +182,13 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             LogicalPlan::Join(join).recompute_schema()
         }
         LogicalPlan::Limit(Limit { skip, fetch, input }) => {
-            let count = |rows: Box<Expr>| typer.convert(*rows, &DataType::Int64).map(Box::new);
+            let count = |rows: Box<Expr>| match rows.as_literal() {
+                // Which way its half is rounded depends on whether it stands for a `NUMERIC`.
+                Some(ScalarValue::Float64(Some(rows))) if rows.fract() == 0.5 => {
+                    Err(unsupported("a number of rows must be whole; round it"))
+                }
+                _ => typer.convert(*rows, &DataType::Int64).map(Box::new),
+            };
             let (skip, fetch) = (skip.map(count).transpose()?, fetch.map(count).transpose()?);
             Ok(LogicalPlan::Limit(Limit { skip, fetch, input }))
         }
