@@ -4,6 +4,8 @@ use std::{io::Result, sync::Arc};
 
 use bytes::Bytes;
 
+use crate::Reserve;
+
 /// A node's data folder. Paths are relative to it, with `/` between their parts.
 ///
 /// After a power loss, a file has the bytes that it had at its last [`File::sync`] and perhaps any
@@ -22,8 +24,11 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, path: &str) -> Result<()>;
     /// Makes a folder durable, with the names in it.
     fn sync_folder(&self, folder: &str) -> Result<()>;
-    /// About how much more can be written.
+    /// About how much more can be written, apart from the reserve.
     fn free_bytes(&self) -> Result<u64>;
+    /// Keeps room for some files: to all others the disk is full when only that is left. Other programs
+    /// do not heed this, so it should be called from time to time, and after a write has failed.
+    fn reserve(&self, reserve: Reserve);
 
     /// All of a file.
     fn read(&self, path: &str) -> Result<Bytes> {

@@ -10,6 +10,8 @@ mod disk;
 pub mod job;
 mod local;
 mod memory;
+mod reserve;
+mod room;
 
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
@@ -21,6 +23,7 @@ pub use backlog::{Admitted, Backlog};
 pub use disk::{Disk, File};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
+pub use reserve::Reserve;
 
 /// The most bytes of rows that a job in [`Lane::Brief`] handles.
 const BRIEF_BYTES: usize = 192 << 10;

@@ -2,11 +2,9 @@
 
 use std::{
     collections::BTreeSet,
-    ffi::CString,
     fs,
     io::{ErrorKind, Result},
-    mem::MaybeUninit,
-    os::unix::{ffi::OsStrExt, fs::FileExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -24,8 +22,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Disk, File, Job, Lane, Machine, Uptime,
+    Disk, File, Job, Lane, Machine, Reserve, Uptime,
     job::{MOST_WAITING, Running},
+    room::Room,
 };
 
 /// About a thirtieth of another thread's share of a core.
@@ -46,6 +45,7 @@ static BOOT: LazyLock<String> = LazyLock::new(|| {
 /// A real folder, real threads and the real clock.
 pub struct LocalMachine {
     root: PathBuf,
+    room: Arc<Room>,
     /// The folders to which the whole way from the root is known to be durable. It is held while a
     /// folder is made, so that none is taken for an earlier one of the same name.
     anchored: Mutex<BTreeSet<PathBuf>>,
@@ -76,6 +76,7 @@ impl LocalMachine {
             .build()?;
         let anchored = Mutex::default();
         Ok(Self {
+            room: Arc::new(Room::new(root.clone())),
             root,
             anchored,
             cores,
@@ -86,6 +87,10 @@ impl LocalMachine {
             waiting: Arc::new(Semaphore::new(MOST_WAITING)),
             background: Some(background),
         })
+    }
+
+    fn handle(&self, path: &str, file: fs::File) -> Arc<dyn File> {
+        Arc::new(LocalFile { file, path: path.into(), room: self.room.clone() })
     }
 
     /// Syncs a folder. The first time, it syncs those above it too: whoever made them has not, or may
@@ -198,18 +203,22 @@ impl Machine for LocalMachine {
 
 impl Disk for LocalMachine {
     fn create(&self, path: &str) -> Result<Arc<dyn File>> {
-        let path = self.root.join(path);
-        if let Some(folder) = path.parent().filter(|folder| !folder.is_dir()) {
+        let whole_path = self.root.join(path);
+        if let Some(folder) = whole_path.parent().filter(|folder| !folder.is_dir()) {
             let mut anchored = self.anchored.lock();
             anchored.clear();
             fs::create_dir_all(folder)?;
         }
         let mut options = fs::File::options();
-        Ok(Arc::new(options.read(true).write(true).create(true).truncate(true).open(path)?))
+        Ok(self.handle(
+            path,
+            options.read(true).write(true).create(true).truncate(true).open(whole_path)?,
+        ))
     }
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::options().read(true).write(true).open(self.root.join(path))?))
+        Ok(self
+            .handle(path, fs::File::options().read(true).write(true).open(self.root.join(path))?))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {
@@ -236,43 +245,44 @@ impl Disk for LocalMachine {
         self.sync_with(folder, sync_names)
     }
 
-    // The widths of the fields differ between systems.
-    #[allow(unsafe_code, clippy::unnecessary_cast)]
     fn free_bytes(&self) -> Result<u64> {
-        let root = CString::new(self.root.as_os_str().as_bytes())?;
-        let mut volume = MaybeUninit::<libc::statvfs>::uninit();
-        // SAFETY: the call is given a whole string, and has filled the struct if it returns 0.
-        let volume = unsafe {
-            if libc::statvfs(root.as_ptr(), volume.as_mut_ptr()) != 0 {
-                return Err(std::io::Error::last_os_error());
-            }
-            volume.assume_init()
-        };
-        Ok((volume.f_bavail as u64).saturating_mul(volume.f_frsize as u64))
+        self.room.free_bytes()
+    }
+
+    fn reserve(&self, reserve: Reserve) {
+        self.room.keep(reserve);
     }
 }
 
-impl File for fs::File {
+struct LocalFile {
+    file: fs::File,
+    /// The one that it was opened by.
+    path: String,
+    room: Arc<Room>,
+}
+
+impl File for LocalFile {
     fn size(&self) -> Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.read_exact_at(&mut bytes, offset)?;
+        self.file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes.into())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.write_all_at(bytes, offset)
+        self.room.admit(&self.path, &self.file, offset + bytes.len() as u64)?;
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, length: u64) -> Result<()> {
-        self.set_len(length)
+        self.file.set_len(length)
     }
 
     fn sync(&self) -> Result<()> {
-        self.sync_data()
+        self.file.sync_data()
     }
 }
 
@@ -310,6 +320,19 @@ mod tests {
             assert_eq!(synced(), ["a/b"]);
             machine.remove("a").unwrap();
         }
+    }
+
+    #[test]
+    fn only_the_files_that_a_reserve_is_for_may_grow_into_it() {
+        let root = tempfile::tempdir().unwrap();
+        let machine = LocalMachine::new(&root, 1, 1 << 20).unwrap();
+        let other = machine.create("rows/a").unwrap();
+        other.write_at(0, b"old").unwrap();
+        machine.reserve(Reserve { paths: &["ledger/"], bytes: u64::MAX });
+        assert_eq!(other.write_at(3, b"more").unwrap_err().kind(), ErrorKind::StorageFull);
+        other.write_at(0, b"new").unwrap();
+        machine.replace("ledger/a", b"entries").unwrap();
+        assert_eq!(machine.free_bytes().unwrap(), 0);
     }
 
     #[tokio::test]

@@ -18,6 +18,8 @@ use crate::steward::survey::ProbeLedger;
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 /// A gateway waits for the ledger through an election, and so must its caller.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a request waits for a worker that has just started to hear from the ledger.
+const LAYOUT_WAIT: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const LAST_PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -38,13 +40,13 @@ impl Relay {
     ///
     /// Each gateway is asked once, when those before it have failed or been slow.
     pub async fn call<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
-        self.call_any(&mut self.gateways().into_iter(), request).await
+        self.call_any(&mut self.known_gateways().await.into_iter(), request).await
     }
 
     /// The same for a request that changes something. One gateway may refuse it because another has
     /// carried it out, so a refusal is final only if no other was asked.
     pub(crate) async fn change<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
-        let mut unasked = self.gateways().into_iter();
+        let mut unasked = self.known_gateways().await.into_iter();
         let all = unasked.len();
         let reply = self.call_any(&mut unasked, request).await;
         if all - unasked.len() > 1 { reply.map_err(Error::after_lost_answer) } else { reply }
@@ -86,6 +88,14 @@ impl Relay {
                 return;
             }
         }
+    }
+
+    async fn known_gateways(&self) -> Vec<NodeId> {
+        let changed = self.follower.changed();
+        if self.follower.layout().members.is_empty() {
+            let _ = timeout(LAYOUT_WAIT, changed).await;
+        }
+        self.gateways()
     }
 
     /// The gateways, best first.

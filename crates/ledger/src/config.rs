@@ -26,6 +26,9 @@ pub struct Config {
     pub checkpoint_entries: u64,
     /// Fewer entries are kept if they take more than this, and more than the whole state does.
     pub kept_log_bytes: u64,
+    /// The room on the disk that is kept for the replica, besides twice the size of its index. With none,
+    /// nothing is kept.
+    pub reserved_bytes: Option<u64>,
     /// About how many batches an epoch has. Between a half and one and a half times as many of each
     /// shard's newest batches keep their records in the ledger.
     pub epoch_batches: u64,
@@ -38,6 +41,8 @@ pub struct Config {
 impl Config {
     /// The default for [`Self::tick`].
     pub const USUAL_TICK: Duration = Duration::from_millis(35);
+    /// Enough for [`Self::reserved_bytes`] to hold a checkpoint and the log twice over.
+    pub const USUAL_RESERVED_BYTES: u64 = 16 << 20;
     /// The default for [`Self::epoch_batches`].
     pub const USUAL_EPOCH_BATCHES: u64 = 8192;
     /// The default for [`Self::undrop_grace`].
@@ -54,6 +59,7 @@ impl Config {
             replace_voter_after: Duration::from_secs(60),
             checkpoint_entries: 4096,
             kept_log_bytes: 4 << 20,
+            reserved_bytes: None,
             epoch_batches: Self::USUAL_EPOCH_BATCHES,
             seal_without_after: Duration::from_secs(60),
             undrop_grace: Self::USUAL_UNDROP_GRACE,

@@ -286,7 +286,8 @@ impl Follower {
         let landmark = cluster.witness.seen();
         let follow = Follow { seen, landmark, cursor: cursor.clone(), listed, hold, may_linger };
         let mut was_hurried = false;
-        let limit = REPLY_TIMEOUT + if hold { HOLD } else { Duration::ZERO };
+        // The first poll waits for a read of the newest snapshot.
+        let limit = REPLY_TIMEOUT + if hold || seen.is_none() { HOLD } else { Duration::ZERO };
         let overdue = async {
             let _ = self.0.expected.subscribe().wait_for(|&expected| Some(expected) > seen).await;
             if may_linger {

@@ -662,6 +662,14 @@ async fn stay_a_member(node: Arc<Node>) {
         if !joined || node.life().is_ok_and(|life| !life.is_in_touch()) {
             let outcome = node.cluster.join().await;
             joined = outcome.is_ok();
+            if joined
+                && node.config.seeds.is_empty()
+                && node.state(|state| state.layout.members.len()) > 1
+            {
+                tracing::error!(
+                    "give this node seeds, or it founds another cluster if it loses its disk"
+                );
+            }
             if outcome == Err(given_up(node.config.me.id)) {
                 let seen = node.cluster.witness.seen();
                 node.cluster.stop_as(match node.state(|state| state.eras.find(seen)) {

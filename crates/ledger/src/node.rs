@@ -3,17 +3,18 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::AtomicBool},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tallyfold_host::Host;
+use tallyfold_host::{Host, Reserve};
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
 use tokio::sync::{SetOnce, watch};
 
 use crate::{
     Config, LedgerHead, Outdated, Storage,
     cluster::{Cluster, Message},
-    consensus::{Life, Rivals},
+    consensus::{Life, Rivals, lease},
     feed::Bells,
     rules::{Finding, State},
     storage::{Salvage, View},
@@ -28,6 +29,8 @@ pub(crate) struct Node {
     pub ticks: Ticks,
     pub bells: Bells,
     pub rivals: Rivals,
+    /// That of the running life, or of the next.
+    pub lease: Mutex<Duration>,
     pub leader: watch::Sender<Option<NodeId>>,
     /// Goes back when a new life starts from a checkpoint.
     pub applied: watch::Sender<Snapshot>,
@@ -59,6 +62,7 @@ impl Drop for Living<'_> {
 impl Node {
     pub fn new(config: Config, storage: Storage, cluster: Arc<Cluster>, ticks: Ticks) -> Self {
         Self {
+            lease: Mutex::new(lease::least(&config)),
             config,
             storage,
             host: cluster.host.clone(),
@@ -192,6 +196,16 @@ impl Node {
     pub fn check_memory(&self) -> Result<()> {
         self.dissent.get().cloned().map_or(Ok(()), Err)?;
         self.state(|state| state.eras.check())
+    }
+
+    /// Keeps room on the disk for the ledger, without which nothing could free any.
+    pub async fn reserve_room(&self) {
+        let Some(least_bytes) = self.config.reserved_bytes else { return };
+        let bytes = least_bytes + 2 * self.view().map_or(0, |view| view.index.size_bytes());
+        let disk = self.host.clone();
+        self.host
+            .io(move || disk.reserve(Reserve { paths: &["ledger/", "witness/"], bytes }))
+            .await;
     }
 
     pub async fn reached(&self, snapshot: Snapshot) {

@@ -53,6 +53,7 @@ async fn sweep(node: Arc<Node>) {
     loop {
         sleep(SWEEP_PAUSE).await;
         let (Ok(life), Ok(view)) = (node.life(), node.view()) else { continue };
+        node.reserve_room().await;
         life.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
         if let Some(through) = view.head.state.last_forgotten_predicate() {
             life.erase_log(through).await;

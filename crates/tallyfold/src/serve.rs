@@ -132,6 +132,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ingest.unpacked_bytes = settings.unpacked_bytes();
     config.ingest.delta_contexts_budget_bytes = settings.memory_bytes / 12;
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
+    config.ledger.reserved_bytes = Some(tallyfold_ledger::Config::USUAL_RESERVED_BYTES);
     config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);
     config.ledger.epoch_batches = settings.epoch_batches.get();
     config.ledger.seal_without_after = Duration::from_millis(settings.replace_after_ms);

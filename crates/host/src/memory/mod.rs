@@ -18,7 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
 
-use crate::{Disk, File, Job, Lane, Machine};
+use crate::{Disk, File, Job, Lane, Machine, Reserve};
 pub use volume::DiskImage;
 use volume::{Change, Inode, Volume};
 
@@ -45,6 +45,7 @@ struct State {
     disk_delay: Duration,
     core_delay: Duration,
     capacity_bytes: Option<u64>,
+    reserve: Reserve,
     read_bytes: u64,
     open_files: Vec<Weak<MemoryFile>>,
     syncs_fail: bool,
@@ -68,6 +69,7 @@ impl MemoryMachine {
             disk_delay: Duration::ZERO,
             core_delay: Duration::ZERO,
             capacity_bytes: None,
+            reserve: Reserve::default(),
             read_bytes: 0,
             open_files: Vec::new(),
             syncs_fail: false,
@@ -218,8 +220,8 @@ impl MemoryMachine {
         assert!(cursed.is_none_or(|part| !path.contains(part)), "a panic was asked for at {path}");
     }
 
-    fn handle(&self, inode: Inode) -> Arc<dyn File> {
-        let file = Arc::new(MemoryFile { machine: self.clone(), inode });
+    fn handle(&self, path: &str, inode: Inode) -> Arc<dyn File> {
+        let file = Arc::new(MemoryFile { machine: self.clone(), path: path.into(), inode });
         let open_files = &mut self.state.lock().open_files;
         open_files.retain(|file| file.strong_count() > 0);
         open_files.push(Arc::downgrade(&file));
@@ -266,13 +268,13 @@ impl Disk for MemoryMachine {
     fn create(&self, path: &str) -> Result<Arc<dyn File>> {
         self.check_curse(path);
         let inode = self.step()?.volume.create(path);
-        Ok(self.handle(inode))
+        Ok(self.handle(path, inode))
     }
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>> {
         self.check_curse(path);
         let inode = self.alive()?.volume.open(path)?;
-        Ok(self.handle(inode))
+        Ok(self.handle(path, inode))
     }
 
     fn list(&self, folder: &str) -> Result<Vec<String>> {
@@ -295,8 +297,12 @@ impl Disk for MemoryMachine {
     fn free_bytes(&self) -> Result<u64> {
         const UNBOUNDED_BYTES: u64 = 1 << 40;
         let state = self.alive()?;
-        let free = |all: u64| all.saturating_sub(state.volume.used_bytes());
+        let free = |all: u64| all.saturating_sub(state.volume.used_bytes() + state.reserve.bytes);
         Ok(state.capacity_bytes.map_or(UNBOUNDED_BYTES, free))
+    }
+
+    fn reserve(&self, reserve: Reserve) {
+        self.state.lock().reserve = reserve;
     }
 }
 
@@ -306,6 +312,8 @@ fn io_failure() -> Error {
 
 struct MemoryFile {
     machine: MemoryMachine,
+    /// The one that it was opened by.
+    path: String,
     inode: Inode,
 }
 
@@ -329,7 +337,8 @@ impl File for MemoryFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let state = self.machine.step()?;
-        let free = state.capacity_bytes.map(|all| all.saturating_sub(state.volume.used_bytes()));
+        let taken = || state.volume.used_bytes() + state.reserve.denied_to(&self.path);
+        let free = state.capacity_bytes.map(|all| all.saturating_sub(taken()));
         let mut file = self.inode.lock();
         let room = free.map(|free| (file.seen.len() as u64 + free).saturating_sub(offset) as usize);
         let fits = &bytes[..room.map_or(bytes.len(), |room| room.min(bytes.len()))];

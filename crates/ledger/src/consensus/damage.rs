@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Result};
 use tokio::time::{Instant, sleep};
 
-use super::{Life, LogId, returning::may_forget, standing};
+use super::{Ballot, Life, LogId, returning::may_forget, standing};
 use crate::{
     cluster::message,
     node::Node,
@@ -51,13 +51,28 @@ pub(super) async fn read_disk(
 ) -> Result<(Option<View>, Salvage)> {
     // If nobody has a better index, the next try makes do with this one.
     let skip_index = node.take_index_damage();
-    let (host, path) = (node.host.clone(), folder.to_owned());
-    let read = move || -> Result<_> {
-        let view = if skip_index { None } else { replica.load()? };
-        let applied = view.as_ref().and_then(|view| view.head.applied);
-        Ok((view, Salvage::read(&host, &path, applied)?))
+    let read = || {
+        let (host, path, replica) = (node.host.clone(), folder.to_owned(), replica.clone());
+        node.host.io(move || -> Result<_> {
+            let view = if skip_index { None } else { replica.load()? };
+            let applied = view.as_ref().and_then(|view| view.head.applied);
+            Ok((view, Salvage::read(&host, &path, applied)?))
+        })
     };
-    let (view, mut salvage) = node.host.io(read).await?;
+    let (view, mut salvage) = match read().await {
+        Err(error) if error.code == Code::Disk => {
+            node.fail(error);
+            sleep(PATIENCE).await;
+            match read().await {
+                Err(error) if error.code == Code::Disk && others_have_all(node).await => {
+                    tracing::warn!(%error, "the ledger on disk cannot be read, and will be fetched again");
+                    Default::default()
+                }
+                outcome => outcome?,
+            }
+        }
+        outcome => outcome?,
+    };
     if salvage.missing().is_some() {
         *node.damaged_log.lock() = Some(Arc::new(salvage.clone()));
         view.iter().for_each(|view| node.cluster.learn(&view.head.state.layout));
@@ -83,6 +98,14 @@ pub(super) async fn read_disk(
         }
     }
     Ok((view, salvage))
+}
+
+/// Whether the other voters have all that was committed, whatever this replica's log may have.
+async fn others_have_all(node: &Node) -> bool {
+    node.cluster.ask_seeds().await;
+    let me = node.config.me.id;
+    let beyond_any = LogId::new(Ballot { term: u64::MAX, node_id: me }, 0);
+    may_forget(Some(beyond_any), me, &standing::reports_of_others(node).await)
 }
 
 async fn recall(node: &Node, last: LogId) -> Option<Run> {

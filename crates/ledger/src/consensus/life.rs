@@ -28,6 +28,7 @@ use super::{
     failover::{FailureDetector, watch_over_leaders},
     incarnation::Incarnations,
     inquiry::inquire_when_elected,
+    lease::outgrown,
     machine::Machine,
     peers::Peers,
     runtime::OnHost,
@@ -44,8 +45,6 @@ use crate::{
 };
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
-/// After so many heartbeats' silence a leader is no longer trusted, by itself or by others.
-const LEASE_BEATS: u32 = 5;
 
 pub(crate) struct Life {
     pub raft: Raft,
@@ -54,7 +53,7 @@ pub(crate) struct Life {
     pub(super) standing: Mutex<Standing>,
     pub(super) transfers: Transfers,
     pub(super) detector: FailureDetector,
-    pub(super) lease: Duration,
+    pub lease: Duration,
     /// What it puts before its commands, if it comes to lead.
     pub era: Era,
     /// The last ballot under which it has led and made its inquiry.
@@ -146,6 +145,7 @@ pub(crate) async fn found(node: &Node, cluster: ClusterId, layout: Layout) -> Re
 pub(crate) async fn live(node: Arc<Node>) {
     let folder = node.cluster.find().await.folder();
     loop {
+        node.reserve_room().await;
         let replica =
             Arc::new(Replica::new(node.host.clone(), node.storage.clone(), folder.clone()));
         let life = one_life(&node, &folder, replica.clone());
@@ -164,6 +164,11 @@ pub(crate) async fn live(node: Arc<Node>) {
 
 async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Result<Infallible> {
     let (view, salvage) = read_disk(node, folder, replica.clone()).await?;
+    if view.is_none() && salvage.true_end().is_none() && node.cluster.seeds.is_empty() {
+        tracing::error!(
+            "{folder} is missing or empty: put it back, or give this node seeds that have it"
+        );
+    }
     let (host, path, fresh) = (node.host.clone(), folder.to_owned(), replica.clone());
     let start_afresh = move || -> Result<_> {
         let view = view.map_or_else(|| fresh.empty_view(), Ok)?;
@@ -183,7 +188,9 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         view: view.clone(),
         watchdog: log.watchdog.clone(),
     };
-    let (peers, config) = (Peers::new(node.clone(), log.clone()), raft_config(&node.config)?);
+    let lease = *node.lease.lock();
+    let (peers, config) =
+        (Peers::new(node.clone(), log.clone()), raft_config(&node.config, lease)?);
     let raft = Raft::build(node.config.me.id, config, peers, log.clone(), machine).await;
     let life = Arc::new(Life {
         raft: raft.map_err(unavailable)?,
@@ -192,7 +199,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         standing: Mutex::new(Standing::Suspect),
         transfers: Transfers::default(),
         detector: FailureDetector::default(),
-        lease: node.config.heartbeat * LEASE_BEATS,
+        lease,
         is_rotten: AtomicBool::new(false),
         has_missed_seeds: AtomicBool::new(false),
         era: Era::drawn(node.host.random()),
@@ -213,6 +220,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         error = node.interrupted() => Err(error),
         error = give_way_to_twin(node, &life) => Err(error),
         never = life.incarnations.keep_saved() => never,
+        error = outgrown(node, &life) => Err(error),
         ended = scrub(node, &life) => ended,
         ended = watch_leader(node, &life) => ended,
         ended = take_part => ended,
@@ -241,13 +249,13 @@ async fn watch_leader(node: &Node, life: &Life) -> Result<()> {
     }
 }
 
-fn raft_config(config: &Config) -> Result<Arc<openraft::Config>> {
+fn raft_config(config: &Config, lease: Duration) -> Result<Arc<openraft::Config>> {
     let beat_ms = config.heartbeat.as_millis() as u64;
-    let lease_ms = beat_ms * u64::from(LEASE_BEATS);
+    let lease_ms = lease.as_millis() as u64;
     let raft = openraft::Config {
         heartbeat_interval: beat_ms,
         heartbeat_min_interval: Some(config.heartbeat_skipped_within().as_millis() as u64),
-        election_timeout_min: beat_ms * 2,
+        election_timeout_min: lease_ms * 2 / 5,
         election_timeout_max: lease_ms,
         enable_elect: false,
         enable_pre_vote: Some(true),

@@ -3,13 +3,14 @@
 //! `life` starts and restarts a replica; `returning` says when a restarted one may be believed, and
 //! `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to the network
 //! and to storage; `voters` changes who votes, and `succession` who leads; `failover` replaces a
-//! leader that is lost; `damage` finds and mends rot; `incarnation` tells a replica from its twin; and
+//! leader that is lost, and `lease` says how soon; `damage` finds and mends rot; `incarnation` tells a replica from its twin; and
 //! `inquiry` has a new leader ask whether the ledger has forgotten anything.
 
 mod damage;
 mod failover;
 mod incarnation;
 mod inquiry;
+pub(crate) mod lease;
 mod life;
 mod machine;
 mod peers;

@@ -182,8 +182,8 @@ impl Peer {
             _ => 0,
         });
         let for_size = Duration::from_millis((sizes.sum::<usize>() / SLOWEST_BYTES_PER_MS) as u64);
-        let beats = if request.entries.is_empty() { 4 } else { 10 };
-        let limit = node.config.heartbeat * beats + for_size;
+        let lease = *node.lease.lock();
+        let limit = if request.entries.is_empty() { lease * 4 / 5 } else { 2 * lease + for_size };
 
         let (start, has_entries) = (Instant::now(), !request.entries.is_empty());
         let synced = || async { timeout(limit, log.synced(last)).await.map_err(unavailable) };

@@ -25,13 +25,14 @@ use crate::{
     node::Node,
 };
 
-/// Long enough for a raised ballot to be synced.
-const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long the rest are waited for, once enough have answered to disturb the cluster by.
-const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 const PAUSE_MS: u64 = 100;
 /// The log that set the floor may never be committed, so a replica that stays below it asks again.
 const REPOLL_AFTER: Duration = Duration::from_secs(1);
+
+/// Long enough for a raised ballot to be synced.
+fn poll_timeout(node: &Node) -> Duration {
+    2 * *node.lease.lock()
+}
 
 /// How far a replica may be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,7 +145,7 @@ pub(super) fn serve(node: &Arc<Node>) {
 pub(super) async fn reports_of_others(node: &Node) -> BTreeMap<NodeId, Report> {
     let ask = |other| async move {
         let Polled { report, replicas, .. } =
-            node.cluster.call(other, Poll::default(), POLL_TIMEOUT).await.ok()?;
+            node.cluster.call(other, Poll::default(), poll_timeout(node)).await.ok()?;
         node.cluster.hear_of(&replicas);
         Some((other, report))
     };
@@ -223,13 +224,13 @@ async fn has_heard_seeds_if_alone(node: &Node, life: &Life) -> Result<bool> {
     // Some(true) if the seed knows of nothing later.
     let ask = async |seed: &String| match node
         .cluster
-        .call_address(seed, Poll::default(), POLL_TIMEOUT)
+        .call_address(seed, Poll::default(), poll_timeout(node))
         .await
     {
         Ok(Polled { report, .. }) => Some(report.last <= own.last || report.voters == alone),
         Err(error) if error.code == Code::AlreadyExists => Some(true),
         Err(_) => {
-            let card = node.cluster.net.call_address(seed, &Hello(None), POLL_TIMEOUT).await;
+            let card = node.cluster.net.call_address(seed, &Hello(None), poll_timeout(node)).await;
             matches!(card, Ok(None)).then_some(true)
         }
     };
@@ -257,7 +258,7 @@ pub(super) async fn give_way_to_twin(node: &Node, life: &Life) -> Error {
         life.incarnations.superseded().await;
     }
     let Member { id, peer, .. } = &node.config.me;
-    match node.cluster.call_address(peer, Poll::default(), POLL_TIMEOUT).await {
+    match node.cluster.call_address(peer, Poll::default(), poll_timeout(node)).await {
         Ok(there) if there.incarnation != life.incarnations.own() => {
             Error::new(Code::AlreadyExists, format!("another process runs as {id} at {peer}"))
         }
@@ -275,14 +276,14 @@ async fn poll(node: &Node, life: &Life, raise: Option<Ballot>) -> Verdict {
         (
             to,
             node.cluster
-                .call(to, Poll { raise, claim: Some(life.incarnations.own()) }, POLL_TIMEOUT)
+                .call(to, Poll { raise, claim: Some(life.incarnations.own()) }, poll_timeout(node))
                 .await,
         )
     };
     let mut answers: FuturesUnordered<_> = replicas.into_iter().map(ask).collect();
 
     let (mut reports, mut verdict) = (BTreeMap::new(), Verdict::Wait);
-    let mut deadline = Instant::now() + POLL_TIMEOUT;
+    let mut deadline = Instant::now() + poll_timeout(node);
     while let Ok(Some((from, answer))) = timeout_at(deadline, answers.next()).await {
         let Ok(Polled { report, replicas, incarnation, known }) = answer else { continue };
         node.cluster.hear_of(&replicas);
@@ -303,7 +304,8 @@ async fn poll(node: &Node, life: &Life, raise: Option<Ballot>) -> Verdict {
         verdict = if reports.contains_key(&me.id) { judge(me.id, &reports) } else { Verdict::Wait };
         match verdict {
             Verdict::Wait => {}
-            Verdict::Raise(_) => deadline = deadline.min(Instant::now() + STRAGGLER_WAIT),
+            // Enough have answered to disturb the cluster by, so the rest get only a moment more.
+            Verdict::Raise(_) => deadline = deadline.min(Instant::now() + life.lease / 5),
             // Any of the rest may know that it is alone no longer.
             Verdict::Return { .. } if is_alone(me.id, &reports) => {}
             Verdict::Return { .. } => break,

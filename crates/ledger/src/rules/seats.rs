@@ -2,7 +2,8 @@
 //!
 //! There are as many seats as nodes with the role `ledger`, up to six, and a seat that falls free
 //! is filled by any replica that is up to date. Seats are spread over sites, and a dead voter's
-//! never moves to a site that would then have too many: a site that is down will come back.
+//! moves to a site that would then have too many only if no other voter could restart meanwhile: a site
+//! that is down will come back.
 //!
 //! With replicas in three sites, no site keeps half the seats: they move, or stay empty.
 //! Four never vote. Two of them would share one of three sites, and losing it would lose the quorum.
@@ -85,7 +86,17 @@ pub(crate) fn choose_voters(
     // one of the last few waits for its heir.
     let current = voters.iter().filter(|&&voter| health(voter) == Health::Current).count();
     let fewest = FEWEST_SAFE_SEATS.min(now.len()).min(staying().count());
-    if current > voters.len() / 2 && voters.len() >= fewest { voters } else { now.clone() }
+    if current <= voters.len() / 2 || voters.len() < fewest {
+        voters = now.clone();
+    }
+
+    // A voter that restarts must hear from half of all. Where only the dead could make up that number,
+    // they stand by until they are back. The rest could not spare one more before, either.
+    let mut living = voters.clone();
+    living.retain(|&voter| health(voter) != Health::Dead);
+    let are_current = living.iter().all(|&voter| health(voter) == Health::Current);
+    let are_bare_majority = 2 * living.len() == voters.len() + 1;
+    if voters == *now && are_current && are_bare_majority { living } else { voters }
 }
 
 /// Whether the seats are as they should be, given which replicas are up.

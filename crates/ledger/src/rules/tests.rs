@@ -345,7 +345,12 @@ fn four_voters_become_three_and_stay_so() {
     };
     assert_eq!(choose(&[0, 1, 2, 3], 0, Health::Lagging), [1, 2, 3]);
     assert_eq!(choose(&[1, 2, 3], 3, Health::Lagging), [1, 2, 3]);
-    assert_eq!(choose(&[1, 2, 3], 1, Health::Dead), [1, 2, 3]);
+    assert_eq!(choose(&[1, 2, 3], 1, Health::Lagging), [1, 2, 3]);
+    // The seat of a site that is down is only lent.
+    assert_eq!(choose(&[1, 2, 3], 1, Health::Dead), [2, 3]);
+    assert_eq!(choose(&[2, 3], 1, Health::Dead), [0, 2, 3]);
+    assert_eq!(choose(&[2, 3], 1, Health::Current), [1, 2, 3]);
+    assert_eq!(choose(&[0, 2, 3], 1, Health::Current), [0, 1, 2]);
     assert_eq!(choose(&[1, 2, 3], 3, Health::Dead), [0, 1, 2]);
 }
 

@@ -1,6 +1,6 @@
 //! Files of the ledger that rot, are cut or hang, on several voters at once.
 
-use tallyfold_host::DiskImage;
+use tallyfold_host::{Disk, DiskImage};
 use tallyfold_ledger::Commit;
 use tallyfold_model::BatchId;
 use tokio::time::sleep;
@@ -109,4 +109,30 @@ async fn a_leader_whose_disk_hangs_is_replaced_and_is_not_caught_up() {
     cluster.save(other, 0..5).await;
     assert!(!cluster.ledger(leader).is_caught_up());
     cluster.check([other]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_rows_have_filled_still_have_room_for_the_ledger() {
+    let mut cluster = Cluster::new(6, 3, 3, |config| config.reserved_bytes = Some(100_000)).await;
+    for Node { machine, .. } in cluster.nodes.values() {
+        machine.set_capacity(Some(1 << 20));
+        machine.create("shards/rows").unwrap().write_at(0, &vec![0; 1 << 20]).unwrap_err();
+    }
+    cluster.save(0, 0..10).await;
+    for i in 0..3 {
+        cluster.restart(i).await;
+    }
+    cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_whose_log_stays_unreadable_fetches_it_again() {
+    let mut cluster = Cluster::new(7, 3, 3, |_| {}).await;
+    cluster.save(0, 0..10).await;
+    let disk = cluster.nodes[&2].machine.image();
+    let log = disk.files.keys().find(|path| path.contains("/log/")).unwrap();
+    cluster.nodes[&2].machine.fail_reads(Some(log));
+    cluster.restart(2).await;
+    cluster.settle().await;
+    cluster.check([2]).await;
 }

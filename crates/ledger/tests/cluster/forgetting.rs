@@ -1,11 +1,12 @@
 //! Ledgers that have forgotten what they confirmed, and the nodes that remember it.
 
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_host::DiskImage;
 use tallyfold_ledger::{Config, Cursor, Ledger, Outdated};
 use tallyfold_model::{Code, NodeId, PartitionId};
 use tokio::time::{sleep, timeout};
 
-use crate::{damage::log_of, feed::step, harness::*};
+use crate::{damage::log_of, faults::short_log, feed::step, harness::*};
 
 /// Checks that a replica gives no snapshot, and says why.
 async fn has_stopped(ledger: Ledger) {
@@ -186,4 +187,44 @@ async fn a_voter_whose_place_another_process_has_taken_confirms_nothing() {
     assert!(soon(former.ledger.refused()).await.message.contains("another process runs as"));
     cluster.save(TWIN, 5..10).await;
     cluster.check([TWIN, (leader + 1) % 3]).await;
+}
+
+/// Any of the voters go back to older disks, lose their ledgers or have bits flipped in them, all at
+/// once. One node that saw everything keeps its witness.
+async fn amnesia(seed: u64) {
+    let mut chance = SmallRng::seed_from_u64(seed);
+    let voters = [1, 3, 3, 5][seed as usize % 4];
+    let tune = [short_log, |_: &mut Config| {}][seed as usize / 4 % 2];
+    let mut cluster = Cluster::new(seed, voters + 1, voters, tune).await;
+    let mut images = Vec::new();
+    for round in 0..3 {
+        images.push(Vec::from_iter((0..voters).map(|i| cluster.nodes[&i].machine.image())));
+        cluster.save(0, round * 10..round * 10 + 10).await;
+    }
+    follow(&cluster, voters).await;
+    (0..=voters).for_each(|i| cluster.kill(i));
+    let mut harmed = 0;
+    for i in 0..voters {
+        let machine = &cluster.nodes[&i].machine;
+        let fate = chance.random_range(0..6);
+        harmed += u32::from(fate < 5);
+        (0..3 * u32::from(fate == 4)).for_each(|_| drop(machine.flip_bit("ledger/")));
+        let mut disk =
+            images.get(fate).map_or_else(|| machine.image(), |old| old[i as usize].clone());
+        disk.files.retain(|path, _| fate != 3 || !path.starts_with("ledger/"));
+        cluster.restart_from(i, disk).await;
+    }
+    cluster.restart(voters).await;
+
+    for ledger in cluster.ledgers() {
+        match timeout(ms(30_000), ledger.newest()).await {
+            Ok(Ok(_)) => check(ledger, &cluster.acknowledged).await,
+            refusal => assert!(harmed > voters.min(2) - 1, "seed {seed}: {refusal:?}"),
+        }
+    }
+}
+
+#[test]
+fn whatever_the_voters_forget_together_no_snapshot_lacks_an_acknowledged_batch() {
+    for_seeds(amnesia);
 }

@@ -33,6 +33,17 @@ pub async fn never<T: std::fmt::Debug>(work: impl Future<Output = T>) {
     timeout(ms(10_000), work).await.expect_err("it should have waited");
 }
 
+/// Tells a story once for each of the seeds in `LEDGER_SEEDS`, each time in a runtime of its own.
+pub fn for_seeds(story: impl AsyncFn(u64)) {
+    let seeds = std::env::var("LEDGER_SEEDS").unwrap_or("0..12".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(story(seed));
+    }
+}
+
 /// Node `i` of a cluster in three sites, where the first three are gateways.
 pub fn member(i: u32, voters: u32) -> Member {
     let roles = Roles { ledger: i < voters, gateway: i < 3, worker: true };

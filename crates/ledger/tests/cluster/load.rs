@@ -181,13 +181,7 @@ async fn storm(seed: u64) {
 
 #[test]
 fn no_acknowledged_batch_is_lost_moved_or_doubled_in_a_storm() {
-    let seeds = std::env::var("LEDGER_SEEDS").unwrap_or("0..12".into());
-    let (first, end) = seeds.split_once("..").unwrap();
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
-        println!("seed {seed}");
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_time().start_paused(true).build().unwrap().block_on(storm(seed));
-    }
+    for_seeds(storm);
 }
 
 #[tokio::test(start_paused = true)]

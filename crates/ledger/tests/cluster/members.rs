@@ -169,3 +169,15 @@ async fn a_copy_of_a_folder_cannot_take_the_place_of_a_node_that_is_running() {
     cluster.save(2, 0..5).await;
     cluster.check(0..3).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn with_one_of_three_voters_long_dead_another_may_restart() {
+    let mut cluster = Cluster::new(11, 3, 3, |config| config.replace_voter_after = ms(3000)).await;
+    cluster.kill(2);
+    cluster.save(0, 0..5).await;
+    tokio::time::sleep(ms(10_000)).await;
+    cluster.restart_from(1, Default::default()).await;
+    cluster.check(0..2).await;
+    cluster.restart(2).await;
+    until(|| cluster.ledger(0).voters() == ids([0, 1, 2])).await;
+}

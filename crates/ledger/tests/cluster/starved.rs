@@ -59,3 +59,23 @@ async fn a_slow_election_ends_and_is_not_taken_for_a_cut() {
         assert!((ms(4000)..ms(4100)).contains(&start.elapsed()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_links_make_the_ledger_slow_and_no_worse() {
+    for (seed, one_way) in [(0, 300), (1, 300), (2, 600)] {
+        let mut cluster = Cluster::new(seed, 3, 3, |_| {}).await;
+        let delay = ms(one_way)..=ms(one_way);
+        cluster.network.set_weather(Weather { delay, ..Weather::default() });
+        sleep(ms(10_000)).await;
+        cluster.save(1, 0..5).await;
+        for i in 0..3 {
+            cluster.restart(i).await;
+        }
+        sleep(ms(10_000)).await;
+        cluster.save(2, 5..10).await;
+        let elections = cluster.ledger(0).elections();
+        sleep(ms(60_000)).await;
+        cluster.check(0..3).await;
+        assert_eq!(cluster.ledger(0).elections(), elections, "seed {seed}");
+    }
+}

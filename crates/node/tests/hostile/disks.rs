@@ -13,7 +13,10 @@ use crate::{
 };
 
 /// Changes one of a file's frames. Each is a length, its checksum, the body's checksum and the body.
-fn forge(mut file: &[u8], mutator: &mut Mutator) -> Vec<u8> {
+/// The checksums of the log are mixed with the salt that ends its name.
+fn forge(path: &str, mut file: &[u8], mutator: &mut Mutator) -> Vec<u8> {
+    let salt = path.split_once("/log/").and_then(|(_, name)| name.split_once('-'));
+    let salt = salt.map_or(0, |(_, salt)| u64::from_str_radix(salt, 16).unwrap());
     let mut bodies = Vec::new();
     while let Some(&length) = file.first_chunk() {
         let body;
@@ -24,7 +27,8 @@ fn forge(mut file: &[u8], mutator: &mut Mutator) -> Vec<u8> {
     bodies[victim] = mutator.bytes(&bodies[victim]);
     let seal = |body: &Vec<u8>| {
         let length = (body.len() as u32).to_le_bytes();
-        [&length[..], &crc32c(&length).to_le_bytes(), &crc32c(body).to_le_bytes(), body].concat()
+        let sums = (u64::from(crc32c(body)) << 32 | u64::from(crc32c(&length))) ^ salt;
+        [&length[..], &sums.to_le_bytes(), body].concat()
     };
     bodies.iter().flat_map(seal).collect()
 }
@@ -38,7 +42,7 @@ fn a_node_starts_from_a_forged_log_ballot_checkpoint_index_or_card() {
     let files: Vec<_> = files.collect();
     for_cases(24, MOST_BYTES, |mut mutator| {
         let (mut disks, &(path, file)) = (sound.clone(), mutator.pick(&files));
-        disks[0].files.insert(path.clone(), forge(file, &mut mutator));
+        disks[0].files.insert(path.clone(), forge(path, file, &mut mutator));
         let life = async { Cluster::on(disks).await?.work().await };
         excusing(is_in_raft, || runtime().block_on(life)).ok();
     });

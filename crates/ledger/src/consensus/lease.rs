@@ -1,0 +1,75 @@
+//! Fits the lease to the links between the voters.
+//!
+//! A leader hears from each follower once in a round trip, of a heartbeat that is a round trip old, so
+//! under a lease of less than two nobody can lead. Raft's timeouts are fixed for a life, and so a life
+//! whose lease is far off ends. That happens only while enough voters answer for it to return.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use tallyfold_model::{Error, NodeId};
+use tokio::time::{Instant, sleep};
+
+use super::Life;
+use crate::{Config, cluster::Hello, node::Node};
+
+/// After so many heartbeats' silence a leader is no longer trusted, by itself or by others.
+const LEAST_BEATS: u32 = 5;
+const LONGEST: Duration = Duration::from_secs(8);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The quickest of so many round trips counts, so that a stall is not taken for distance.
+const TRIES: usize = 5;
+
+/// The lease that a node starts with.
+pub(crate) fn least(config: &Config) -> Duration {
+    config.heartbeat * LEAST_BEATS
+}
+
+/// Returns once this life should make way for one with another lease.
+pub(super) async fn outgrown(node: &Node, life: &Life) -> Error {
+    let least = least(&node.config);
+    loop {
+        let ballot = life.log.ballot();
+        sleep(LOOK_EVERY).await;
+        if life.lease == least && life.is_in_touch() && life.log.ballot() == ballot {
+            continue;
+        }
+        let Some(round_trip) = round_trip(node, life).await else { continue };
+        let fitting = (4 * round_trip).clamp(least, LONGEST);
+        let is_short = 5 * round_trip > 2 * life.lease;
+        let is_long = 8 * round_trip < life.lease && life.is_sound() && life.is_in_touch();
+        if (is_short || is_long) && fitting != life.lease {
+            *node.lease.lock() = fitting;
+            let _ = super::step_down(node, life).await;
+            return Error::unavailable(format!(
+                "round trips between voters now take {round_trip:?}"
+            ));
+        }
+    }
+}
+
+/// How soon as many voters answer as a replica must hear when it returns, if so many do.
+async fn round_trip(node: &Node, life: &Life) -> Option<Duration> {
+    let voters = Vec::from_iter(life.raft.metrics().borrow_watched().membership_config.voter_ids());
+    let mut others = node.cluster.other_replicas();
+    others.retain(|other| voters.is_empty() || voters.contains(other));
+    let needed = voters.len().div_ceil(2).max(1).min(others.len());
+    let times = join_all(others.into_iter().map(|other| quickest_answer(node, other))).await;
+    let mut times = Vec::from_iter(times.into_iter().flatten());
+    times.sort_unstable();
+    times.get(needed.checked_sub(1)?).copied()
+}
+
+async fn quickest_answer(node: &Node, voter: NodeId) -> Option<Duration> {
+    let mut quickest = Duration::MAX;
+    for _ in 0..TRIES {
+        let sent = Instant::now();
+        node.cluster.net.call(voter, &Hello(None), LONGEST / 2).await.ok()?;
+        quickest = quickest.min(sent.elapsed());
+        if quickest < node.config.heartbeat {
+            break;
+        }
+    }
+    Some(quickest)
+}
