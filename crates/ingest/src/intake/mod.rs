@@ -274,11 +274,15 @@ impl Intake {
                 }
             }
         }
-        // A producer that is told to split a saved batch would save its rows twice.
-        let taken = format!(
-            "batch {batch} is already saved, and this body is too large to compare with it"
-        );
-        Err(if is_too_large { Error::new(Code::Conflict, taken) } else { refusal })
+        Err(if is_too_large { too_large_to_compare(batch) } else { refusal })
+    }
+
+    /// Fails with `Conflict` if a body that is too large to be read is sent under a saved identity.
+    pub async fn require_unsaved(&self, table: &str, batch: &BatchId) -> Result<()> {
+        let ledger = &self.0.ledger;
+        ledger.newest().await?;
+        let Ok(table) = ledger.catalog().table(table).map(|table| table.id) else { return Ok(()) };
+        ledger.find(table, batch).await?.map_or(Ok(()), |_| Err(too_large_to_compare(batch)))
     }
 
     async fn save_as_named(
@@ -333,4 +337,11 @@ impl Intake {
 
 fn conflict(batch: &BatchId) -> Error {
     Error::new(Code::Conflict, format!("batch {batch} is already saved, with other rows"))
+}
+
+/// A producer that is told to split a saved batch would save its rows twice.
+fn too_large_to_compare(batch: &BatchId) -> Error {
+    let message =
+        format!("batch {batch} is already saved, and this body is too large to compare with it");
+    Error::new(Code::Conflict, message)
 }

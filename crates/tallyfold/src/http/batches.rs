@@ -81,8 +81,13 @@ pub async fn save(
         Ok(understood) => understood,
         Err(why) => return Err(body::decline(request, why).await),
     };
-    let upload = app.uploads.batch(request).await?;
     let batch = BatchId { producer: producer.clone(), seq };
+    let upload = app.uploads.batch(request).await;
+    // It may have been saved through a node with a higher limit.
+    if upload.as_ref().is_err_and(|error| error.code == Code::TooLarge) {
+        within(TIMEOUT, Error::NO_LEDGER, intake.require_unsaved(&table, &batch)).await?;
+    }
+    let upload = upload?;
     let saving = intake.save_in_version(
         &table,
         version.as_deref(),

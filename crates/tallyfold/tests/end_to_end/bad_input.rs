@@ -130,3 +130,13 @@ fn an_upload_that_trickles_gives_its_room_to_others() {
         raw(gateway, &format!("{put}content-length: 2\r\n\r\nid"), false).0 == 404
     });
 }
+
+#[tokio::test]
+async fn a_body_that_is_too_large_is_not_to_be_split_if_its_identity_is_saved() {
+    let cluster = Cluster::with_settings(1, &["max_batch_bytes=1000"]);
+    cluster.ask("CREATE TABLE t (id INT)").await;
+    cluster.put(0, 0, "id\n1").await.unwrap();
+    let padded = format!("id\n{}1", " ".repeat(1000));
+    assert_eq!(refusal(cluster.put(0, 0, &padded).await).status, 409);
+    assert_eq!(refusal(cluster.put(0, 1, &padded).await).status, 413);
+}
