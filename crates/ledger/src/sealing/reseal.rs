@@ -15,7 +15,7 @@ use super::{
     Inventory,
     losses::{Inventories, Listing},
     manifest,
-    messages::{ReadManifestFile, TIMEOUT},
+    messages::{ReadManifest, ReadManifestFile, TIMEOUT},
 };
 use crate::{
     Epoch,
@@ -71,6 +71,36 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Has the ledger keep the manifests of the tombstones that format 3 has sealed, since no store
+    /// lists those. It fails unless the ledger then has them all.
+    pub(super) async fn keep_sealed_tombstones(&self) -> Result<()> {
+        let view = self.view()?;
+        let state = &view.head.state;
+        let shards = state.layout.partitions.keys().flat_map(|&it| state.seals_in(it));
+        let shards = Vec::from_iter(shards.filter(|(shard, _)| shard.table.is_of_tombstones()));
+        let mut outcome = Ok(());
+        for (shard, seals) in shards {
+            let epochs =
+                view.with_manifests(shard, view.epochs(shard, Span::through(seals.sealed)));
+            for epoch in epochs.collect::<Result<Vec<_>>>()? {
+                if view.resealing(shard, epoch.span.through)?.is_some() {
+                    continue;
+                }
+                let holders = self.cluster.holders(&state.layout, shard);
+                let read = ReadManifest(shard, (&epoch).into());
+                match self.cluster.fetch_manifest(holders, read, epoch).await {
+                    Ok((manifest, _)) => {
+                        self.submit(vec![Command::Reseal(Resealing { shard, epoch, manifest })])
+                            .await?;
+                        tracing::info!(%shard, span = %epoch.span, "the ledger keeps these retractions");
+                    }
+                    Err(error) => outcome = Err(error),
+                }
+            }
+        }
+        outcome
     }
 
     /// An epoch's entries, if the bits that most of the holders' files agree on have its digest.

@@ -1,8 +1,10 @@
 //! `COMMIT`: the one moment at which a transaction can take effect.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
 use tallyfold_ledger::Staged;
-use tallyfold_model::{Code, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Result, Snapshot};
 use tallyfold_query::{Question, authorize_step, check_renames};
 
 use super::{PendingRows, Writes};
@@ -12,6 +14,7 @@ impl Front {
     /// Commits a transaction, with a question's rights and timeout. After `InDoubt` it may yet take
     /// effect, as a whole. After any other error it never will.
     pub async fn commit(&self, mut writes: Writes, question: &Question) -> Result<Snapshot> {
+        writes.guard_replaced_tables(self.ledger.catalog())?;
         let steps = writes.steps.steps();
         steps.iter().try_for_each(|step| authorize_step(&question.rights, step))?;
         let deadline = question.deadline();
@@ -55,6 +58,25 @@ impl PendingRows {
 }
 
 impl Writes {
+    /// To drop a table and give its name to another is like a `TRUNCATE`: it must not take the batches
+    /// that were confirmed under that name after its statement had answered.
+    fn guard_replaced_tables(&mut self, committed: Arc<Catalog>) -> Result<()> {
+        if self.claimed.is_empty() {
+            return Ok(());
+        }
+        let after = self.steps.applied_to(committed.clone())?;
+        for table in committed.visible_tables() {
+            let is_dropped = !after.tables.get(&table.id).is_some_and(|it| it.is_visible());
+            if let Some(&since) = self.claimed.get(&table.id)
+                && is_dropped
+                && after.table(&table.spec.name).is_ok()
+            {
+                self.steps.require_unchanged(table, since)?;
+            }
+        }
+        Ok(())
+    }
+
     fn staged(&self) -> Staged {
         let ids = self.rows.iter().map(|(&known_as, rows)| (known_as, rows.table.id));
         let batches = self.rows.values().flat_map(|rows| &rows.staged);

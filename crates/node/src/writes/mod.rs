@@ -20,7 +20,7 @@ use std::{
 };
 
 use tallyfold_ingest::StagedBatch;
-use tallyfold_ledger::Transaction;
+use tallyfold_ledger::{AlterTable, Step, Transaction};
 use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId};
 use tallyfold_query::{Answer, Question};
 use tokio::time::Instant;
@@ -39,6 +39,8 @@ pub struct Writes {
     steps: Transaction,
     /// By the ids under which the transaction knows their tables.
     rows: BTreeMap<TableId, PendingRows>,
+    /// The snapshot at which it first altered or dropped each table.
+    claimed: BTreeMap<TableId, Snapshot>,
 }
 
 /// The rows that a transaction has added to one table.
@@ -92,6 +94,12 @@ impl Front {
         let commits = open.is_none();
         let writes = open.unwrap_or(&mut own);
         if let Some(step) = answer.uncommitted.take() {
+            if let Step::DropTable { id, .. }
+            | Step::SoftDropTable { id, .. }
+            | Step::AlterTable(AlterTable { id, .. }) = step
+            {
+                writes.claimed.entry(id).or_insert(answer.snapshot);
+            }
             writes.steps.push(step)?;
         }
         if let Some(insert) = answer.insert.take() {

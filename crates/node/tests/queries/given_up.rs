@@ -19,6 +19,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("manifests_are_made_again_after_removals_and_expiry", || manifests().boxed_local()),
     ("old_disks_keep_their_part_of_an_epoch", || old_disks().boxed_local()),
+    ("files_that_are_set_aside_are_named", || set_aside().boxed_local()),
     ("removed_batches_stay_removed", || removed(&OPEN).boxed_local()),
     ("removed_batches_stay_removed_without_manifests", || removed(&SEALED).boxed_local()),
     ("deleted_rows_stay_deleted", || deleted(&OPEN).boxed_local()),
@@ -171,6 +172,19 @@ async fn old_disks() -> Result<()> {
     scene.expect(0..8).await?;
     ensure!(scene.save(7).await?.duplicate && !scene.save(8).await?.duplicate);
     scene.expect(0..9).await
+}
+
+async fn set_aside() -> Result<()> {
+    let mut scene = Scene::with(&SEALED, 0..8).await?;
+    settle().await;
+    let mut cut = scene.0.machines[1].image();
+    cut.files.retain(|path, _| path.ends_with(".segment"));
+    cut.files.values_mut().for_each(|bytes| bytes.truncate(9));
+    scene.put_back(&["shards/"], [DiskImage::default(), cut, DiskImage::default()]).await;
+    let (table, lost) = scene.0.steward().lost("t").await?;
+    let listed = tallyfold_node::json::lost(&table, &lost[0]);
+    ensure!(listed["files_set_aside"].as_u64() > Some(0), "{listed}");
+    Ok(())
 }
 
 async fn removed(setup: &'static Setup) -> Result<()> {

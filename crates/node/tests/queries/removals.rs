@@ -186,10 +186,25 @@ async fn partial() -> Result<()> {
 
 async fn truncation() -> Result<()> {
     let cluster = with_rows("1,1").await?;
-    let open = Open::with(&cluster, &["TRUNCATE t"]).await?;
-    cluster.save("t", "p", 1, "k,n\n1,2").await?;
-    ensure!(open.meets_a_rival().await);
-    expect(&cluster, json!([1, 2])).await
+    let create = "CREATE TABLE t (k INT, n INT)";
+    let ways: [(&[&str], &[&str]); 3] = [
+        (&["TRUNCATE t"], &[]),
+        (&["DROP TABLE t PURGE"], &[create]),
+        (&["ALTER TABLE t RENAME TO old", create], &["DROP TABLE old"]),
+    ];
+    for (seq, (before, after)) in (2..).zip(ways) {
+        let mut open = Open::with(&cluster, before).await?;
+        cluster.save("t", "p", seq, &format!("k,n\n1,{seq}")).await?;
+        for sql in after {
+            open.run(sql).await?;
+        }
+        ensure!(open.meets_a_rival().await, "{before:?}");
+    }
+    expect(&cluster, json!([1, 2, 3, 4])).await?;
+
+    let open = Open::with(&cluster, &["DROP TABLE t"]).await?;
+    cluster.save("t", "p", 5, "k,n\n1,5").await?;
+    Ok(open.commit().await.map(drop)?)
 }
 
 async fn reloads() -> Result<()> {

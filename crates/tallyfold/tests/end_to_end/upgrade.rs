@@ -55,3 +55,31 @@ async fn a_folder_of_format_3_gives_the_same_answers_listings_and_replies_to_ret
         cluster.local.command(&["down"]).unwrap();
     }
 }
+
+/// The folder has the batches 0 to 7, of which all but the first were retracted, erased and sealed.
+#[tokio::test]
+async fn retractions_that_format_3_has_sealed_outlast_their_manifests() {
+    let cluster = Cluster::with_settings(1, &["epoch_batches=2"]);
+    let data = cluster.node(0).data_dir;
+    cluster.local.command(&["down"]).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    let copied =
+        Command::new("cp").arg("-r").arg(format!("{GOLDEN}/tombstones")).arg(&data).status();
+    assert!(copied.unwrap().success());
+    let manifests = data.join("manifests/1073741824-0");
+    let count = || {
+        fs::read_dir(&manifests)
+            .map_or(0, |files| files.flatten().filter(|it| it.path().extension().is_none()).count())
+    };
+    let sealed = count();
+    cluster.local.up().unwrap();
+    cluster.ask("CREATE TABLE other (n INT)").await;
+    let log = || fs::read_to_string(data.with_file_name("node.log")).unwrap();
+    eventually("all are kept", || log().matches("keeps these retractions").count() == sealed);
+
+    cluster.local.command(&["down"]).unwrap();
+    fs::remove_dir_all(&manifests).unwrap();
+    cluster.local.up().unwrap();
+    eventually("they are back", || count() == sealed);
+    assert_eq!(cluster.client(0).all_batches("t").await.unwrap().len(), 1);
+}

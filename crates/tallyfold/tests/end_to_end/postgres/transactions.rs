@@ -65,14 +65,10 @@ async fn a_transaction_sees_its_own_changes_and_others_see_them_at_its_commit() 
     let cluster = with_one_row(3).await;
     let mut client = Client::ready(&cluster);
     let mut other = Client::ready_at(&cluster, 1);
-    expect(
-        &mut client,
-        &[
-            ("SELECT count(*) FROM t", "T N 1 C Z"),
+    let changes = |sum| {
+        [
             ("BEGIN; CREATE MATERIALIZED VIEW old AS SELECT sum(n) FROM t", "C C ZT"),
-            ("SELECT sum FROM old", "T N 7 C ZT"),
-            // To drop a table that it has read would hold its commit to that table's rows.
-            ("ROLLBACK; BEGIN; CREATE MATERIALIZED VIEW old AS SELECT sum(n) FROM t", "C C C ZT"),
+            ("SELECT sum FROM old", sum),
             ("DROP TABLE t", "C ZT"),
             ("CREATE TABLE t (s TEXT, ts TIMESTAMP) WITH (time_column = 'ts')", "C ZT"),
             ("CREATE MATERIALIZED VIEW new AS SELECT s, count(*) FROM t GROUP BY 1", "C ZT"),
@@ -81,10 +77,14 @@ async fn a_transaction_sees_its_own_changes_and_others_see_them_at_its_commit() 
             ("SELECT count(DISTINCT s) FROM t", "T N 0 C ZT"),
             ("SELECT s FROM new ORDER BY count DESC LIMIT 3", "T N C ZT"),
             ("SELECT s FROM t LIMIT 3", "T N C ZT"),
-        ],
-    );
+        ]
+    };
+    assert_eq!(client.ask("SELECT count(*) FROM t"), "T N 1 C Z");
+    expect(&mut client, &changes("T N 7 C ZT"));
     cluster.put(1, 1, "n\n1\n").await.unwrap();
     expect(&mut other, &[(NAMES, "T t C Z"), ("SELECT sum(n) FROM t", "T N 8 C Z")]);
+    assert_eq!(client.ask("COMMIT"), "40001 Z", "it would have dropped a batch that it never saw");
+    expect(&mut client, &changes("T N 8 C ZT"));
     assert_eq!(client.ask("COMMIT"), "C Z");
     cluster.put(1, 0, "s,ts\na,2026-01-01\n").await.unwrap();
     expect(&mut other, &[(NAMES, "T new t C Z"), ("SELECT s FROM new", "T N a C Z")]);
