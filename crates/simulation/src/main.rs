@@ -10,6 +10,7 @@
 //! - [`reseating`] takes the place of scene and storm from seed 1,000,000 on: the voters change.
 //! - [`mixing`] follows the storm from seed 2,000,000 on: summaries are lost, damaged and swapped.
 //! - [`sealing`] takes the place of all these from seed 3,000,000 on: crashes at each step of sealing.
+//! - [`outages`] takes their place from seed 4,000,000 on: troubles of the ledger that last long.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -21,6 +22,7 @@ mod connections;
 mod doors;
 mod fading;
 mod mixing;
+mod outages;
 mod reseating;
 mod scene;
 mod sealing;
@@ -159,6 +161,7 @@ mod tests {
         let seeds = (0..6).chain(reseating::FIRST_SEED..reseating::FIRST_SEED + 2);
         let seeds = seeds.chain(mixing::FIRST_SEED..mixing::FIRST_SEED + 2);
         let seeds = seeds.chain(sealing::FIRST_SEED..sealing::FIRST_SEED + 2);
+        let seeds = seeds.chain([outages::FIRST_SEED]);
         std::thread::scope(|scope| seeds.for_each(|seed| drop(scope.spawn(move || passes(seed)))));
     }
 

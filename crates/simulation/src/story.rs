@@ -7,7 +7,9 @@ use tallyfold_model::NodeId;
 use tallyfold_workload::faults::{Expect, History, Load, Pace};
 use tokio::time::sleep;
 
-use crate::{audit, fading::Fading, mixing, reseating, scene, sealing, storm, world::World};
+use crate::{
+    audit, fading::Fading, mixing, outages, reseating, scene, sealing, storm, world::World,
+};
 
 const PACE: Pace = Pace {
     producers: 4,
@@ -38,6 +40,9 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
 
 async fn trouble(world: &World, load: &Load<World>, seed: u64) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
+    if seed >= outages::FIRST_SEED {
+        return outages::play(world, load).await;
+    }
     if seed >= sealing::FIRST_SEED {
         return sealing::play(world, load).await;
     }
