@@ -145,6 +145,7 @@ impl Ledger {
 
     /// Has a ledger go on that has stopped because it has forgotten entries. They are then lost for good,
     /// and each node that saw any of them is [refused](Self::refused) until its data has been set aside.
+    /// On a replica whose log has a hole that nobody can fill, it only gives up the rest of that log.
     pub async fn accept_loss(&self) -> Result<()> {
         self.0.accept_loss().await
     }

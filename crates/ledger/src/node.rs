@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -46,6 +49,8 @@ pub(crate) struct Node {
     interruption: watch::Sender<Option<Error>>,
     /// What is left of a log with holes, while that keeps a life from beginning.
     pub damaged_log: Mutex<Option<Arc<Salvage>>>,
+    /// Whether an operator has given up what lies beyond those holes.
+    pub is_damage_accepted: AtomicBool,
 }
 
 /// Lets go of a life when dropped, and so of its files.
@@ -76,6 +81,7 @@ impl Node {
             furthest: Mutex::default(),
             interruption: watch::Sender::default(),
             damaged_log: Mutex::default(),
+            is_damage_accepted: AtomicBool::new(false),
             has_just_founded: AtomicBool::new(false),
             dissent: SetOnce::new(),
         }
@@ -92,6 +98,7 @@ impl Node {
     pub fn begin(&self, life: Arc<Life>, view: Arc<View>) -> Living<'_> {
         self.interruption.send_replace(None);
         *self.damaged_log.lock() = None;
+        self.is_damage_accepted.store(false, Relaxed);
         *self.current.lock() = Ok((life, view.clone()));
         self.publish(view, None);
         Living(self)

@@ -3,7 +3,8 @@
 //! A running replica reads its files from time to time, and writes a rotten one again from memory. One
 //! that starts on a log with holes fills them from the others, which may have holes of their own
 //! elsewhere. If that fails, it forgets what lies beyond the hole only once the voters are known to have
-//! all of it that can have been committed. Until then it changes nothing on its disk, and takes no part.
+//! all of it that can have been committed. Until then, or until an operator accepts the loss, it changes
+//! nothing on its disk and takes no part.
 
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -89,6 +90,9 @@ pub(super) async fn read_disk(
             &standing::reports_of_others(node).await,
         ) {
             tracing::warn!("part of the ledger on disk is damaged, and will be fetched again");
+            break;
+        } else if node.is_damage_accepted.load(Relaxed) {
+            tracing::warn!(%missing, "going on without the end of the ledger's log");
             break;
         } else if Instant::now() < deadline {
             sleep(PAUSE).await;

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, stream::FuturesUnordered};
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Layout, NodeId, Result};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Commands, Life, is_quorum, unavailable};
 use crate::{
@@ -46,6 +46,8 @@ pub(super) fn serve(node: &Arc<Node>) {
         testify(&*node.life()?, witness, seen).await
     });
     node.serve(|node, _, AcceptLoss| async move {
+        let life = node.life()?;
+        timeout(WAIT_FOR_MOST, life.inquired()).await.map_err(unavailable)?;
         let eras = node.view()?.head.state.eras.clone();
         if eras.check().is_ok() {
             // The reply to an earlier try may have been lost.
@@ -55,7 +57,7 @@ pub(super) fn serve(node: &Arc<Node>) {
         }
         tracing::warn!("going on without what the ledger has forgotten");
         let next = Era::drawn(node.host.random());
-        appeal(&*node.life()?, Appeal::AcceptLoss { at: eras.newest(), next }).await
+        appeal(&life, Appeal::AcceptLoss { at: eras.newest(), next }).await
     });
 }
 
@@ -87,6 +89,16 @@ impl Node {
 
     /// See [`crate::Ledger::accept_loss`].
     pub async fn accept_loss(&self) -> Result<()> {
+        if let Some(log) = self.damaged_log.lock().clone() {
+            if !log.has_a_beginning() {
+                return Err(Error::new(
+                    Code::BadRequest,
+                    "this replica has nothing left to go on from",
+                ));
+            }
+            self.is_damage_accepted.store(true, Relaxed);
+            return Ok(());
+        }
         self.cluster.call(self.known_leader()?, AcceptLoss, APPEAL_TIMEOUT).await
     }
 

@@ -123,6 +123,11 @@ impl Salvage {
         self.runs[self.hole?].previous
     }
 
+    /// Whether anything lies before the first hole.
+    pub fn has_a_beginning(&self) -> bool {
+        self.entries.last().is_some()
+    }
+
     /// Where the log would end without its holes.
     pub fn true_end(&self) -> Option<LogId> {
         self.runs.last()?.last()

@@ -66,10 +66,10 @@ impl Segments {
     /// Replaces all files in a folder by one that has the whole log. Each entry gets a frame of its
     /// own, so that a flipped bit costs only one.
     pub(super) fn rewrite(host: &Host, folder: &str, log: Run) -> io::Result<Self> {
-        let (old, drafts): (Vec<_>, Vec<_>) =
-            host.list(folder)?.into_iter().partition(|name| !name.ends_with(".draft"));
+        let (old, others): (Vec<_>, Vec<_>) =
+            host.list(folder)?.into_iter().partition(|name| parse_name(name).is_some());
         let remove = |name: &String| host.remove(&format!("{folder}/{name}"));
-        drafts.iter().try_for_each(remove)?;
+        others.iter().filter(|name| name.ends_with(".draft")).try_for_each(remove)?;
         let last_number = old.iter().filter_map(|name| Some(parse_name(name)?.0)).max();
         let mut open = Segment::new(host, folder, last_number.unwrap_or(0) + 1);
 

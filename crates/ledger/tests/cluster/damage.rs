@@ -1,7 +1,7 @@
 //! Files of the ledger that rot, are cut or hang, on several voters at once.
 
 use tallyfold_host::{Disk, DiskImage};
-use tallyfold_ledger::Commit;
+use tallyfold_ledger::{Commit, Outdated};
 use tallyfold_model::BatchId;
 use tokio::time::sleep;
 
@@ -50,6 +50,17 @@ async fn damage_that_nobody_can_mend_is_neither_served_nor_overwritten() {
     for i in 0..3 {
         assert!(soon(cluster.ledger(i).newest()).await.is_err());
         assert!(*log_of(&mut cluster.nodes[&i].machine.image()) == logs[i as usize]);
+    }
+
+    for i in 0..3 {
+        cluster.ledger(i).accept_loss().await.unwrap();
+    }
+    sleep(ms(10_000)).await;
+    assert!(soon(cluster.ledger(0).newest()).await.unwrap_err().message.contains("has forgotten"));
+    cluster.ledger(0).accept_loss().await.unwrap();
+    for i in 0..3 {
+        soon(cluster.ledger(i).refused()).await;
+        assert_eq!(cluster.ledger(i).outdated(), Some(Outdated::Rows));
     }
 }
 

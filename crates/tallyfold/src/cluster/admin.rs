@@ -76,7 +76,7 @@ pub async fn retire(gateways: &[Client], id: NodeId) -> Result<()> {
 pub async fn accept_loss(voter: Client) -> Result<()> {
     persist(&[voter], async |voter| voter.post("/v1/cluster/accept-loss", &()).await).await?;
     println!(
-        "the ledger goes on; the nodes that had seen more of it stop, and must be started again"
+        "the loss is accepted; the nodes that had seen more of the ledger stop, and must be started again"
     );
     Ok(())
 }
