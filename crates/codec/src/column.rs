@@ -164,6 +164,18 @@ impl Reader<'_> {
         self.unpacked(data_type, rows)?.whole()
     }
 
+    /// Of a column of text, how many bytes its texts unpack to, and the length of the longest.
+    pub(crate) fn text_sizes(&mut self, rows: usize) -> Result<(usize, usize)> {
+        self.afford(rows, size_of::<i128>())?;
+        let count = match self.u8()? ^ Shape::Text.tag() {
+            NO_NULLS => rows,
+            SOME_NULLS => self.lazy_ints(rows)?.into_bits().count_set_bits(),
+            _ => return Ok((0, 0)),
+        };
+        let lengths = self.word_lengths(count)?.into_iter().map(|length| length as usize);
+        Ok(lengths.fold((0, 0), |(all, longest), it| (it.saturating_add(all), it.max(longest))))
+    }
+
     pub(crate) fn unpacked(&mut self, data_type: &DataType, rows: usize) -> Result<Unpacked> {
         self.afford(rows, size_of::<i128>())?;
         let (shape, limit_bytes) = (Shape::of(data_type), self.limit_bytes);

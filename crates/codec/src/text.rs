@@ -146,6 +146,12 @@ impl<'a> Reader<'a> {
         })
     }
 
+    /// The length of each text that [`Self::words_and_codes`] would unpack.
+    pub(crate) fn word_lengths(&mut self, count: usize) -> Result<Vec<i64>> {
+        let words = self.count()?;
+        self.ints(if words == 0 { count } else { words })
+    }
+
     fn words(&mut self, count: usize) -> Result<StringArray> {
         let lengths = self.ints(count)?;
         let offsets = offsets(lengths.iter().map(|&length| length as usize), self.limit_bytes)?;

@@ -105,7 +105,7 @@ impl QueryConfig {
             },
             join_site: None,
             rounds: RoundsConfig::default(),
-            scans: ScanConfig::with_forks_budget(sixteenth),
+            scans: ScanConfig::with_budgets(sixteenth, 2 * sixteenth),
             summaries: SummaryConfig::default(),
         }
     }

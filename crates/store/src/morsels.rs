@@ -101,27 +101,39 @@ impl Morsels {
     /// The next tile, unless no morsel is waiting. It blocks. After an error, here or in reading a
     /// tile, the scan lacks rows for good.
     pub fn next_tile(&self) -> Result<Option<Tile>> {
+        self.next_tile_if(|_| true)
+    }
+
+    /// The same for a reader that must make room first. Before any rows are unpacked, `fits` is told
+    /// about how many bytes they will take. If it says no, there is no tile for now, and none is kept.
+    pub fn next_tile_if(&self, mut fits: impl FnMut(usize) -> bool) -> Result<Option<Tile>> {
         loop {
             let Some(morsel) = self.queue.lock().pop_front() else { return Ok(None) };
-            let as_morsels = |tiles: Vec<Tile>| {
-                Vec::from_iter(tiles.into_iter().map(|tile| Morsel::Tile(tile.into())))
-            };
             let request = || self.request.as_ref().expect("only a request makes such morsels");
-            let parts = match morsel {
+            let tiles = match morsel {
                 Morsel::Tile(tile) => return Ok(Some(*tile)),
                 Morsel::Failure(error) => return Err(error),
-                Morsel::Segment(segment) => request().units_of(&segment)?,
-                Morsel::Unit(source, at, filters) => {
-                    as_morsels(request().tiles_of_unit(&source, at, &filters)?)
+                Morsel::Segment(segment) => {
+                    self.put_first(request().units_of(&segment)?);
+                    continue;
                 }
-                Morsel::Logged(batch, place) => {
-                    let copy = request().folder.read_committed(&batch, &place)?;
-                    as_morsels(request().tiles_of_copy(&batch, copy)?)
+                Morsel::Unit(ref source, at, ref filters) => request().tiles_of_unit(source, at, filters)?,
+                Morsel::Logged(ref batch, ref place) => {
+                    let copy = request().folder.read_committed(batch, place)?;
+                    request().tiles_of_copy(batch, copy)?
                 }
             };
-            let mut queue = self.queue.lock();
-            parts.into_iter().rev().for_each(|part| queue.push_front(part));
+            if !tiles.iter().map(Tile::unpacked_bytes).max().is_none_or(&mut fits) {
+                self.put_first(vec![morsel]);
+                return Ok(None);
+            }
+            self.put_first(tiles.into_iter().map(|tile| Morsel::Tile(tile.into())).collect());
         }
+    }
+
+    fn put_first(&self, morsels: Vec<Morsel>) {
+        let mut queue = self.queue.lock();
+        morsels.into_iter().rev().for_each(|morsel| queue.push_front(morsel));
     }
 
     /// Leaves the rest of a tile to the next reader.

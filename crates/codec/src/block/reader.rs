@@ -14,17 +14,19 @@ use crc32c::crc32c;
 use tallyfold_model::{Error, Result};
 
 use super::{
-    Axis, Level, SLICE_TEXT_BYTES, Total, Totals,
+    Axis, Level, SHORT_TEXT_BYTES, SLICE_TEXT_BYTES, Total, Totals,
     head::{ColumnHead, Head, Part, TileHead},
     presence::Presence,
     runs::PackedRuns,
     totals,
-    write::starts_of,
+    write::{TILE_TEXT_BYTES, starts_of},
 };
 use crate::{Reader, column::carrier, corrupt, unpacked::Unpacked};
 
 /// A constant column of a batch takes no more than this, unless it is a long text.
 const CONSTANT_COLUMN_BYTES: usize = 48;
+/// A block does not say how much its short texts have shrunk. It is seldom by more than this.
+const USUAL_TEXT_SHRINKAGE: usize = 16;
 
 /// Where the body of a block is kept.
 pub trait Storage: Send + Sync {
@@ -61,6 +63,8 @@ pub struct BlockReader {
     pub(crate) types: Vec<DataType>,
     /// The most rows whose wanted columns may be spelled out at once.
     pub(crate) most_slice_rows: usize,
+    /// About the most memory that one tile takes once its wanted columns have been read.
+    pub(crate) tile_bytes: usize,
     storage: Arc<dyn Storage>,
     /// Whether it stands for a lone batch, which has no checksums of its own.
     is_copy: bool,
@@ -81,6 +85,8 @@ impl BlockReader {
         let texts = block.head.long_texts.iter().filter(|(column, _)| wanted.contains(column));
         let row_bytes = texts.map(|&(_, bytes)| bytes).sum();
         block.most_slice_rows = SLICE_TEXT_BYTES.checked_div(row_bytes).unwrap_or(usize::MAX);
+        let bytes_of = |tile| wanted.iter().map(|&at| block.column_bytes(tile, at)).fold(0, usize::saturating_add);
+        block.tile_bytes = block.head.tiles.iter().map(bytes_of).max().unwrap_or(0);
         Ok(Arc::new(block))
     }
 
@@ -119,6 +125,16 @@ impl BlockReader {
         };
         let mut block = Self::of(head, types_of(schema), Arc::new(copy.clone()))?;
         block.is_copy = true;
+        block.tile_bytes = copy.len();
+        for &at in wanted.iter().filter(|&&at| rows > 0 && at < coded.columns.len()) {
+            let mut bytes = rows * size_of::<i64>();
+            if block.types[at] == DataType::Utf8 {
+                let (all, longest) = Reader::new(coded.columns[at]).text_sizes(rows)?;
+                bytes = bytes.saturating_add(all);
+                block.head.long_texts.push((at, longest));
+            }
+            block.tile_bytes = block.tile_bytes.saturating_add(bytes);
+        }
         let is_short = |bytes: &&[u8]| bytes.len() <= CONSTANT_COLUMN_BYTES;
         for &at in wanted.iter().filter(|&&at| coded.columns.get(at).is_some_and(is_short)) {
             let column = coded.unpack(at, &block.types[at])?;
@@ -142,7 +158,29 @@ impl BlockReader {
         for tile in &mut head.tiles {
             tile.columns.resize(types.len(), ColumnHead::default());
         }
-        Ok(Self { head, types, most_slice_rows: usize::MAX, storage, is_copy: false, shared })
+        Ok(Self { head, types, most_slice_rows: usize::MAX, tile_bytes: 0, storage, is_copy: false, shared })
+    }
+
+    /// No value of a column is a text of more bytes than this.
+    pub(crate) fn longest_text(&self, column: usize) -> usize {
+        let listed = self.head.long_texts.iter().find(|(at, _)| *at == column);
+        let is_text = self.types[column] == DataType::Utf8;
+        listed.map_or(if is_text { SHORT_TEXT_BYTES } else { 0 }, |&(_, bytes)| bytes)
+    }
+
+    /// About what a column of a tile takes in memory.
+    fn column_bytes(&self, tile: &TileHead, column: usize) -> usize {
+        let head = &tile.columns[column];
+        let stored = head.values.range.len();
+        let longest = self.longest_text(column);
+        let texts = match self.head.levels[column] {
+            Level::Row if head.is_packed_by_series => return stored,
+            Level::Row if longest > SHORT_TEXT_BYTES => TILE_TEXT_BYTES.max(longest),
+            Level::Row => stored.saturating_mul(USUAL_TEXT_SHRINKAGE),
+            _ => return longest,
+        };
+        let texts = texts.min(tile.rows.saturating_mul(longest));
+        texts.saturating_add(tile.rows.saturating_mul(size_of::<i64>()))
     }
 
     /// How many columns it has.

@@ -21,7 +21,7 @@ use crate::{Writer, column::carrier_byte, corrupt};
 /// A tile of one series has at most this many rows, so that its columns stay in the CPU's cache.
 const MOST_ROWS_WITHOUT_SERIES: usize = 1 << 16;
 /// A column of text is spelled out while its tile is written, and then takes about this much at most.
-const TILE_TEXT_BYTES: usize = 32 << 20;
+pub(super) const TILE_TEXT_BYTES: usize = 32 << 20;
 
 /// The bytes of a block.
 pub struct Block {

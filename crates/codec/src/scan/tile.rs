@@ -122,6 +122,17 @@ impl Tile {
         self.reader.head().rows
     }
 
+    /// About the most memory that it keeps while its rows are being taken.
+    pub fn unpacked_bytes(&self) -> usize {
+        self.reader.block.tile_bytes
+    }
+
+    /// The most bytes of text that an expression reads from one row.
+    pub fn longest_texts(&self, expression: &Expression) -> usize {
+        let columns = expression.columns().iter();
+        columns.map(|&column| self.reader.block.longest_text(column)).fold(0, usize::saturating_add)
+    }
+
     /// About how much has been done with it since the last call, counted in decoded integers.
     /// A scan paces itself by this, since a tile may take microseconds or milliseconds.
     pub fn take_work(&mut self) -> usize {

@@ -27,7 +27,7 @@ pub use keys::Keys;
 pub use members::Members;
 pub use selection::{Selected, Selection};
 pub use tail::Tail;
-pub use tiles::{Argument, Numbering, TileFold};
+pub use tiles::{Argument, Numbering, TEXT_BYTES_A_SLICE, TextMeter, TileFold};
 
 use crate::error::OrModelError;
 

@@ -10,7 +10,7 @@
 //! are touched once for each entry or distinct key. Any argument that is not a plain integer column is
 //! computed as an Arrow array and added row by row.
 
-use std::{cell::LazyCell, sync::Arc};
+use std::{cell::{Cell, LazyCell}, sync::Arc};
 
 use arrow::array::{Array, ArrayRef};
 use tallyfold_codec::{Codes, Entries, Evaluated, Expression, Level, Slice, Tile, Total, Totals};
@@ -23,6 +23,10 @@ use super::{Cells, StateColumn, local_groups::LocalGroups};
 /// A slice adds at most this many keys, states and values in states, which may take some hundred bytes
 /// each. Budgets are looked at between slices.
 const VALUES_A_SLICE: usize = 1 << 16;
+/// Its keys and arguments together read at most this much text, unless it is a single row.
+pub const TEXT_BYTES_A_SLICE: usize = 32 << 20;
+/// If they come to more than this even so, not counting the largest, the query is refused.
+const MOST_TEXT_BYTES: usize = 128 << 20;
 /// Where groups have this many rows in a slice, sorting the rows by group costs less than it saves.
 const ROWS_WORTH_SORTING: usize = 4;
 
@@ -42,6 +46,35 @@ pub struct TileFold<'a> {
     pub arguments: Vec<Argument<'a>>,
     /// The columns that a tail keeps of the rows of small groups.
     pub tail_columns: &'a [usize],
+    pub texts: TextMeter,
+}
+
+/// Adds up the texts that are computed for one slice. Each is bounded by itself, but they may be many.
+pub struct TextMeter {
+    /// How many grouping sets will each have a copy.
+    copies: usize,
+    all_bytes: Cell<usize>,
+    largest_bytes: Cell<usize>,
+}
+
+impl TextMeter {
+    pub fn new(copies: usize) -> Self {
+        Self { copies, all_bytes: Cell::new(0), largest_bytes: Cell::new(0) }
+    }
+
+    fn note(&self, values: &ArrayRef) -> Result<()> {
+        if !values.data_type().is_primitive() {
+            let bytes = values.to_data().get_slice_memory_size().unwrap_or(0);
+            self.all_bytes.update(|all| all + bytes * self.copies);
+            self.largest_bytes.update(|largest| largest.max(bytes));
+        }
+        if self.all_bytes.get() - self.largest_bytes.get() > MOST_TEXT_BYTES {
+            let limit = MOST_TEXT_BYTES >> 20;
+            let message = format!("the keys and arguments of a few rows take over {limit} MiB");
+            return Err(Error::new(Code::TooLarge, message));
+        }
+        Ok(())
+    }
 }
 
 enum Key<'a> {
@@ -62,13 +95,17 @@ enum Digest {
 impl TileFold<'_> {
     /// Takes some or all of a tile's rows, and grows by no more than `most_rows` rows could make it.
     pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_rows: usize) -> Result<()> {
+        let most_rows = most_rows.min(self.rows_within_text_bytes(tile));
         let rows_within =
             |values_each: usize| most_rows.min(VALUES_A_SLICE.div_ceil(values_each.max(1)));
         // A large table may double, as its vectors do anyway. Each slice walks all its pages anew.
         let most_groups = rows_within(self.keys.len() + self.arguments.len());
         let most_groups = most_groups.max(most_rows.min(cells.keys().len()));
-        let key = |key| tile.only_value(key).map_or(Key::Varying(key), Key::Fixed);
-        let keys: Vec<Key> = self.keys.iter().map(key).collect();
+        let key = |key| match tile.only_value(key) {
+            Some(value) => self.texts.note(&value).map(|()| Key::Fixed(value)),
+            None => Ok(Key::Varying(key)),
+        };
+        let keys: Vec<Key> = self.keys.iter().map(key).collect::<Result<_>>()?;
         let level = keys.iter().fold(Level::Constant, |level, key| match key {
             Key::Fixed(_) => level,
             Key::Varying(key) => level.with(tile.level(key)),
@@ -97,16 +134,49 @@ impl TileFold<'_> {
         self.add_runs(cells, &keys, &tile.next_slice(most_rows)?)
     }
 
+    fn rows_within_text_bytes(&self, tile: &Tile) -> usize {
+        let kept = self.arguments.iter().filter(|it| it.kind != Kind::Count).map(|it| it.value);
+        let texts = self.keys.iter().chain(kept).map(|input| tile.longest_texts(input));
+        let row_bytes = texts.fold(0, usize::saturating_add).saturating_mul(self.texts.copies);
+        TEXT_BYTES_A_SLICE.checked_div(row_bytes).map_or(usize::MAX, |rows| rows.max(1))
+    }
+
+    /// The groups of `count` entries or rows.
+    fn groups_of(
+        &self,
+        cells: &mut Cells,
+        keys: &[Key],
+        count: usize,
+        evaluate: impl Fn(&Expression) -> Result<Evaluated>,
+    ) -> Result<LocalGroups> {
+        let values = keys.iter().map(|key| match key {
+            Key::Fixed(value) => Ok(Evaluated { values: value.clone(), codes: Codes::Same, count }),
+            Key::Varying(key) => {
+                let evaluated = evaluate(key)?;
+                self.texts.note(&evaluated.values).map(|()| evaluated)
+            }
+        });
+        LocalGroups::new(cells, values.collect::<Result<_>>()?)
+    }
+
+    /// Passes on what a state is given. A count keeps nothing of it.
+    fn metered(&self, argument: &Argument, values: Evaluated) -> Result<Evaluated> {
+        if argument.kind != Kind::Count {
+            self.texts.note(&values.values)?;
+        }
+        Ok(values)
+    }
+
     /// Says whether it could, which is if no state and no tail needs the rows.
     fn add_ticks(&self, cells: &mut Cells, keys: &[Key], ticks: &Entries) -> Result<bool> {
         let mut digests = Vec::new();
         for argument in &self.arguments {
             let stored = |column, wanted| Ok(ticks.stored_totals(column, wanted));
-            let Some(digest) = argument.digest(ticks, stored)? else { return Ok(false) };
+            let Some(digest) = argument.digest(ticks, &self.texts, stored)? else { return Ok(false) };
             digests.push(digest);
         }
         let count = ticks.counts().len();
-        let local = groups_of(cells, keys, count, |key| ticks.evaluate(key))?;
+        let local = self.groups_of(cells, keys, count, |key| ticks.evaluate(key))?;
         let rows = local.merge(counted(ticks.counts().to_vec()));
         if cells.tail().is_some_and(|tail| tail.would_keep(&local.groups, &rows.counts)) {
             return Ok(false);
@@ -122,12 +192,12 @@ impl TileFold<'_> {
             return Ok(());
         }
         let runs = slice.entries();
-        let local = groups_of(cells, keys, runs.counts().len(), |key| runs.evaluate(key))?;
+        let local = self.groups_of(cells, keys, runs.counts().len(), |key| runs.evaluate(key))?;
         let rows = local.merge(counted(runs.counts().to_vec()));
         let group_of_run = LazyCell::new(|| local.of_each());
         let group_of_row = LazyCell::new(|| slice.spread(group_of_run.iter().copied()));
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
-            if let Some(digest) = argument.digest(runs, |at, wanted| slice.totals(at, wanted))? {
+            if let Some(digest) = argument.digest(runs, &self.texts, |at, wanted| slice.totals(at, wanted))? {
                 digest.add_to(state, &local, &rows)?;
             } else if let StateColumn::Summaries(states) = state
                 && let Some(column) = argument.value.as_column()
@@ -137,7 +207,7 @@ impl TileFold<'_> {
             {
                 continue;
             } else {
-                add_values(state, &group_of_row, argument.values(slice)?)?;
+                add_values(state, &group_of_row, self.metered(argument, argument.values(slice)?)?)?;
             }
         }
         if cells.count_in_tail(&local.groups, &rows.counts) {
@@ -150,7 +220,7 @@ impl TileFold<'_> {
         if slice.rows() == 0 {
             return Ok(());
         }
-        let local = groups_of(cells, keys, slice.rows(), |key| slice.evaluate(key))?;
+        let local = self.groups_of(cells, keys, slice.rows(), |key| slice.evaluate(key))?;
         let rows = local.keep_used(Totals { counts: local.sizes.clone(), ..Totals::default() });
         let group_of_row = LazyCell::new(|| local.of_each());
         let has_long_groups = local.sizes.len() * ROWS_WORTH_SORTING <= slice.rows();
@@ -164,7 +234,7 @@ impl TileFold<'_> {
                 add_totals(state, &local.groups, &totals);
                 continue;
             }
-            let values = argument.values(slice)?;
+            let values = self.metered(argument, argument.values(slice)?)?;
             match state {
                 StateColumn::Summaries(states) if has_long_groups && !values.is_bulky() => {
                     let values = values.into_array()?;
@@ -195,20 +265,6 @@ fn most_joint_values(tile: &Tile, keys: &[Key]) -> Option<usize> {
     })
 }
 
-/// The groups of `count` entries or rows.
-fn groups_of(
-    cells: &mut Cells,
-    keys: &[Key],
-    count: usize,
-    evaluate: impl Fn(&Expression) -> Result<Evaluated>,
-) -> Result<LocalGroups> {
-    let values = keys.iter().map(|key| match key {
-        Key::Fixed(value) => Ok(Evaluated { values: value.clone(), codes: Codes::Same, count }),
-        Key::Varying(key) => evaluate(key),
-    });
-    LocalGroups::new(cells, values.collect::<Result<_>>()?)
-}
-
 impl Argument<'_> {
     /// The column whose totals would do for this state, and which of them.
     fn totals_wanted(&self) -> Option<(usize, Total)> {
@@ -235,6 +291,7 @@ impl Argument<'_> {
     fn digest(
         &self,
         entries: &Entries,
+        texts: &TextMeter,
         totals: impl Fn(usize, Total) -> Result<Option<Arc<Totals>>>,
     ) -> Result<Option<Digest>> {
         if !self.takes_entries() || !entries.can_evaluate(self.value) {
@@ -243,6 +300,7 @@ impl Argument<'_> {
         }
         let values = entries.evaluate(self.value)?;
         if self.kind != Kind::Count {
+            texts.note(&values.values)?;
             return self.numbered(values).map(|values| Some(Digest::Values(values)));
         }
         let Some(nulls) = values.values.logical_nulls() else { return Ok(Some(Digest::EveryRow)) };

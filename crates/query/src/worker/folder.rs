@@ -15,7 +15,7 @@ use tallyfold_summary::Kind;
 use super::{Passing, dictionary::KeyDictionary};
 use crate::{
     error::OrModelError,
-    fold::{Argument, Cells, Numbering, TileFold},
+    fold::{Argument, Cells, Numbering, TEXT_BYTES_A_SLICE, TextMeter, TileFold},
     plan::{GroupPlan, Plan},
 };
 
@@ -65,18 +65,19 @@ impl Folder {
     pub fn add(&self, cells: &mut Cells, tile: &mut Tile, most_rows: usize) -> Result<()> {
         let GroupPlan { inputs, types, sets, passes, .. } = &*self.plan;
         let Some(pass) = passes.get(tile.pass()) else {
-            return self.add_by(&inputs[..types.keys.len()], cells, tile, most_rows);
+            return self.add_by(&inputs[..types.keys.len()], 1, cells, tile, most_rows);
         };
         if let [_] = pass.sets[..] {
-            self.add_by(&pass.keys, cells, tile, most_rows)?;
+            self.add_by(&pass.keys, 1, cells, tile, most_rows)?;
         } else {
             // Each of these groups may begin one in every set. Where they are few, one merge serves
             // several slices.
             let most_groups = most_rows.div_ceil(pass.sets.len());
             let mut finest = self.empty()?;
             for _ in &pass.sets {
-                self.add_by(&pass.keys, &mut finest, tile, most_groups)?;
-                if tile.is_finished() || finest.keys().len() > most_groups / 2 {
+                self.add_by(&pass.keys, pass.sets.len(), &mut finest, tile, most_groups)?;
+                let is_large = finest.heap_bytes() > TEXT_BYTES_A_SLICE / pass.sets.len();
+                if tile.is_finished() || is_large || finest.keys().len() > most_groups / 2 {
                     break;
                 }
             }
@@ -91,6 +92,7 @@ impl Folder {
     fn add_by(
         &self,
         keys: &[Expression],
+        sets: usize,
         cells: &mut Cells,
         tile: &mut Tile,
         most_rows: usize,
@@ -108,7 +110,7 @@ impl Folder {
             numbering: numbering.as_ref().map(|it| it as Numbering),
         });
         let fold =
-            TileFold { keys, arguments: arguments.collect(), tail_columns: &selection.reads };
+            TileFold { keys, arguments: arguments.collect(), tail_columns: &selection.reads, texts: TextMeter::new(sets) };
         fold.add(cells, tile, most_rows)
     }
 

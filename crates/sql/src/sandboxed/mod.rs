@@ -28,7 +28,7 @@ use arrow::{
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_model::{Catalog, Code, Error, Result};
+use tallyfold_model::{Catalog, Code, Error, Result, Table};
 use tallyfold_sandbox::{Pool, Reservation, Sandbox, Usage};
 use tokio::runtime::Handle;
 
@@ -40,10 +40,12 @@ pub use self::{
     query::PlannedQuery,
     service::SqlService,
 };
-use crate::{Statement, Subject, System, Weight, error_of, syntax};
+use crate::{Statement, Subject, System, Weight, error_of, quoted_name, syntax};
 
 /// Every node plans a view for itself, outside any sandbox. So planning one must be about this cheap.
 const VIEW_USAGE: Usage = Usage { grown_bytes: 8 << 20, cpu_time: Duration::from_millis(100) };
+/// As its table gains columns, it may come to take so many times that.
+const VIEW_GROWTH: u32 = 5;
 
 /// Tokens that are limited to different tables see different catalogs. So many are kept at once.
 const MOST_CATALOGS: usize = 16;
@@ -132,7 +134,11 @@ impl Sandboxed {
         let mut sandbox = self.pool.lease(None).await?;
         match call_with(&mut sandbox, &Request::Plan(source.clone()), &catalog).await? {
             (Reply::Change(statement), _) => {
-                check_view(&statement, sandbox.usage())?;
+                if matches!(statement, Statement::CreateView { .. }) && is_over(sandbox.usage(), 1) {
+                    return Err(Error::new(Code::TooLarge, "the view takes too much time or memory to plan"));
+                }
+                drop(sandbox);
+                self.check_views(&statement, &catalog.catalog).await?;
                 Ok(Planned::Change(statement))
             }
             (Reply::Query(outline, explanation), columns) => {
@@ -148,6 +154,37 @@ impl Sandboxed {
             }
             _ => Err(Error::met_a_bug()),
         }
+    }
+
+    /// Fails if a statement alters a table so that one of its views becomes costly to plan.
+    async fn check_views(&self, statement: &Statement, before: &Catalog) -> Result<()> {
+        let Statement::AlterTable { id, spec, views, .. } = statement else { return Ok(()) };
+        let table = &before.tables[id];
+        // A view that is costly already must not keep its table's retention from being changed.
+        if views.is_empty() || spec.columns == table.spec.columns {
+            return Ok(());
+        }
+        let tables = [(*id, Arc::new(Table { spec: spec.clone(), ..Table::clone(table) }))].into();
+        let altered = Catalog { version: before.version, tables, ..Catalog::default() };
+        let catalog = self.numbered(&Arc::new(altered));
+        for (name, _, select) in views {
+            let source = Source {
+                number: self.numbers.fetch_add(1, Relaxed),
+                sql: format!("CREATE MATERIALIZED VIEW {} AS {select}", quoted_name(name)),
+                catalog: catalog.number,
+                system: None,
+                now_micros: 0,
+                may_cache: false,
+                joins: None,
+            };
+            let mut sandbox = self.pool.lease(None).await?;
+            call_with(&mut sandbox, &Request::Plan(Arc::new(source)), &catalog).await?;
+            if is_over(sandbox.usage(), VIEW_GROWTH) {
+                let message = format!("the view {name:?} would take too much time or memory to plan; drop it first");
+                return Err(Error::new(Code::TooLarge, message));
+            }
+        }
+        Ok(())
     }
 
     /// As [`crate::Planner::subject`].
@@ -230,11 +267,7 @@ async fn call_with(
     }
 }
 
-fn check_view(statement: &Statement, usage: Usage) -> Result<()> {
-    let is_costly =
-        usage.grown_bytes > VIEW_USAGE.grown_bytes || usage.cpu_time > VIEW_USAGE.cpu_time;
-    if is_costly && matches!(statement, Statement::CreateView { .. }) {
-        return Err(Error::new(Code::TooLarge, "the view takes too much time or memory to plan"));
-    }
-    Ok(())
+/// Whether planning a view has taken more than so many times what it should.
+fn is_over(usage: Usage, times: u32) -> bool {
+    usage.grown_bytes > VIEW_USAGE.grown_bytes * times as usize || usage.cpu_time > VIEW_USAGE.cpu_time * times
 }

@@ -6,6 +6,7 @@ mod bad_input;
 mod batches;
 mod bench;
 mod commands;
+mod costly;
 mod documents;
 mod faults;
 mod greed;

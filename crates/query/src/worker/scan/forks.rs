@@ -142,7 +142,7 @@ impl<'a, F: Fold> Forks<'a, F> {
         let (morsels, step_work, full_bytes) =
             (self.morsels.clone(), config.long_step_work, self.full_bytes());
         let step = move || {
-            let (done, appetite) = step(&morsels, step_work, |tile| {
+            let (done, appetite) = step(&morsels, step_work, |_| true, |tile| {
                 let Some(room_bytes) = full_bytes.checked_sub(fork.fold.heap_bytes()) else {
                     return Ok(Appetite::Enough);
                 };

@@ -5,6 +5,7 @@
 //! machine it would never do so.
 
 mod forks;
+mod reservation;
 #[cfg(test)]
 mod tests;
 
@@ -16,12 +17,13 @@ use std::{
     },
 };
 
+use futures::FutureExt;
 use tallyfold_codec::Tile;
 use tallyfold_host::Host;
 use tallyfold_model::{Result, Snapshot, Span};
 use tallyfold_store::Morsels;
 
-use self::forks::Forks;
+use self::{forks::Forks, reservation::TileBudget};
 
 /// A fold takes this many rows at a time, which keeps their columns in the CPU's cache.
 const SLICE_ROWS: usize = 1 << 16;
@@ -39,19 +41,22 @@ pub struct ScanConfig {
     pub long_work: u64,
     /// The memory for what all scans fold on those other cores.
     pub forks_budget_bytes: usize,
+    /// The memory for the tiles that all scans have in hand.
+    pub tiles_budget_bytes: usize,
 }
 
 impl ScanConfig {
     /// For tests: every scan is long, and pauses wherever it can.
     pub const EAGER: Self =
-        Self { step_work: 1, long_step_work: 1, long_work: 1, forks_budget_bytes: 64 << 10 };
+        Self { step_work: 1, long_step_work: 1, long_work: 1, forks_budget_bytes: 64 << 10, tiles_budget_bytes: 0 };
 
-    pub(crate) fn with_forks_budget(forks_budget_bytes: usize) -> Self {
+    pub(crate) fn with_budgets(forks_budget_bytes: usize, tiles_budget_bytes: usize) -> Self {
         Self {
             step_work: 2_000_000,
             long_step_work: 8_000_000,
             long_work: 8_000_000,
             forks_budget_bytes,
+            tiles_budget_bytes,
         }
     }
 
@@ -90,6 +95,7 @@ pub trait Fold: Sized + Send + 'static {
 pub struct Scanner {
     host: Host,
     config: ScanConfig,
+    tiles: TileBudget,
     steps: Arc<AtomicU16>,
     /// Whether the last scan from a beginning was long, so that the next is taken to be.
     was_long: Arc<AtomicBool>,
@@ -100,7 +106,7 @@ pub struct Scanner {
 impl Scanner {
     pub fn new(host: Host, config: ScanConfig) -> Self {
         let (steps, was_long, long_scans) = Default::default();
-        Self { host, config, steps, was_long, long_scans }
+        Self { host, config, tiles: TileBudget::new(config.tiles_budget_bytes), steps, was_long, long_scans }
     }
 
     pub fn progress(&self) -> u16 {
@@ -124,7 +130,9 @@ impl Scanner {
         let (config, is_whole) = (self.config, span.after == Snapshot::EMPTY);
         let long_work = if self.was_long.load(Ordering::Relaxed) { 1 } else { config.long_work };
         let mut forks = Forks::new(self, morsels.clone());
+        let mut room = self.tiles.reservation();
         loop {
+            forks.beside(room.wait().map(Ok)).await?;
             let is_long = is_whole && forks.done.work >= long_work;
             if is_long {
                 forks.spread(&fold)?;
@@ -139,10 +147,11 @@ impl Scanner {
                 (forks.take_stopped(), forks.is_empty(), morsels.clone());
             let step = move || -> Result<_> {
                 stopped.map_or(Ok(()), |fork| fold.absorb(fork))?;
-                let (done, appetite) = step(&morsels, work, |tile| fold.add(tile, SLICE_ROWS))?;
-                let next = match appetite {
+                let fits = |bytes| room.try_resize(bytes);
+                let (done, appetite) = step(&morsels, work, fits, |tile| fold.add(tile, SLICE_ROWS))?;
+                let next = match if room.is_lacking() { Appetite::More } else { appetite } {
                     Appetite::Enough if is_alone => Break(finish(fold)?),
-                    appetite => Continue((fold, finish, appetite)),
+                    appetite => Continue((fold, finish, room, appetite)),
                 };
                 Ok((done, next))
             };
@@ -152,7 +161,7 @@ impl Scanner {
             }?;
             forks.note_step(done);
             let appetite;
-            (fold, finish, appetite) = match next {
+            (fold, finish, room, appetite) = match next {
                 Continue(more) => more,
                 Break(finished) => {
                     if is_whole && forks.done.work > config.first_work() {
@@ -175,14 +184,15 @@ struct Done {
     work: u64,
 }
 
-/// Does about so much work. Says what it did, and `Enough` also if it found no more rows.
+/// Does about so much work. Says what it did, and `Enough` also if it found no more rows that fit.
 fn step(
     morsels: &Morsels,
     most_work: u64,
+    mut fits: impl FnMut(usize) -> bool,
     mut add: impl FnMut(&mut Tile) -> Result<Appetite>,
 ) -> Result<(Done, Appetite)> {
     let mut done = Done::default();
-    while let Some(mut tile) = morsels.next_tile()? {
+    while let Some(mut tile) = morsels.next_tile_if(&mut fits)? {
         done.rows += tile.take_rows_covered() as u64;
         let mut appetite = Appetite::More;
         while !tile.is_finished() && appetite == Appetite::More {

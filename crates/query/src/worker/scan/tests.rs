@@ -17,6 +17,7 @@ const CONFIG: ScanConfig = ScanConfig {
     long_step_work: BATCH_ROWS,
     long_work: 4 * BATCH_ROWS,
     forks_budget_bytes: 4 << 20,
+    tiles_budget_bytes: 4 << 20,
 };
 const STEP: Duration = Duration::from_millis(100);
 

@@ -1,0 +1,98 @@
+//! Scans and views that are costly because of the rows or the columns that their table has.
+#![cfg(target_os = "linux")]
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use serde_json::json;
+use tallyfold_workload::{
+    client::{Answer, Failure, Question},
+    greedy::MEMORY_BYTES,
+};
+
+use crate::harness::{Cluster, refusal};
+
+fn small(setting: &str) -> Cluster {
+    Cluster::with_settings(1, &[&format!("memory_bytes={MEMORY_BYTES}"), "cores=2", setting])
+}
+
+async fn patiently(cluster: &Cluster, sql: &str) -> Result<Answer, Failure> {
+    cluster.client(0).ask(&Question { timeout_ms: Some(600_000), ..Question::new(sql) }).await
+}
+
+fn peak_mib(cluster: &Cluster) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node(0).pid)).unwrap();
+    let kib = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+    kib.parse::<usize>().unwrap() >> 10
+}
+
+#[tokio::test]
+async fn scans_of_one_large_batch_take_turns() {
+    let cluster = small("erase_within_ms=86400000");
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    let rows = String::from_iter((0..200_000).map(|n| format!("{n:0150}\n")));
+    cluster.put(0, 0, &format!("s\n{rows}")).await.unwrap();
+    let before_mib = peak_mib(&cluster);
+    let queries = Vec::from_iter((0..40).map(|n| format!("SELECT count(*) FROM t WHERE s LIKE '%{n:07}'")));
+    for answer in join_all(queries.iter().map(|sql| patiently(&cluster, sql))).await {
+        assert_eq!(answer.unwrap().rows, [[1]]);
+    }
+    let grown_mib = peak_mib(&cluster) - before_mib;
+    assert!(grown_mib < 600, "40 scans of 30 MB took {grown_mib} MiB");
+}
+
+#[tokio::test]
+async fn the_texts_of_many_keys_are_added_up_before_they_are_kept() {
+    let cluster = small("erase_within_ms=86400000");
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    let [one, other] = ["a", "b"].map(|letter| letter.repeat(4_000_000));
+    cluster.put(0, 0, &format!("s\n{one}\n{other}\n")).await.unwrap();
+    let keys = |count| Vec::from_iter((1..=count).map(|n| format!("substr(s, {n})"))).join(", ");
+    let before_mib = peak_mib(&cluster);
+    for keys in [keys(100), format!("CUBE ({})", keys(5))] {
+        let outcome = patiently(&cluster, &format!("SELECT count(*) FROM t GROUP BY {keys}")).await;
+        assert_eq!(refusal(outcome).code, "too_large");
+    }
+    let grown_mib = peak_mib(&cluster) - before_mib;
+    assert!(grown_mib < 600, "it took {grown_mib} MiB");
+    let few = format!("SELECT count(*) FROM t GROUP BY {}", keys(2));
+    assert_eq!(patiently(&cluster, &few).await.unwrap().rows, [[1], [1]]);
+}
+
+#[tokio::test]
+async fn a_slow_view_holds_up_no_erasure() {
+    let cluster = small("erase_within_ms=3000");
+    cluster.ask("CREATE TABLE t (body TEXT, junk TEXT)").await;
+    create_view(&cluster, "SELECT max(length(ltrim(body, junk))) FROM t").await;
+    let [body, junk] = ["ä", "ö"].map(|letter| letter.repeat(3_000_000));
+    cluster.put(0, 0, &format!("body,junk\n{body},{junk}ä\n")).await.unwrap();
+    cluster.ask("CREATE TABLE people (id INT)").await;
+    cluster.ask("INSERT INTO people VALUES (1), (2)").await;
+    cluster.ask("DELETE FROM people WHERE id = 1").await;
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while cluster.rows("SELECT done FROM system.erasures").await != json!([[true]]) {
+        assert!(Instant::now() < deadline, "the erasure does not end");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+#[tokio::test]
+async fn columns_are_refused_that_would_make_a_view_costly_to_plan() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (x INT)").await;
+    let steps = (0..4).map(|n| format!(", a{} AS (SELECT * FROM a{n})", n + 1));
+    let steps = String::from_iter(steps);
+    create_view(&cluster, &format!("WITH a0 AS (SELECT * FROM t){steps} SELECT sum(x) FROM a4")).await;
+    let add = |count| {
+        let columns = Vec::from_iter((0..count).map(|n| format!("ADD COLUMN c{count}_{n} INT")));
+        format!("ALTER TABLE t {}", columns.join(", "))
+    };
+    patiently(&cluster, &add(2)).await.unwrap();
+    assert_eq!(refusal(patiently(&cluster, &add(1500)).await).code, "too_large");
+}
+
+/// A process's first statement of a kind takes longer to plan than a view may.
+async fn create_view(cluster: &Cluster, select: &str) {
+    cluster.ask(select).await;
+    cluster.ask(&format!("CREATE MATERIALIZED VIEW v AS {select}")).await;
+}
