@@ -1,6 +1,6 @@
 //! A node as its transport sees it: a name, some handlers and a meter.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::{Arc, OnceLock}};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -55,6 +55,8 @@ pub(crate) struct Endpoint {
     pub host: Host,
     /// The number of its cluster, once it belongs to one.
     pub cluster_id: SetOnce<u32>,
+    /// See [`crate::Net::before_belonging`].
+    pub before_belonging: OnceLock<fn(u32)>,
     pub traffic: Mutex<Traffic>,
     pub addresses: RwLock<BTreeMap<NodeId, Arc<str>>>,
     handlers: RwLock<BTreeMap<u8, (Method, Handler)>>,
@@ -67,6 +69,7 @@ impl Endpoint {
             site: me.site.as_str().into(),
             host,
             cluster_id: SetOnce::new(),
+            before_belonging: OnceLock::new(),
             traffic: Mutex::default(),
             addresses: RwLock::default(),
             handlers: RwLock::default(),

@@ -39,7 +39,13 @@ impl Net {
 
     /// Exchanges nothing with nodes of any other cluster from now on. Only the first call counts.
     pub fn belong_to(&self, cluster_id: u32) {
+        self.endpoint.before_belonging.get().inspect(|prepare| prepare(cluster_id));
         let _ = self.endpoint.cluster_id.set(cluster_id);
+    }
+
+    /// Has a function told the cluster's number, before this node does anything as a member.
+    pub fn before_belonging(&self, prepare: fn(u32)) {
+        let _ = self.endpoint.before_belonging.set(prepare);
     }
 
     /// Notes where a node is to be found.

@@ -35,6 +35,7 @@ mod narrowing;
 mod pair;
 mod percentile;
 mod quantiles;
+mod seed;
 mod states;
 mod statistic;
 mod sum;
@@ -43,5 +44,6 @@ mod value;
 mod wire;
 
 pub use narrowing::Thinning;
+pub use seed::{hash_seed, set_hash_seed};
 pub use states::States;
 pub use statistic::{Bound, Fraction, Kind, Regression, Statistic};

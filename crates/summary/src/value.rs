@@ -14,7 +14,7 @@ use arrow::{
 };
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Decimals of up to this many digits are held as `i64`.
 pub const NARROW_DIGITS: u8 = 18;
@@ -279,7 +279,7 @@ impl Value for i128 {
     }
 
     fn id(raw: i128) -> i64 {
-        raw.try_into().unwrap_or_else(|_| xxh3_64(&raw.to_le_bytes()) as i64)
+        raw.try_into().unwrap_or_else(|_| xxh3_64_with_seed(&raw.to_le_bytes(), crate::hash_seed()) as i64)
     }
 
     fn gap_from(&self, previous: &Self) -> Self {
@@ -341,7 +341,7 @@ impl Value for Text {
     }
 
     fn id(raw: &str) -> i64 {
-        xxh3_64(raw.as_bytes()) as i64
+        xxh3_64_with_seed(raw.as_bytes(), crate::hash_seed()) as i64
     }
 
     fn heap_bytes(raw: &str) -> usize {

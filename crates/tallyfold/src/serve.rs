@@ -71,6 +71,7 @@ async fn serve(settings: &Settings) -> Result<()> {
         (listen(settings, &settings.peer).await?, listen(settings, &settings.http).await?);
     let pg_clients = listen_for_pg(settings, clients.local_addr()?).await?;
     let net = Net::over_tcp(&settings.cluster, &me, peers, peer_tls, host.clone());
+    net.before_belonging(tallyfold_node::seed_sketches);
 
     let sandboxes = sandbox::pool(settings)?;
     let mut config = config(settings, me.clone(), sandboxes.clone());

@@ -2,7 +2,8 @@
 
 use arrow::{array::ArrayRef, datatypes::DataType, row::RowConverter};
 use tallyfold_model::Result;
-use xxhash_rust::xxh3::xxh3_128;
+use tallyfold_summary::hash_seed;
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
 use super::{SideVersion, SmallSide, column::ColumnBuilder, distinct::converter, failed};
 
@@ -16,7 +17,8 @@ pub struct SideBuilder {
 
 enum Naming {
     Known(SideVersion),
-    /// The digest is the sum of the rows' hashes, so that their order does not matter.
+    /// The digest is the sum of the rows' hashes, so that their order does not matter. They have a
+    /// seed, or a writer could make rows that add up to the name of another table's side.
     Hashing {
         converter: RowConverter,
         digest: u128,
@@ -41,7 +43,7 @@ impl SideBuilder {
     pub fn push(&mut self, columns: &[ArrayRef]) -> Result<()> {
         if let Naming::Hashing { converter, digest } = &mut self.naming {
             let rows = converter.convert_columns(columns).map_err(failed)?;
-            *digest = rows.iter().fold(*digest, |sum, row| sum.wrapping_add(xxh3_128(row.data())));
+            *digest = rows.iter().fold(*digest, |sum, row| sum.wrapping_add(xxh3_128_with_seed(row.data(), hash_seed())));
         }
         self.rows += columns[0].len();
         self.columns.iter_mut().zip(columns).try_for_each(|(column, values)| column.push(values))

@@ -15,6 +15,7 @@ use arrow::{
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Code, Error, Result, TableId};
+use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
     Absence, Accuracy, Caveat, JoinStatistics, SideVersion, Statement, Subject, System,
@@ -203,12 +204,15 @@ pub(super) enum Next {
 }
 
 impl Request {
+    /// Each carries the seed of sketches, since a sandbox may start before its node has learned it.
     pub(super) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a request is plain data").into()
+        postcard::to_stdvec(&(hash_seed(), self)).expect("a request is plain data").into()
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Result<Self> {
-        postcard::from_bytes(bytes).map_err(malformed)
+        let (seed, request) = postcard::from_bytes(bytes).map_err(malformed)?;
+        set_hash_seed(seed);
+        Ok(request)
     }
 
     /// How many times the size of the reply the node may need for it.

@@ -8,9 +8,9 @@
 use hashbrown::HashSet;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::wire;
+use crate::{hash_seed, wire};
 
 const SLOT_BITS: u32 = 14;
 const LEVEL_BITS: u32 = 6;
@@ -27,7 +27,7 @@ impl Coupon {
     /// The coupon that a value draws. Stored states rest on this: the hash must never change.
     #[inline]
     pub fn of(id: i64) -> Self {
-        let hash = xxh3_64(&id.to_le_bytes());
+        let hash = xxh3_64_with_seed(&id.to_le_bytes(), hash_seed());
         let level = (hash | 1 << (TOP_LEVEL - 1)).trailing_zeros() + 1;
         Self::new((hash >> (u64::BITS - SLOT_BITS)) as usize, level as usize)
     }

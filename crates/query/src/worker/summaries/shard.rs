@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Error, Result, Shard, Table, View, ViewId};
 use tallyfold_store::ShardReader;
+use tallyfold_summary::hash_seed;
 use tokio::sync::OnceCell;
 
 use super::{Context, Unsaved};
@@ -23,6 +24,7 @@ use crate::{
 /// Rollups are numbered by dictionaries, and one manifest for both keeps them in step.
 #[derive(Serialize, Deserialize)]
 struct Manifest {
+    hash_seed: u64,
     losses: usize,
     dictionaries: Vec<StoredKeys>,
     rollups: Vec<StoredRollup>,
@@ -180,7 +182,7 @@ impl ShardSummaries {
 
     async fn restore(&self, catalog: &Catalog, table: &Arc<Table>) {
         let manifest = self.checkpoint.manifest::<Manifest>().await;
-        let Some(manifest) = manifest.filter(|it| it.losses == self.losses) else { return };
+        let Some(manifest) = manifest.filter(|it| it.losses == self.losses && it.hash_seed == hash_seed()) else { return };
         let has_file = self.checkpoint.listing().await;
         for stored in manifest.dictionaries {
             self.dictionaries.restore(table, &self.checkpoint, stored).await;
@@ -243,6 +245,7 @@ impl ShardSummaries {
         };
         let (mut draft, mut keys) = self.context.host.compute(encode).await?;
         let mut manifest = Manifest {
+            hash_seed: hash_seed(),
             losses: self.losses,
             dictionaries: mem::take(&mut keys.entries),
             rollups: Vec::new(),
