@@ -4,6 +4,8 @@
 //! cost a bit or two each on the wire, and slices laid end to end are the result in key order. The
 //! cuts come from samples of the groups, weighted by size, so no skew of the keys can unbalance them.
 
+use std::iter;
+
 use arrow::{
     array::ArrayRef,
     row::{RowConverter, Rows, SortField},
@@ -21,6 +23,11 @@ use crate::{
 pub fn sort_keys(keys: &[ArrayRef]) -> Result<Rows> {
     let fields = keys.iter().map(|key| SortField::new(key.data_type().clone())).collect();
     RowConverter::new(fields).and_then(|it| it.convert_columns(keys)).or_model()
+}
+
+/// The start of a sort key. No cut is longer, so it compares with each as the whole key does.
+pub fn shortened(key: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&key[..key.len().min(LONGEST_CUT_BYTES)])
 }
 
 /// The sort keys from one cut up to the next. The only way to make slices is [`Slice::tile`], so
@@ -91,8 +98,11 @@ impl Sample {
                 next += step;
             }
         }
-        let cut = |key: &[u8]| Bytes::copy_from_slice(&key[..key.len().min(LONGEST_CUT_BYTES)]);
-        let keys = sort_keys(&keys_at(&drawn)?)?.iter().map(|key| cut(key.data())).collect();
+        // A huge key is drawn many times, and must be spelled out only once.
+        let repeats = Vec::from_iter(drawn.chunk_by(|one, other| one == other));
+        let keys = sort_keys(&keys_at(&Vec::from_iter(repeats.iter().map(|it| it[0])))?)?;
+        let keys = keys.iter().zip(repeats);
+        let keys = keys.flat_map(|(key, it)| iter::repeat_n(shortened(key.data()), it.len())).collect();
         Ok(Self { key_bytes: step.try_into().unwrap_or(u32::MAX), keys })
     }
 

@@ -60,6 +60,20 @@ async fn the_texts_of_many_keys_are_added_up_before_they_are_kept() {
 }
 
 #[tokio::test]
+async fn long_keys_leave_memory_when_they_spill() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=268435456", "cores=2"]);
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    let rows = String::from_iter((0..600).map(|n| format!("{n:03}{}\n", "x".repeat(10_000))));
+    cluster.put(0, 0, &format!("s\n{rows}")).await.unwrap();
+    let keys = Vec::from_iter((1..=100).map(|n| format!("substr(s, {n})"))).join(", ");
+    let before_mib = peak_mib(&cluster);
+    let answer = patiently(&cluster, &format!("SELECT count(*) FROM t GROUP BY {keys} LIMIT 1")).await;
+    assert_eq!(answer.unwrap().rows, [[1]]);
+    let grown_mib = peak_mib(&cluster) - before_mib;
+    assert!(grown_mib < 600, "600 MB of keys took {grown_mib} MiB");
+}
+
+#[tokio::test]
 async fn a_slow_view_holds_up_no_erasure() {
     let cluster = small("erase_within_ms=3000");
     cluster.ask("CREATE TABLE t (body TEXT, junk TEXT)").await;

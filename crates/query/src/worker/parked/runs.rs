@@ -16,7 +16,7 @@ use crate::{
     fold::{Cells, Selection},
     memory::Memory,
     plan::GroupPlan,
-    slice::{Sample, Slice, sort_keys},
+    slice::{Sample, Slice, shortened, sort_keys},
     spill,
     worker::folder::Folder,
 };
@@ -35,7 +35,7 @@ pub struct Runs {
 }
 
 struct Page {
-    /// Sort keys.
+    /// Sort keys, shortened, or the pages of long keys would take as much memory as disk.
     first: Bytes,
     last: Bytes,
     /// From the start of its run.
@@ -91,7 +91,7 @@ impl Run {
     /// `ends` has the page's first key and its last.
     fn push(&mut self, ends: &[ArrayRef], page: &[u8]) -> Result<()> {
         let ends = sort_keys(ends)?;
-        let [first, last] = [0, 1].map(|at| Bytes::copy_from_slice(ends.row(at).data()));
+        let [first, last] = [0, 1].map(|at| shortened(ends.row(at).data()));
         let offset = self.bytes.len() as u64;
         self.pages.push(Page { first, last, offset, bytes: page.len(), checksum: xxh3_64(page) });
         self.bytes.extend_from_slice(page);
