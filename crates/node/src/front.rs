@@ -84,9 +84,16 @@ impl Front {
         after: Snapshot,
         snapshot: Option<Snapshot>,
     ) -> Result<(Snapshot, impl Stream<Item = Result<Vec<Listed>>> + Send + use<>)> {
-        let table = self.catalog().await?.table(table)?.id;
-        let newest = self.ledger.applied();
+        self.ledger.newest().await?;
+        let head = self.ledger.head();
+        let (newest, catalog) = (head.snapshot, head.catalog());
         let through = snapshot.unwrap_or(newest);
+        let (name, table) = (table, catalog.table(table)?.id);
+        if catalog.names.has_passed_since(name, through) {
+            let message =
+                format!("the name {name:?} has passed to another table since snapshot {through}");
+            return Err(Error::new(Code::UnknownTable, message));
+        }
         if newest < through {
             let message = format!("snapshot: the newest is {newest}, not {through}");
             return Err(Error::new(Code::BadRequest, message));

@@ -76,7 +76,9 @@ impl Config {
 
 /// Seeds the sketches of a process that runs a single node, by the random number of its cluster.
 pub fn seed_sketches(cluster_id: u32) {
-    tallyfold_summary::set_hash_seed((u64::from(cluster_id) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    tallyfold_summary::set_hash_seed(
+        (u64::from(cluster_id) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15),
+    );
 }
 
 /// A running node. It runs until its host is stopped. Cheap to clone.

@@ -102,7 +102,8 @@ impl Sample {
         let repeats = Vec::from_iter(drawn.chunk_by(|one, other| one == other));
         let keys = sort_keys(&keys_at(&Vec::from_iter(repeats.iter().map(|it| it[0])))?)?;
         let keys = keys.iter().zip(repeats);
-        let keys = keys.flat_map(|(key, it)| iter::repeat_n(shortened(key.data()), it.len())).collect();
+        let keys =
+            keys.flat_map(|(key, it)| iter::repeat_n(shortened(key.data()), it.len())).collect();
         Ok(Self { key_bytes: step.try_into().unwrap_or(u32::MAX), keys })
     }
 

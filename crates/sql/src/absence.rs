@@ -60,8 +60,11 @@ impl Absence {
                     Expr::Exists(it) => (&it.subquery, !it.negated && is_required()),
                     Expr::InSubquery(it) => (&it.subquery, !it.negated && is_required()),
                     Expr::SetComparison(it) => (&it.subquery, false),
-                    // Such a one is a total like any other.
-                    Expr::ScalarSubquery(it) => (it, it.outer_ref_columns.is_empty()),
+                    // One that is only shown is a total like any other.
+                    Expr::ScalarSubquery(it) => {
+                        let is_shown = matches!(plan, LogicalPlan::Projection(_));
+                        (it, is_shown && it.outer_ref_columns.is_empty())
+                    }
                     _ => return Ok(TreeNodeRecursion::Continue),
                 };
                 self.visit(&subquery.subquery, is_tested || !only_adds)?;

@@ -117,7 +117,9 @@ impl Morsels {
                     self.put_first(request().units_of(&segment)?);
                     continue;
                 }
-                Morsel::Unit(ref source, at, ref filters) => request().tiles_of_unit(source, at, filters)?,
+                Morsel::Unit(ref source, at, ref filters) => {
+                    request().tiles_of_unit(source, at, filters)?
+                }
                 Morsel::Logged(ref batch, ref place) => {
                     let copy = request().folder.read_committed(batch, place)?;
                     request().tiles_of_copy(batch, copy)?

@@ -279,7 +279,8 @@ impl Value for i128 {
     }
 
     fn id(raw: i128) -> i64 {
-        raw.try_into().unwrap_or_else(|_| xxh3_64_with_seed(&raw.to_le_bytes(), crate::hash_seed()) as i64)
+        raw.try_into()
+            .unwrap_or_else(|_| xxh3_64_with_seed(&raw.to_le_bytes(), crate::hash_seed()) as i64)
     }
 
     fn gap_from(&self, previous: &Self) -> Self {

@@ -4,7 +4,7 @@
 
 **Cause.** Names are looked up in the newest catalog, and nothing recorded what they had stood for.
 
-**Fix.** The catalog records when each name of a table or a view was last given up by another, and a table's history has its columns' former names. A look back refuses a name that it reads, also through a view, if that has passed since. A fresh name keeps its past. The last 1,024 names that are out of use are remembered; a name that is taken after others have been forgotten counts as having passed then.
+**Fix.** The catalog records when each name of a table or a view was last given up by another, and a table's history has its columns' former names. A look back refuses a name that it reads, also through a view, if that has passed since. So does the listing of an earlier snapshot. A fresh name keeps its past. The last 1,024 names that are out of use are remembered; a name that is taken after others have been forgotten counts as having passed then.
 
 **Test.** `script::names` in the node's `queries` suite.
 

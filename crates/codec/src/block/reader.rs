@@ -85,7 +85,9 @@ impl BlockReader {
         let texts = block.head.long_texts.iter().filter(|(column, _)| wanted.contains(column));
         let row_bytes = texts.map(|&(_, bytes)| bytes).sum();
         block.most_slice_rows = SLICE_TEXT_BYTES.checked_div(row_bytes).unwrap_or(usize::MAX);
-        let bytes_of = |tile| wanted.iter().map(|&at| block.column_bytes(tile, at)).fold(0, usize::saturating_add);
+        let bytes_of = |tile| {
+            wanted.iter().map(|&at| block.column_bytes(tile, at)).fold(0, usize::saturating_add)
+        };
         block.tile_bytes = block.head.tiles.iter().map(bytes_of).max().unwrap_or(0);
         Ok(Arc::new(block))
     }
@@ -158,7 +160,15 @@ impl BlockReader {
         for tile in &mut head.tiles {
             tile.columns.resize(types.len(), ColumnHead::default());
         }
-        Ok(Self { head, types, most_slice_rows: usize::MAX, tile_bytes: 0, storage, is_copy: false, shared })
+        Ok(Self {
+            head,
+            types,
+            most_slice_rows: usize::MAX,
+            tile_bytes: 0,
+            storage,
+            is_copy: false,
+            shared,
+        })
     }
 
     /// No value of a column is a text of more bytes than this.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use serde_json::json;
-use tallyfold_model::{Code, NodeId};
+use tallyfold_model::{Code, NodeId, Snapshot};
 use tallyfold_node::{Caller, Writes};
 use tallyfold_query::Question;
 use tokio::time::sleep;
@@ -129,6 +129,8 @@ async fn pinned() -> Result<()> {
     }
 
     transact(&cluster, 1, &swap).await?;
+    let listing = cluster.nth_front(0).list("prices", Snapshot::EMPTY, question.pinned).await;
+    ensure!(listing.is_err_and(|error| error.code == Code::UnknownTable));
     let outcome = cluster.put_at(0, question).await;
     ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::SerializationFailure), "{outcome:?}");
     Ok(())

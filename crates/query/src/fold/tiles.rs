@@ -10,7 +10,10 @@
 //! are touched once for each entry or distinct key. Any argument that is not a plain integer column is
 //! computed as an Arrow array and added row by row.
 
-use std::{cell::{Cell, LazyCell}, sync::Arc};
+use std::{
+    cell::{Cell, LazyCell},
+    sync::Arc,
+};
 
 use arrow::array::{Array, ArrayRef};
 use tallyfold_codec::{Codes, Entries, Evaluated, Expression, Level, Slice, Tile, Total, Totals};
@@ -172,7 +175,9 @@ impl TileFold<'_> {
         let mut digests = Vec::new();
         for argument in &self.arguments {
             let stored = |column, wanted| Ok(ticks.stored_totals(column, wanted));
-            let Some(digest) = argument.digest(ticks, &self.texts, stored)? else { return Ok(false) };
+            let Some(digest) = argument.digest(ticks, &self.texts, stored)? else {
+                return Ok(false);
+            };
             digests.push(digest);
         }
         let count = ticks.counts().len();
@@ -197,7 +202,9 @@ impl TileFold<'_> {
         let group_of_run = LazyCell::new(|| local.of_each());
         let group_of_row = LazyCell::new(|| slice.spread(group_of_run.iter().copied()));
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
-            if let Some(digest) = argument.digest(runs, &self.texts, |at, wanted| slice.totals(at, wanted))? {
+            if let Some(digest) =
+                argument.digest(runs, &self.texts, |at, wanted| slice.totals(at, wanted))?
+            {
                 digest.add_to(state, &local, &rows)?;
             } else if let StateColumn::Summaries(states) = state
                 && let Some(column) = argument.value.as_column()

@@ -109,8 +109,12 @@ impl Folder {
             value,
             numbering: numbering.as_ref().map(|it| it as Numbering),
         });
-        let fold =
-            TileFold { keys, arguments: arguments.collect(), tail_columns: &selection.reads, texts: TextMeter::new(sets) };
+        let fold = TileFold {
+            keys,
+            arguments: arguments.collect(),
+            tail_columns: &selection.reads,
+            texts: TextMeter::new(sets),
+        };
         fold.add(cells, tile, most_rows)
     }
 

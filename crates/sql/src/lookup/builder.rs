@@ -43,7 +43,9 @@ impl SideBuilder {
     pub fn push(&mut self, columns: &[ArrayRef]) -> Result<()> {
         if let Naming::Hashing { converter, digest } = &mut self.naming {
             let rows = converter.convert_columns(columns).map_err(failed)?;
-            *digest = rows.iter().fold(*digest, |sum, row| sum.wrapping_add(xxh3_128_with_seed(row.data(), hash_seed())));
+            *digest = rows.iter().fold(*digest, |sum, row| {
+                sum.wrapping_add(xxh3_128_with_seed(row.data(), hash_seed()))
+            });
         }
         self.rows += columns[0].len();
         self.columns.iter_mut().zip(columns).try_for_each(|(column, values)| column.push(values))

@@ -134,8 +134,12 @@ impl Sandboxed {
         let mut sandbox = self.pool.lease(None).await?;
         match call_with(&mut sandbox, &Request::Plan(source.clone()), &catalog).await? {
             (Reply::Change(statement), _) => {
-                if matches!(statement, Statement::CreateView { .. }) && is_over(sandbox.usage(), 1) {
-                    return Err(Error::new(Code::TooLarge, "the view takes too much time or memory to plan"));
+                if matches!(statement, Statement::CreateView { .. }) && is_over(sandbox.usage(), 1)
+                {
+                    return Err(Error::new(
+                        Code::TooLarge,
+                        "the view takes too much time or memory to plan",
+                    ));
                 }
                 drop(sandbox);
                 self.check_views(&statement, &catalog.catalog).await?;
@@ -180,7 +184,9 @@ impl Sandboxed {
             let mut sandbox = self.pool.lease(None).await?;
             call_with(&mut sandbox, &Request::Plan(Arc::new(source)), &catalog).await?;
             if is_over(sandbox.usage(), VIEW_GROWTH) {
-                let message = format!("the view {name:?} would take too much time or memory to plan; drop it first");
+                let message = format!(
+                    "the view {name:?} would take too much time or memory to plan; drop it first"
+                );
                 return Err(Error::new(Code::TooLarge, message));
             }
         }
@@ -269,5 +275,6 @@ async fn call_with(
 
 /// Whether planning a view has taken more than so many times what it should.
 fn is_over(usage: Usage, times: u32) -> bool {
-    usage.grown_bytes > VIEW_USAGE.grown_bytes * times as usize || usage.cpu_time > VIEW_USAGE.cpu_time * times
+    usage.grown_bytes > VIEW_USAGE.grown_bytes * times as usize
+        || usage.cpu_time > VIEW_USAGE.cpu_time * times
 }

@@ -82,10 +82,15 @@ async fn each_cluster_draws_its_own_hash_and_all_its_processes_use_it() {
     for nodes in [1, 3] {
         let cluster = Cluster::start(nodes);
         cluster.ask("CREATE TABLE t (page BIGINT, visitor BIGINT)").await;
-        cluster.ask("INSERT INTO t SELECT n % 10, n * 1000 FROM generate_series(1, 50000) s (n)").await;
-        let by_page = |rows| format!("SELECT approx_count_distinct(visitor) FROM {rows} GROUP BY page ORDER BY page");
+        cluster
+            .ask("INSERT INTO t SELECT n % 10, n * 1000 FROM generate_series(1, 50000) s (n)")
+            .await;
+        let by_page = |rows| {
+            format!("SELECT approx_count_distinct(visitor) FROM {rows} GROUP BY page ORDER BY page")
+        };
         let of_workers = cluster.rows(&by_page("t")).await;
-        let series = "(SELECT n % 10 page, n * 1000 visitor FROM generate_series(1, 50000) s (n)) v";
+        let series =
+            "(SELECT n % 10 page, n * 1000 visitor FROM generate_series(1, 50000) s (n)) v";
         assert_eq!(cluster.rows(&by_page(series)).await, of_workers);
         estimates.push(of_workers);
     }

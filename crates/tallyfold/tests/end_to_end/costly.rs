@@ -33,7 +33,8 @@ async fn scans_of_one_large_batch_take_turns() {
     let rows = String::from_iter((0..200_000).map(|n| format!("{n:0150}\n")));
     cluster.put(0, 0, &format!("s\n{rows}")).await.unwrap();
     let before_mib = peak_mib(&cluster);
-    let queries = Vec::from_iter((0..40).map(|n| format!("SELECT count(*) FROM t WHERE s LIKE '%{n:07}'")));
+    let queries =
+        Vec::from_iter((0..40).map(|n| format!("SELECT count(*) FROM t WHERE s LIKE '%{n:07}'")));
     for answer in join_all(queries.iter().map(|sql| patiently(&cluster, sql))).await {
         assert_eq!(answer.unwrap().rows, [[1]]);
     }
@@ -67,7 +68,8 @@ async fn long_keys_leave_memory_when_they_spill() {
     cluster.put(0, 0, &format!("s\n{rows}")).await.unwrap();
     let keys = Vec::from_iter((1..=100).map(|n| format!("substr(s, {n})"))).join(", ");
     let before_mib = peak_mib(&cluster);
-    let answer = patiently(&cluster, &format!("SELECT count(*) FROM t GROUP BY {keys} LIMIT 1")).await;
+    let answer =
+        patiently(&cluster, &format!("SELECT count(*) FROM t GROUP BY {keys} LIMIT 1")).await;
     assert_eq!(answer.unwrap().rows, [[1]]);
     let grown_mib = peak_mib(&cluster) - before_mib;
     assert!(grown_mib < 600, "600 MB of keys took {grown_mib} MiB");
@@ -96,7 +98,8 @@ async fn columns_are_refused_that_would_make_a_view_costly_to_plan() {
     cluster.ask("CREATE TABLE t (x INT)").await;
     let steps = (0..4).map(|n| format!(", a{} AS (SELECT * FROM a{n})", n + 1));
     let steps = String::from_iter(steps);
-    create_view(&cluster, &format!("WITH a0 AS (SELECT * FROM t){steps} SELECT sum(x) FROM a4")).await;
+    create_view(&cluster, &format!("WITH a0 AS (SELECT * FROM t){steps} SELECT sum(x) FROM a4"))
+        .await;
     let add = |count| {
         let columns = Vec::from_iter((0..count).map(|n| format!("ADD COLUMN c{count}_{n} INT")));
         format!("ALTER TABLE t {}", columns.join(", "))

@@ -142,12 +142,18 @@ impl<'a, F: Fold> Forks<'a, F> {
         let (morsels, step_work, full_bytes) =
             (self.morsels.clone(), config.long_step_work, self.full_bytes());
         let step = move || {
-            let (done, appetite) = step(&morsels, step_work, |_| true, |tile| {
-                let Some(room_bytes) = full_bytes.checked_sub(fork.fold.heap_bytes()) else {
-                    return Ok(Appetite::Enough);
-                };
-                fork.fold.add(tile, (room_bytes / GROUP_BYTES).clamp(FEWEST_SLICE_ROWS, SLICE_ROWS))
-            })?;
+            let (done, appetite) = step(
+                &morsels,
+                step_work,
+                |_| true,
+                |tile| {
+                    let Some(room_bytes) = full_bytes.checked_sub(fork.fold.heap_bytes()) else {
+                        return Ok(Appetite::Enough);
+                    };
+                    fork.fold
+                        .add(tile, (room_bytes / GROUP_BYTES).clamp(FEWEST_SLICE_ROWS, SLICE_ROWS))
+                },
+            )?;
             if appetite == Appetite::Enough {
                 fork.fold.close()?;
             }

@@ -47,8 +47,13 @@ pub struct ScanConfig {
 
 impl ScanConfig {
     /// For tests: every scan is long, and pauses wherever it can.
-    pub const EAGER: Self =
-        Self { step_work: 1, long_step_work: 1, long_work: 1, forks_budget_bytes: 64 << 10, tiles_budget_bytes: 0 };
+    pub const EAGER: Self = Self {
+        step_work: 1,
+        long_step_work: 1,
+        long_work: 1,
+        forks_budget_bytes: 64 << 10,
+        tiles_budget_bytes: 0,
+    };
 
     pub(crate) fn with_budgets(forks_budget_bytes: usize, tiles_budget_bytes: usize) -> Self {
         Self {
@@ -106,7 +111,14 @@ pub struct Scanner {
 impl Scanner {
     pub fn new(host: Host, config: ScanConfig) -> Self {
         let (steps, was_long, long_scans) = Default::default();
-        Self { host, config, tiles: TileBudget::new(config.tiles_budget_bytes), steps, was_long, long_scans }
+        Self {
+            host,
+            config,
+            tiles: TileBudget::new(config.tiles_budget_bytes),
+            steps,
+            was_long,
+            long_scans,
+        }
     }
 
     pub fn progress(&self) -> u16 {
@@ -148,7 +160,8 @@ impl Scanner {
             let step = move || -> Result<_> {
                 stopped.map_or(Ok(()), |fork| fold.absorb(fork))?;
                 let fits = |bytes| room.try_resize(bytes);
-                let (done, appetite) = step(&morsels, work, fits, |tile| fold.add(tile, SLICE_ROWS))?;
+                let (done, appetite) =
+                    step(&morsels, work, fits, |tile| fold.add(tile, SLICE_ROWS))?;
                 let next = match if room.is_lacking() { Appetite::More } else { appetite } {
                     Appetite::Enough if is_alone => Break(finish(fold)?),
                     appetite => Continue((fold, finish, room, appetite)),

@@ -182,7 +182,11 @@ impl ShardSummaries {
 
     async fn restore(&self, catalog: &Catalog, table: &Arc<Table>) {
         let manifest = self.checkpoint.manifest::<Manifest>().await;
-        let Some(manifest) = manifest.filter(|it| it.losses == self.losses && it.hash_seed == hash_seed()) else { return };
+        let Some(manifest) =
+            manifest.filter(|it| it.losses == self.losses && it.hash_seed == hash_seed())
+        else {
+            return;
+        };
         let has_file = self.checkpoint.listing().await;
         for stored in manifest.dictionaries {
             self.dictionaries.restore(table, &self.checkpoint, stored).await;
