@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
-use tallyfold_ledger::{Ledger, Step};
+use tallyfold_ledger::{IdentitySet, Ledger, Step};
 use tallyfold_model::{
     Code, Entry, Error, Floor, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
     TableId,
@@ -97,7 +97,7 @@ impl Backups {
         let mut shards = Vec::new();
         for table in catalog.visible_tables() {
             let lost = |loss: &Arc<Loss>| LostRows {
-                cohorts: loss.cohorts.clone(),
+                cohorts: loss.counted_cohorts(),
                 extent: loss.extent.clone(),
             };
             let offsets = head.offsets(table.id);
@@ -107,6 +107,7 @@ impl Backups {
                 former_columns: former_columns(table),
                 floor: table.floor,
                 losses: table.losses.iter().map(lost).collect(),
+                kept_taken: self.ledger.identities_kept_taken(table.id).await?,
                 offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
                 parts: Vec::new(),
             });
@@ -159,6 +160,15 @@ impl Backups {
             ..Loss::default()
         };
         self.ledger.give_up(&table, losses.into_iter().map(loss).collect()).await.map(drop)
+    }
+
+    /// Keeps given-up batches out of a table that is being restored. It is safe to repeat.
+    pub async fn restore_kept_taken(&self, table: &str, identities: IdentitySet) -> Result<()> {
+        if identities.is_empty() {
+            return Ok(());
+        }
+        self.ledger.newest().await?;
+        self.ledger.keep_taken(self.ledger.catalog().table(table)?.id, identities).await
     }
 
     /// Makes a plain view without planning it, since what it reads need not exist.

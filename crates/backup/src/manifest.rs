@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{
     Amount, Code, Error, Extent, Floor, Result, Snapshot, Table, TableId, TableSpec,
 };
@@ -47,6 +48,9 @@ pub struct TableManifest {
     /// The batches that had been given up.
     #[serde(default)]
     pub losses: Vec<LostRows>,
+    /// Those of their identities that stay taken, since a retry could bring removed rows back.
+    #[serde(default, skip_serializing_if = "IdentitySet::is_empty")]
+    pub kept_taken: IdentitySet,
     /// How far each producer that copies from a log, such as Kafka, had read it.
     pub offsets: BTreeMap<String, u64>,
     /// Its files.

@@ -18,8 +18,8 @@ use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Advance, Clause, Commit, Config, Fences, Inventory, LedgerHead, Lost, Offsets, Outcome,
-    Outdated, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
+    Advance, Clause, Commit, Config, Fences, IdentitySet, Inventory, LedgerHead, Lost, Offsets,
+    Outcome, Outdated, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Introduce, Join},
     consensus, feed,
     node::Node,
@@ -375,6 +375,20 @@ impl Ledger {
         take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
     ) -> Result<()> {
         self.0.reseal(shard, take_inventory).await
+    }
+
+    /// The identities of a table's given-up batches that stay taken, among some of batches that count.
+    pub async fn identities_kept_taken(&self, table: TableId) -> Result<IdentitySet> {
+        let node = self.0.clone();
+        let read =
+            move || node.read_view(node.furthest(), |view| view.identities_kept_taken(table));
+        self.0.host.io(read).await
+    }
+
+    /// Has some identities of a restored table stay taken, although their batches are given up or
+    /// will be. It is safe to repeat.
+    pub async fn keep_taken(&self, table: TableId, identities: IdentitySet) -> Result<()> {
+        self.command(Command::KeepTaken(table, identities)).await.map(drop)
     }
 
     /// Has batches stop counting, from the snapshot that it returns. `Conflict` if the table has had

@@ -41,4 +41,5 @@ pub use rules::{
     Outcome, ShardStatus, Staged, Step, Transaction, has_room_for, too_old,
 };
 pub use sealing::{Inventory, Lost};
+pub use storage::IdentitySet;
 pub use witness::Outdated;

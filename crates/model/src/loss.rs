@@ -23,6 +23,13 @@ impl Amount {
     pub fn of_batch(rows: u32) -> Self {
         Self { batches: 1, rows: rows.into() }
     }
+
+    fn less(self, other: Self) -> Self {
+        Self {
+            batches: self.batches.saturating_sub(other.batches),
+            rows: self.rows.saturating_sub(other.rows),
+        }
+    }
 }
 
 impl std::ops::AddAssign for Amount {
@@ -107,12 +114,16 @@ impl Loss {
         self.removed.range(floor..).map(|(_, amount)| *amount).sum()
     }
 
-    /// The same, of those that still counted. That is what answers lack.
+    /// The cohorts without the batches that had been removed already.
+    pub fn counted_cohorts(&self) -> BTreeMap<Floor, Amount> {
+        let counted = |(&floor, all): (&Floor, &Amount)| {
+            (floor, all.less(self.removed.get(&floor).copied().unwrap_or_default()))
+        };
+        self.cohorts.iter().map(counted).collect()
+    }
+
+    /// The amount of those that still counted. That is what answers lack.
     pub fn counted_amount(&self, floor: Floor) -> Amount {
-        let (all, removed) = (self.amount(floor), self.removed_amount(floor));
-        Amount {
-            batches: all.batches.saturating_sub(removed.batches),
-            rows: all.rows.saturating_sub(removed.rows),
-        }
+        self.amount(floor).less(self.removed_amount(floor))
     }
 }

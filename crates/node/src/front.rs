@@ -8,7 +8,7 @@ use serde::Serialize;
 use tallyfold_backup::Backups;
 use tallyfold_host::Host;
 use tallyfold_ingest::{Fetcher, Intake, Original, Receipt, Steward};
-use tallyfold_ledger::{Advance, Ledger, Offsets, RemovedBatches};
+use tallyfold_ledger::{Advance, IdentitySet, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
     BatchId, Catalog, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span,
     TableId,
@@ -186,6 +186,10 @@ impl Front {
         if let Some(replacement) = original.and_then(|it| it.replacement) {
             let table = self.ledger.catalog().table(table)?.id;
             self.ledger.removals(table).retract_as_replaced(batch, replacement).await?;
+        } else if original.is_some() {
+            let mut trimmed = IdentitySet::default();
+            trimmed.insert(batch);
+            self.ledger.keep_taken(self.ledger.catalog().table(table)?.id, trimmed).await?;
         }
         Ok(receipt)
     }

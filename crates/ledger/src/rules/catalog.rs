@@ -40,6 +40,7 @@ impl State {
         self.offsets.remove(&table);
         self.removals.remove(&table);
         self.truncations.remove(&table);
+        self.kept_taken.remove(&table);
         self.last_discard = at;
     }
 

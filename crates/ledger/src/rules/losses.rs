@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tallyfold_model::{Code, Error, Extent, Loss, Result, Snapshot, Span, Table, TableId};
 
 use super::{ShardStatus, State, catalog::dropped};
+use crate::IdentitySet;
 
 impl State {
     /// `known` is how many losses the table had when these were listed.
@@ -28,6 +29,12 @@ impl State {
         table.losses.extend(losses.into_iter().map(|it| Arc::new(Loss { snapshot: at, ..it })));
         self.catalog_mut(at).tables.insert(id, Arc::new(table));
         Ok(())
+    }
+
+    pub(super) fn keep_taken(&mut self, table: TableId, identities: &IdentitySet) {
+        if self.catalog.tables.contains_key(&table) {
+            Arc::make_mut(self.kept_taken.entry(table).or_default()).include(identities);
+        }
     }
 
     /// The snapshot of a table's last loss. The sender of a commit must have seen it.

@@ -61,6 +61,8 @@ pub(crate) use seats::{Health, are_settled, choose_voters};
 pub use staged::Staged;
 pub use transaction::{CountedRows, Step, Transaction};
 
+use crate::IdentitySet;
+
 /// How many changes may pass between a change's first try and its last.
 const REMEMBERED_CHANGES: usize = 1024;
 
@@ -123,6 +125,8 @@ pub(crate) enum Command {
     /// A `FenceBelow` that spares the attempts with these serials.
     FenceAround(Attempt, BTreeSet<u64>),
     Reseal(Resealing),
+    /// See [`State::kept_taken`].
+    KeepTaken(TableId, IdentitySet),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -198,6 +202,9 @@ pub(crate) struct State {
     pub removals: BTreeMap<TableId, Arc<Removals>>,
     /// The snapshots of each table's erased truncations, which the retraction of a batch names.
     pub truncations: BTreeMap<TableId, Arc<BTreeSet<Snapshot>>>,
+    /// The identities in each restored table of batches that had lost rows before the backup. Such
+    /// an identity is not free once its batch is given up.
+    pub kept_taken: BTreeMap<TableId, Arc<IdentitySet>>,
     /// Whether [`Command::Upgrade`] has been applied.
     pub is_upgraded: bool,
     /// Present from the first anchor on.
@@ -285,6 +292,7 @@ impl State {
             }
             Command::Erase(table, step) => self.erase(at, table, step),
             Command::Close(closing) => self.close(at, closing, records),
+            Command::KeepTaken(table, identities) => self.keep_taken(table, &identities),
             Command::Reseal(resealing) => self.reseal(resealing, records)?,
             Command::Seal(shard, through) => self.seal(at, shard, through),
             Command::Once { nonce, basis, change } => {

@@ -4,12 +4,18 @@
 //! batch. The ledger knows of every removal, but the batch's own record may have been lost with its
 //! manifest. The identity filter then still tells that there was one, and about when.
 
+use std::collections::BTreeSet;
+
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, Extent, Loss, Result, Snapshot, Span, TableId, Tombstone,
+    BatchId, Code, Entry, Error, Extent, Result, Shard, Snapshot, Span, TableId, Tombstone,
 };
 
 use super::lookup::Sought;
-use crate::{Commit, Outcome, node::Node, storage::View};
+use crate::{
+    Commit, IdentitySet, Outcome,
+    node::Node,
+    storage::{View, Whereabouts},
+};
 
 /// What to do with a commit whose identity no batch has that counts.
 pub(crate) enum AfterLoss {
@@ -63,48 +69,80 @@ impl View {
     /// See [`Node::after_loss`]. The batch has no tombstone that can be found.
     fn after_loss(&self, commit: &Commit, lost: Option<&Entry>) -> Result<AfterLoss> {
         let (state, table, batch) = (&self.head.state, commit.shard.table, &commit.batch);
-        let is_truncated = |first| state.truncation_after(table, first).is_some();
-        let may_be_trimmed = |first, extent| {
-            state.removals(table).is_some_and(|removals| removals.may_have_matched(first, extent))
+        let is_in_doubt = |id| {
+            let hits = self.identities(id).look_up(batch)?;
+            Result::<_>::Ok(hits.into_iter().any(|hit| self.may_hide_a_removal(id, hit)))
         };
-        let has_tombstones =
-            |it: &Loss, span| it.tombstone_spans.iter().any(|it| it.overlaps(span));
-        let may_be_retracted =
-            self.first_lost(table.tombstones(), batch, has_tombstones)?.is_some();
-        match lost {
-            Some(lost) if is_truncated(lost.snapshot) => {
-                Ok(AfterLoss::Decided(commit.verdict_beside(lost)))
-            }
-            _ if may_be_retracted => Err(stays_taken(batch)),
-            Some(lost) if may_be_trimmed(lost.snapshot, &lost.extent) => Err(stays_taken(batch)),
-            Some(lost) if lost.digest == commit.digest => Ok(AfterLoss::SentAgain),
-            Some(_) => Ok(AfterLoss::New),
-            None => match self.first_lost(table, batch, Loss::touches)? {
-                Some(first)
-                    if is_truncated(first) || may_be_trimmed(first, &Extent::EVERYTHING) =>
-                {
-                    Err(stays_taken(batch))
-                }
-                _ => Ok(AfterLoss::New),
-            },
+        if let Some(lost) = lost.filter(|it| state.truncation_after(table, it.snapshot).is_some()) {
+            return Ok(AfterLoss::Decided(commit.verdict_beside(lost)));
         }
+        let may_be_removed = match lost {
+            Some(lost) => self.may_be_removed(table, lost.snapshot, &lost.extent),
+            None => is_in_doubt(table)?,
+        };
+        if may_be_removed
+            || is_in_doubt(table.tombstones())?
+            || state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch))
+        {
+            return Err(stays_taken(batch));
+        }
+        let is_same = lost.is_some_and(|lost| lost.digest == commit.digest);
+        Ok(if is_same { AfterLoss::SentAgain } else { AfterLoss::New })
     }
 
-    /// The first snapshot that a sealed record with this identity may have had, if a loss may have
-    /// `taken` that record.
-    fn first_lost(
+    /// See [`crate::Ledger::identities_kept_taken`].
+    pub(crate) fn identities_kept_taken(&self, id: TableId) -> Result<IdentitySet> {
+        let state = &self.head.state;
+        let mut kept =
+            state.kept_taken.get(&id).map(|it| IdentitySet::clone(it)).unwrap_or_default();
+        let Some(table) = state.table(id).filter(|_| state.removals(id).is_some()) else {
+            return Ok(kept);
+        };
+        // A sealed record moves to the filter, so in this order it cannot be missed.
+        for partition in BTreeSet::from_iter(table.losses.iter().map(|loss| loss.partition)) {
+            for shard in [id, id.tombstones()].map(|table| Shard { table, partition }) {
+                for record in self.records(shard, Span::through(self.head.snapshot())) {
+                    let entry = record?.entry;
+                    let is_lost =
+                        !table.floor.is_above(entry.extent.times) && !state.counts(shard, &entry);
+                    let is_tombstone = shard.table.is_of_tombstones();
+                    if is_lost
+                        && (is_tombstone || self.may_be_removed(id, entry.snapshot, &entry.extent))
+                    {
+                        kept.insert(&entry.batch);
+                    }
+                }
+            }
+        }
+        if !table.losses.is_empty() {
+            self.identities(id).copy_to(&mut kept, |it| self.may_hide_a_removal(id, it))?;
+            // Of the tombstones that format 3 has sealed, any may be that of a lost batch.
+            self.identities(id.tombstones()).copy_to(&mut kept, |_| true)?;
+        }
+        Ok(kept)
+    }
+
+    /// Whether a `TRUNCATE` or a `DELETE` may have taken rows of a batch with this snapshot.
+    fn may_be_removed(&self, table: TableId, batch: Snapshot, extent: &Extent) -> bool {
+        let state = &self.head.state;
+        state.truncation_after(table, batch).is_some()
+            || state.removals(table).is_some_and(|it| it.may_have_matched(batch, extent))
+    }
+
+    /// Whether a loss may have taken a sealed record from some place that was a tombstone, or that was
+    /// of a batch whose rows may have been removed.
+    fn may_hide_a_removal(
         &self,
         id: TableId,
-        batch: &BatchId,
-        has_taken: impl Fn(&Loss, Span) -> bool,
-    ) -> Result<Option<Snapshot>> {
-        let Some(table) = self.head.state.table(id) else { return Ok(None) };
-        let mut hits = self.identities(id).look_up(batch)?;
-        hits.retain(|hit| {
-            let is_there = |loss: &Loss| hit.partition.is_none_or(|it| it == loss.partition);
-            table.losses.iter().any(|loss| is_there(loss) && has_taken(loss, hit.span))
-        });
-        Ok(hits.iter().map(|hit| Snapshot(hit.span.after.0 + 1)).min())
+        Whereabouts { partition, span }: Whereabouts,
+    ) -> bool {
+        let losses = self.head.state.table(id).into_iter().flat_map(|table| &table.losses);
+        let mut losses = losses.filter(|loss| partition.is_none_or(|it| it == loss.partition));
+        if id.is_of_tombstones() {
+            return losses.flat_map(|loss| &loss.tombstone_spans).any(|it| it.overlaps(span));
+        }
+        losses.any(|loss| loss.touches(span))
+            && self.may_be_removed(id, Snapshot(span.after.0 + 1), &Extent::EVERYTHING)
     }
 }
 

@@ -33,6 +33,8 @@ mod watchdog;
 
 pub(crate) use frame::{decode, encode, encoded_bytes};
 use identities::Identities;
+pub use identities::IdentitySet;
+pub(crate) use identities::Whereabouts;
 pub(crate) use index::{Index, Pair, Pairs, Writes};
 pub(crate) use log::Log;
 pub(crate) use replica::{Head, Replica, View};

@@ -26,6 +26,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
     BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest, ViewManifest,
 };
+use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{Code, Extent, Floor, RESTORING, TableId};
 use tallyfold_workload::client::{Client, Failure};
 use tokio::task::spawn_blocking;
@@ -45,6 +46,8 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// The batches of one file that are on their way at once. Each waits for a tick of the ledger.
 const BATCHES_AT_ONCE: usize = 16;
 const OFFSETS_AT_ONCE: usize = 256;
+/// A block takes up to 6 KiB of JSON.
+const IDENTITY_BLOCKS_AT_ONCE: usize = 512;
 /// A batch may have been sent compressed, and be too large for a request without.
 const COMPRESS_FROM_BYTES: usize = 4 << 20;
 
@@ -220,14 +223,26 @@ impl Restore {
             saved.with_context(|| format!("table {}, file {}", table.spec.name, part.file))
         });
         parts.buffer_unordered(self.jobs).try_collect::<()>().await?;
-        // The batches that were left out must stay out, also if the retention grows later.
         for table in tables {
+            // These go last, since some batches that count may be among them.
+            for kept_taken in table.kept_taken.split(IDENTITY_BLOCKS_AT_ONCE) {
+                let state = RestoredTable {
+                    table: self.temporary_name(table),
+                    floor: Floor::NONE,
+                    losses: Vec::new(),
+                    kept_taken,
+                    offsets: Vec::new(),
+                };
+                self.admin.post("/v1/restore/table", &state, TIMEOUT).await?;
+            }
+            // The batches that were left out must stay out, also if the retention grows later.
             let last = self.expired_through.borrow().get(&table.id).copied();
             if let Some((last, retention)) = last.zip(table.spec.retention) {
                 let state = RestoredTable {
                     table: self.temporary_name(table),
                     floor: Floor::over(last, retention),
                     losses: Vec::new(),
+                    kept_taken: IdentitySet::default(),
                     offsets: Vec::new(),
                 };
                 self.admin.post("/v1/restore/table", &state, TIMEOUT).await?;
@@ -246,6 +261,7 @@ impl Restore {
             table: self.temporary_name(table),
             floor: *floor,
             losses: losses.clone(),
+            kept_taken: IdentitySet::default(),
             offsets: offsets.next().unwrap_or_default().to_vec(),
         };
         loop {

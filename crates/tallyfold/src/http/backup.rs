@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_backup::{LostRows, Outline, PartReply};
 use tallyfold_ingest::{Original, Receipt};
+use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{BatchId, Code, Error, Floor};
 
 use super::{Reply, Shared, TIMEOUT, within};
@@ -56,15 +57,18 @@ pub struct RestoredTable {
     pub table: String,
     pub floor: Floor,
     pub losses: Vec<LostRows>,
+    pub kept_taken: IdentitySet,
     pub offsets: Vec<(String, u64)>,
 }
 
 pub async fn restore_table(State(app): Shared, request: Request) -> Reply<Json<Value>> {
-    let RestoredTable { table, floor, losses, offsets } = app.uploads.json(request).await?;
+    let RestoredTable { table, floor, losses, kept_taken, offsets } =
+        app.uploads.json(request).await?;
     let front = app.node.front()?;
     let restoring = async {
         front.backups.restore_floor(&table, floor).await?;
         front.backups.restore_losses(&table, losses).await?;
+        front.backups.restore_kept_taken(&table, kept_taken).await?;
         let advance = |(producer, offset)| front.advance(&table, producer, 0..offset);
         try_join_all(offsets.into_iter().map(advance)).await
     };

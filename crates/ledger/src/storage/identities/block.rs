@@ -37,7 +37,7 @@ pub struct Block {
     pub fingerprint: u64,
     pub whereabouts: Whereabouts,
     /// The first offset of each run of seqs, and the one after its last. Runs are sorted and apart.
-    runs: SmallVec<[(u32, u32); 2]>,
+    pub runs: SmallVec<[(u32, u32); 2]>,
 }
 
 impl Block {
@@ -61,14 +61,17 @@ impl Block {
         span.through = span.through.max(other.whereabouts.span.through);
         self.runs.extend_from_slice(&other.runs);
         self.runs.sort();
-        self.runs.dedup_by(|next, run| {
-            let touches = next.0 <= run.1;
-            if touches {
-                run.1 = run.1.max(next.1);
-            }
-            touches
-        });
+        self.runs.dedup_by(joins);
     }
+}
+
+/// Extends a run over the next if they touch, and says whether they did.
+pub fn joins(next: &mut (u32, u32), run: &mut (u32, u32)) -> bool {
+    let touches = next.0 <= run.1;
+    if touches {
+        run.1 = run.1.max(next.1);
+    }
+    touches
 }
 
 /// Sorts blocks by their fingerprints, and makes one of those that share theirs.

@@ -11,6 +11,7 @@
 //! it in, so that a page is not written again for each of them.
 
 mod block;
+mod set;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use tallyfold_model::{BatchId, Result, Shard, TableId};
 
 pub(crate) use self::block::Whereabouts;
 use self::block::{Block, LAST_FINGERPRINT, combine, decode_page, encode_page, place_of};
+pub use self::set::IdentitySet;
 use super::{Index, Writes, decode, encode, keys};
 use crate::rules::Record;
 
@@ -48,6 +50,26 @@ impl Identities<'_> {
             found.extend(blocks.iter().filter(|it| it.has(offset)).map(|it| it.whereabouts));
         }
         Ok(found)
+    }
+
+    /// Adds to a set the identities of all the blocks that lie in some places.
+    pub fn copy_to(
+        &self,
+        set: &mut IdentitySet,
+        is_wanted: impl Fn(Whereabouts) -> bool,
+    ) -> Result<()> {
+        let mut copy = |pairs: super::Pairs| {
+            for pair in pairs {
+                let blocks = decode_page(&pair?.1, |_| true)?;
+                for block in blocks.iter().filter(|block| is_wanted(block.whereabouts)) {
+                    set.insert_runs(block.fingerprint, &block.runs);
+                }
+            }
+            Result::<()>::Ok(())
+        };
+        // As in a look-up, a block that moves to its page cannot be missed in this order.
+        copy(self.index.range(keys::block(self.table, 0)..keys::block(self.table, u64::MAX)))?;
+        copy(self.pages_from(0))
     }
 
     /// Adds to `writes` what it takes to enter some batches, and says in how many blocks they fall.

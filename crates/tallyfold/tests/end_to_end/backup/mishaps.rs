@@ -185,6 +185,41 @@ async fn a_restored_table_names_its_losses() {
 }
 
 #[tokio::test]
+async fn given_up_batches_bring_no_removed_row_into_a_restored_table() {
+    let cluster = Cluster::with_settings(1, &["epoch_batches=2"]);
+    let folder = TempDir::new().unwrap();
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    let put = async |seq: u64| cluster.put(0, seq, &format!("n\n{seq}\n-1\n")).await;
+    let lose = |batches: &str| {
+        while_stopped(&cluster, |data| fs::remove_dir_all(data.join("shards")).unwrap());
+        let give_up = ["cluster", "give-up", "--table", "t", "--confirm", batches];
+        eventually("they are given up", || cluster.run(&give_up, b"").status.success());
+    };
+    for seq in 0..6 {
+        put(seq).await.unwrap();
+    }
+    cluster.ask("DELETE FROM t WHERE n = -1").await;
+    put(5000).await.unwrap();
+    put(9000).await.unwrap();
+    cluster.client(0).retract("t", "p", 5000).await.unwrap();
+    lose("7");
+    put(20_000).await.unwrap();
+    cluster.ask("DELETE FROM t WHERE n = -1").await;
+    for _generation in 0..2 {
+        back_up(&cluster, folder.path());
+        drop_and_restore(&cluster, folder.path()).await;
+        for seq in (0..6).chain([5000]) {
+            assert_eq!(refusal(put(seq).await).status, 409, "{seq}");
+        }
+        assert_eq!(cluster.ask("SELECT count(*) FROM t").await.given_up[0]["batches"], 7);
+    }
+    assert!(put(20_000).await.unwrap().duplicate);
+    lose("1");
+    assert_eq!(refusal(put(20_000).await).status, 409);
+    assert!(!put(6).await.unwrap().duplicate);
+}
+
+#[tokio::test]
 async fn a_batch_that_had_expired_is_refused_after_a_restore_too() {
     let cluster = Cluster::start(1);
     let folder = TempDir::new().unwrap();

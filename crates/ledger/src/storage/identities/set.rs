@@ -1,0 +1,49 @@
+//! A set of identities in the filter's form, for those whose names may be lost.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::BatchId;
+
+use super::block::place_of;
+
+/// Some identities, as runs of offsets by the fingerprints of their blocks. It never misses one, and
+/// has another only for a clash of hashes. Backups store it, so the hash must not change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdentitySet(BTreeMap<u64, Vec<(u32, u32)>>);
+
+impl IdentitySet {
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds one.
+    pub fn insert(&mut self, batch: &BatchId) {
+        let (fingerprint, offset) = place_of(batch);
+        self.insert_runs(fingerprint, &[(offset, offset + 1)]);
+    }
+
+    /// The same identities in sets of at most so many blocks.
+    pub fn split(&self, blocks: usize) -> Vec<Self> {
+        let all = Vec::from_iter(self.0.clone());
+        all.chunks(blocks).map(|some| Self(some.iter().cloned().collect())).collect()
+    }
+
+    pub(crate) fn has(&self, batch: &BatchId) -> bool {
+        let (fingerprint, offset) = place_of(batch);
+        let mut runs = self.0.get(&fingerprint).into_iter().flatten();
+        runs.any(|&(start, end)| (start..end).contains(&offset))
+    }
+
+    pub(crate) fn include(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&fingerprint, runs)| self.insert_runs(fingerprint, runs));
+    }
+
+    pub(super) fn insert_runs(&mut self, fingerprint: u64, more: &[(u32, u32)]) {
+        let runs = self.0.entry(fingerprint).or_default();
+        runs.extend_from_slice(more);
+        runs.sort_unstable();
+        runs.dedup_by(super::block::joins);
+    }
+}
