@@ -56,13 +56,22 @@ async fn what_one_holder_lacks_is_fetched_from_the_other() {
 
 #[tokio::test(start_paused = true)]
 async fn the_scrubber_finds_rot_that_no_query_has_met() {
+    scrub_away(20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrubber_has_rot_fetched_from_peers_if_it_is_more_than_parity_mends() {
+    assert!(scrub_away(200).await > 0);
+}
+
+/// Flips bits on one replica, which must later fill the others alone. Gives the bytes that it fetched.
+async fn scrub_away(flips: usize) -> u64 {
     let mut cluster = Cluster::of(3).await;
     cluster.save(0..30).await;
     seconds(5).await;
-    // More than parity can mend, whichever files are hit.
-    (0..200).for_each(|_| drop(cluster.machine(3).flip_bit("")));
+    (0..flips).for_each(|_| drop(cluster.machine(3).flip_bit("")));
     seconds(65).await;
-    assert!(cluster.sent_bytes(Purpose::Repair) > 0);
+    let fetched_bytes = cluster.sent_bytes(Purpose::Repair);
 
     for other in [4, 5] {
         cluster.kill(other);
@@ -72,6 +81,7 @@ async fn the_scrubber_finds_rot_that_no_query_has_met() {
     }
     cluster.heal().await;
     cluster.assert_holds(30).await;
+    fetched_bytes
 }
 
 #[tokio::test(start_paused = true)]

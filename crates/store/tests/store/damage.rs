@@ -41,7 +41,7 @@ fn any_flipped_byte_costs_at_most_one_batch() {
 
 #[test]
 fn a_cut_file_keeps_the_batches_before_the_cut() {
-    for_seeds(1, async |mut world| {
+    APART.for_seeds(1, async |mut world| {
         let sound = fill(&mut world).await;
         for (path, bytes) in &sound.files {
             for length in (0..bytes.len()).step_by(3) {

@@ -4,11 +4,6 @@ use tallyfold_host::Disk;
 
 use crate::{doubts::go_on_alone, world::*};
 
-fn with_parity(mut setup: Setup) -> Setup {
-    setup.keeps_parity = true;
-    setup
-}
-
 /// One segment, whose path it gives, of some hundreds of pages.
 async fn fill(world: &mut World) -> String {
     world.send(1000).await;
@@ -21,7 +16,7 @@ async fn fill(world: &mut World) -> String {
 
 #[test]
 fn a_flipped_bit_or_a_zeroed_sector_costs_no_batch_even_without_a_peer() {
-    with_parity(CROWDED).for_seeds(1, async |mut world| {
+    CROWDED.with_parity().for_seeds(1, async |mut world| {
         let path = fill(&mut world).await;
         let sound = world.machine.image();
         let size_bytes = sound.files[&path].len();
@@ -43,7 +38,7 @@ fn a_flipped_bit_or_a_zeroed_sector_costs_no_batch_even_without_a_peer() {
 
 #[test]
 fn parity_that_is_missing_or_damaged_is_written_again_and_goes_with_its_segment() {
-    with_parity(CROWDED).for_seeds(1, async |mut world| {
+    CROWDED.with_parity().for_seeds(1, async |mut world| {
         fill(&mut world).await;
         let path = world.files(".parity").pop().unwrap();
         let sound = world.machine.read(&path).unwrap();
@@ -64,7 +59,7 @@ fn parity_that_is_missing_or_damaged_is_written_again_and_goes_with_its_segment(
 
 #[test]
 fn no_mix_of_crashes_and_errors_leaves_parity_without_its_segment_or_loses_a_copy() {
-    with_parity(PAGED).for_seeds(100, async |mut world| {
+    PAGED.with_parity().for_seeds(100, async |mut world| {
         for _life in 0..5 {
             world.machine.halt_after(world.draw(150));
             world.machine.fail_once_after(world.draw(150));

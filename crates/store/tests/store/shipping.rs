@@ -170,8 +170,8 @@ fn a_small_gap_is_not_worth_a_file() {
 
 #[test]
 fn a_power_loss_a_kill_or_an_error_at_any_step_loses_nothing_and_the_transfer_resumes() {
-    for setup in [APART, PAGED] {
-        for steps in 0..=120 {
+    for (setup, last_step) in [(APART, 120), (PAGED, 120), (PAGED.with_parity(), 150)] {
+        for steps in 0..=last_step {
             setup.for_seeds(6, async |mut world| {
                 let holder = fall_behind(&mut world).await;
                 let files = holder.files();
@@ -190,7 +190,10 @@ fn a_power_loss_a_kill_or_an_error_at_any_step_loses_nothing_and_the_transfer_re
                 let _ = timeout(UNLESS_HALTED, all).await;
                 let followed = world.store.followed(SHARD);
                 rest().await;
-                assert!(steps < 120 || !world.machine.has_halted(), "some steps are never tried");
+                assert!(
+                    steps < last_step || !world.machine.has_halted(),
+                    "some steps are never tried"
+                );
                 world.machine.fail_once_after(u64::MAX);
                 let machine = &world.machine;
                 let next = if fault == 1 { machine.restart() } else { machine.power_loss() };
@@ -298,7 +301,7 @@ fn lists_are_compared_under_the_receivers_floor() {
 
 #[test]
 fn a_damaged_segment_is_replaced_by_a_file_that_covers_it() {
-    for_seeds(1, async |mut world| {
+    APART.for_seeds(1, async |mut world| {
         world.save(8).await;
         rest().await;
         world.miss(2);

@@ -34,7 +34,7 @@ pub struct Setup {
     block_rows: u64,
     tile_rows: u64,
     copy: fn(u64) -> Copy,
-    pub keeps_parity: bool,
+    keeps_parity: bool,
 }
 
 /// Each batch lies in its segment as the copy that it was.
@@ -162,7 +162,7 @@ pub struct World {
 
 impl World {
     pub async fn new(seed: u64) -> Self {
-        Self::of(APART, seed).await
+        Self::of(APART.with_parity(), seed).await
     }
 
     pub async fn of(setup: Setup, seed: u64) -> Self {
@@ -369,7 +369,11 @@ impl World {
         self.store.reader(SHARD, self.newest, self.committed.len() as u64).await.unwrap();
         self.check_claims().await.unwrap();
         assert_eq!(self.files(".draft"), [""; 0]);
-        assert!(self.machine.used_bytes() < 1500 + 250 * self.committed.len() as u64);
+        let size = |path: &String| self.machine.open(path).unwrap().size().unwrap();
+        let parity = self.files(".parity");
+        assert!(parity.len() <= self.files(".segment").len());
+        let stored_bytes = self.machine.used_bytes() - parity.iter().map(size).sum::<u64>();
+        assert!(stored_bytes < 1500 + 250 * self.committed.len() as u64);
 
         self.begin_life(self.machine.power_loss()).await;
         self.feed();
@@ -383,18 +387,27 @@ pub fn runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
 }
 
+/// Runs a story without parity, where every flaw costs batches, and for a quarter of the seeds with it.
 pub fn for_seeds(seeds: u64, story: impl AsyncFn(World)) {
-    APART.for_seeds(seeds, story);
+    APART.for_seeds(seeds, &story);
+    APART.with_parity().for_seeds(seeds.div_ceil(4), &story);
 }
 
 /// As [`for_seeds`], and with a quarter of the seeds for each kind of block.
 pub fn for_seeds_and_setups(seeds: u64, story: impl AsyncFn(World)) {
-    APART.for_seeds(seeds, &story);
-    PAGED.for_seeds(seeds / 4, &story);
-    CROWDED.for_seeds(seeds / 4, &story);
+    for_seeds(seeds, &story);
+    for setup in [PAGED, CROWDED] {
+        setup.for_seeds(seeds / 4, &story);
+        setup.with_parity().for_seeds(seeds.div_ceil(16), &story);
+    }
 }
 
 impl Setup {
+    /// As a node has it.
+    pub fn with_parity(self) -> Self {
+        Self { keeps_parity: true, ..self }
+    }
+
     pub fn config(self) -> StoreConfig {
         let Self { block_rows, tile_rows, keeps_parity, .. } = self;
         let (block_rows, tile_rows) = (block_rows as usize, tile_rows as usize);
@@ -403,16 +416,19 @@ impl Setup {
 
     /// Runs a story for each seed, and names the seed that fails.
     pub fn for_seeds(self, seeds: u64, story: impl AsyncFn(World)) {
-        struct Running(u64, u64);
+        struct Running(u64, u64, bool);
         impl Drop for Running {
             fn drop(&mut self) {
                 if std::thread::panicking() {
-                    eprintln!("the seed was {}, with blocks of {} rows", self.0, self.1);
+                    eprintln!(
+                        "the seed was {}, with blocks of {} rows and parity {}",
+                        self.0, self.1, self.2
+                    );
                 }
             }
         }
         for seed in 0..seeds {
-            let _running = Running(seed, self.block_rows);
+            let _running = Running(seed, self.block_rows, self.keeps_parity);
             runtime().block_on(async { story(World::of(self, seed).await).await });
         }
     }
