@@ -80,12 +80,13 @@ async fn workers_join_and_retire_under_load() {
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_is_cut_off_moves_nothing_and_is_fenced_harmlessly() {
     let cluster = Cluster::of(6).await;
+    // The survey that follows the workers' start must be over, or its probes would fail in the cut.
+    seconds(2).await;
     let (leader, layout) = (cluster.ledger(0).leader().unwrap(), cluster.ledger(0).layout());
     // Its copies arrive, but it never hears that they did.
     (0..9).for_each(|other| cluster.wires.cut_one_way(NodeId(other), leader));
     drop(timeout(Duration::from_secs(1), cluster.save_csv(leader.0, 0, "v\n0")).await);
-    // It tries the second partition too, if a probe that was under way makes the first look dead.
-    assert!(matches!(cluster.total(uncommitted), 3 | 6));
+    assert_eq!(cluster.total(uncommitted), 3);
     cluster.wires.isolate(leader);
     seconds(LONG_ENOUGH).await;
     assert_eq!(cluster.total(uncommitted), 0);
