@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{
-    ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, PredicateCompiler, Receipt, Relay,
-    Replica, Steward,
+    ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, PredicateCompiler, ProbeKeyErasure,
+    Receipt, Relay, Replica, Steward,
 };
 use tallyfold_ledger::{Follower, Ledger, Step, Storage};
 use tallyfold_model::*;
@@ -98,6 +98,8 @@ impl Cluster {
             let intake =
                 Intake::on_gateway(config, host.clone(), net.clone(), ledger.clone(), None);
             let steward = Steward::start(config, host.clone(), net.clone(), ledger.clone());
+            // These gateways keep no keys, so they have erased them all.
+            net.serve(|_, ProbeKeyErasure(_)| std::future::ready(Ok(Snapshot(u64::MAX))));
             let fetcher = Some(Fetcher::new(host.clone(), net, ledger.clone(), no_predicates()));
             Node { machine, host, intake, fetcher, gateway: Some((ledger, steward)), store: None }
         } else {
