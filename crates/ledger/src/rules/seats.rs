@@ -32,8 +32,7 @@ pub(crate) fn choose_voters(
     health: impl Fn(NodeId) -> Health,
 ) -> BTreeSet<NodeId> {
     let staying = || layout.members.values().filter(|m| m.roles.keeps_ledger() && !m.retiring);
-    let willing = staying().filter(|m| m.roles.ledger).count();
-    let seats = willing.min(MOST_SEATS).max(now.len());
+    let seats = seat_count(layout, now);
     let seats_in = |voters: &BTreeSet<NodeId>, site: &str| {
         voters.iter().filter(|&&voter| layout.site(voter) == Some(site)).count()
     };
@@ -99,6 +98,15 @@ pub(crate) fn choose_voters(
     if voters == *now && are_current && are_bare_majority { living } else { voters }
 }
 
+/// Where there would be two seats, a gateway may take a third, which it may have held before it died.
+fn seat_count(layout: &Layout, now: &BTreeSet<NodeId>) -> usize {
+    let willing = layout.members.values().filter(|m| m.roles.ledger && !m.retiring).count();
+    match willing.min(MOST_SEATS).max(now.len()) {
+        2 => FEWEST_SAFE_SEATS,
+        seats => seats,
+    }
+}
+
 /// Whether the seats are as they should be, given which replicas are up.
 pub(crate) fn are_settled(
     layout: &Layout,
@@ -106,6 +114,7 @@ pub(crate) fn are_settled(
     is_up: impl Fn(NodeId) -> bool,
 ) -> bool {
     let health = |node| if is_up(node) { Health::Current } else { Health::Lagging };
-    let willing = layout.members.values().filter(|m| m.roles.ledger && !m.retiring).count();
-    now.len() >= willing.min(FEWEST_SAFE_SEATS) && choose_voters(layout, now, health) == *now
+    let keepers = layout.members.values().filter(|m| m.roles.keeps_ledger() && !m.retiring);
+    let fewest = seat_count(layout, now).min(keepers.count()).min(FEWEST_SAFE_SEATS);
+    now.len() >= fewest && choose_voters(layout, now, health) == *now
 }

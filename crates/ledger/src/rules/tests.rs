@@ -414,3 +414,10 @@ fn the_third_voter_keeps_its_seat_until_its_heir_is_ready() {
     assert_eq!(seated(&founders, &[0, 1, 2], &[3]), [0, 1, 2]);
     assert_eq!(seated(&founders, &[0, 1, 2], &[]), [0, 1, 3]);
 }
+
+#[test]
+fn a_gateway_that_has_stood_by_while_it_was_dead_gets_the_third_seat_back() {
+    let mut founders = members(3, 3);
+    founders[2].roles = Roles { gateway: true, ..Roles::default() };
+    assert_eq!(seated(&founders, &[0, 1], &[]), [0, 1, 2]);
+}
