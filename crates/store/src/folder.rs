@@ -189,6 +189,8 @@ impl Folder {
     pub fn attempts(self: &Arc<Self>, span: Span) -> Result<BTreeSet<Attempt>> {
         let holdings = self.holdings.lock();
         let mut attempts = BTreeSet::from_iter(holdings.copies().keys().map(|name| name.0));
+        // A copy that has missed an erasure is kept, but does not serve.
+        attempts.retain(|&attempt| holdings.awaited(attempt).is_none());
         let damaged = BTreeSet::from_iter(holdings.loose(span).map(|(batch, _)| batch.id.attempt));
         let segments = Vec::from_iter(holdings.segments(span).cloned());
         drop(holdings);

@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("manifests_are_made_again_after_removals_and_expiry", || manifests().boxed_local()),
     ("old_disks_keep_their_part_of_an_epoch", || old_disks().boxed_local()),
     ("files_that_are_set_aside_are_named", || set_aside().boxed_local()),
+    ("copies_that_have_missed_an_erasure_can_be_given_up", || stale_copies().boxed_local()),
     ("removed_batches_stay_removed", || removed(&OPEN).boxed_local()),
     ("removed_batches_stay_removed_without_manifests", || removed(&SEALED).boxed_local()),
     ("deleted_rows_stay_deleted", || deleted(&OPEN).boxed_local()),
@@ -185,6 +186,17 @@ async fn set_aside() -> Result<()> {
     let listed = tallyfold_node::json::lost(&table, &lost[0]);
     ensure!(listed["files_set_aside"].as_u64() > Some(0), "{listed}");
     Ok(())
+}
+
+async fn stale_copies() -> Result<()> {
+    let mut scene = Scene::with(&OPEN, 0..3).await?;
+    sleep(Duration::from_secs(2)).await;
+    let old = [0, 1, 2].map(|node| scene.0.machines[node].image());
+    scene.run("DELETE FROM t WHERE n = 1").await?;
+    settle().await;
+    scene.put_back(&["shards/"], old).await;
+    scene.give_up(3).await?;
+    scene.expect([]).await
 }
 
 async fn removed(setup: &'static Setup) -> Result<()> {
