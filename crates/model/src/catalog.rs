@@ -175,7 +175,8 @@ pub struct View {
     pub select: String,
 }
 
-/// A plain view: a name for a query. The names in that query are looked up whenever it is read.
+/// A plain view: a name for a query. The names in that query are looked up whenever it is read, so
+/// `ALTER TABLE` rewrites it, and what it reads cannot be dropped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlainView {
     /// Its id, which no materialized view has.
@@ -224,7 +225,8 @@ impl Catalog {
     pub fn dropped_table(&self, name: &str) -> Option<&Arc<Table>> {
         let dropped = self.tables.values().filter(|table| table.dropped_views().is_some());
         let named = dropped.filter(|table| table.spec.name == name);
-        named.max_by_key(|table| table.history.hidden.as_ref().map(|hidden| hidden.since))
+        let since = |table: &Table| table.history.hidden.as_ref().map(|hidden| hidden.since);
+        named.max_by_key(|table| (table.history.drop_number, since(table)))
     }
 
     /// The table with this name.
@@ -241,6 +243,18 @@ impl Catalog {
     /// Whether a table or a view has this name.
     pub fn has_name(&self, name: &str) -> bool {
         self.table(name).is_ok() || self.view(name).is_some() || self.plain_views.contains_key(name)
+    }
+
+    /// The plain views that may read the table or view with this name, since their texts have that word.
+    pub fn plain_views_naming(&self, name: &str) -> impl Iterator<Item = (&String, &Arc<PlainView>)> {
+        let word = name.replace('"', "\"\"").to_ascii_lowercase();
+        self.plain_views.iter().filter(move |(_, view)| {
+            let text = view.select.to_ascii_lowercase();
+            let is_letter = |sign: char| sign.is_ascii_alphabetic() || sign == '_';
+            text.match_indices(&word).any(|(at, _)| {
+                !text[..at].ends_with(is_letter) && !text[at + word.len()..].starts_with(is_letter)
+            })
+        })
     }
 
     /// The views over one table.

@@ -18,6 +18,9 @@ pub struct History {
     pub absences: Vec<Span>,
     /// Present while no client can see the table.
     pub hidden: Option<Arc<Hidden>>,
+    /// Of two dropped tables, the one that was dropped later has the higher number. One snapshot may
+    /// hold several drops, and those of an open transaction have none yet.
+    pub drop_number: u64,
 }
 
 /// One `ALTER TABLE`, as the difference that leads back to the table before it.

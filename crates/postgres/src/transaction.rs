@@ -66,6 +66,7 @@ struct Savepoint {
     name: String,
     writes: Writes,
     settings: Settings,
+    statements_run: usize,
     bytes: usize,
 }
 
@@ -162,6 +163,7 @@ impl Transaction {
             name: shortened(name).into(),
             writes: self.writes.clone(),
             settings: settings.clone(),
+            statements_run: self.statements_run,
             bytes: settings.bytes() + self.writes.steps().bytes(),
         });
         Ok(())
@@ -179,6 +181,8 @@ impl Transaction {
         self.require_explicit("ROLLBACK TO SAVEPOINT")?;
         let position = self.position_of(name)?;
         self.savepoints.truncate(position + 1);
+        // A later cursor may have rows that are now taken back.
+        self.cursors.retain(|_, cursor| cursor.statements_before < self.savepoints[position].statements_run);
         self.writes = self.savepoints[position].writes.clone();
         *settings = self.savepoints[position].settings.clone();
         self.status = TransactionStatus::Transaction;

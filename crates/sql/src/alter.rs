@@ -1,13 +1,14 @@
-//! `ALTER TABLE`: the table's new declaration, and the new text of each of its materialized views.
+//! `ALTER TABLE`: the table's new declaration, and the new text of each of its views.
 //!
 //! A view is kept as text, which a new name can break and a new column can give another meaning. So
-//! each view is planned over the altered table, and must yield the same fragment and columns as before.
+//! each materialized view is planned over the altered table, and must yield the same fragment and columns
+//! as before. `plain_view` sees to the others.
 
 use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use datafusion::{
-    error::Result,
+    error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         self, AlterTableOperation as Operation, Ident, RenameTableNameKind, TableFactor, VisitMut,
         VisitorMut,
@@ -19,6 +20,7 @@ use crate::{
     Statement,
     ddl::{self, checked_name, relation_name},
     error::{bad_sql, carry, unsupported},
+    plain_view,
     planner::typed,
     quoted_name,
     syntax::{self, name_of},
@@ -46,10 +48,12 @@ pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog) -> Result<Stateme
     let rewrite = |view: &Arc<View>| {
         Ok((view.name.clone(), view.select.clone(), rewritten(view, table, &altered)?))
     };
+    let mut views = catalog.views_of(table.id).map(rewrite).collect::<Result<Vec<_>>>()?;
+    views.extend(plain_view::following(catalog, table, &altered, &views)?);
     Ok(Statement::AlterTable {
         id: table.id,
         alterations: table.history.alterations.len(),
-        views: catalog.views_of(table.id).map(rewrite).collect::<Result<_>>()?,
+        views,
         spec: altered.spec,
     })
 }
@@ -108,13 +112,7 @@ fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Resu
 /// The plainest text that means over the altered table what the view meant over the former one.
 fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
     let name = quoted_name(&altered.spec.name);
-    let pairs = former.spec.columns.iter().zip(&altered.spec.columns);
-    let columns = pairs.map(|(former, altered)| match former.name == altered.name {
-        true => quoted_name(&former.name),
-        false => format!("{} AS {}", quoted_name(&altered.name), quoted_name(&former.name)),
-    });
-    let as_before = format!("(SELECT {} FROM {name})", Vec::from_iter(columns).join(", "));
-
+    let as_before = as_before(&former.spec, &altered.spec, &name);
     let meant = meaning(&view.select, former)?;
     let candidates = [
         view.select.clone(),
@@ -122,9 +120,21 @@ fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
         reading_from(&view.select, &former.spec.name, &as_before)?,
     ];
     let means_the_same = |select: &String| meaning(select, altered).is_ok_and(|it| it == meant);
-    candidates.into_iter().find(means_the_same).ok_or_else(|| {
-        bad_sql(format!("the view \"{}\" cannot follow this change; drop it first", view.name))
-    })
+    candidates.into_iter().find(means_the_same).ok_or_else(|| cannot_follow(&view.name))
+}
+
+pub(crate) fn cannot_follow(view: &str) -> DataFusionError {
+    bad_sql(format!("the view \"{view}\" cannot follow this change; drop it first"))
+}
+
+/// A subquery that gives the former columns of an altered table, which `source` names.
+pub(crate) fn as_before(former: &TableSpec, altered: &TableSpec, source: &str) -> String {
+    let pairs = former.columns.iter().zip(&altered.columns);
+    let columns = pairs.map(|(former, altered)| match former.name == altered.name {
+        true => quoted_name(&former.name),
+        false => format!("{} AS {}", quoted_name(&altered.name), quoted_name(&former.name)),
+    });
+    format!("(SELECT {} FROM {source})", Vec::from_iter(columns).join(", "))
 }
 
 /// A view's fragment, in which columns go by their positions, and the names of its own columns.
@@ -137,7 +147,7 @@ fn meaning(select: &str, table: &Table) -> Result<(Bytes, Vec<String>)> {
 }
 
 /// A query with another source in the place of a table, under that table's name.
-fn reading_from(select: &str, table: &str, source: &str) -> Result<String> {
+pub(crate) fn reading_from(select: &str, table: &str, source: &str) -> Result<String> {
     let mut query = syntax::parse_query(select)?;
     let sample = syntax::parse_query(&format!("SELECT 1 FROM {source} AS source"))?;
     let source = &sample.body.as_select().expect("it was written as a SELECT").from[0].relation;

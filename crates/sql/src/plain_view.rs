@@ -1,21 +1,27 @@
 //! `CREATE VIEW`. The catalog keeps only the text of a plain view, and `names` plans that text
 //! wherever a query names the view.
+//!
+//! The names in that text must go on meaning what they did. So `ALTER TABLE` rewrites it, and what it
+//! reads cannot be dropped.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
 use datafusion::{
     error::Result,
     sql::sqlparser::{
-        ast,
+        ast::{self, Visit, Visitor},
         tokenizer::{Span, Token},
     },
 };
-use tallyfold_model::{Catalog, PlainView, ViewId};
+use tallyfold_model::{Catalog, Code, Error, PlainView, Table, TableSpec, ViewId};
 
 use crate::{
     Statement,
+    alter::{as_before, cannot_follow, reading_from},
+    names::Names,
+    quoted_name,
     ddl::relation_name,
-    error::{bad_sql, unsupported},
+    error::{bad_sql, carry, unsupported},
     planner::typed,
     syntax::{self, name_of, shown_name},
     text::STATEMENT_TIME,
@@ -69,6 +75,124 @@ pub(crate) fn create(
         or_replace: create.or_replace,
         if_not_exists: create.if_not_exists,
     })
+}
+
+/// Refuses to drop what a plain view reads, or something of another kind than the statement says.
+pub(crate) fn check_drop(kind: ast::ObjectType, name: &str, catalog: &Catalog) -> Result<()> {
+    let is_table = catalog.table(name).is_ok();
+    let is_of_kind = match kind {
+        ast::ObjectType::Table => is_table,
+        ast::ObjectType::MaterializedView => catalog.view(name).is_some(),
+        _ => !is_table,
+    };
+    if !catalog.has_name(name) {
+        return Ok(());
+    } else if !is_of_kind {
+        let message = format!("\"{name}\" is not a {}", kind.to_string().to_lowercase());
+        return Err(carry(Error::new(Code::UnknownTable, message)));
+    }
+    // A table takes its materialized views along.
+    let views = catalog.table(name).into_iter().flat_map(|table| catalog.views_of(table.id));
+    for name in views.map(|view| view.name.as_str()).chain([name]) {
+        for (view, PlainView { select, .. }) in catalog.plain_views_naming(name).map(|(name, it)| (name, &**it)) {
+            if view != name && Uses::of(select, name).is_ok_and(|uses| uses.reads) {
+                let advice = "drop or replace that view first";
+                return Err(unsupported(format!("\"{name}\" is read by the view \"{view}\"; {advice}")));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The name, the former text and the new text of each plain view that names a table which is altered.
+/// `materialized` has the same of the table's materialized views.
+pub(crate) fn following(
+    catalog: &Catalog,
+    former: &Table,
+    altered: &Table,
+    materialized: &[(String, String, String)],
+) -> Result<Vec<(String, String, String)>> {
+    let mut texts = Vec::new();
+    for (name, view) in catalog.plain_views_naming(&former.spec.name) {
+        let select = rewritten(&view.select, catalog, former, altered);
+        texts.push((name.clone(), view.select.clone(), select.ok_or_else(|| cannot_follow(name))?));
+    }
+    let mut after = with_table(catalog, altered.clone());
+    for (name, _, select) in materialized.iter().chain(&texts) {
+        let views = after.views.values_mut().filter(|view| view.name == *name);
+        views.for_each(|view| Arc::make_mut(view).select = select.clone());
+        after.plain_views.entry(name.clone()).and_modify(|view| Arc::make_mut(view).select = select.clone());
+    }
+    for (name, was, is) in texts.iter().filter(|(_, was, is)| was != is) {
+        if outline(was, catalog).is_some() && outline(is, &after).is_none() {
+            return Err(cannot_follow(name));
+        }
+    }
+    Ok(texts)
+}
+
+/// A text that means over the altered table what this one meant over the former.
+fn rewritten(select: &str, catalog: &Catalog, former: &Table, altered: &Table) -> Option<String> {
+    let name = &former.spec.name;
+    let uses = Uses::of(select, name).ok();
+    let Some(uses) = uses.filter(|uses| uses.reads) else { return Some(select.into()) };
+    let words = words_of(select).ok()?;
+    let mut columns = former.spec.columns.iter().zip(&altered.spec.columns);
+    let spec = TableSpec { name: name.clone(), ..altered.spec.clone() };
+    let with_columns = with_table(catalog, Table { spec, ..altered.clone() });
+    // A new column may show in a `*`, or take a name that stood for a column of an outer query.
+    let meets_columns = columns.any(|(was, is)| was.name != is.name && words.contains(&was.name))
+        || outline(select, catalog) != outline(select, &with_columns);
+    if !meets_columns && *name == altered.spec.name {
+        return Some(select.into());
+    }
+    // With its schema, the new name cannot be taken for that of a `WITH` query.
+    let table = format!("public.{}", quoted_name(&altered.spec.name));
+    let source = if meets_columns { as_before(&former.spec, &altered.spec, &table) } else { table };
+    reading_from(select, name, &source).ok().filter(|_| !uses.is_shadowed)
+}
+
+fn with_table(catalog: &Catalog, table: Table) -> Catalog {
+    let mut catalog = catalog.clone();
+    catalog.tables.insert(table.id, Arc::new(table));
+    catalog
+}
+
+/// A query's plan as text, in which each column has its table. `None` if it has no plan.
+fn outline(select: &str, catalog: &Catalog) -> Option<String> {
+    let plan = Names::new(catalog, None, Some(0)).plan(syntax::parse_query(select).ok()?).ok()?;
+    Some(plan.display_indent().to_string())
+}
+
+/// What a query does with the name of a table or a view.
+struct Uses<'a> {
+    name: &'a str,
+    reads: bool,
+    /// Whether it also gives that name to a `WITH` query, so that it need not always mean the same.
+    is_shadowed: bool,
+}
+
+impl<'a> Uses<'a> {
+    fn of(select: &str, name: &'a str) -> Result<Self> {
+        let mut uses = Self { name, reads: false, is_shadowed: false };
+        let _ = syntax::parse_query(select)?.visit(&mut uses);
+        Ok(uses)
+    }
+}
+
+impl Visitor for Uses<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let mut named = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.is_shadowed |= named.any(|named| name_of(&named.alias.name) == self.name);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_relation(&mut self, relation: &ast::ObjectName) -> ControlFlow<()> {
+        self.reads |= relation_name(relation).is_ok_and(|name| name == self.name);
+        ControlFlow::Continue(())
+    }
 }
 
 /// All the names and keywords in a text.

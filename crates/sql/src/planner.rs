@@ -59,7 +59,7 @@ pub enum Statement {
         alterations: usize,
         /// Its new declaration.
         spec: TableSpec,
-        /// The name, the former query and the new query of each of its materialized views.
+        /// The name, the former query and the new query of each of its views.
         views: Vec<(String, String, String)>,
     },
     /// An `ALTER TABLE` that finds nothing to change.
@@ -347,6 +347,7 @@ impl Planner {
             } => {
                 let [name] = &names[..] else { return Err(unsupported("drop one at a time")) };
                 let name = ddl::relation_name(name)?;
+                plain_view::check_drop(kind, &name, catalog)?;
                 if kind == Table {
                     Statement::DropTable { name, if_exists, purge }
                 } else {

@@ -16,7 +16,8 @@ pub struct AlterTable {
     pub alterations: usize,
     /// Its declaration from now on. The columns that it had keep their positions and types.
     pub spec: TableSpec,
-    /// The name, the former query and the new query of each of its materialized views.
+    /// The name, the former query and the new query of each of its materialized views, and then of each
+    /// plain view that [names](tallyfold_model::Catalog::plain_views_naming) it.
     pub views: Vec<(String, String, String)>,
 }
 
@@ -27,10 +28,12 @@ impl State {
         alter: AlterTable,
         now_micros: Option<i64>,
     ) -> Result<()> {
-        let AlterTable { id, alterations, spec, views } = alter;
+        let AlterTable { id, alterations, spec, mut views } = alter;
         let mut table = self.require_unaltered(id, alterations, &spec.name)?.clone();
         let former_views = Vec::from_iter(self.catalog.views_of(id).cloned());
         let former = former_views.iter().map(|view| (&view.name, &view.select));
+        let plain = self.catalog.plain_views_naming(&table.spec.name).filter(|_| self.is_upgraded);
+        let former = former.chain(plain.map(|(name, view)| (name, &view.select)));
         if !former.eq(views.iter().map(|(name, select, _)| (name, select))) {
             return Err(conflict(format!("changed the views of {:?}", table.spec.name)));
         }
@@ -48,6 +51,11 @@ impl State {
         }
         table.spec = spec;
         self.catalog_mut(at).tables.insert(id, Arc::new(table));
+        for (name, _, select) in views.split_off(former_views.len()) {
+            // It means what it did, so it keeps its id.
+            let plain_views = &mut self.catalog_mut(at).plain_views;
+            plain_views.entry(name).and_modify(|view| Arc::make_mut(view).select = select);
+        }
         for (view, (name, _, select)) in former_views.iter().zip(views) {
             if renames_columns {
                 // A rollup is matched to queries by the names of its columns, so it begins again.

@@ -30,10 +30,14 @@ impl State {
     ) {
         let views = self.catalog.views_of(id).cloned().collect();
         let now_micros = self.start_of_grace(now_micros);
+        let last_number = self.catalog.tables.values().map(|it| it.history.drop_number).max();
+        let drop_number = last_number.filter(|_| self.is_upgraded).map_or(0, |last| last + 1);
         let catalog = self.catalog_mut(at);
         catalog.views.retain(|_, view| view.table != id);
         catalog.tables.entry(id).and_modify(|table| {
-            Arc::make_mut(table).history.hidden =
+            let history = &mut Arc::make_mut(table).history;
+            history.drop_number = drop_number;
+            history.hidden =
                 Some(hidden(HiddenReason::Dropped(views), at, now_micros, grace));
         });
     }

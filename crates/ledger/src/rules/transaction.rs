@@ -483,7 +483,9 @@ impl State {
         let hidden = self.catalog.tables.get(&id).and_then(|table| table.history.hidden.as_ref());
         hidden.is_some_and(|hidden| hidden.since > since)
             || self.last_removal(id) > since
-            || self.statuses(id).map_or(true, |mut all| all.any(|status| status.changed > since))
+            || self.statuses(id).map_or(true, |mut all| {
+                all.any(|it| it.changed > since || self.is_upgraded && it.ages.last_expiry > since)
+            })
     }
 
     fn require_visible(&self, id: TableId, name: &str) -> Result<&Table> {

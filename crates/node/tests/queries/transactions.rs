@@ -22,6 +22,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("staged_rows_are_copied_again_or_the_commit_fails", || wiped().boxed_local()),
     ("a_dropped_table_is_kept_for_its_grace_period", || purged().boxed_local()),
     ("a_lone_change_that_may_yet_commit_is_not_called_retryable", || hurried().boxed_local()),
+    ("rows_that_have_expired_are_a_change", || outlived().boxed_local()),
     ("a_refilled_table_is_read_with_a_condition", || refilled().boxed_local()),
     ("long_statements_that_wait_are_bounded_by_their_bytes", || piled_up().boxed_local()),
 ];
@@ -170,5 +171,20 @@ async fn piled_up() -> Result<()> {
     };
     ensure!(outcomes.iter().filter(is_shed).count() == 7);
     ensure!(cluster.put_at(0, Question::new(sql)).await.is_ok());
+    Ok(())
+}
+
+async fn outlived() -> Result<()> {
+    let cluster = Cluster::start(&SETUP).await;
+    let create = "CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '20 seconds')";
+    cluster.ask(create, None).await?;
+    let read = cluster.ask("INSERT INTO t VALUES (now())", None).await?.snapshot;
+    let mut writes = Writes::default();
+    writes.require_unchanged(cluster.ledger.catalog().table("t")?, read)?;
+    commit(&cluster, writes.clone()).await?;
+    sleep(Duration::from_secs(120)).await;
+    ensure!(json!(cluster.ask("SELECT count(*) FROM t", None).await?.rows) == json!([[0]]));
+    let outcome = commit(&cluster, writes).await;
+    ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::SerializationFailure), "{outcome:?}");
     Ok(())
 }

@@ -22,6 +22,8 @@ use crate::{
 const MOST_CURSORS: usize = 16;
 
 pub struct Cursor {
+    /// How many statements its transaction had run before it.
+    pub statements_before: usize,
     columns: Vec<OutputColumn>,
     /// Shared with the rows of the `FETCH` in hand.
     unread: Arc<Mutex<Unread>>,
@@ -114,10 +116,11 @@ impl Session {
         if !is_query(query)? {
             return Err(usage());
         }
+        let statements_before = self.transaction.statements_run;
         let asked = self.ask(link, query, query).await;
         let (answer, notice) = asked.map_err(|report| report.after(&sql[..start]))?;
         let unread = Unread { leftover: None, batches: answer.rows.fuse(), has_failed: false };
-        let cursor = Cursor { columns: answer.columns, unread: Arc::new(unread.into()) };
+        let cursor = Cursor { statements_before, columns: answer.columns, unread: Arc::new(unread.into()) };
         self.transaction.cursors.insert(name.into(), cursor);
         Ok(Rows::none("DECLARE CURSOR").with(notice))
     }

@@ -287,8 +287,11 @@ async fn a_producer_that_a_url_would_fold_away_is_restored_and_verified() {
 #[tokio::test]
 async fn a_view_is_restored_though_its_table_is_absent() {
     let (cluster, folder) = small(1, &[]).await;
-    cluster.ask("CREATE VIEW total AS SELECT count(*) FROM t").await;
     cluster.ask("DROP TABLE t").await;
+    // Earlier versions left such views behind, which no statement does now.
+    let view = json!({"name": "total", "select": "SELECT count(*) FROM t"}).to_string();
+    let request = format!("POST /v1/restore/view HTTP/1.1\r\ncontent-length: {}\r\n\r\n{view}", view.len());
+    assert_eq!(crate::harness::raw(cluster.node(0).http, &request, false).0, 200);
     back_up(&cluster, folder.path());
     cluster.ask("DROP VIEW total").await;
     restore(&cluster, folder.path()).unwrap();

@@ -175,3 +175,42 @@ fn a_commit_that_cannot_reach_the_ledger_says_that_its_outcome_is_unknown() {
     let names = client.ask(NAMES);
     assert!(["T a b C Z", "T C Z"].contains(&names.as_str()), "{names}");
 }
+
+#[test]
+fn undrop_brings_back_the_table_that_was_dropped_last() {
+    let cluster = Cluster::start(1);
+    expect(
+        &mut Client::ready(&cluster),
+        &[
+            ("CREATE TABLE spare (n INT); INSERT INTO spare VALUES (1); CREATE TABLE t (n INT)", "C C C Z"),
+            ("DROP TABLE t; ALTER TABLE spare RENAME TO t", "C C Z"),
+            ("DROP TABLE t; UNDROP TABLE t; SELECT n FROM t", "C C T N 1 C Z"),
+            ("ALTER TABLE t RENAME TO spare; CREATE TABLE t (n INT)", "C C Z"),
+            ("DROP TABLE t; ALTER TABLE spare RENAME TO t; DROP TABLE t", "C C C Z"),
+            ("UNDROP TABLE t; SELECT n FROM t", "C T N 1 C Z"),
+        ],
+    );
+}
+
+#[tokio::test]
+async fn a_rename_fails_if_a_view_of_its_table_was_made_meanwhile() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    assert_eq!(client.ask("BEGIN; ALTER TABLE t RENAME TO u; CREATE TABLE t (n INT)"), "C C C ZT");
+    cluster.ask("CREATE VIEW v AS SELECT sum(n) FROM t").await;
+    expect(&mut client, &[("COMMIT", "40001 Z"), ("SELECT * FROM v", "T N 7 C Z")]);
+}
+
+#[tokio::test]
+async fn a_cursor_ends_with_the_savepoint_before_it() {
+    let cluster = with_one_row(1).await;
+    expect(
+        &mut Client::ready(&cluster),
+        &[
+            ("BEGIN; DECLARE early CURSOR FOR SELECT n FROM t; SAVEPOINT s", "C N C C ZT"),
+            ("INSERT INTO t VALUES (8); DECLARE late CURSOR FOR SELECT n FROM t", "C N C ZT"),
+            ("ROLLBACK TO s; FETCH ALL FROM early", "C T 7 C ZT"),
+            ("FETCH ALL FROM late", "34000 ZE"),
+        ],
+    );
+}
