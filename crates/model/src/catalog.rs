@@ -246,7 +246,10 @@ impl Catalog {
     }
 
     /// The plain views that may read the table or view with this name, since their texts have that word.
-    pub fn plain_views_naming(&self, name: &str) -> impl Iterator<Item = (&String, &Arc<PlainView>)> {
+    pub fn plain_views_naming(
+        &self,
+        name: &str,
+    ) -> impl Iterator<Item = (&String, &Arc<PlainView>)> {
         let word = name.replace('"', "\"\"").to_ascii_lowercase();
         self.plain_views.iter().filter(move |(_, view)| {
             let text = view.select.to_ascii_lowercase();

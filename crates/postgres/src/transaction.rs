@@ -182,7 +182,9 @@ impl Transaction {
         let position = self.position_of(name)?;
         self.savepoints.truncate(position + 1);
         // A later cursor may have rows that are now taken back.
-        self.cursors.retain(|_, cursor| cursor.statements_before < self.savepoints[position].statements_run);
+        self.cursors.retain(|_, cursor| {
+            cursor.statements_before < self.savepoints[position].statements_run
+        });
         self.writes = self.savepoints[position].writes.clone();
         *settings = self.savepoints[position].settings.clone();
         self.status = TransactionStatus::Transaction;

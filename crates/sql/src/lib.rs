@@ -97,7 +97,7 @@ pub use sandboxed::{
     Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideOutline,
     SqlService,
 };
-pub use scalar::{as_text, client_text, date_bin};
+pub use scalar::{as_text, client_text, date_bin, parse_instant};
 pub use sieve::Sieve;
 pub use size::batch_bytes;
 pub use steps::run_whole;

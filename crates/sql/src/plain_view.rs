@@ -18,11 +18,11 @@ use tallyfold_model::{Catalog, Code, Error, PlainView, Table, TableSpec, ViewId}
 use crate::{
     Statement,
     alter::{as_before, cannot_follow, reading_from},
-    names::Names,
-    quoted_name,
     ddl::relation_name,
     error::{bad_sql, carry, unsupported},
+    names::Names,
     planner::typed,
+    quoted_name,
     syntax::{self, name_of, shown_name},
     text::STATEMENT_TIME,
 };
@@ -33,7 +33,7 @@ pub(crate) fn create(
     catalog: &Catalog,
     now_micros: i64,
 ) -> Result<Statement> {
-    if create.temporary || create.options != ast::CreateTableOptions::None {
+    if create.temporary || create.or_alter || create.options != ast::CreateTableOptions::None {
         return Err(unsupported(
             "a view is made by CREATE [OR REPLACE] VIEW name [(columns)] AS SELECT ...",
         ));
@@ -94,10 +94,14 @@ pub(crate) fn check_drop(kind: ast::ObjectType, name: &str, catalog: &Catalog) -
     // A table takes its materialized views along.
     let views = catalog.table(name).into_iter().flat_map(|table| catalog.views_of(table.id));
     for name in views.map(|view| view.name.as_str()).chain([name]) {
-        for (view, PlainView { select, .. }) in catalog.plain_views_naming(name).map(|(name, it)| (name, &**it)) {
+        for (view, PlainView { select, .. }) in
+            catalog.plain_views_naming(name).map(|(name, it)| (name, &**it))
+        {
             if view != name && Uses::of(select, name).is_ok_and(|uses| uses.reads) {
                 let advice = "drop or replace that view first";
-                return Err(unsupported(format!("\"{name}\" is read by the view \"{view}\"; {advice}")));
+                return Err(unsupported(format!(
+                    "\"{name}\" is read by the view \"{view}\"; {advice}"
+                )));
             }
         }
     }
@@ -121,7 +125,10 @@ pub(crate) fn following(
     for (name, _, select) in materialized.iter().chain(&texts) {
         let views = after.views.values_mut().filter(|view| view.name == *name);
         views.for_each(|view| Arc::make_mut(view).select = select.clone());
-        after.plain_views.entry(name.clone()).and_modify(|view| Arc::make_mut(view).select = select.clone());
+        after
+            .plain_views
+            .entry(name.clone())
+            .and_modify(|view| Arc::make_mut(view).select = select.clone());
     }
     for (name, was, is) in texts.iter().filter(|(_, was, is)| was != is) {
         if outline(was, catalog).is_some() && outline(is, &after).is_none() {

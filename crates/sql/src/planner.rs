@@ -291,14 +291,14 @@ impl Planner {
         let query = |query| self.select(query, catalog, now_micros);
         Ok(match statement {
             ast::Statement::Query(select) => Statement::Query(query(select)?),
-            ast::Statement::Explain { analyze, statement, options, .. } => {
+            ast::Statement::Explain { analyze, statement, options, format, .. } => {
                 let ast::Statement::Query(select) = *statement else {
                     return Err(unsupported("\"EXPLAIN\" takes a query"));
                 };
-                let asks = |option: &ast::UtilityOption| {
-                    option.to_string().to_lowercase().trim_end_matches(" true") == "analyze"
-                };
-                let analyze = analyze || options.iter().flatten().any(asks);
+                if format.is_some() {
+                    return Err(unsupported("EXPLAIN has no \"FORMAT\" but text"));
+                }
+                let analyze = syntax::analyzes(&options.unwrap_or_default())? || analyze;
                 Statement::Explain { analyze, query: query(select)? }
             }
             ast::Statement::CreateTable(create) => Statement::CreateTable {
@@ -310,6 +310,7 @@ impl Planner {
             }
             ast::Statement::CreateView(create) => {
                 if create.or_replace
+                    || create.temporary
                     || !create.columns.is_empty()
                     || create.options != ast::CreateTableOptions::None
                 {

@@ -37,8 +37,7 @@ impl State {
         catalog.tables.entry(id).and_modify(|table| {
             let history = &mut Arc::make_mut(table).history;
             history.drop_number = drop_number;
-            history.hidden =
-                Some(hidden(HiddenReason::Dropped(views), at, now_micros, grace));
+            history.hidden = Some(hidden(HiddenReason::Dropped(views), at, now_micros, grace));
         });
     }
 

@@ -157,7 +157,12 @@ impl From<Table> for model::Table {
 
 impl From<History> for model::History {
     fn from(old: History) -> Self {
-        Self { alterations: old.alterations, absences: old.absences, hidden: old.hidden, drop_number: 0 }
+        Self {
+            alterations: old.alterations,
+            absences: old.absences,
+            hidden: old.hidden,
+            drop_number: 0,
+        }
     }
 }
 

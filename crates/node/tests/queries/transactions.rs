@@ -176,7 +176,8 @@ async fn piled_up() -> Result<()> {
 
 async fn outlived() -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
-    let create = "CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '20 seconds')";
+    let create =
+        "CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '20 seconds')";
     cluster.ask(create, None).await?;
     let read = cluster.ask("INSERT INTO t VALUES (now())", None).await?.snapshot;
     let mut writes = Writes::default();

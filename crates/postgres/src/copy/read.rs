@@ -1,6 +1,7 @@
 //! From the bytes of a `COPY … FROM STDIN` to columns.
 //!
-//! Values that came as text stay text here. They are parsed and checked as those of any batch are.
+//! Values that came as text stay text here. They are parsed and checked as those of any batch are,
+//! but a timestamp is first read as an `INSERT` would read it.
 
 use std::sync::Arc;
 
@@ -188,7 +189,17 @@ impl RowReader {
                 true => self.is_null_even_in_quotes[at] && value == self.options.null.as_bytes(),
                 false => field.is_null && !self.is_never_null[at],
             };
-            builder.append_option((!is_null).then_some(value));
+            let is_written = self.options.format != CopyFormat::Binary;
+            match self.columns[at].column_type {
+                _ if is_null => builder.append_null(),
+                ColumnType::Text if value.contains(&0) => {
+                    return Err(malformed("a zero byte is not UTF-8 that a text may hold"));
+                }
+                ColumnType::Timestamp if is_written && let Some(time) = as_in_sql(value) => {
+                    builder.append_value(time);
+                }
+                _ => builder.append_value(value),
+            }
         }
         Ok(())
     }
@@ -257,6 +268,12 @@ impl Cells<'_> {
     {
         Ok(Arc::new(self.each::<_, PrimitiveArray<T>>(|bytes| Some(read(bytes.try_into().ok()?)))?))
     }
+}
+
+/// A timestamp in any form that SQL takes, in one that a batch does.
+fn as_in_sql(written: &[u8]) -> Option<String> {
+    let micros = tallyfold_sql::parse_instant(str::from_utf8(written).ok()?.trim_ascii())?;
+    Some(chrono::DateTime::from_timestamp_micros(micros)?.to_rfc3339())
 }
 
 #[cfg(test)]

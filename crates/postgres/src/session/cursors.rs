@@ -120,7 +120,8 @@ impl Session {
         let asked = self.ask(link, query, query).await;
         let (answer, notice) = asked.map_err(|report| report.after(&sql[..start]))?;
         let unread = Unread { leftover: None, batches: answer.rows.fuse(), has_failed: false };
-        let cursor = Cursor { statements_before, columns: answer.columns, unread: Arc::new(unread.into()) };
+        let cursor =
+            Cursor { statements_before, columns: answer.columns, unread: Arc::new(unread.into()) };
         self.transaction.cursors.insert(name.into(), cursor);
         Ok(Rows::none("DECLARE CURSOR").with(notice))
     }

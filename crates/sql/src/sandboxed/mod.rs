@@ -171,7 +171,7 @@ impl Sandboxed {
         let tables = [(*id, Arc::new(Table { spec: spec.clone(), ..Table::clone(table) }))].into();
         let altered = Catalog { version: before.version, tables, ..Catalog::default() };
         let catalog = self.numbered(&Arc::new(altered));
-        for (name, _, select) in views {
+        for (name, _, select) in views.iter().filter(|(name, ..)| before.view(name).is_some()) {
             let source = Source {
                 number: self.numbers.fetch_add(1, Relaxed),
                 sql: format!("CREATE MATERIALIZED VIEW {} AS {select}", quoted_name(name)),

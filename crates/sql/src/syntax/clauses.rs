@@ -8,7 +8,8 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         Expr, Function, FunctionArguments, JoinConstraint, NullTreatment, OrderByKind, Query,
-        Select, SetExpr, SetOperator, SetQuantifier, TableFactor, Value, Visit, Visitor,
+        Select, SetExpr, SetOperator, SetQuantifier, TableFactor, UtilityOption, Value, Visit,
+        Visitor,
     },
 };
 
@@ -20,6 +21,23 @@ use crate::{
 
 pub(super) fn check(query: &Query) -> Result<()> {
     query.visit(&mut Clauses).break_value().map_or(Ok(()), Err)
+}
+
+/// Whether the options of an `EXPLAIN` have its query run. Those that only add detail are passed over.
+pub(crate) fn analyzes(options: &[UtilityOption]) -> Result<bool> {
+    let mut analyzes = false;
+    for option in options {
+        let name = option.name.value.to_lowercase();
+        let value = option.arg.as_ref().map_or("on".into(), |it| it.to_string().to_lowercase());
+        match (name.as_str(), value.trim_matches('\'')) {
+            ("analyze" | "analyse", "on" | "true" | "1") => analyzes = true,
+            ("analyze" | "analyse", "off" | "false" | "0") => analyzes = false,
+            ("verbose" | "costs" | "settings" | "buffers" | "wal" | "timing" | "summary", _) => {}
+            ("format", "text") => {}
+            _ => return Err(unsupported(format!("EXPLAIN does not take \"{name}\" {value}"))),
+        }
+    }
+    Ok(analyzes)
 }
 
 struct Clauses;

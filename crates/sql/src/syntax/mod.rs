@@ -19,6 +19,7 @@ mod windows;
 
 use std::ops::ControlFlow;
 
+pub(crate) use clauses::analyzes;
 pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
     error::{DataFusionError, Result},

@@ -41,7 +41,7 @@ impl Written {
 }
 
 /// A `TIMESTAMPTZ`. Without a zone, the time is in UTC.
-pub(crate) fn parse_instant(text: &str) -> Option<i64> {
+pub fn parse_instant(text: &str) -> Option<i64> {
     let written = Written::parse(text)?;
     let wall_clock = written.wall_clock()?;
     written.zone.map_or(Some(wall_clock), |zone| zone.instant_of(wall_clock).ok())

@@ -290,7 +290,8 @@ async fn a_view_is_restored_though_its_table_is_absent() {
     cluster.ask("DROP TABLE t").await;
     // Earlier versions left such views behind, which no statement does now.
     let view = json!({"name": "total", "select": "SELECT count(*) FROM t"}).to_string();
-    let request = format!("POST /v1/restore/view HTTP/1.1\r\ncontent-length: {}\r\n\r\n{view}", view.len());
+    let request =
+        format!("POST /v1/restore/view HTTP/1.1\r\ncontent-length: {}\r\n\r\n{view}", view.len());
     assert_eq!(crate::harness::raw(cluster.node(0).http, &request, false).0, 200);
     back_up(&cluster, folder.path());
     cluster.ask("DROP VIEW total").await;

@@ -82,6 +82,14 @@ async fn a_clause_or_a_parameter_that_is_not_carried_out_is_refused() {
         "SELECT n FROM t FOR UPDATE",
         "SELECT * FROM (SELECT n FROM t FOR SHARE SKIP LOCKED) locked",
         "INSERT INTO t SELECT n FROM t FOR UPDATE",
+        "SELECT n FROM t FOR JSON AUTO",
+        "SELECT n FROM t START WITH n = 1 CONNECT BY n = 2",
+        "SELECT n FROM (SELECT n FROM t) few TABLESAMPLE SYSTEM (0)",
+        "SELECT * FROM LATERAL generate_series(5, 6) WITH ORDINALITY",
+        "SELECT * FROM (VALUES (1.5)) v (a INT)",
+        "SELECT CAST(n AS INT ARRAY) FROM t",
+        "EXPLAIN (FORMAT JSON) SELECT 1",
+        "CREATE TEMP MATERIALIZED VIEW v AS SELECT sum(n) FROM t",
     ] {
         assert_eq!(client.ask(sql), "0A000 Z", "{sql}");
     }
@@ -148,4 +156,16 @@ fn a_date_may_come_with_a_zone() {
             ("SELECT '2026-03-01 +05:30'::time", "22P02 Z"),
         ],
     );
+}
+
+#[test]
+fn copy_reads_values_as_insert_does() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.ask("CREATE TABLE t (ts TIMESTAMP, s TEXT)");
+    let mut copy =
+        |rows: &str| client.say(b'Q', "COPY t FROM STDIN\0").say(b'd', rows).say(b'c', "").hear();
+    assert_eq!(copy("2026-01-01 10:00\ta\n2026-01-01 10:00:00.0000005\tb\n"), "G C Z");
+    assert_eq!(copy("2026-01-01\ta\\000b\n"), "G 22021 Z");
+    assert_eq!(client.ask("SELECT DISTINCT ts FROM t"), "T N 2026-01-01 10:00:00+00 C Z");
 }

@@ -182,7 +182,10 @@ fn undrop_brings_back_the_table_that_was_dropped_last() {
     expect(
         &mut Client::ready(&cluster),
         &[
-            ("CREATE TABLE spare (n INT); INSERT INTO spare VALUES (1); CREATE TABLE t (n INT)", "C C C Z"),
+            (
+                "CREATE TABLE spare (n INT); INSERT INTO spare VALUES (1); CREATE TABLE t (n INT)",
+                "C C C Z",
+            ),
             ("DROP TABLE t; ALTER TABLE spare RENAME TO t", "C C Z"),
             ("DROP TABLE t; UNDROP TABLE t; SELECT n FROM t", "C C T N 1 C Z"),
             ("ALTER TABLE t RENAME TO spare; CREATE TABLE t (n INT)", "C C Z"),
