@@ -100,12 +100,15 @@ fn lateral_join(mut join: Join) -> Result<LogicalPlan> {
 /// Keeps what does not depend on the outer row from being lost on the way into the join.
 #[recursive::recursive]
 fn with_own_parts_apart(step: LogicalPlan) -> Result<LogicalPlan> {
+    if matches!(step, LogicalPlan::Subquery(_)) || !is_correlated(&step) {
+        return Ok(step);
+    }
+    // The step's own subqueries will be sides of joins too.
+    let step = step.map_subqueries(with_fences).data()?;
     match step {
-        _ if matches!(step, LogicalPlan::Subquery(_)) || !is_correlated(&step) => Ok(step),
-        LogicalPlan::Join(_) => with_inputs(step, |side| match is_correlated(&side) {
-            true => with_own_parts_apart(side),
-            false => fenced(side),
-        }),
+        LogicalPlan::Join(_) => {
+            with_inputs(step, |side| with_fences(with_own_parts_apart(side)?).data())
+        }
         LogicalPlan::Projection(mut projection) if gives_total(&projection.input) => {
             // Where no row matches, only the columns that read an aggregate are given their values.
             let measure = Expr::from(projection.input.schema().qualified_field(0));
@@ -129,8 +132,19 @@ pub(crate) fn gives_total(mut step: &LogicalPlan) -> bool {
     is_total(step)
 }
 
-/// The rules would drop a `LIMIT` in these steps, and take an aggregate for one of the matching rows.
-/// They do not look into another subquery.
+/// Once the rules have met a condition on the outer row, they drop each `LIMIT` on the other side of a
+/// join too, and take each aggregate there for one of the matching rows.
+fn with_fences(side: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    side.transform_up_with_subqueries(|step| {
+        let is_at_risk = matches!(step, LogicalPlan::Limit(_)) || is_total(&step);
+        match is_at_risk && !is_correlated(&step) {
+            true => fenced(step).map(Transformed::yes),
+            false => Ok(Transformed::no(step)),
+        }
+    })
+}
+
+/// The same rows from a subquery of their own, which the rules do not look into.
 fn fenced(plan: LogicalPlan) -> Result<LogicalPlan> {
     let columns = columns_of(plan.schema());
     let (outer_ref_columns, spans) = Default::default();

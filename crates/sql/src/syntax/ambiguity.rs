@@ -1,15 +1,22 @@
-//! Refuses a name that several columns of one subquery have, or several output columns.
+//! Names that several columns have, where DataFusion would pick a column in silence.
 //!
-//! All but the first of such *twins* are renamed for DataFusion, which would then find that one alone.
+//! - All but the first of the columns of one subquery that have one name, its *twins*, are renamed for
+//!   DataFusion, which then finds that one alone. The same goes for output columns.
+//! - If several tables of a subquery have a name, DataFusion looks for it in the query around. It does
+//!   so even for a column that `USING` shares, which is therefore written with its table here.
 
 use std::ops::ControlFlow;
 
 use datafusion::{
     error::{DataFusionError, Result},
-    sql::sqlparser::ast::{Expr, OrderByKind, Query, Select, SelectItem, SetExpr, Visit, Visitor},
+    sql::sqlparser::ast::{
+        Distinct, Expr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor,
+        TableWithJoins, VisitMut, VisitorMut,
+    },
 };
 
 use super::{
+    joins::shares_columns,
     name_of,
     scope::{Column, Scope},
     shown_name,
@@ -20,28 +27,37 @@ pub(super) fn ambiguous(name: &str) -> DataFusionError {
     bad_sql(format!("the column \"{name}\" could mean more than one thing"))
 }
 
-pub(super) fn check_select(select: &Select, scope: &Scope) -> Result<()> {
-    check(select, scope.twins(&select.from), scope, Vec::new())
-}
-
-/// A sort key that is a bare name means an output column if one has it.
-pub(super) fn check_order(query: &Query, scope: &Scope) -> Result<()> {
-    let (SetExpr::Select(select), Some(order)) = (&*query.body, &query.order_by) else {
-        return Ok(());
-    };
-    let OrderByKind::Expressions(keys) = &order.kind else { return Ok(()) };
-    for key in keys {
-        let outputs = match &key.expr {
-            Expr::Identifier(name) => outputs_called(&name_of(name), select),
-            _ => Vec::new(),
-        };
-        match outputs[..] {
-            [] => check(&key.expr, scope.twins(&select.from), scope, vec![Level::Own])?,
-            [first, ..] if outputs.iter().all(|it| may_be_same(it, first)) => {}
-            _ => return Err(ambiguous(&reference(&key.expr).unwrap_or_default().1)),
+/// `is_inner` says whether the `SELECT` can read the row of another.
+pub(super) fn resolve_select(select: &mut Select, scope: &Scope, is_inner: bool) -> Result<()> {
+    let mut search = Search::new(&select.from, scope, is_inner)?;
+    let (mut from, mut distinct) = (std::mem::take(&mut select.from), select.distinct.take());
+    search.through_select(select)?;
+    if let Some(Distinct::On(keys)) = &mut distinct {
+        keys.iter_mut().try_for_each(|key| search.through_key(key, select))?;
+    }
+    search.joined.clear();
+    search.through(&mut from)?;
+    // An `ON` sees only the tables that have been joined so far.
+    for item in from.iter_mut().filter(|_| is_inner) {
+        for at in 0..item.joins.len() {
+            let so_far = TableWithJoins {
+                relation: item.relation.clone(),
+                joins: item.joins[..=at].to_vec(),
+            };
+            Search::new(&[so_far], scope, true)?.through(&mut item.joins[at].join_operator)?;
         }
     }
+    (select.from, select.distinct) = (from, distinct);
     Ok(())
+}
+
+pub(super) fn resolve_order(query: &mut Query, scope: &Scope, is_inner: bool) -> Result<()> {
+    let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else {
+        return Ok(());
+    };
+    let OrderByKind::Expressions(keys) = &mut order.kind else { return Ok(()) };
+    let mut search = Search::new(&select.from, scope, is_inner)?;
+    keys.iter_mut().try_for_each(|key| search.through_key(&mut key.expr, select))
 }
 
 fn outputs_called<'a>(name: &str, select: &'a Select) -> Vec<&'a Expr> {
@@ -76,43 +92,84 @@ fn reference(expr: &Expr) -> Option<(Option<String>, String)> {
     }
 }
 
-fn check(tree: &impl Visit, twins: Vec<Column>, scope: &Scope, levels: Vec<Level>) -> Result<()> {
-    if twins.is_empty() {
-        return Ok(());
-    }
-    tree.visit(&mut Search { twins, scope, levels }).break_value().map_or(Ok(()), Err)
-}
-
 /// What lies around the visited node.
 enum Level {
-    /// The `SELECT` whose `FROM` has the twins.
+    /// The `SELECT` whose names are being resolved.
     Own,
     /// A subquery, whose sort keys have names of their own.
     Query,
-    /// The `SELECT` of one, with its columns if they are known. They hide the twins.
+    /// The `SELECT` of one, with its columns if they are known. They hide those of the others.
     Select(Option<Vec<Column>>),
 }
 
 struct Search<'a> {
     twins: Vec<Column>,
+    /// The columns of the joined tables, if a name that several have could be taken for an outer column.
+    joined: Vec<Column>,
+    shares_columns: bool,
     scope: &'a Scope<'a>,
     levels: Vec<Level>,
 }
 
-impl Visitor for Search<'_> {
+impl<'a> Search<'a> {
+    fn new(from: &[TableWithJoins], scope: &'a Scope<'a>, is_inner: bool) -> Result<Self> {
+        let is_joined = from.len() > 1
+            || from.iter().any(|item| {
+                !item.joins.is_empty() || matches!(item.relation, TableFactor::NestedJoin { .. })
+            });
+        let joined = (is_inner && is_joined).then(|| scope.of_from(from)).flatten();
+        Ok(Self {
+            twins: scope.twins(from),
+            joined: joined.unwrap_or_default(),
+            shares_columns: shares_columns(from)?,
+            scope,
+            levels: Vec::new(),
+        })
+    }
+
+    fn through(&mut self, tree: &mut impl VisitMut) -> Result<()> {
+        self.levels = vec![Level::Own];
+        self.visit(tree)
+    }
+
+    fn through_select(&mut self, select: &mut Select) -> Result<()> {
+        self.levels.clear();
+        self.visit(select)
+    }
+
+    fn visit(&mut self, tree: &mut impl VisitMut) -> Result<()> {
+        if self.twins.is_empty() && self.joined.is_empty() {
+            return Ok(());
+        }
+        tree.visit(self).break_value().map_or(Ok(()), Err)
+    }
+
+    /// A key of `ORDER BY` or `DISTINCT ON` that is a bare name means an output column if one has it.
+    fn through_key(&mut self, key: &mut Expr, select: &Select) -> Result<()> {
+        if let Expr::Identifier(name) = key
+            && let [first, others @ ..] = &outputs_called(&name_of(name), select)[..]
+        {
+            let is_clear = others.iter().all(|other| may_be_same(other, first));
+            return if is_clear { Ok(()) } else { Err(ambiguous(&name_of(name))) };
+        }
+        self.through(key)
+    }
+}
+
+impl VisitorMut for Search<'_> {
     type Break = DataFusionError;
 
-    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<Self::Break> {
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
         self.levels.push(Level::Query);
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<Self::Break> {
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
         self.levels.pop();
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
         self.levels.push(match self.levels.is_empty() {
             true => Level::Own,
             false => Level::Select(self.scope.of_from(&select.from)),
@@ -120,23 +177,27 @@ impl Visitor for Search<'_> {
         ControlFlow::Continue(())
     }
 
-    fn post_visit_select(&mut self, _: &Select) -> ControlFlow<Self::Break> {
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Self::Break> {
         self.levels.pop();
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Self::Break> {
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         let Some((table, name)) = reference(expr) else { return ControlFlow::Continue(()) };
-        let is_among = |columns: &[Column]| {
-            let is_meant = |it: &Column| table.is_none() || it.table.as_ref().map(name_of) == table;
-            columns.iter().any(|it| it.name == name && is_meant(it))
+        let is_meant = |it: &&Column| {
+            it.name == name && (table.is_none() || it.table.as_ref().map(name_of) == table)
         };
+        let is_among = |columns: &[Column]| columns.iter().any(|it| is_meant(&it));
         let hides = |level: &Level| matches!(level, Level::Select(own) if own.as_deref().is_none_or(is_among));
-        let is_hidden =
-            matches!(self.levels.last(), Some(Level::Query)) || self.levels.iter().any(hides);
-        match is_among(&self.twins) && !is_hidden {
-            true => ControlFlow::Break(ambiguous(&name)),
-            false => ControlFlow::Continue(()),
+        if matches!(self.levels.last(), Some(Level::Query)) || self.levels.iter().any(hides) {
+            return ControlFlow::Continue(());
         }
+        match Vec::from_iter(self.joined.iter().filter(is_meant))[..] {
+            _ if is_among(&self.twins) => return ControlFlow::Break(ambiguous(&name)),
+            [_, _, ..] => return ControlFlow::Break(ambiguous(&name)),
+            [only] if self.shares_columns && self.levels.len() == 1 => *expr = only.reference(),
+            _ => {}
+        }
+        ControlFlow::Continue(())
     }
 }

@@ -29,11 +29,16 @@ const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofda
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<()> {
     super::clauses::check(query)?;
-    query.visit(&mut Dialect { scope: Scope::new(tables) }).break_value().map_or(Ok(()), Err)
+    query
+        .visit(&mut Dialect { scope: Scope::new(tables), inner_depth: 0 })
+        .break_value()
+        .map_or(Ok(()), Err)
 }
 
 struct Dialect<'a> {
     scope: Scope<'a>,
+    /// How many expressions and lateral subqueries lie around the visited node.
+    inner_depth: usize,
 }
 
 impl VisitorMut for Dialect<'_> {
@@ -47,7 +52,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         flow(write_out_windows(&mut query.body, &mut query.order_by))?;
-        flow(super::ambiguity::check_order(query, &self.scope))?;
+        flow(super::ambiguity::resolve_order(query, &self.scope, self.inner_depth > 0))?;
         number_sort_keys(query);
         flow(qualify_sort_keys(query, &self.scope))?;
         self.scope.leave(query);
@@ -62,11 +67,12 @@ impl VisitorMut for Dialect<'_> {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
         flow(select.selection.iter_mut().try_for_each(super::rows::listed_as_exists))?;
-        flow(super::ambiguity::check_select(select, &self.scope))?;
+        flow(super::ambiguity::resolve_select(select, &self.scope, self.inner_depth > 0))?;
         flow(super::joins::mend(select, &self.scope))
     }
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
+        self.inner_depth += usize::from(is_lateral(from));
         // The one column of a function is called what the function is.
         if let TableFactor::Table { args: Some(_), alias: Some(alias), .. }
         | TableFactor::Function { alias: Some(alias), .. } = from
@@ -79,7 +85,13 @@ impl VisitorMut for Dialect<'_> {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
+        self.inner_depth -= usize::from(is_lateral(from));
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        self.inner_depth += 1;
         match expr {
             Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => flow(list_elements(right)),
             _ => ControlFlow::Continue(()),
@@ -87,8 +99,13 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        self.inner_depth -= 1;
         flow(respell(std::mem::replace(expr, Expr::value(Value::Null))).map(|new| *expr = new))
     }
+}
+
+fn is_lateral(from: &TableFactor) -> bool {
+    matches!(from, TableFactor::Derived { lateral: true, .. })
 }
 
 fn write_out_windows(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) -> Result<()> {
