@@ -56,11 +56,7 @@ async fn keep_anchored(node: Arc<Node>) {
         sleep(LOOK_EVERY).await;
         let is_leader = *node.leader.borrow() == Some(me);
         let is_due = match (node.state(|state| state.clock.clone()), own_time(&node)) {
-            (Some(clock), Some(now)) => {
-                is_leader
-                    && now.steady_micros.saturating_sub(clock.anchored_micros)
-                        >= ANCHOR_EVERY_MICROS
-            }
+            (Some(clock), Some(now)) => is_leader && is_stale(&node, &clock, now).await,
             (Some(_), None) => {
                 node.life().is_ok_and(|life| life.is_sound() && life.is_in_touch())
                     && voters(&node).is_ok_and(|voters| voters.contains(&me))
@@ -72,6 +68,15 @@ async fn keep_anchored(node: Arc<Node>) {
             let _ = try_anchor(&node).await;
         }
     }
+}
+
+/// Whether the last anchor is old, or most wall clocks have jumped since.
+async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
+    let has_jumped =
+        |(it, _): (Anchor, _)| clock.has_missed_a_jump(it.steady_micros, it.wall_micros);
+    now.steady_micros.saturating_sub(clock.anchored_micros) >= ANCHOR_EVERY_MICROS
+        || clock.has_missed_a_jump(now.steady_micros, node.host.wall_clock_micros())
+            && poll(node).await.is_ok_and(has_jumped)
 }
 
 /// The time by this machine alone, if it has an offset. It only tells when to ask the voters.
@@ -105,7 +110,9 @@ async fn try_anchor(node: &Node) -> Result<Time> {
     let (anchor, time) = poll(node).await?;
     let (snapshot, _) = node.submit(vec![Command::Anchor(anchor)]).await?;
     node.reached(snapshot).await;
-    Ok(time)
+    // The anchor may have put the time back.
+    let own = own_time(node).map_or(i64::MAX, |own| own.retention_micros);
+    Ok(Time { retention_micros: time.retention_micros.min(own), ..time })
 }
 
 fn voters(node: &Node) -> Result<Vec<NodeId>> {

@@ -48,6 +48,11 @@ impl Floor {
         Self(Self::under(time, retention).0.saturating_add(step_micros(retention)))
     }
 
+    /// The time at which this floor fell due.
+    pub fn due(self, retention: Duration) -> i64 {
+        self.0.saturating_add(micros(retention))
+    }
+
     /// Whether a batch with these times has expired. One without any never does.
     pub fn is_above(self, times: Option<TimeSpan>) -> bool {
         times.is_some_and(|times| times.last < self.0)
@@ -74,7 +79,7 @@ mod tests {
             let [retention, step] = [retention, step].map(Duration::from_secs);
             for now in [-7, 0, 1_800_000_123_456_789] {
                 let floor = Floor::at(now, retention);
-                assert!((0..micros(step)).contains(&(now - floor.0 - micros(retention))));
+                assert!((0..micros(step)).contains(&(now - floor.due(retention))));
                 assert_eq!(floor.0 % micros(step), 0);
             }
         }

@@ -5,19 +5,23 @@
 //! of them reboot it resumes from the last *anchor*, and everything that waits for it is late.
 //!
 //! Grace periods and erasures only measure spans of this *steady* time. Retention compares it with the
-//! times in rows, and so adds a correction that an operator can set.
+//! times in rows, and so adds a correction that an operator can set. The first anchor has only wall
+//! clocks to go by, so the ledger itself lowers the correction when there is reason to doubt it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Uptime;
-use tallyfold_model::{NodeId, Snapshot};
+use tallyfold_model::{Floor, Hidden, NodeId, Snapshot, Table, TimeSpan};
 
 use super::State;
 
 /// A voter whose reading is further than this from the others' gets a new offset. Its machine was
 /// suspended, say, or put back from an image.
 pub(crate) const TOLERANCE_MICROS: i64 = 10_000_000;
+
+/// The time is put back if the wall clocks and all rows are further than this behind it.
+const DOUBT_MICROS: i64 = 3_600_000_000;
 
 /// A record of the time. All times here are microseconds since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +55,12 @@ impl Clock {
         Some(uptime.micros.saturating_add(*offset)).filter(|&time| time >= earliest)
     }
 
+    /// Whether the wall clocks have jumped since the last anchor.
+    pub fn has_missed_a_jump(&self, steady_micros: i64, wall_micros: i64) -> bool {
+        let lead_micros = wall_micros.saturating_sub(steady_micros);
+        lead_micros.abs_diff(self.wall_lead_micros) > DOUBT_MICROS as u64
+    }
+
     /// How far the wall clocks were ahead of the time that retention goes by, at the last anchor.
     pub fn gap_micros(&self) -> i64 {
         self.wall_lead_micros.saturating_sub(self.correction_micros)
@@ -75,10 +85,56 @@ impl State {
             clock.offsets.retain(|voter, _| self.layout.members.contains_key(voter));
             clock.offsets.extend(offsets.into_iter().map(|(voter, boot, it)| (voter, (boot, it))));
         }
+        if clock.anchored_micros > steady_micros {
+            return;
+        }
+        let time = steady_micros.saturating_add(clock.correction_micros);
+        let newest_rows = self.catalog.tables.values().filter_map(|table| self.newest_time(table));
+        let witnessed = newest_rows.fold(wall_micros, i64::max);
+        if basis.is_none() {
+            self.take_over_from_format_3(at, steady_micros);
+        } else if witnessed.saturating_add(DOUBT_MICROS) < time {
+            self.correct_time(at, witnessed.saturating_sub(steady_micros));
+        }
     }
 
-    pub(super) fn correct_time(&mut self, correction_micros: i64) {
-        Arc::make_mut(self.clock.get_or_insert_default()).correction_micros = correction_micros;
+    /// Only an upgraded ledger has tables that are older than its time. The clocks may be wrong just
+    /// now, so retention goes on from what those tables show, and a dropped one is kept another day.
+    fn take_over_from_format_3(&mut self, at: Snapshot, steady_micros: i64) {
+        let shown = self.catalog.tables.values().filter_map(|table| {
+            Some(self.newest_time(table)?.max(table.floor.due(table.spec.retention?)))
+        });
+        self.correct_time(at, shown.fold(steady_micros, i64::min).saturating_sub(steady_micros));
+        let earliest = steady_micros.saturating_add(TimeSpan::MICROS_PER_DAY);
+        self.amend_tables(at, |table| {
+            let hidden = table.history.hidden.as_deref()?;
+            let purge_at_micros = hidden.purge_at_micros.max(earliest);
+            let mut table = table.clone();
+            table.history.hidden = Some(Arc::new(Hidden { purge_at_micros, ..hidden.clone() }));
+            Some(table)
+        });
+    }
+
+    /// Sets the time that retention goes by. Limits that an earlier time had raised come down.
+    pub(super) fn correct_time(&mut self, at: Snapshot, correction_micros: i64) {
+        let clock = Arc::make_mut(self.clock.get_or_insert_default());
+        clock.correction_micros = correction_micros;
+        let time = clock.anchored_micros.saturating_add(correction_micros);
+        self.amend_tables(at, |table| {
+            let limit = Floor::at(time, table.spec.retention?).max(table.floor);
+            (limit < table.limit).then(|| Table { limit, ..table.clone() })
+        });
+    }
+
+    fn amend_tables(&mut self, at: Snapshot, amend: impl Fn(&Table) -> Option<Table>) {
+        for table in self.catalog.clone().tables.values().filter_map(|table| amend(table)) {
+            self.catalog_mut(at).tables.insert(table.id, Arc::new(table));
+        }
+    }
+
+    /// The newest time in any batch that a table has had.
+    fn newest_time(&self, table: &Table) -> Option<i64> {
+        self.statuses(table.id).ok()?.filter_map(|status| Some(status.extent.times?.last)).max()
     }
 
     /// When a grace period begins. Its sender has just anchored the time, unless its command is from

@@ -388,7 +388,7 @@ impl State {
             Change::ReserveTable { spec, now_micros } => {
                 return Ok(Done::Reserved(self.reserve_table(at, spec, now_micros)));
             }
-            Change::CorrectTime { correction_micros } => self.correct_time(correction_micros),
+            Change::CorrectTime { correction_micros } => self.correct_time(at, correction_micros),
             Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,
         }
         Ok(Done::Changed(at))

@@ -421,3 +421,30 @@ fn a_gateway_that_has_stood_by_while_it_was_dead_gets_the_third_seat_back() {
     founders[2].roles = Roles { gateway: true, ..Roles::default() };
     assert_eq!(seated(&founders, &[0, 1], &[]), [0, 1, 2]);
 }
+
+#[test]
+fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
+    const DAY: i64 = TimeSpan::MICROS_PER_DAY;
+    let mut story = Story::new();
+    story.state.is_upgraded = false;
+    let retention = Some(std::time::Duration::from_secs(30 * 86_400));
+    let grace = std::time::Duration::from_secs(60);
+    let steps = vec![
+        Step::CreateTable(TableSpec { retention, ..spec("kept") }),
+        Step::SoftDropTable { id: TableId(0), name: "t".into(), grace },
+    ];
+    let old = Change::Transact { steps, staged: Staged::default(), now_micros: Some(100 * DAY) };
+    story.change(old).unwrap();
+    let mut batch = commit(1, 0, 7);
+    batch.shard.table = TableId(1);
+    batch.extent.times = Some(TimeSpan { first: 100 * DAY, last: 100 * DAY });
+    story.apply(Command::Commit(batch)).unwrap();
+
+    story.apply(Command::Upgrade).unwrap();
+    let wrong = 500 * DAY;
+    let first =
+        Anchor { basis: None, steady_micros: wrong, wall_micros: wrong, offsets: Vec::new() };
+    story.apply(Command::Anchor(first)).unwrap();
+    assert_eq!(story.state.clock.as_ref().unwrap().gap_micros(), 400 * DAY);
+    assert!(!story.state.catalog.tables[&TableId(0)].is_due_for_purge(wrong + DAY - 1));
+}

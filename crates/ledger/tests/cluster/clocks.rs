@@ -174,3 +174,32 @@ async fn the_time_that_erasures_wait_for_follows_no_wall_clock() {
     sleep(ms(30_000)).await;
     assert!(ledger.has_time_come(due).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_time_that_began_under_fast_clocks_is_put_back_with_them() {
+    let members = Vec::from_iter((0..3).map(|node| member(node, 3)));
+    let cluster = Cluster::unfounded(1, members.clone(), |_| ()).await;
+    cluster.nodes.values().for_each(|node| node.machine.jump_clock(YEAR));
+    soon(cluster.ledger(0).init(members)).await.unwrap();
+    soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
+    let story = Story::on(cluster, 20).await;
+    story.jump_clocks(-YEAR);
+    sleep(ms(2000)).await;
+    story.save(0, -YEAR / SECOND).await;
+    story.jump_clocks(YEAR / 2);
+    sleep(ms(16_000)).await;
+    assert_eq!(story.listed(0, None).await, [0]);
+    sleep(ms(5000)).await;
+    assert!(story.listed(0, None).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_were_slow_for_a_while_delay_no_later_expiry() {
+    let story = Story::new().await;
+    story.save(0, 0).await;
+    story.jump_clocks(-YEAR);
+    sleep(ms(5000)).await;
+    story.jump_clocks(YEAR);
+    sleep(ms(7000)).await;
+    assert!(story.listed(0, None).await.is_empty());
+}

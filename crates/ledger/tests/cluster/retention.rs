@@ -27,7 +27,10 @@ impl Story {
     }
 
     pub async fn keeping(seconds: u64) -> Self {
-        let cluster = Cluster::new(1, 3, 3, |_| ()).await;
+        Self::on(Cluster::new(1, 3, 3, |_| ()).await, seconds).await
+    }
+
+    pub async fn on(cluster: Cluster, seconds: u64) -> Self {
         let spec = TableSpec { retention: Some(ms(1000 * seconds)), ..table("r") };
         soon(cluster.ledger(0).transact(Step::CreateTable(spec).into())).await.unwrap();
         let table = cluster.ledger(0).catalog().table("r").unwrap().id;
