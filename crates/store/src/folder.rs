@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -33,6 +36,7 @@ pub struct Surroundings {
     pub host: Host,
     pub config: StoreConfig,
     pub damage_found: Notify,
+    pub uncommitted_copies_lost: AtomicU64,
     /// One segment is written at a time, which bounds the memory and the cores that it takes.
     pub compacting: tokio::sync::Mutex<()>,
     /// The sizes of the segments that were made from the log alone, and of all others.
@@ -277,7 +281,12 @@ impl Folder {
     pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<Bytes> {
         let bytes = place.read();
         if bytes.is_none() {
-            self.report(&place.file.path, |holdings| holdings.set_copy_aside(name, place));
+            self.report(&place.file.path, |holdings| {
+                self.around
+                    .uncommitted_copies_lost
+                    .fetch_add(holdings.is_unclaimed(name).into(), SeqCst);
+                holdings.set_copy_aside(name, place);
+            });
         }
         bytes
     }

@@ -140,6 +140,7 @@ impl Store {
             host,
             config,
             damage_found: Default::default(),
+            uncommitted_copies_lost: Default::default(),
             compacting: Default::default(),
             flushed_bytes: Default::default(),
             rewritten_bytes: Default::default(),
@@ -308,6 +309,11 @@ impl Store {
     pub fn lacking(&self, shard: Shard, after: Option<Wanted>, limit: usize) -> Vec<Wanted> {
         let after = after.map(|wanted| wanted.position());
         self.inspect(shard, |held| held.lacking(after).take(limit).collect()).unwrap_or_default()
+    }
+
+    /// How many copies have been found damaged before their commit, since the store was opened.
+    pub fn uncommitted_copies_lost(&self) -> u64 {
+        self.around.uncommitted_copies_lost.load(std::sync::atomic::Ordering::SeqCst)
     }
 
     /// Returns once a read has found damage, if none has since the last call. For one waiter.

@@ -18,7 +18,7 @@ mod throttle;
 use std::{
     collections::BTreeSet,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -76,10 +76,17 @@ pub struct Replica {
     /// Tells the feed to go back for a shard whose entries it has been passing over.
     feed_must_rewind: Notify,
     disk: DiskHealth,
-    /// The reply to [`AnnounceStart`].
-    started: OnceLock<Snapshot>,
+    announced: Mutex<Option<Announcement>>,
+    must_announce: Notify,
     /// Whether all that was on the disk at the start has been read. It may have rotted meanwhile.
     is_disk_checked: AtomicBool,
+}
+
+/// The reply to an [`AnnounceStart`], and how many uncommitted copies the store had lost before it.
+#[derive(Clone, Copy)]
+struct Announcement {
+    snapshot: Snapshot,
+    copies_lost: u64,
 }
 
 /// The ledger as far as the store has been brought into line with it.
@@ -123,7 +130,8 @@ impl Replica {
             most_lacking_batches: config.most_lacking_batches,
             feed_must_rewind: Notify::new(),
             disk: DiskHealth::start(&host),
-            started: OnceLock::new(),
+            announced: Mutex::default(),
+            must_announce: Notify::new(),
             is_disk_checked: AtomicBool::new(config.scrub_bytes_per_second == 0),
         });
         replica.serve();
@@ -152,14 +160,28 @@ impl Replica {
         // The first news shows that some replica of the ledger is within reach.
         let _ = self.view.subscribe().wait_for(|view| !view.layout.members.is_empty()).await;
         loop {
+            let copies_lost = self.store.uncommitted_copies_lost();
             if let Some(source) = self.follower.source()
                 && let Ok(snapshot) = self.net.call(source, &AnnounceStart, ANNOUNCE_TIMEOUT).await
             {
-                self.started.get_or_init(|| snapshot);
-                return;
+                *self.announced.lock() = Some(Announcement { snapshot, copies_lost });
+                while self.announced_at().is_some() {
+                    self.must_announce.notified().await;
+                }
             }
             sleep(ANNOUNCE_PAUSE).await;
         }
+    }
+
+    /// A snapshot after which no batch is committed on the word of a copy that this worker has lost.
+    /// It announces itself anew if it has lost one since the last time.
+    fn announced_at(&self) -> Option<Snapshot> {
+        let Announcement { snapshot, copies_lost } = (*self.announced.lock())?;
+        if copies_lost == self.store.uncommitted_copies_lost() {
+            return Some(snapshot);
+        }
+        self.must_announce.notify_one();
+        None
     }
 
     /// Reads what queries do not, so that rot is found while the other copies are still good.

@@ -195,8 +195,7 @@ impl Replica {
 
     /// Zero only if every batch of the partition through that snapshot is held, and every manifest.
     fn lacking(&self, partition: PartitionId, through: Snapshot) -> Option<u64> {
-        // Until then, a batch may have been committed on the word of this worker's last life.
-        let through = through.max(*self.started.get()?);
+        let through = through.max(self.announced_at()?);
         let view = self.view.borrow();
         if view.cursor.get(&partition).is_none_or(|&cursor| cursor < through) {
             self.follower.expect(through);

@@ -3,7 +3,7 @@
 //! A commit rests on the word of replicas, and may reach the ledger any time later. Nothing repairs a
 //! copy until then, and a worker that starts cannot know which copies its disk has lost. So it has its
 //! partitions begin new epochs, after which the ledger refuses such commits and their batches are
-//! copied again. Only then may it be called whole.
+//! copied again. Only then may it be called whole. It does the same if it finds such a copy damaged.
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::Ledger;

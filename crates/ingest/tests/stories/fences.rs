@@ -54,3 +54,15 @@ async fn an_erasure_does_not_wait_for_leases_to_run_out() {
     assert_eq!(cluster.total(uncommitted), 0);
     assert!(!cluster.save_csv(4, 1, "v\n1").await.unwrap().duplicate);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_not_committed_on_the_word_of_a_copy_that_has_been_found_rotten() {
+    let cluster = Cluster::of(3).await;
+    let staged = stage(&cluster).await;
+    seconds(1).await;
+    (0..100).for_each(|_| drop(cluster.machine(3).flip_bit("shards/0-")));
+    seconds(35).await;
+    assert_eq!(cluster.count(3, uncommitted), 0);
+    cluster.heal().await;
+    assert_eq!(cluster.ledger(0).commit(staged.commit.clone()).await, Ok(Outcome::Stale));
+}

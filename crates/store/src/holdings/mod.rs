@@ -265,6 +265,11 @@ impl Holdings {
         };
     }
 
+    /// Whether it has this copy, and no entry names it.
+    pub fn is_unclaimed(&self, name: CopyName) -> bool {
+        self.unclaimed.contains(&name)
+    }
+
     pub fn drop_copy(&mut self, name: CopyName) {
         let Some(place) = self.copies.remove(&name) else { return };
         self.unclaimed.remove(&name);
