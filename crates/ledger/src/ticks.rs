@@ -10,6 +10,7 @@
 //! queue, the *express* lane, whose ticks follow each other as fast as they are answered.
 
 use std::{
+    collections::BTreeMap,
     pin::pin,
     sync::{
         Arc,
@@ -24,7 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, NodeId, Result, Snapshot};
 use tokio::{
-    sync::{Notify, Semaphore, mpsc, oneshot},
+    sync::{Notify, OnceCell, Semaphore, mpsc, oneshot},
     time::{Instant, sleep, timeout},
 };
 
@@ -53,10 +54,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(40);
 
 /// A snapshot that holds all that was acknowledged before a request, and its commands' answers.
 type Reply = (Snapshot, Answers);
+type Answered = Arc<OnceCell<Result<Reply>>>;
 
 #[derive(Serialize, Deserialize)]
 struct Submit {
     urgency: Urgency,
+    /// The same each time that a tick with commands is sent.
+    nonce: Option<u32>,
     commands: Vec<Command>,
 }
 message!(Submit => Submitted, 6, Ledger);
@@ -101,6 +105,8 @@ pub(crate) struct Ticks {
     cut_short: Notify,
     /// How often commands have gone unanswered, and so may have been sent more than once.
     resends: AtomicU64,
+    /// The answers to come for the ticks that others have handed in, by sender and nonce.
+    awaited: Mutex<BTreeMap<(NodeId, u32), Answered>>,
 }
 
 /// The far ends of the two queues, for [`run`].
@@ -138,6 +144,7 @@ impl Ticks {
             pace: Mutex::default(),
             metronome: Metronome::new(tick, Instant::now()).into(),
             cut_short: Notify::new(),
+            awaited: Mutex::default(),
             resends: AtomicU64::new(0),
         };
         (ticks, Queues { regular, express: express_jobs })
@@ -156,6 +163,15 @@ impl Ticks {
 
     fn note_resend(&self, commands: &[Command]) {
         self.resends.fetch_add(u64::from(!commands.is_empty()), SeqCst);
+    }
+
+    /// The same for a tick of another replica's. One that comes again while it is in hand adds no entry,
+    /// for which a slow disk would only make all wait longer.
+    async fn once_for(&self, tick: (NodeId, u32), commands: Vec<Command>) -> Result<Reply> {
+        let answered = self.awaited.lock().entry(tick).or_default().clone();
+        let reply = answered.get_or_init(|| self.once(Lane::Regular, commands)).await.clone();
+        self.awaited.lock().remove(&tick);
+        reply
     }
 
     async fn once(&self, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
@@ -230,7 +246,7 @@ impl Node {
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, Submit { urgency, commands }| async move {
+    node.serve(|node, sender, Submit { urgency, nonce, commands }| async move {
         if *node.leader.borrow() != Some(node.config.me.id) {
             return Err(unavailable("not the leader"));
         }
@@ -241,8 +257,12 @@ pub(crate) fn serve(node: &Arc<Node>) {
             Urgency::Express if commands.is_empty() => (Lane::Express, None),
             _ => (Lane::Regular, node.ticks.metronome.lock().wait(Instant::now())),
         };
+        let reply = match nonce {
+            Some(nonce) => node.ticks.once_for((sender, nonce), commands).await,
+            None => node.ticks.once(lane, commands).await,
+        };
         // What ails this node need not end the sender's tries.
-        let reply = node.ticks.once(lane, commands).await.map_err(|error| match error.code {
+        let reply = reply.map_err(|error| match error.code {
             Code::Overloaded => error,
             _ => unavailable(error),
         })?;
@@ -343,9 +363,10 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
     let mut leaders = node.leader.subscribe();
     let leader = leaders.borrow_and_update().ok_or_else(|| unavailable("there is no leader"))?;
     let is_remote = leader != node.config.me.id;
+    let nonce = (is_remote && !commands.is_empty()).then(|| node.host.random() as u32);
     let attempt = || async {
         if is_remote {
-            return hand_in(node, leader, lane, commands.to_vec()).await;
+            return hand_in(node, leader, lane, nonce, commands.to_vec()).await;
         }
         life.inquired().await;
         node.check_memory()?;
@@ -398,14 +419,20 @@ fn preamble(node: &Node, life: &Life) -> Vec<Command> {
     })
 }
 
-async fn hand_in(node: &Node, leader: NodeId, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
+async fn hand_in(
+    node: &Node,
+    leader: NodeId,
+    lane: Lane,
+    nonce: Option<u32>,
+    commands: Vec<Command>,
+) -> Result<Reply> {
     let (metronome, sent) = (&node.ticks.metronome, Instant::now());
     let urgency = match lane {
         Lane::Express => Urgency::Express,
         Lane::Regular if metronome.lock().is_hasty(sent) => Urgency::Hasty,
         Lane::Regular => Urgency::OnTheBeat,
     };
-    let submit = Submit { urgency, commands };
+    let submit = Submit { urgency, nonce, commands };
     let Submitted { waited_ms, is_hasty, reply } =
         node.cluster.call(leader, submit, MOST_PATIENCE).await?;
     if is_hasty {
