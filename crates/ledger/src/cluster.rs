@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -37,6 +37,8 @@ const FOLDER: &str = "ledger";
 pub(crate) const WITNESS_FOLDER: &str = "witness";
 const HELLO_TIMEOUT: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that is not yet a member has measured no link, and so doubles those up to this many times.
+const MOST_DOUBLINGS: u32 = 3;
 const WARN_EVERY: Duration = Duration::from_secs(20);
 const SEEK_PAUSE: Duration = Duration::from_millis(200);
 
@@ -173,6 +175,8 @@ pub(crate) struct Cluster {
     former_addresses: Mutex<BTreeMap<NodeId, String>>,
     /// Whether the cluster has called this node a member since it started.
     has_joined: AtomicBool,
+    /// How often all its seeds have been too slow, while it knew of no other replica.
+    doublings: AtomicU32,
     pub id: SetOnce<ClusterId>,
     adopting: AsyncMutex<()>,
     replicas: Mutex<BTreeMap<NodeId, Member>>,
@@ -200,6 +204,7 @@ impl Cluster {
             next_warning: Mutex::new(Instant::now() + WARN_EVERY),
             former_addresses: Mutex::default(),
             has_joined: AtomicBool::new(false),
+            doublings: AtomicU32::new(0),
             id: SetOnce::new_with(id),
             adopting: AsyncMutex::default(),
             replicas: Mutex::new(own.into_iter().collect()),
@@ -267,8 +272,17 @@ impl Cluster {
 
     /// Learns what the seeds know.
     pub async fn ask_seeds(&self) {
-        let ask = |seed: &String| self.net.call_address(seed, &Hello(None), HELLO_TIMEOUT);
+        let limit = self.stretched(HELLO_TIMEOUT);
+        let ask = |seed: &String| self.net.call_address(seed, &Hello(None), limit);
         let answers = join_all(self.seeds.iter().map(ask)).await;
+        let is_late =
+            |answer: &Result<_>| answer.as_ref().is_err_and(|it| it.code == Code::Timeout);
+        if answers.iter().any(is_late)
+            && answers.iter().all(Result::is_err)
+            && self.other_replicas().is_empty()
+        {
+            self.doublings.fetch_add(1, Relaxed);
+        }
         let is_foreign = |error: &&Error| error.code == Code::AlreadyExists;
         let foreign = answers.iter().filter_map(|it| it.as_ref().err()).filter(is_foreign).count();
         let is_silent = !answers.is_empty() && answers.iter().all(Result::is_err);
@@ -336,6 +350,11 @@ impl Cluster {
             || join_all(others.iter().map(ask)).await.iter().any(|it| matches!(it, Ok(Some(_))))
     }
 
+    fn stretched(&self, timeout: Duration) -> Duration {
+        let doublings = if self.has_joined() { 0 } else { self.doublings.load(Relaxed) };
+        timeout * (1 << doublings.min(MOST_DOUBLINGS))
+    }
+
     pub fn has_joined(&self) -> bool {
         self.has_joined.load(Relaxed)
     }
@@ -364,7 +383,7 @@ impl Cluster {
             seen: self.witness.seen(),
             has_folder: self.has_folder,
         };
-        let joined = self.call(replica, join, JOIN_TIMEOUT).await;
+        let joined = self.call(replica, join, self.stretched(JOIN_TIMEOUT)).await;
         if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
             self.refuse(error.clone());
         }

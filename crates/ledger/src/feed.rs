@@ -32,6 +32,7 @@ use crate::{
     rules::{Amendment, Finding, Landmark},
     sealing::Epochs,
     storage::{View, encode},
+    witness::rows_are_ahead,
 };
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
@@ -177,6 +178,9 @@ pub(crate) fn serve(node: &Arc<Node>) {
         let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
         if node.state(|state| state.eras.find(follow.landmark)) != Finding::Held {
             node.hear_witness(worker, follow.landmark).await?;
+        }
+        if follow.seen.is_none() && needed > seen {
+            return Err(rows_are_ahead());
         }
 
         let bell = node.bells.hang(worker);

@@ -26,7 +26,7 @@ use crate::{
     cluster::{Cluster, Hello, Introduce},
     feed::{Follow, HOLD, Page, held},
     sealing::Archive,
-    witness::{AskWorker, given_up},
+    witness::{AskWorker, given_up, rows_are_ahead},
 };
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -229,6 +229,10 @@ impl Follower {
                     Ok(None) => silent = Some(source),
                     Err(error) if error == given_up(cluster.me.id) => {
                         cluster.stop_as(Outdated::Rows)
+                    }
+                    Err(error) if error == rows_are_ahead() => {
+                        let followed = cursor.values().copied().max().unwrap_or_default();
+                        cluster.witness.see(cluster.witness.seen().extended_to(followed));
                     }
                     Err(error) => tracing::debug!(%source, %error, "a poll of the ledger failed"),
                 }

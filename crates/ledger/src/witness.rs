@@ -55,6 +55,11 @@ pub(crate) fn given_up(witness: NodeId) -> Error {
     Error::new(Code::Expired, message).at(witness)
 }
 
+/// What the ledger tells a worker whose rows are newer than the ledger itself, though its witness is not.
+pub(crate) fn rows_are_ahead() -> Error {
+    Error::unavailable("the worker has followed the ledger beyond its end")
+}
+
 pub(crate) struct Witness {
     seen: watch::Sender<Landmark>,
     pub outdated: SetOnce<Outdated>,

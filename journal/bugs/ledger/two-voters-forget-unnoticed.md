@@ -11,6 +11,7 @@ leader asks all members before it answers. What the ledger lacks is written into
 lets no leader cut entries that it has applied. After `cluster accept-loss` the witnesses stop, set their data aside at their next start, and take
 back the batches that the ledger lists. An entry that no surviving node saw cannot be missed, and a witness that is away for over 10 s stops the
 ledger only when it returns. Answers do not name an accepted loss.
+A worker whose witness is missing or old testifies by its rows, if they are ahead of the ledger when it starts.
 
 **Test.** All of `forgetting`, in the ledger's suite `cluster`.
 

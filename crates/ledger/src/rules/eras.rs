@@ -18,8 +18,10 @@ use tallyfold_model::{Error, NodeId, Result, Snapshot};
 pub(crate) struct Era(#[serde(with = "postcard::fixint::le")] u32);
 
 impl Era {
+    const UNKNOWN: Self = Self(u32::MAX);
+
     pub fn drawn(random: u64) -> Self {
-        Self((random as u32).max(1))
+        Self((random as u32).clamp(1, u32::MAX - 1))
     }
 }
 
@@ -30,6 +32,13 @@ pub(crate) struct Landmark {
     losses: u32,
     snapshot: Snapshot,
     era: Era,
+}
+
+impl Landmark {
+    /// A later one, of which only the snapshot is known. Any history that is as long passes for it.
+    pub fn extended_to(self, snapshot: Snapshot) -> Self {
+        Self { snapshot, era: Era::UNKNOWN, ..self }
+    }
 }
 
 /// What a ledger makes of a landmark.
@@ -79,7 +88,8 @@ impl Eras {
     }
 
     pub fn find(&self, seen: Landmark) -> Finding {
-        let current = Some(self.newest.snapshot).filter(|_| self.is_in(seen.era));
+        let may_be_ours = seen.era == Era::UNKNOWN && seen.losses == self.newest.losses;
+        let current = Some(self.newest.snapshot).filter(|_| may_be_ours || self.is_in(seen.era));
         let last = current.or_else(|| self.ended.get(&seen.era).copied());
         if seen.era == Era::default() || last >= Some(seen.snapshot) {
             Finding::Held

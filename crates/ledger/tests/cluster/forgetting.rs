@@ -228,3 +228,23 @@ async fn amnesia(seed: u64) {
 fn whatever_the_voters_forget_together_no_snapshot_lacks_an_acknowledged_batch() {
     for_seeds(amnesia);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_s_rows_testify_when_its_witness_is_as_old_as_the_ledger() {
+    let mut cluster = Cluster::new(9, 1, 1, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    let old = cluster.nodes[&0].machine.image();
+    cluster.save(0, 5..20).await;
+    let cursor = follow(&cluster, 0).await;
+    let whole = cluster.nodes[&0].machine.image();
+    cluster.restart_from(0, old).await;
+    never(cluster.nodes[&0].follower.next(&cursor)).await;
+    has_stopped(cluster.ledger(0)).await;
+
+    let mut mended = cluster.nodes[&0].machine.image();
+    mended.files.retain(|path, _| !path.starts_with("ledger/"));
+    mended.files.extend(whole.files.into_iter().filter(|(path, _)| path.starts_with("ledger/")));
+    cluster.restart_from(0, mended).await;
+    soon(cluster.nodes[&0].follower.next(&cursor)).await.unwrap();
+    cluster.check([0]).await;
+}

@@ -79,3 +79,15 @@ async fn slow_links_make_the_ledger_slow_and_no_worse() {
         assert_eq!(cluster.ledger(0).elections(), elections, "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_and_a_wiped_voter_find_their_cluster_over_slow_links() {
+    let mut cluster = Cluster::new(0, 4, 3, |_| {}).await;
+    cluster.network.set_weather(Weather { delay: ms(400)..=ms(400), ..Weather::default() });
+    sleep(ms(20_000)).await;
+    cluster.save(0, 0..2).await;
+    cluster.restart(3).await;
+    soon(cluster.nodes[&3].follower.next(&Default::default())).await.unwrap();
+    cluster.restart_from(2, Default::default()).await;
+    cluster.check([2]).await;
+}
