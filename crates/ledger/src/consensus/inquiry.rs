@@ -108,6 +108,10 @@ impl Node {
 }
 
 impl Life {
+    pub(super) fn has_inquired(&self) -> bool {
+        *self.inquired_under.borrow() == self.log.ballot()
+    }
+
     /// Waits until this replica, which leads, has made its inquiry.
     pub async fn inquired(&self) {
         let mut inquiries = self.inquired_under.subscribe();

@@ -35,6 +35,7 @@ pub(super) async fn tend(node: &Node, life: &Life) {
     let me = Some(node.config.me.id);
     while node.leader.subscribe().wait_for(|leader| *leader == me).await.is_ok() {
         let since = Instant::now();
+        let mut serving_since = since;
         node.rivals.forget();
         while *node.leader.borrow() == me {
             let metrics = life.raft.metrics().borrow_watched().clone();
@@ -50,11 +51,15 @@ pub(super) async fn tend(node: &Node, life: &Life) {
                 // If it fails, the next look finds it still to do.
                 let _ = timeout(CHANGE_TIMEOUT, make(life, &metrics, change)).await;
             }
+            // Gateways wait for the inquiry and so seem cut off, and a successor would only begin it again.
+            if !life.has_inquired() {
+                serving_since = Instant::now();
+            }
             // The library lets a leader without a seat go on, but a returning voter does not heed it.
             let is_seated = metrics.membership_config.voter_ids().any(|voter| voter == metrics.id);
             let better =
                 successors(&metrics).find(|&voter| !is_seated || node.rivals.is_better(voter));
-            if let Some(better) = better.filter(|_| since.elapsed() >= LEAST_REIGN) {
+            if let Some(better) = better.filter(|_| serving_since.elapsed() >= LEAST_REIGN) {
                 node.rivals.forget();
                 let _ = hand_over(node, life, better).await;
                 break;

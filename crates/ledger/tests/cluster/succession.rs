@@ -108,3 +108,18 @@ async fn a_leader_with_a_slow_disk_makes_way_unless_all_are_as_slow() {
         cluster.check(0..3).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_waits_for_absent_workers_is_not_replaced_for_that() {
+    let mut cluster = Cluster::new(1, 9, 3, |_| {}).await;
+    (3..9).for_each(|worker| cluster.kill(worker));
+    for i in 0..3 {
+        cluster.restart(i).await;
+    }
+    until(|| cluster.ledger(0).leader().is_some()).await;
+    let leader = cluster.ledger(0).leader().unwrap();
+    cluster.network.cut_one_way(NodeId((leader.0 + 1) % 3), leader);
+    let elections = cluster.ledger(leader.0).elections();
+    soon(cluster.ledger(leader.0).newest()).await.unwrap();
+    assert_eq!(cluster.ledger(leader.0).elections(), elections);
+}
