@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
-    Amount, Attempt, BatchId, Code, Entry, Error, Extent, PartitionId, Removals, Result, Shard,
-    Snapshot, Span, TableId, Tombstone,
+    Amount, Attempt, BatchId, Code, Entry, Error, Extent, Floor, PartitionId, Removals, Result,
+    Shard, Snapshot, Span, TableId, Tombstone,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -133,6 +133,13 @@ impl TableRemovals {
                 (Some(saved), Fate::Unknown) if is_fresh && self.may_have_forgotten() => {
                     return Ok(commit.verdict_beside(&saved));
                 }
+                // The same, and its identity has been used again.
+                (
+                    Some(saved),
+                    Fate::Counts(Retraction { tombstone, .. }) | Fate::Retracted(tombstone),
+                ) if saved.snapshot < tombstone.batch().0 && self.may_have_forgotten() => {
+                    return Ok(commit.verdict_beside(&saved));
+                }
                 (_, Fate::Unknown) => unknown(replaced),
                 (Some(_), _) => conflict(format!(
                     "batch {batch} is already saved, and not in the place of {replaced}"
@@ -252,12 +259,10 @@ impl TableRemovals {
         self.node.state(|state| state.truncation_after(self.table, batch.snapshot))
     }
 
-    /// Whether some tombstone may have expired, or have been lost with its manifest.
+    /// Whether some tombstone may have expired or been lost, here or before a backup.
     fn may_have_forgotten(&self) -> bool {
-        self.node.state(|state| {
-            let mut losses = state.table(self.table).into_iter().flat_map(|table| &table.losses);
-            state.has_expired_any(self.table) || losses.any(|it| !it.tombstone_spans.is_empty())
-        })
+        let table = self.node.state(|state| state.table(self.table).cloned());
+        table.is_some_and(|table| table.floor != Floor::NONE || !table.losses.is_empty())
     }
 
     /// Waits until this replica shows what the command did.

@@ -179,11 +179,6 @@ impl State {
         if self.is_upgraded { Floor::NONE } else { limit }
     }
 
-    /// Whether any batch of a table has expired.
-    pub fn has_expired_any(&self, table: TableId) -> bool {
-        self.statuses(table).is_ok_and(|mut all| all.any(|it| it.ages.expired.batches > 0))
-    }
-
     /// The floor of a table; none if it has been dropped.
     pub fn floor(&self, table: TableId) -> Floor {
         self.table(table).map_or(Floor::NONE, |table| table.floor)

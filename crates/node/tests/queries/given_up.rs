@@ -302,7 +302,9 @@ async fn outlived() -> Result<()> {
     scene.run("ALTER TABLE t SET (retention = 'forever')").await?;
     let again = replace().await?;
     ensure!(again.duplicate && again.snapshot == first.snapshot);
-    Ok(())
+    scene.save(1).await?;
+    ensure!(replace().await?.duplicate, "the old identity has been used again");
+    scene.expect([1, 2]).await
 }
 
 async fn truncations() -> Result<()> {

@@ -100,7 +100,11 @@ impl Counter<'_> {
         let (unmatched, newest) = self.count(earlier, question.pinned).await?;
         let Some(first) = earlier.first() else { return Ok((unmatched, newest)) };
         let since_first = Span { after: first.through, through: newest };
-        let count = async |earlier, at| self.count(earlier, Some(at)).await.map(|(rows, _)| rows);
+        let count = async |earlier, at| match self.count(earlier, Some(at)).await {
+            Ok((rows, _)) => Ok(rows),
+            Err(Error { code: Code::Expired, .. }) => Err(self.footprint.changed_meanwhile()),
+            Err(error) => Err(error),
+        };
         if !gateway.may_have_gained(&self.footprint, since_first)?
             || count(&[], newest).await? == unmatched
         {
