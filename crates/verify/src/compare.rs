@@ -324,8 +324,16 @@ impl Check<'_> {
                         .any(|(all, true_top)| is_fair_top(top, all.0, true_top.0)),
                     _ => (low.0..=high.0).contains(&estimate),
                 };
-                // The bound of a top-k list is certain, so no chance excuses a miss.
-                if !keeps_bound && matches!(estimate, Cell::Many(_)) {
+                // The bound of a top-k list is certain, and no chance makes a count miss by half.
+                let is_count = columns[column].bound.as_ref().is_some_and(|it| it.kind == "relative");
+                let is_inexcusable = match (low.0, estimate, high.0) {
+                    (_, Cell::Many(_), _) => true,
+                    (Cell::Whole(low), Cell::Whole(count), Cell::Whole(high)) => {
+                        is_count && !(low / 2..=2 * high).contains(count)
+                    }
+                    _ => is_count,
+                };
+                if !keeps_bound && is_inexcusable {
                     self.verdict.mismatches.push(format!("{place} is beyond its bound"));
                 }
                 self.verdict.estimates += 1;

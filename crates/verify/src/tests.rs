@@ -35,7 +35,8 @@ async fn verdict(sql: &str, rows: Value) -> String {
     let catalog = Catalog { tables: [(table.id, table)].into(), ..Catalog::default() };
     let Ok(Statement::Query(query)) = planner.plan(sql, &catalog, 0) else { panic!("{sql}") };
     let columns = query.columns.iter().map(|column| {
-        let bound = matches!(column.bound, Accuracy::Within(_)).then(|| json!({"kind": "", "epsilon": 0}));
+        let kind = if format!("{:?}", column.bound).contains("Relative") { "relative" } else { "" };
+        let bound = matches!(column.bound, Accuracy::Within(_)).then(|| json!({"kind": kind, "epsilon": 0}));
         json!({"name": column.name, "type": "", "exact": column.bound == Accuracy::Exact, "bound": bound})
     });
     let answer = json!({"columns": Value::from_iter(columns), "rows": rows, "snapshot": 1, "complete": true,
@@ -188,6 +189,10 @@ async fn no_chance_excuses_a_count_of_a_top_list() {
 
 #[tokio::test]
 async fn estimates_must_keep_their_bounds() {
+    // One miss among three may be chance, but not one so wide.
+    let counts = |last| json!([[0, 1], [1, 1], [2, last]]);
+    let grouped = "SELECT k, approx_count_distinct(k) FROM t GROUP BY k";
+    accepts_only(grouped, &[counts(1), counts(2)], &[counts(1_000_000)]).await;
     let one = |values: [i64; 2]| values.map(|value| json!([[value]]));
     accepts_only("SELECT approx_count_distinct(n) FROM t", &one([980, 1020]), &one([979, 1021]))
         .await;

@@ -11,3 +11,6 @@ rows, are still refused as changed.
 **Test.** `load::again::half_a_line_is_replaced_once_it_has_grown`, end to end.
 
 **Cost.** The replacement takes the right `remove`.
+
+An independent check found that another file of the same name, whose first row begins with an earlier file's only and unended row, replaces that row.
+Nothing tells the two apart, so the summary now says whenever half a line has been replaced. `--another` keeps both.

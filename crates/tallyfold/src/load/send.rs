@@ -35,6 +35,8 @@ pub struct Load<'a> {
     removed_rows: Cell<u64>,
     /// Those of batches that lie wholly beyond the table's retention.
     expired_rows: Cell<u64>,
+    /// The new rows that have taken the place of half a line.
+    grown_rows: Cell<u64>,
     snapshot: Cell<u64>,
 }
 
@@ -63,6 +65,7 @@ impl<'a> Load<'a> {
             old_rows: Cell::new(0),
             removed_rows: Cell::new(0),
             expired_rows: Cell::new(0),
+            grown_rows: Cell::new(0),
             snapshot: Cell::new(0),
         }
     }
@@ -166,6 +169,7 @@ impl<'a> Load<'a> {
         let tally = match tried.outcome {
             Ok(Receipt { snapshot, duplicate, .. }) => {
                 self.snapshot.update(|newest| newest.max(snapshot));
+                self.grown_rows.update(|rows| rows + u64::from(replaced.is_some()));
                 match duplicate {
                     true if is_removed => &self.removed_rows,
                     // After a retry, a duplicate may be this run's own first attempt.
@@ -228,6 +232,7 @@ impl<'a> Load<'a> {
         let added = count(self.new_rows.get(), "row", "rows");
         let mut summary = format!("{added} added to {}", self.loader.table.spec.name);
         for (rows, fate) in [
+            (&self.grown_rows, "saved before as half a line, and replaced"),
             (&self.old_rows, "there already"),
             (&self.expired_rows, "too old"),
             (&self.removed_rows, "loaded before and removed (--as NAME adds them again)"),

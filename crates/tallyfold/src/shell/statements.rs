@@ -65,7 +65,7 @@ pub fn token(text: &str) -> &str {
         text.len() - text[from..].trim_start_matches(is_in_word).len()
     };
     let length = match text.as_bytes() {
-        [b'-', b'-', ..] => through(2, "\n"),
+        [b'-', b'-', ..] => text.find(['\n', '\r']).map(|at| at + 1),
         [b'/', b'*', ..] => comment_end(text.as_bytes()),
         [b'\'' | b'"', ..] => through(1, &text[..1]),
         [b'e' | b'E', b'\'', ..] => escaped_end(text.as_bytes()),
@@ -119,6 +119,12 @@ mod tests {
             let found: Vec<_> = split(&script).iter().map(|it| (it.text, it.line)).collect();
             assert_eq!(found, [(sql, 2), ("\\d t", 2 + sql.lines().count())]);
         }
+    }
+
+    #[test]
+    fn a_comment_ends_at_a_carriage_return_too() {
+        let found = split("-- first\rSELECT 1 -- one\r; SELECT 2;\r");
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.text)), ["SELECT 1 -- one", "SELECT 2"]);
     }
 
     #[test]

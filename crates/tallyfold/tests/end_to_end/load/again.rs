@@ -81,6 +81,9 @@ async fn half_a_line_is_replaced_once_it_has_grown() {
     for other in [whole.replace("2500", "25"), whole.replace("2500", "2599")] {
         says(load(&cluster, "a.csv", other.as_bytes(), &[]).unwrap_err(), "has changed");
     }
+    // A row that has been saved is never replaced in silence.
+    load(&cluster, "c.csv", b"n\n1", &[]).unwrap();
+    says(load(&cluster, "c.csv", b"n\n15\n", &[]).unwrap(), "1 was saved before as half a line");
     // A first row that was whole has not grown, but belongs to another file.
     load(&cluster, "b.csv", b"n\n7\n", &[]).unwrap();
     says(load(&cluster, "b.csv", b"n\n77\n", &[]).unwrap_err(), "--another");
