@@ -13,7 +13,10 @@ mod memory;
 mod reserve;
 mod room;
 
-use std::{panic::AssertUnwindSafe, sync::Arc};
+use std::{
+    panic::AssertUnwindSafe,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use tokio_util::sync::CancellationToken;
@@ -78,6 +81,8 @@ pub trait Machine: Disk {
 /// A cheap handle on the machine.
 #[derive(Clone)]
 pub struct Host {
+    /// The size of all the files that queries have spilled into, which whoever writes them keeps.
+    pub spilled_bytes: Arc<AtomicU64>,
     machine: Arc<dyn Machine>,
     stop: CancellationToken,
 }
@@ -85,7 +90,11 @@ pub struct Host {
 impl Host {
     /// Wraps a machine.
     pub fn new(machine: impl Machine) -> Self {
-        Self { machine: Arc::new(machine), stop: CancellationToken::new() }
+        Self {
+            spilled_bytes: Arc::default(),
+            machine: Arc::new(machine),
+            stop: CancellationToken::new(),
+        }
     }
 
     /// Runs a task in the background until it ends or the node stops. If it panics, the whole node

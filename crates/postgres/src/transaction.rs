@@ -13,6 +13,7 @@ use std::{
 use pgwire::messages::response::TransactionStatus;
 use tallyfold_model::{Catalog, Snapshot, Table, TableId};
 use tallyfold_node::Writes;
+use tallyfold_query::BegunRead;
 use tallyfold_sql::words;
 
 use crate::{
@@ -116,6 +117,15 @@ impl Transaction {
     /// Whether it is too late to change its isolation level, or to let it write after all.
     pub fn is_under_way(&self) -> bool {
         self.statements_run > 0 || !self.savepoints.is_empty()
+    }
+
+    /// A rollback to a savepoint lets it go on with what an error has told it of the rows.
+    pub fn note_failed(&mut self, read: BegunRead) {
+        let since = *self.pinned.get_or_insert(read.snapshot);
+        self.names_read.extend(read.names);
+        for table in read.tables {
+            self.tables_read.entry(table.id).or_insert((table, since));
+        }
     }
 
     /// Takes its writes, with the conditions under which they may commit.

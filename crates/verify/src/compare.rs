@@ -325,7 +325,8 @@ impl Check<'_> {
                     _ => (low.0..=high.0).contains(&estimate),
                 };
                 // The bound of a top-k list is certain, and no chance makes a count miss by half.
-                let is_count = columns[column].bound.as_ref().is_some_and(|it| it.kind == "relative");
+                let is_count =
+                    columns[column].bound.as_ref().is_some_and(|it| it.kind == "relative");
                 let is_inexcusable = match (low.0, estimate, high.0) {
                     (_, Cell::Many(_), _) => true,
                     (Cell::Whole(low), Cell::Whole(count), Cell::Whole(high)) => {

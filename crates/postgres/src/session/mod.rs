@@ -155,13 +155,20 @@ impl Session {
     ) -> Result<(Answer, Option<Report>)> {
         let is_looping = self.cadence.note_query();
         let began_micros = Some(self.transaction.began_micros.clone());
-        let question = Question { is_looping, began_micros, ..self.question(sql).await? };
+        let is_serializable = self.settings.isolation() == Isolation::Serializable;
+        let reads = (is_serializable && !self.settings.looks_back()).then(Arc::default);
+        let begun_reads = reads.clone();
+        let question =
+            Question { is_looping, began_micros, begun_reads, ..self.question(sql).await? };
         let Self { door, settings, last, transaction, cancel, .. } = self;
         let caller = Caller { protocol: PROTOCOL, settings: &|| all_settings(settings, last) };
         let asking =
             cancel.or(link, Box::pin(door.front.ask_in(&mut transaction.writes, question, caller)));
-        let (answer, facts) =
-            asking.await?.map_err(|error| Report::located(error, sql, original))?;
+        let outcome = asking.await?;
+        if let (Err(_), Some(reads)) = (&outcome, reads) {
+            reads.lock().drain(..).for_each(|read| self.transaction.note_failed(read));
+        }
+        let (answer, facts) = outcome.map_err(|error| Report::located(error, sql, original))?;
         self.cadence.note_answer();
         self.transaction.statements_run += 1;
         // An answer about the system, or a look back, does not say what the newest snapshot is.

@@ -1,6 +1,7 @@
 //! What a client asks and is told, whatever protocol carries it.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -49,6 +50,8 @@ pub struct Question {
     pub transaction: Option<Transaction>,
     /// What `now()` stands for throughout that transaction. Its first statement sets it.
     pub began_micros: Option<Arc<OnceLock<i64>>>,
+    /// Where it notes what it begins to read. Even if it then fails, its error may tell of those rows.
+    pub begun_reads: Option<Arc<Mutex<Vec<BegunRead>>>>,
     /// Whether that transaction must change nothing.
     pub is_read_only: bool,
     /// The rows that this transaction has inserted, once it has changed anything.
@@ -108,10 +111,22 @@ impl Question {
             token: None,
             transaction: None,
             began_micros: None,
+            begun_reads: None,
             is_read_only: false,
             own_rows: None,
         }
     }
+}
+
+/// What a statement has begun to read.
+#[derive(Debug)]
+pub struct BegunRead {
+    /// The oldest snapshot that it may have seen.
+    pub snapshot: Snapshot,
+    /// The tables.
+    pub tables: Vec<Arc<Table>>,
+    /// The names by which it has reached them.
+    pub names: BTreeSet<String>,
 }
 
 /// What to do when no replica of a partition can be reached.

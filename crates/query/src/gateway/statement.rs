@@ -10,7 +10,7 @@ use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    Answer, Gateway, OnUnreachable, Question, Shared, Stats,
+    Answer, BegunRead, Gateway, OnUnreachable, Question, Shared, Stats,
     access::{authorize, authorize_query, check_renames},
     names::{check_names, plan_again},
     places::Place,
@@ -211,6 +211,12 @@ impl<'a> Statement<'a> {
     pub fn start(&self, query: &PlannedQuery) -> Result<Run<'a>> {
         authorize_query(&self.question.rights, query)?;
         check_names(self.question, &self.committed, &query.names)?;
+        if let Some(reads) = &self.question.begun_reads {
+            let ids = query.fragments.iter().map(|it| &it.table).chain(query.later_tables());
+            let tables = ids.filter_map(|id| self.catalog.tables.get(id)).cloned().collect();
+            let names = query.names.relations.clone();
+            reads.lock().push(BegunRead { snapshot: self.required, tables, names });
+        }
         let catalog = self.catalog.clone();
         let stats = self.stats.clone();
         Run::new(self.gateway, self.question, catalog, self.newest(), self.deadline, stats)

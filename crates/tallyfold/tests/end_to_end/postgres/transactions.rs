@@ -217,3 +217,19 @@ async fn a_cursor_ends_with_the_savepoint_before_it() {
         ],
     );
 }
+
+#[tokio::test]
+async fn a_serializable_transaction_remembers_what_a_failed_query_has_read() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    client.ask("CREATE TABLE notes (n INT)");
+    for (seq, outcome) in [(None, "C Z"), (Some(1), "40001 Z")] {
+        assert_eq!(client.ask("BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s"), "C C ZT");
+        assert_eq!(client.ask("SELECT sum(1 / (n - 7)) FROM t"), "22012 ZE");
+        assert_eq!(client.ask("ROLLBACK TO s; INSERT INTO notes VALUES (7)"), "C C ZT");
+        if let Some(seq) = seq {
+            cluster.put(0, seq, "n\n8\n").await.unwrap();
+        }
+        assert_eq!(client.ask("COMMIT"), outcome);
+    }
+}
