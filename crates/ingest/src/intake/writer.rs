@@ -121,7 +121,12 @@ impl Writer {
         let first = Attempt { writer, serial: serials.start };
         self.serials.lock().leases.insert(first, worker);
         self.host.clone().spawn(async move {
-            sleep(Lease::HELD_FOR).await;
+            // A worker that has died answers no recall, and must not hold up an erasure for long.
+            let end = Instant::now() + Lease::HELD_FOR;
+            sleep(Lease::HELD_FOR / 2).await;
+            while Instant::now() < end && self.newest_erasure().is_none() {
+                sleep(LOOK_EVERY).await;
+            }
             self.end_lease(first);
         });
         Ok(Lease { writer, serials })

@@ -66,3 +66,19 @@ async fn a_batch_is_not_committed_on_the_word_of_a_copy_that_has_been_found_rott
     cluster.heal().await;
     assert_eq!(cluster.ledger(0).commit(staged.commit.clone()).await, Ok(Outcome::Stale));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_waits_only_half_as_long_for_the_lease_of_a_dead_worker() {
+    let mut cluster = Cluster::of(4).await;
+    let spare = (3..7).find(|worker| !cluster.replicas(0).contains(worker)).unwrap();
+    cluster.save_csv(spare, 0, "v\n0").await.unwrap();
+    cluster.kill(spare);
+    let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+    let (_, entry) = cluster.ledger(0).find(table, &batch(0)).await.unwrap().unwrap();
+    let removed = cluster.intake(0).retract("t", &batch(0)).await.unwrap();
+    for step in [ErasureStep::Schedule(0), ErasureStep::Begin(removed)] {
+        cluster.ledger(0).removals(table).erase(step).await.unwrap();
+    }
+    seconds(45).await;
+    assert!(cluster.ledger(0).fences().covers(entry.attempt));
+}
