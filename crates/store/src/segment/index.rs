@@ -49,9 +49,22 @@ pub struct Outline {
     pub key_index_buckets: u32,
     #[serde(with = "postcard::fixint::le")]
     pub key_index_checksum: u32,
+    /// The checksum of its list of batches, which has their rows. It follows the rest, since segments
+    /// of earlier versions have none.
+    #[serde(skip)]
+    contents_checksum: Option<[u8; 4]>,
 }
 
 impl Outline {
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        let (outline, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Self { contents_checksum: rest.first_chunk().copied(), ..outline })
+    }
+
+    fn write(&self) -> Vec<u8> {
+        serialize(self).into_iter().chain(self.contents_checksum.into_iter().flatten()).collect()
+    }
+
     /// Whether an attempt may be among its batches.
     pub fn may_hold(&self, attempt: Attempt) -> bool {
         let serials = self.serials.get(&attempt.writer);
@@ -60,7 +73,7 @@ impl Outline {
 
     /// Tells a segment from another of the same span that has more rows.
     pub fn fingerprint(&self) -> u64 {
-        self.weight << u32::BITS | u64::from(crc32c::crc32c(&serialize(self)))
+        self.weight << u32::BITS | u64::from(crc32c::crc32c(&self.write()))
     }
 
     /// Where the directory and the contents lie in an index whose outline takes so much.
@@ -184,13 +197,14 @@ impl Index {
             size_bytes: 0,
             key_index_buckets: 0,
             key_index_checksum: 0,
+            contents_checksum: Some(crc32c::crc32c(&written_contents).to_le_bytes()),
         };
         Self { outline, directory, contents: written_contents }
     }
 
     pub fn write(&self, framing: Framing) -> Vec<u8> {
         let mut out = Vec::new();
-        for payload in [&serialize(&self.outline), &serialize(&self.directory), &self.contents] {
+        for payload in [&self.outline.write(), &serialize(&self.directory), &self.contents] {
             framing.append(&mut out, 0, &[payload]);
         }
         out
@@ -212,4 +226,30 @@ fn serialize(value: &impl Serialize) -> Vec<u8> {
 
 pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|_| Error::corrupt("a segment's index is malformed"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_model::{BatchId, Digest, Entry};
+
+    use super::*;
+
+    #[test]
+    fn a_segment_with_fewer_rows_has_another_fingerprint_even_if_it_is_as_long_and_as_heavy() {
+        let fingerprint = |rows| {
+            let entry = Entry {
+                batch: BatchId { producer: "p".into(), seq: 1 },
+                snapshot: Snapshot(1),
+                attempt: Attempt { writer: WriterId(1), serial: 1 },
+                digest: Digest([1; 16]),
+                rows,
+                extent: Extent::default(),
+            };
+            let batches = Batch::from_entries([entry].iter());
+            let listing = Listing { span: Span::through(Snapshot(1)), batches };
+            let contents = Contents { listing, weights: vec![1000], stored_order: vec![0] };
+            Index::new(&contents, [1].into_iter()).outline.fingerprint()
+        };
+        assert_ne!(fingerprint(800), fingerprint(700));
+    }
 }

@@ -85,7 +85,7 @@ impl OpenSegment {
         let frames = Frames { size_bytes: file.size()?, file, framing: index::framing(path) };
         let found = frames.either(0).map_err(|error| error.at(path))?;
         Ok(found.and_then(|(payload, frame_bytes)| {
-            let outline: Outline = index::deserialize(&payload).ok()?;
+            let outline = Outline::read(&payload)?;
             let [directory_frame, contents_frame] = outline.frames_after(frame_bytes);
             let (units, contents) = Default::default();
             Some(Self { outline, frames, directory_frame, contents_frame, units, contents })
