@@ -65,6 +65,11 @@ impl Framing {
         }
     }
 
+    /// The payload of a frame whose header is sound, whatever has become of its body.
+    pub fn unchecked_payload(self, bytes: &[u8], offset: u64) -> Option<&[u8]> {
+        bytes.get(OVERHEAD_BYTES..self.size(bytes, offset)?)
+    }
+
     fn header_checksum(self, header: &[u8], offset: u64) -> u32 {
         crc32c_append(crc32c_append(self.salt, &offset.to_le_bytes()), &header[..8])
     }

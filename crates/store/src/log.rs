@@ -57,6 +57,14 @@ impl Place {
         }
     }
 
+    /// What the disk has in the place of the copy, unchecked.
+    pub fn remains(&self) -> Option<Bytes> {
+        let frame = self.file.file.read_at(self.offset, self.length as usize).ok()?;
+        let payload =
+            Framing::new(&self.file.path, FORMAT).unchecked_payload(&frame, self.offset)?;
+        Some(frame.slice_ref(Record::unchecked_copy(payload)?.1))
+    }
+
     /// Whether the disk refuses to give the bytes, which may be sound for all that is known.
     pub fn is_refused(&self) -> bool {
         let read = self.file.file.read_at(self.offset, self.length as usize);
@@ -81,6 +89,13 @@ impl<'a> Record<'a> {
             }
             LISTING => Listing::read(&mut input)?.with_seqs(&mut input).map(Self::Listing),
             kind => Err(Error::corrupt(format!("{kind} is no kind of record"))),
+        }
+    }
+
+    fn unchecked_copy(payload: &'a [u8]) -> Option<(CopyName, &'a [u8])> {
+        match Self::read(Some(payload).filter(|it| it.first() == Some(&COPY))?) {
+            Ok(Self::Copy(name, bytes)) => Some((name, bytes)),
+            _ => None,
         }
     }
 
@@ -123,6 +138,8 @@ pub fn read_whole(file: &dyn File) -> Result<(Vec<u8>, bool)> {
 pub struct Salvage {
     pub copies: Vec<(CopyName, Place)>,
     pub listings: Vec<Listing>,
+    /// The copies that fail their checksums, under what seem to be their names.
+    pub damaged: Vec<(CopyName, Place)>,
     pub bytes: u64,
     /// How many of its bytes are in no sound record.
     pub skipped_bytes: usize,
@@ -147,7 +164,17 @@ impl Salvage {
                     salvage.copies.push((name, place));
                 }
                 Some(Record::Listing(listing)) => salvage.listings.push(listing),
-                None => salvage.skipped_bytes += length,
+                None => {
+                    salvage.skipped_bytes += length;
+                    let payload = framing.unchecked_payload(&bytes[at..], at as u64);
+                    if let Some((payload, (name, _))) =
+                        payload.zip(payload.and_then(Record::unchecked_copy))
+                    {
+                        let length = (OVERHEAD_BYTES + payload.len()) as u32;
+                        let place = Place { file: file.clone(), offset: at as u64, length };
+                        salvage.damaged.push((name, place));
+                    }
+                }
             }
             at += length;
         }

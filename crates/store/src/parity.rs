@@ -39,6 +39,20 @@ pub fn path_of(segment: &str) -> Option<String> {
     segment.strip_suffix(segment::SUFFIX).map(|stem| format!("{stem}{SUFFIX}"))
 }
 
+/// A page of a segment, and the checksum that it must have.
+#[derive(Clone)]
+pub struct Page {
+    pub range: Range<u64>,
+    checksum: [u8; CHECKSUM_BYTES],
+}
+
+impl Page {
+    pub fn is(&self, bytes: &[u8]) -> bool {
+        bytes.len() as u64 == self.range.end - self.range.start
+            && crc32c(bytes).to_le_bytes() == self.checksum
+    }
+}
+
 /// A stretch of a segment, and the place of its record.
 struct Stripe {
     range: Range<u64>,
@@ -95,27 +109,25 @@ impl Stripe {
         Some(record.slice_ref(body.strip_prefix(header)?))
     }
 
-    /// The right bytes of each bad page that is the only one in its group, with its offset.
-    fn patches(&self, record: &[u8], segment: &dyn File) -> Vec<(u64, Vec<u8>)> {
+    /// Each bad page, with bytes that are the right ones if it is the only such page in its group.
+    fn patches(&self, record: &[u8], segment: &dyn File) -> Vec<(Page, Vec<u8>)> {
         let (checksums, sums) = record.split_at(self.pages() * CHECKSUM_BYTES);
-        let is_sound =
-            |nth: usize, page: &[u8]| crc32c(page).to_le_bytes() == checksums.as_chunks().0[nth];
         let page_bytes = self.page_bytes();
-        let offset = |nth: usize| self.range.start + (nth * page_bytes) as u64;
-        let length = |nth: usize| page_bytes.min(self.bytes() - nth * page_bytes);
         let mut sums = Vec::from_iter(sums.chunks(page_bytes).map(Vec::from));
         let mut bad = Vec::new();
-        for nth in 0..self.pages() {
-            match segment.read_at(offset(nth), length(nth)) {
-                Ok(page) if is_sound(nth, &page) => add(&mut sums[nth % self.groups()], &page),
-                _ => bad.push(nth),
+        for (nth, &checksum) in checksums.as_chunks().0.iter().enumerate() {
+            let start = self.range.start + (nth * page_bytes) as u64;
+            let length = page_bytes.min(self.bytes() - nth * page_bytes);
+            let page = Page { range: start..start + length as u64, checksum };
+            let group = nth % self.groups();
+            match segment.read_at(start, length) {
+                Ok(bytes) if page.is(&bytes) => add(&mut sums[group], &bytes),
+                _ => bad.push((page, group, length)),
             }
         }
-        let patch = |nth: usize| {
-            let page = &sums[nth % self.groups()][..length(nth)];
-            is_sound(nth, page).then(|| (offset(nth), page.to_vec()))
-        };
-        bad.into_iter().filter_map(patch).collect()
+        bad.into_iter()
+            .map(|(page, group, length)| (page, sums[group][..length].to_vec()))
+            .collect()
     }
 }
 
@@ -158,12 +170,13 @@ impl Folder {
         }
     }
 
-    /// Writes over those bad pages of a segment whose right bytes its parity proves. The caller must
-    /// hold the lock of [`Self::span_in_compaction`].
-    pub fn mend_from_parity(&self, path: &str) -> Result<()> {
+    /// Writes over those bad pages of a segment whose right bytes its parity proves, and gives the
+    /// others. The caller must hold the lock of [`Self::span_in_compaction`].
+    pub fn mend_from_parity(&self, path: &str) -> Result<Vec<Page>> {
+        let mut unmended = Vec::new();
         let host = &self.around.host;
         let Some(parity) = path_of(path).and_then(|path| host.open(&path).ok()) else {
-            return Ok(());
+            return Ok(unmended);
         };
         let file = host.open(path)?;
         let header = parity.read_at(0, HEADER_BYTES)?;
@@ -174,12 +187,20 @@ impl Folder {
         };
         for stripe in Stripe::all_of(size_bytes).take_while(|_| is_its_parity) {
             let Some(record) = stripe.read_record(&header, &*parity) else { continue };
-            for (offset, page) in stripe.patches(&record, &*file) {
-                tracing::warn!(path, offset, "mending a page of a segment from its parity");
-                file.write_at(offset, &page)?;
+            for (page, bytes) in stripe.patches(&record, &*file) {
+                if !page.is(&bytes) {
+                    unmended.push(page);
+                    continue;
+                }
+                tracing::warn!(
+                    path,
+                    page.range.start,
+                    "mending a page of a segment from its parity"
+                );
+                file.write_at(page.range.start, &bytes)?;
                 file.sync()?;
             }
         }
-        Ok(())
+        Ok(unmended)
     }
 }

@@ -135,6 +135,7 @@ impl Folder {
             if salvage.skipped_bytes > 0 {
                 let doubt = holdings.aside.logs.entry(path).or_default();
                 doubt.is_partly_unread = salvage.is_partly_unread;
+                doubt.failed = salvage.damaged;
             }
         }
         // What this life says that it holds must outlast a power loss, as far as the disk allows.

@@ -113,7 +113,7 @@ impl Folder {
             damaged.extend_from_slice(&segment.refuted.lock());
             self.holdings.lock().take_back(segment, &damaged);
         }
-        mended
+        mended.map(|bad_pages| *segment.bad_pages.lock() = bad_pages)
     }
 
     fn retry_aside(self: &Arc<Self>) -> Result<()> {

@@ -8,6 +8,7 @@ mod audit;
 mod contexts;
 mod disk;
 mod follow;
+mod remains;
 mod repair;
 mod replay;
 mod serve;
@@ -136,6 +137,7 @@ impl Replica {
         });
         replica.serve();
         replica.serve_segments();
+        replica.serve_remains();
         replica.serve_summaries();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());

@@ -100,10 +100,12 @@ impl Sweep<'_> {
                 self.ship_from(holder).and_then(|()| self.fetch_from(holder, through)).await;
             failure = taken.err().filter(|error| error.code == Code::Timeout).unwrap_or(failure);
         }
+        self.fill_holes().await?;
+        self.outvote_damage().await?;
         if self.next_page(None, through).is_empty() { Ok(()) } else { Err(failure) }
     }
 
-    fn peers(&self) -> Vec<NodeId> {
+    pub(super) fn peers(&self) -> Vec<NodeId> {
         let Replica { net, view, .. } = self.replica;
         let mut holders = copies::holders(net, &view.borrow().layout, self.shard);
         holders.retain(|&holder| holder != net.me());
@@ -217,7 +219,7 @@ impl Sweep<'_> {
     }
 
     /// The evidence for each of some copies, but for those that are seen to be wrong.
-    async fn examine(
+    pub(super) async fn examine(
         &self,
         copies: Vec<(Wanted, Bytes)>,
         erasure: Erasure,

@@ -44,10 +44,10 @@ impl Request for ListSegments {
 
 /// Asks for some bytes of a segment's file. The reply is `None` if the holder no longer has it.
 #[derive(Serialize, Deserialize)]
-struct ReadChunk {
-    shard: Shard,
-    id: SegmentId,
-    range: Range<u64>,
+pub(super) struct ReadChunk {
+    pub shard: Shard,
+    pub id: SegmentId,
+    pub range: Range<u64>,
 }
 
 impl Request for ReadChunk {

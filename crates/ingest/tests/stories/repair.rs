@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyfold_host::Disk;
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
@@ -117,4 +118,35 @@ async fn a_worker_that_rotted_while_it_was_down_is_not_called_whole_until_it_is(
     }
     cluster.heal().await;
     cluster.assert_holds(64).await;
+}
+
+/// Zeroes so many bytes of each replica's largest file of a kind, each at another place.
+async fn survives_rot_on_all(rows: u64, suffix: &str, rotten_bytes: usize) {
+    let mut cluster = Cluster::of(3).await;
+    let values = (0..rows).map(|row| row.pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1);
+    let csv = values.fold("v".to_owned(), |csv, value| format!("{csv}\n{value}"));
+    cluster.save_csv(0, 0, &csv).await.unwrap();
+    seconds(20).await;
+    let saved = cluster.fetch(0, 0).await.unwrap();
+
+    let machines = [3, 4, 5].map(|id| (id, cluster.kill(id)));
+    for (id, machine) in machines {
+        let files = machine.image().files.into_iter().filter(|(path, _)| path.ends_with(suffix));
+        let (path, bytes) = files.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        let (file, at) = (machine.open(&path).unwrap(), bytes.len() as u64 * u64::from(id - 2) / 4);
+        file.write_at(at, &vec![0; rotten_bytes]).and_then(|()| file.sync()).unwrap();
+        cluster.start(id, machine).await;
+    }
+    cluster.heal().await;
+    assert_eq!(cluster.fetch(0, 0).await.unwrap(), saved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_has_rotted_everywhere_is_mended_from_the_sound_pages_of_its_twins() {
+    survives_rot_on_all(30_000, ".segment", 20_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_rotted_in_every_log_is_outvoted_byte_by_byte() {
+    survives_rot_on_all(3000, ".log", 100).await;
 }

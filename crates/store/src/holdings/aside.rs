@@ -38,7 +38,7 @@ pub struct AsideSegment {
 /// A file of the log with records that could not be read. Its other copies go on serving.
 #[derive(Clone, Default)]
 pub struct AsideLog {
-    /// The copies that were in the account until a read of them failed.
+    /// The copies that have failed a read, or their checksums.
     pub failed: Vec<(CopyName, Place)>,
     /// Whether the disk has yet to give some of its bytes for the first time in this life.
     pub is_partly_unread: bool,

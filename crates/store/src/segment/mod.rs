@@ -34,7 +34,7 @@ pub use self::{
     writer::{CodedUnit, SegmentWriter},
 };
 
-use crate::batch::Batch;
+use crate::{batch::Batch, parity::Page};
 
 pub const SUFFIX: &str = ".segment";
 
@@ -50,12 +50,14 @@ pub struct Segment {
     pub is_audited: AtomicBool,
     /// The batches that were then found to be wrong, although their checksums hold.
     pub refuted: Mutex<Vec<Batch>>,
+    /// The pages that its parity could not mend at the last try, until they are sought elsewhere.
+    pub bad_pages: Mutex<Vec<Page>>,
 }
 
 impl Segment {
     pub fn new(path: String, outline: Outline) -> Self {
-        let (counted, kept_open, is_audited, refuted) = Default::default();
-        Self { path, outline, counted, kept_open, is_audited, refuted }
+        let (counted, kept_open, is_audited, refuted, bad_pages) = Default::default();
+        Self { path, outline, counted, kept_open, is_audited, refuted, bad_pages }
     }
 
     pub fn path(folder: &str, span: Span) -> String {

@@ -1,0 +1,104 @@
+//! What is left of damaged files, for when no replica has a good copy of some batch.
+//!
+//! Replicas are seldom damaged in the same bytes. Their copies in the log are equal, and so are their
+//! segments if they happened to flush the same span.
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use tallyfold_model::{Result, Shard};
+
+use crate::{
+    SegmentId, Store, Wanted,
+    folder::Folder,
+    parity::Page,
+    segment::{OpenSegment, Segment},
+};
+
+/// A hole has at most so many pages, which take at most 1 MiB.
+const MOST_PAGES: usize = 256;
+
+/// Some bad pages in a row, which a segment's parity cannot mend.
+pub struct Hole {
+    folder: Arc<Folder>,
+    segment: Arc<Segment>,
+    pages: Vec<Page>,
+}
+
+impl Store {
+    /// The holes that have been found in a shard's segments since the last call.
+    pub fn take_holes(&self, shard: Shard) -> Vec<Hole> {
+        let Ok(folder) = self.folder(shard) else { return Vec::new() };
+        let unmended = folder.holdings.lock().unmended();
+        let mut holes = Vec::new();
+        for segment in unmended {
+            let pages = std::mem::take(&mut *segment.bad_pages.lock());
+            let runs = pages.chunk_by(|page, next| page.range.end == next.range.start);
+            holes.extend(runs.flat_map(|run| run.chunks(MOST_PAGES)).map(|pages| Hole {
+                folder: folder.clone(),
+                segment: segment.clone(),
+                pages: pages.to_vec(),
+            }));
+        }
+        holes
+    }
+
+    /// The lacking batches of which the log has a damaged copy.
+    pub fn lacking_with_remains(&self, shard: Shard) -> Vec<Wanted> {
+        let find = self.inspect(shard, |holdings| {
+            let failed = holdings.aside.logs.values().flat_map(|log| &log.failed);
+            let names = BTreeSet::from_iter(failed.map(|(name, _)| *name));
+            let lacking = holdings.lacking(None).take_while(|_| !names.is_empty());
+            lacking.filter(|batch| names.contains(&holdings.copy_name(batch))).collect()
+        });
+        find.unwrap_or_default()
+    }
+
+    /// The bytes of a batch's damaged copy in the log, unchecked.
+    pub async fn remains(&self, shard: Shard, batch: Wanted) -> Option<Bytes> {
+        let folder = self.folder(shard).ok()?;
+        let place = {
+            let holdings = folder.holdings.lock();
+            let name = holdings.copy_name(&batch);
+            let mut failed = holdings.aside.logs.values().flat_map(|log| &log.failed);
+            failed.find(|(own, _)| *own == name)?.1.clone()
+        };
+        folder.around.host.io(move || place.remains()).await
+    }
+}
+
+impl Hole {
+    /// The name of its segment, and where it lies in that.
+    pub fn place(&self) -> (SegmentId, Range<u64>) {
+        let id =
+            SegmentId { span: self.segment.span(), size_bytes: self.segment.outline.size_bytes };
+        (id, self.pages[0].range.start..self.pages[self.pages.len() - 1].range.end)
+    }
+
+    /// Writes those pages of another replica's bytes that have the checksums which they must have here.
+    pub async fn fill(&self, bytes: Bytes) -> Result<()> {
+        let start = self.pages[0].range.start;
+        let patch = |page: &Page| {
+            let own = bytes
+                .get((page.range.start - start) as usize..(page.range.end - start) as usize)?;
+            page.is(own).then(|| (page.range.start, bytes.slice_ref(own)))
+        };
+        let patches = Vec::from_iter(self.pages.iter().filter_map(patch));
+        let _claim = self.folder.span_in_compaction.lock().await;
+        let (folder, segment) = (self.folder.clone(), self.segment.clone());
+        let write = move || {
+            let is_current = !patches.is_empty() && folder.holdings.lock().is_current(&segment);
+            // A file that has taken its name is not the one that the checksums are of.
+            let open = OpenSegment::open(&folder.around.host, &segment.path)?;
+            if is_current
+                && open.is_some_and(|it| it.outline.fingerprint() == segment.outline.fingerprint())
+            {
+                let file = folder.around.host.open(&segment.path)?;
+                patches.iter().try_for_each(|(offset, page)| file.write_at(*offset, page))?;
+                file.sync()?;
+            }
+            Ok(())
+        };
+        self.folder.around.host.io(write).await
+    }
+}
