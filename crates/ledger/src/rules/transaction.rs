@@ -55,7 +55,7 @@ pub enum Step {
         /// Its query.
         select: String,
     },
-    /// Drops a view, which must still exist.
+    /// Drops a materialized or a plain view, which must still exist.
     DropView {
         /// The view.
         id: ViewId,
@@ -71,7 +71,7 @@ pub enum Step {
         /// Whether a plain view of that name gives way.
         or_replace: bool,
     },
-    /// Drops the plain view with this name, which must exist.
+    /// Drops whichever plain view has this name. This is only read, from logs of format 3.
     DropPlainView(String),
     /// Drops a table, which must still exist, so that it can be brought back with its views.
     SoftDropTable {
@@ -409,10 +409,16 @@ impl State {
                 }
                 Step::DropView { id, name } => {
                     let id = ViewId(resolve(id.0));
-                    if !self.catalog.views.contains_key(&id) {
+                    if self.catalog.views.contains_key(&id) {
+                        self.drop_view(at, id);
+                    } else if self
+                        .catalog_mut(at)
+                        .plain_views
+                        .remove(&name)
+                        .is_none_or(|it| it.id != id)
+                    {
                         return Err(conflict(format!("dropped the view {name:?}")));
                     }
-                    self.drop_view(at, id);
                 }
                 Step::CreatePlainView { name, select, or_replace } => {
                     if or_replace {

@@ -226,6 +226,12 @@ async fn renamed() -> Result<()> {
         ensure!(open.meets_a_rival().await, "{write}");
         cluster.ask("ALTER TABLE published RENAME TO t", None).await?;
     }
+    cluster.ask("CREATE VIEW v AS SELECT 1", None).await?;
+    let open = Open::with(&cluster, &["DROP VIEW v"]).await?;
+    Open::with(&cluster, &["DROP VIEW v", "CREATE VIEW v AS SELECT 2"]).await?.commit().await?;
+    ensure!(open.meets_a_rival().await, "another view has taken the name");
+    Open::with(&cluster, &["CREATE VIEW w AS SELECT 3", "DROP VIEW w"]).await?.commit().await?;
+
     let own = [insert, "ALTER TABLE t RENAME TO u", "DROP TABLE u", "UNDROP TABLE u"];
     Open::with(&cluster, &own).await?.commit().await?;
     cluster.ask("ALTER TABLE u RENAME TO t", None).await?;

@@ -39,7 +39,7 @@ pub fn step_of(
             Ok((replaces || is_free(name, *if_not_exists)?).then_some(step))
         }
         Statement::DropView { name, .. } if catalog.plain_views.contains_key(name) => {
-            Ok(Some(Step::DropPlainView(name.clone())))
+            Ok(Some(Step::DropView { id: catalog.plain_views[name].id, name: name.clone() }))
         }
         Statement::DropTable { name, if_exists, purge } => {
             let dropped = catalog.dropped_table(name).filter(|_| *purge);
