@@ -9,7 +9,7 @@ use std::{fmt::Display, ops::RangeInclusive, sync::Arc};
 use arrow::{
     array::{
         Array, ArrayRef, AsArray, PrimitiveArray, RecordBatch, make_array, new_empty_array,
-        new_null_array,
+        new_null_array, timezone::Tz,
     },
     compute::{cast, concat, take},
     datatypes::{
@@ -19,6 +19,7 @@ use arrow::{
     },
     util::display::array_value_to_string,
 };
+use chrono::{DateTime, Offset};
 use tallyfold_model::{Column, ColumnType, Error, Result, TableSpec, TimeSpan};
 
 use super::{
@@ -202,7 +203,8 @@ impl Conversion<'_> {
                 let nanos = |ticks: i64| i128::from(ticks) * tick_nanos;
                 let ticks = cast(array, &DataType::Int64)?;
                 if to == Date {
-                    self.map::<Int64Type, Date32Type>(&ticks, |it| text::day_of(nanos(it)))
+                    let zone = zone_of(from).map_err(|error| error.at(place_of(self.column)))?;
+                    self.map::<Int64Type, Date32Type>(&ticks, |it| day_in(zone, nanos(it)))
                 } else {
                     self.map::<Int64Type, TimestampMicrosecondType>(&ticks, |it| {
                         text::micros_of(nanos(it))
@@ -310,6 +312,20 @@ impl Conversion<'_> {
     fn in_row(&self, row: usize, error: Error) -> Error {
         error.at(format_args!("row {}", self.rows_before + row + 1))
     }
+}
+
+fn zone_of(time: &DataType) -> Result<Option<Tz>> {
+    match time {
+        DataType::Timestamp(_, Some(zone)) => zone.parse().map(Some).map_err(bad),
+        _ => Ok(None),
+    }
+}
+
+/// The day that begins at an instant, in a zone or else in UTC.
+fn day_in(zone: Option<Tz>, nanos: i128) -> Option<i32> {
+    let Some(zone) = zone else { return text::day_of(nanos) };
+    let local = DateTime::from_timestamp_micros(text::micros_of(nanos)?)?.with_timezone(&zone);
+    text::day_of(nanos + i128::from(local.offset().fix().local_minus_utc()) * 1_000_000_000)
 }
 
 /// Arrow counts from 1970 in UTC whatever time zone a type names, so only the unit matters.

@@ -43,6 +43,11 @@ fn other_types_give_what_their_csv_would() {
         (decimals(vec![1], 1), Double, "0.1"),
         (v(nanos), Timestamp, "1970-01-01T00:00:00.000001\n1969-12-31T23:59:59.999998"),
         (v(TimestampSecondArray::from(vec![86_400])), Date, "1970-01-02"),
+        (
+            v(TimestampSecondArray::from(vec![-3600]).with_timezone("Europe/Zurich")),
+            Date,
+            "1970-01-01",
+        ),
         (v(Date32Array::from(vec![-1])), Timestamp, "1969-12-31"),
         (v(Date64Array::from(vec![86_400_000])), Date, "1970-01-02"),
     ];
@@ -63,6 +68,7 @@ fn a_value_that_would_be_bent_is_refused_with_its_row() {
         (v(TimestampSecondArray::from(vec![1, i64::MAX])), Timestamp),
         (v(TimestampSecondArray::from(vec![0, 1])), Date),
         (v(TimestampNanosecondArray::from(vec![0, -1])), Date),
+        (v(TimestampSecondArray::from(vec![18_000, 86_400]).with_timezone("-05:00")), Date),
         (v(BinaryArray::from_vec(vec![b"a", b"\xff"])), Text),
         // These have the column's own type, and lie just outside its range.
         (v(Date32Array::from(vec![2_932_896, 2_932_897])), Date),
