@@ -53,6 +53,7 @@ mod pipeline;
 mod plain_view;
 mod planner;
 mod program;
+mod pruning;
 mod query;
 mod relations;
 mod sandboxed;

@@ -17,8 +17,7 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     execution::SendableRecordBatchStream,
-    logical_expr::{Distinct, Expr, LogicalPlan, lit},
-    optimizer::{OptimizerContext, OptimizerRule, optimize_projections::OptimizeProjections},
+    logical_expr::{Expr, LogicalPlan, lit},
     physical_plan::stream::RecordBatchStreamAdapter,
 };
 use futures::StreamExt;
@@ -38,7 +37,7 @@ use crate::{
     lookup::stages::{self, SideFacts},
     pipeline::Pipeline,
     planner::guarded,
-    relations::without_dependencies,
+    pruning::pruned,
     scalar,
     session::{self, Session},
     syntax::shown_name,
@@ -326,24 +325,6 @@ impl fmt::Debug for Query {
 fn without_unread_columns(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
     let has_subquery = plan.exists(|step| Ok(matches!(step, LogicalPlan::SubqueryAlias(_))))?;
     if has_subquery { pruned(plan) } else { Ok(plan) }
-}
-
-/// The plan without the columns that nothing reads, where DataFusion can be trusted to find them.
-pub(crate) fn pruned(plan: LogicalPlan) -> datafusion::error::Result<LogicalPlan> {
-    // A lateral join gains hidden columns later, which only the projections above it keep out.
-    let is_lateral = plan.exists(|step| Ok(matches!(step, LogicalPlan::Subquery(_))))?;
-    // DataFusion looks for the columns of a `DISTINCT ON` in its input, by position.
-    let mut widens = false;
-    plan.apply_with_subqueries(|step| {
-        if let LogicalPlan::Distinct(Distinct::On(on)) = step {
-            widens |= on.select_expr.len() > on.input.schema().fields().len();
-        }
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    if is_lateral || widens {
-        return Ok(plan);
-    }
-    OptimizeProjections::new().rewrite(without_dependencies(plan)?, &OptimizerContext::new()).data()
 }
 
 fn filled(expr: Expr, name: &str, values: &[ScalarValue]) -> datafusion::error::Result<Expr> {

@@ -39,7 +39,7 @@ use datafusion::{
 
 pub use self::size::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 use self::{expressions::has_subquery, placement::Placer, pushdown::Pushdown};
-use crate::{query::pruned, table_of, typing::renamed};
+use crate::{pruning::pruned, table_of, typing::renamed};
 
 /// What the rewrite of a query's joins needs to know, and what it decided.
 #[derive(Clone, Debug, Default)]

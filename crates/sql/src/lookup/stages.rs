@@ -18,7 +18,7 @@ use super::{
     Lookup, Output, PlannedSide, Side, SideName, SideVersion, column_name, lookups_in,
     several_matches,
 };
-use crate::{Fragment, error::carry, query::pruned, typing::fold};
+use crate::{Fragment, error::carry, pruning::pruned, typing::fold};
 
 /// A side whose plan has yet to become a stage, with only the columns that some fragments read.
 pub(crate) struct Unstaged {

@@ -10,14 +10,14 @@ use std::ops::ControlFlow;
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        Distinct, Expr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor,
-        TableWithJoins, VisitMut, VisitorMut,
+        Distinct, Expr, JoinConstraint, OrderByKind, Query, Select, SelectItem, SetExpr,
+        TableFactor, TableWithJoins, VisitMut, VisitorMut,
     },
 };
 
 use super::{
-    joins::shares_columns,
-    name_of,
+    joins::{constraint, shares_columns},
+    name_of, parts_of,
     scope::{Column, Scope},
     shown_name,
 };
@@ -34,6 +34,16 @@ pub(super) fn resolve_select(select: &mut Select, scope: &Scope, is_inner: bool)
     search.through_select(select)?;
     if let Some(Distinct::On(keys)) = &mut distinct {
         keys.iter_mut().try_for_each(|key| search.through_key(key, select))?;
+    }
+    for join in from.iter().flat_map(|item| &item.joins) {
+        if let Some(JoinConstraint::Using(names)) = constraint(join)
+            && let Some(twin) = search
+                .twins
+                .iter()
+                .find(|it| names.iter().any(|name| parts_of(name) == [&*it.name]))
+        {
+            return Err(ambiguous(&twin.name));
+        }
     }
     search.joined.clear();
     search.through(&mut from)?;

@@ -107,7 +107,9 @@ pub(crate) fn fold(expr: Expr) -> Expr {
 /// Whether a node is one that queries commonly keep from the values on which it fails.
 pub(crate) fn may_fail(node: &Expr) -> bool {
     matches!(node, Expr::ScalarFunction(call) if match call.name() {
-        "/" | "%" => !matches!(call.args[1], Expr::Literal(..)),
+        "/" | "%" => call.args[1].as_literal().is_none_or(|divisor| {
+            ScalarValue::new_zero(&divisor.data_type()).is_ok_and(|zero| zero == *divisor)
+        }),
         name => ["sqrt", "ln", "log", "log2", "log10", "asin", "acos"].contains(&name),
     })
 }
@@ -359,7 +361,9 @@ impl<'a> Typer<'a> {
     }
 
     fn logic(&self, left: Expr, op: Operator, right: Expr) -> Result<Expr> {
-        Ok(guarded_logic(self.condition(left)?, op, self.condition(right)?))
+        let (left, right) = (self.condition(left)?, self.condition(right)?);
+        // The two sides of an `AND` may part in a join, and this one would then guard nothing.
+        Ok(if left == lit(op == Operator::Or) { left } else { guarded_logic(left, op, right) })
     }
 
     fn case(&self, case: Case) -> Result<Expr> {
