@@ -133,11 +133,15 @@ impl Sweep<'_> {
             let erasure = self.replica.store.erasure(self.shard);
             let read = former.read(self.shard, wanted.to_vec(), Fetch::PAGE_BYTES).await;
             after = wanted[..read.len().max(1)].last().copied();
-            let suits =
-                |batch: &&Wanted| former.suits(self.shard, erasure.for_batch(batch.snapshot));
+            // That store never hears the ledger, so only its mark says how far it was erased.
+            let clean = former.erasure(self.shard).clean;
+            let suits = |batch: &&Wanted| erasure.for_batch(batch.snapshot).clean <= clean;
             let copies = wanted.iter().zip(read).filter(|(batch, _)| suits(batch));
             let copies = Vec::from_iter(copies.filter_map(|(batch, copy)| Some((*batch, copy?))));
-            self.prove_and_put(self.replica.net.me(), copies, erasure).await?;
+            // After an erasure that the ledger has forgotten, only whole batches are the right ones.
+            let erasing = if clean <= erasure.erasing { erasure.erasing } else { Snapshot::EMPTY };
+            self.prove_and_put(self.replica.net.me(), copies, Erasure { erasing, ..erasure })
+                .await?;
         }
         Ok(())
     }

@@ -162,7 +162,10 @@ impl Replica {
     fn erased(&self, table: TableId) -> Snapshot {
         let Some(removals) = self.follower.removals(table) else { return Snapshot::EMPTY };
         let view = self.view.borrow();
-        if view.through < removals.erasing_since || self.bases.must_erase() {
+        let mut set_aside =
+            self.former_stores.lock().clone().into_iter().flat_map(|it| it.shards());
+        let is_set_aside = set_aside.any(|shard| shard.table == table);
+        if view.through < removals.erasing_since || self.bases.must_erase() || is_set_aside {
             return Snapshot::EMPTY;
         }
         // A copy that came after its fence would otherwise stay until a fence rises again.

@@ -25,6 +25,8 @@ pub struct Cluster {
     pub wires: MemoryNetwork,
     pub config: Config,
     pub store_config: StoreConfig,
+    /// What the next worker to start has set aside.
+    pub former_stores: Vec<Store>,
     /// For the nodes that start from now on.
     pub seeds: Vec<String>,
     nodes: BTreeMap<u32, Node>,
@@ -75,7 +77,14 @@ impl Cluster {
         let store_config =
             StoreConfig { segment_batches: 8, log_slack_bytes: 0, ..Default::default() };
         let seeds = (0..GATEWAYS).map(|id| member(id).peer).collect();
-        let mut cluster = Self { wires, config, store_config, seeds, nodes: BTreeMap::new() };
+        let mut cluster = Self {
+            wires,
+            config,
+            store_config,
+            former_stores: Vec::new(),
+            seeds,
+            nodes: BTreeMap::new(),
+        };
         let ids = 0..GATEWAYS + workers;
         for id in ids.clone() {
             cluster.start(id, MemoryMachine::new(id.into())).await;
@@ -116,7 +125,8 @@ impl Cluster {
                 follower,
                 bases,
                 no_predicates(),
-            );
+            )
+            .take_back_from(std::mem::take(&mut self.former_stores));
             Node { machine, host, intake, fetcher: None, gateway: None, store: Some(store) }
         };
         self.nodes.insert(id, node);

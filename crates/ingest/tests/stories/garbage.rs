@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
+use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::Format;
 use tallyfold_ledger::{Clause, ErasureStep, Staged, Transaction};
 use tallyfold_model::{Snapshot, TableId};
 use tallyfold_net::Purpose;
+use tallyfold_store::Store;
 
 use crate::cluster::*;
 
@@ -21,6 +23,17 @@ async fn erase(cluster: &Cluster, seq: u64) -> Snapshot {
     removals.erase(ErasureStep::Schedule(0)).await.unwrap();
     removals.erase(ErasureStep::Begin(retracted)).await.unwrap();
     retracted
+}
+
+/// Erases a batch, and says whether every worker has done so within seconds.
+async fn is_erased_soon(cluster: &Cluster, seq: u64) -> bool {
+    let retracted = erase(cluster, seq).await;
+    seconds(1).await;
+    for store in [3, 4, 5].map(|worker| cluster.store(worker)) {
+        store.local_reader(store.shards()[0]).unwrap().note_summaries_erased();
+    }
+    seconds(10).await;
+    cluster.ledger(0).removals(table(cluster)).state().unwrap().erased == retracted
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,13 +69,7 @@ async fn an_open_transaction_holds_up_neither_an_erasure_nor_the_collection_of_l
     let (idle, later_abandoned) = (stage().await, stage().await);
     drop(stage().await);
 
-    let retracted = erase(&cluster, 0).await;
-    seconds(1).await;
-    for store in [3, 4, 5].map(|worker| cluster.store(worker)) {
-        store.local_reader(store.shards()[0]).unwrap().note_summaries_erased();
-    }
-    seconds(10).await;
-    assert_eq!(ledger.removals(table.id).state().unwrap().erased, retracted);
+    assert!(is_erased_soon(&cluster, 0).await);
     assert_eq!(cluster.total(uncommitted), 2 * 3);
 
     drop(later_abandoned);
@@ -72,4 +79,33 @@ async fn an_open_transaction_holds_up_neither_an_erasure_nor_the_collection_of_l
     ledger.transact_with(Transaction::default(), staged).await.unwrap();
     cluster.heal().await;
     assert_eq!((cluster.total(uncommitted), cluster.total(held)), (0, 2 * 3));
+}
+
+/// Every worker starts empty, and the first has set its store aside.
+async fn set_all_aside(cluster: &mut Cluster) {
+    let [former, ..] = [3, 4, 5].map(|worker| cluster.kill(worker));
+    let former = Store::open(Host::new(former), cluster.store_config.clone()).await;
+    cluster.former_stores.push(former.unwrap());
+    for worker in 3..6 {
+        cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
+    }
+    cluster.heal().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_was_set_aside_after_an_erasure_gives_its_batches_back() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..4).await;
+    assert!(is_erased_soon(&cluster, 3).await);
+    set_all_aside(&mut cluster).await;
+    assert_eq!(cluster.fetch(0, 2).await.unwrap().column(0).as_ref(), &Int64Array::from(vec![2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_erasure_is_done_while_a_store_that_was_set_aside_may_have_its_rows() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..4).await;
+    cluster.heal().await;
+    set_all_aside(&mut cluster).await;
+    assert!(!is_erased_soon(&cluster, 3).await);
 }
