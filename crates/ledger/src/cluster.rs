@@ -397,6 +397,14 @@ impl Cluster {
         self.refuse(given_up(self.me.id));
     }
 
+    /// Why a process stops whose place another has taken.
+    pub fn twin_at(&self, address: &str) -> Error {
+        Error::new(
+            Code::AlreadyExists,
+            format!("another process runs as {} at {address}", self.me.id),
+        )
+    }
+
     pub fn refuse(&self, error: Error) {
         if self.refusal.set(error.clone()).is_ok() {
             tracing::warn!(%error, "this node cannot take part in the cluster");

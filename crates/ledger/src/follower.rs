@@ -309,7 +309,25 @@ impl Follower {
         if may_linger {
             self.0.hurries.lock().note(was_hurried);
         }
-        Ok(Some(self.take(page, cursor)))
+        let was_away = seen.is_some() && self.is_adrift();
+        let update = self.take(page, cursor);
+        self.give_way_to_twin(&update.layout, was_away);
+        Ok(Some(update))
+    }
+
+    /// A machine that was given up for dead may wake, after its node has been started elsewhere.
+    fn give_way_to_twin(&self, layout: &Layout, was_away: bool) {
+        let cluster = self.0.cluster.clone();
+        let Member { id, peer, .. } = &cluster.me;
+        if let Some(moved) = layout.members.get(id).filter(|known| known.peer != *peer) {
+            cluster.refuse(cluster.twin_at(&moved.peer));
+        } else if was_away {
+            self.0.cluster.host.spawn(async move {
+                if cluster.net.has_twin_at(&cluster.me.peer).await {
+                    cluster.refuse(cluster.twin_at(&cluster.me.peer));
+                }
+            });
+        }
     }
 
     fn can_wait(&self, source: NodeId, seen: Option<Snapshot>) -> bool {

@@ -37,6 +37,9 @@ pub(crate) trait Transport: Send + Sync + 'static {
         request: Letter,
     ) -> BoxFuture<'_, Result<Bytes>>;
 
+    /// Whether another process answers at an address as this very node.
+    fn has_twin_at<'a>(&'a self, address: &'a str) -> BoxFuture<'a, bool>;
+
     /// Ends the lingering of the calls to a node that are open now, there and back.
     fn hurry(&self, node: NodeId);
 

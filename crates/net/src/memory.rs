@@ -311,6 +311,15 @@ impl Transport for Plug {
         })
     }
 
+    fn has_twin_at<'a>(&'a self, address: &'a str) -> BoxFuture<'a, bool> {
+        let ours = &self.life.endpoint;
+        let is_twin =
+            |there: &Life| there.endpoint.id == ours.id && !Arc::ptr_eq(&there.endpoint, ours);
+        Box::pin(std::future::ready(
+            self.network.0.lock().listeners.get(address).is_some_and(is_twin),
+        ))
+    }
+
     fn hurry(&self, node: NodeId) {
         let hurried = self.network.0.lock().hurries.remove(&(self.life.endpoint.id, node));
         hurried.inspect(|hurried| hurried.cancel());

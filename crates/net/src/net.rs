@@ -145,6 +145,11 @@ impl Net {
         }
     }
 
+    /// Whether another process answers at an address as this very node. No if nobody answers.
+    pub async fn has_twin_at(&self, address: &str) -> bool {
+        self.transport.has_twin_at(address).await
+    }
+
     /// Says that someone has begun to wait for the calls to this node that are open now. Neither
     /// they nor their replies linger any longer.
     pub fn hurry(&self, node: NodeId) {

@@ -258,11 +258,9 @@ pub(super) async fn give_way_to_twin(node: &Node, life: &Life) -> Error {
         life.incarnations.superseded().await;
     }
     let Member { id, peer, .. } = &node.config.me;
-    match node.cluster.call_address(peer, Poll::default(), poll_timeout(node)).await {
-        Ok(there) if there.incarnation != life.incarnations.own() => {
-            Error::new(Code::AlreadyExists, format!("another process runs as {id} at {peer}"))
-        }
-        _ => Error::unavailable(format!("another process has run as {id}")),
+    match node.cluster.net.has_twin_at(peer).await {
+        true => node.cluster.twin_at(peer),
+        false => Error::unavailable(format!("another process has run as {id}")),
     }
 }
 

@@ -1,5 +1,6 @@
 //! Founding a cluster, and nodes that join, leave, or do not belong.
 
+use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ledger::{Config, Cursor};
 use tallyfold_model::*;
 
@@ -180,4 +181,27 @@ async fn with_one_of_three_voters_long_dead_another_may_restart() {
     cluster.check(0..2).await;
     cluster.restart(2).await;
     until(|| cluster.ledger(0).voters() == ids([0, 1, 2])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_wakes_after_another_process_has_taken_its_place_stops() {
+    for peer in ["host3:1", "elsewhere:1"] {
+        let mut cluster = Cluster::new(12, 4, 3, |_| {}).await;
+        let (former, mut cursor) = (cluster.nodes[&3].follower.clone(), Cursor::new());
+        step(&former, &mut cursor).await;
+        let copy = cluster.nodes[&3].machine.image();
+        cluster.add(TWIN, Member { peer: peer.into(), ..member(3, 3) }, |_| {}).await;
+        if peer != "host3:1" {
+            // Nothing answers for it at its old address, while a copy of its folder starts elsewhere.
+            cluster.kill(TWIN);
+            let old_address = Member { id: NodeId(9), ..member(3, 3) };
+            cluster.network.take_address(&old_address, Host::new(MemoryMachine::new(0)));
+            cluster.restart_from(TWIN, copy).await;
+        }
+        step(&cluster.nodes[&TWIN].follower, &mut Cursor::new()).await;
+        tokio::time::sleep(ms(5000)).await;
+        step(&former, &mut cursor).await;
+        let refusal = soon(former.refused()).await;
+        assert!(refusal.message.contains("another process runs as n3"), "{refusal}");
+    }
 }

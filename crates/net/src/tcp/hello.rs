@@ -22,6 +22,8 @@ pub struct Hello {
     pub cluster: String,
     pub cluster_id: Option<u32>,
     pub node: NodeId,
+    /// Drawn at each start.
+    pub process: u32,
     pub site: String,
     /// Counts up with each connection of the sender's, and wraps around.
     pub serial: u8,
@@ -71,6 +73,7 @@ mod tests {
             cluster: "ours".into(),
             cluster_id: Some(7),
             node: NodeId(300),
+            process: 1,
             site: "north".into(),
             serial: 0,
         };

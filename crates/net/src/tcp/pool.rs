@@ -85,6 +85,7 @@ struct Greeted {
     stream: Stream,
     gauge: Gauge,
     peer: NodeId,
+    process: u32,
     site: Arc<str>,
     /// That of the end which dialled.
     serial: u8,
@@ -105,6 +106,7 @@ impl Pool {
                 cluster: cluster.into(),
                 cluster_id: None,
                 node: endpoint.id,
+                process: endpoint.host.random() as u32,
                 site,
                 serial: 0,
             }
@@ -160,7 +162,15 @@ impl Pool {
             let site = theirs.site.into();
             self.endpoint.traffic.lock().count(Purpose::Upkeep, &site, sent_bytes);
             let is_provisional = ours.cluster_id.is_none();
-            Ok(Greeted { stream, gauge, peer: theirs.node, site, serial, is_provisional })
+            Ok(Greeted {
+                stream,
+                gauge,
+                peer: theirs.node,
+                process: theirs.process,
+                site,
+                serial,
+                is_provisional,
+            })
         };
         timeout(OPENING, greeting).await?
     }
@@ -346,6 +356,14 @@ impl Transport for Arc<Pool> {
             let reply = self.connection(node, to.address.clone()).call(method, request).await?;
             self.seeds.lock().insert(to.address, node);
             Ok(reply)
+        })
+    }
+
+    fn has_twin_at<'a>(&'a self, address: &'a str) -> BoxFuture<'a, bool> {
+        Box::pin(async move {
+            let process = self.hello.lock().process;
+            let there = self.greet(socket::connect(address), End::Dialling).await;
+            there.is_ok_and(|there| there.peer == self.endpoint.id && there.process != process)
         })
     }
 

@@ -217,3 +217,11 @@ async fn nodes_of_two_clusters_with_one_name_exchange_nothing() {
     let seed = a.net.call_address(&b.me.peer, &Echo("hello".into()), LONG).await;
     assert_eq!(seed.unwrap_err().code, Code::AlreadyExists);
 }
+
+#[tokio::test]
+async fn a_node_tells_its_twin_from_itself_and_from_others() {
+    let (a, b) = pair().await;
+    let twin = node("test", 0).await;
+    assert!(a.net.has_twin_at(&twin.me.peer).await);
+    assert!(!a.net.has_twin_at(&a.me.peer).await && !a.net.has_twin_at(&b.me.peer).await);
+}
