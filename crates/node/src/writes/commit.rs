@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tallyfold_ledger::Staged;
-use tallyfold_model::{Catalog, Code, Result, Snapshot};
+use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
 use tallyfold_query::{Question, authorize_step, check_renames};
 
 use super::{PendingRows, Writes};
@@ -14,7 +14,7 @@ impl Front {
     /// Commits a transaction, with a question's rights and timeout. After `InDoubt` it may yet take
     /// effect, as a whole. After any other error it never will.
     pub async fn commit(&self, mut writes: Writes, question: &Question) -> Result<Snapshot> {
-        writes.guard_replaced_tables(self.ledger.catalog())?;
+        writes.guard_later_batches(self.ledger.catalog())?;
         let steps = writes.steps.steps();
         steps.iter().try_for_each(|step| authorize_step(&question.rights, step))?;
         let deadline = question.deadline();
@@ -58,18 +58,18 @@ impl PendingRows {
 }
 
 impl Writes {
-    /// To drop a table and give its name to another is like a `TRUNCATE`: it must not take the batches
-    /// that were confirmed under that name after its statement had answered.
-    fn guard_replaced_tables(&mut self, committed: Arc<Catalog>) -> Result<()> {
+    /// To purge a table, or to drop it and give its name to another, is like a `TRUNCATE`: it must not
+    /// take the batches that were confirmed after its statement had answered.
+    fn guard_later_batches(&mut self, committed: Arc<Catalog>) -> Result<()> {
         if self.claimed.is_empty() {
             return Ok(());
         }
         let after = self.steps.applied_to(committed.clone())?;
         for table in committed.visible_tables() {
-            let is_dropped = !after.tables.get(&table.id).is_some_and(|it| it.is_visible());
+            let is_replaced =
+                |it: &Arc<Table>| !it.is_visible() && after.table(&table.spec.name).is_ok();
             if let Some(&since) = self.claimed.get(&table.id)
-                && is_dropped
-                && after.table(&table.spec.name).is_ok()
+                && after.tables.get(&table.id).is_none_or(is_replaced)
             {
                 self.steps.require_unchanged(table, since)?;
             }

@@ -187,9 +187,10 @@ async fn partial() -> Result<()> {
 async fn truncation() -> Result<()> {
     let cluster = with_rows("1,1").await?;
     let create = "CREATE TABLE t (k INT, n INT)";
-    let ways: [(&[&str], &[&str]); 3] = [
+    let ways: [(&[&str], &[&str]); 4] = [
         (&["TRUNCATE t"], &[]),
-        (&["DROP TABLE t PURGE"], &[create]),
+        (&["DROP TABLE t PURGE"], &[]),
+        (&["DROP TABLE t"], &[create]),
         (&["ALTER TABLE t RENAME TO old", create], &["DROP TABLE old"]),
     ];
     for (seq, (before, after)) in (2..).zip(ways) {
@@ -200,11 +201,13 @@ async fn truncation() -> Result<()> {
         }
         ensure!(open.meets_a_rival().await, "{before:?}");
     }
-    expect(&cluster, json!([1, 2, 3, 4])).await?;
+    expect(&cluster, json!([1, 2, 3, 4, 5])).await?;
 
     let open = Open::with(&cluster, &["DROP TABLE t"]).await?;
-    cluster.save("t", "p", 5, "k,n\n1,5").await?;
-    Ok(open.commit().await.map(drop)?)
+    cluster.save("t", "p", 6, "k,n\n1,6").await?;
+    open.commit().await?;
+    cluster.ask("UNDROP TABLE t", None).await?;
+    expect(&cluster, json!([1, 2, 3, 4, 5, 6])).await
 }
 
 async fn reloads() -> Result<()> {
