@@ -194,15 +194,15 @@ fn is_copy(column: &Column) -> bool {
     column.name.starts_with(MATCHED)
 }
 
-/// The rules carry the copies through projections and aggregates by themselves, but not into an alias or
-/// a join. `is_enclosed` says whether one lies above this step.
+/// The rules carry the copies through projections and aggregates by themselves, but not into an alias, a
+/// join or an `unnest`. `is_enclosed` says whether one lies above this step.
 #[recursive::recursive]
 fn copying(step: LogicalPlan, is_enclosed: bool, copies_made: &mut usize) -> Result<LogicalPlan> {
-    use LogicalPlan::{Join, Subquery, SubqueryAlias, Union};
+    use LogicalPlan::{Join, Subquery, SubqueryAlias, Union, Unnest};
     if matches!(step, Subquery(_) | Union(_)) || !is_correlated(&step) {
         return Ok(step);
     }
-    let encloses = is_enclosed || matches!(step, Join(_) | SubqueryAlias(_));
+    let encloses = is_enclosed || matches!(step, Join(_) | SubqueryAlias(_) | Unnest(_));
     let with_copies = |mut own: Vec<Expr>, input: &LogicalPlan| {
         for copy in input.schema().columns().into_iter().filter(is_copy) {
             position(&mut own, Expr::Column(copy));
