@@ -32,22 +32,24 @@ impl Absence {
     pub(crate) fn of(plan: &LogicalPlan) -> Result<Self> {
         let picks_by_totals = promises(plan, &[], Doubt::Totals)?.picked_by_estimate;
         let mut absence = Self { tested: BTreeSet::new(), picks_by_totals };
-        absence.visit(plan, false)?;
+        absence.visit(plan, false, true)?;
         Ok(absence)
     }
 
+    /// `is_output` says that no condition stands between this step and the answer.
     #[recursive::recursive]
-    fn visit(&mut self, plan: &LogicalPlan, is_tested: bool) -> Result<()> {
+    fn visit(&mut self, plan: &LogicalPlan, is_tested: bool, is_output: bool) -> Result<()> {
         use JoinType::{Full, Left, LeftAnti, LeftMark, Right, RightAnti, RightMark};
         if let LogicalPlan::TableScan(scan) = plan {
             self.tested.extend(table_of(scan).filter(|_| is_tested).map(|table| table.id));
         }
+        let has_condition = matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
         for (side, input) in plan.inputs().into_iter().enumerate() {
             let is_optional = matches!(plan, LogicalPlan::Join(join) if matches!(
                 (join.join_type, side),
                 (Full, _) | (Left | LeftAnti | LeftMark, 1) | (Right | RightAnti | RightMark, 0)
             ));
-            self.visit(input, is_tested || is_optional)?;
+            self.visit(input, is_tested || is_optional, is_output && !has_condition)?;
         }
         let required = match plan {
             LogicalPlan::Filter(filter) => split_conjunction(&filter.predicate),
@@ -62,12 +64,16 @@ impl Absence {
                     Expr::SetComparison(it) => (&it.subquery, false),
                     // One that is only shown is a total like any other.
                     Expr::ScalarSubquery(it) => {
-                        let is_shown = matches!(plan, LogicalPlan::Projection(_));
+                        let is_shown = is_output && matches!(plan, LogicalPlan::Projection(_));
                         (it, is_shown && it.outer_ref_columns.is_empty())
                     }
                     _ => return Ok(TreeNodeRecursion::Continue),
                 };
-                self.visit(&subquery.subquery, is_tested || !only_adds)?;
+                self.visit(
+                    &subquery.subquery,
+                    is_tested || !only_adds,
+                    is_output && !has_condition,
+                )?;
                 Ok(TreeNodeRecursion::Continue)
             })
         })?;

@@ -50,6 +50,7 @@ async fn refutable() -> Result<()> {
         ("SELECT c.meter, r.meter FROM c LEFT JOIN r ON c.meter = r.meter", false),
         ("SELECT meter FROM c WHERE (SELECT count(*) FROM r WHERE r.meter = c.meter) = 0", false),
         ("SELECT meter FROM c WHERE (SELECT meter FROM r WHERE meter = 2) IS NULL", false),
+        ("SELECT 1 FROM (SELECT (SELECT 1 FROM r WHERE meter = 2) k) z WHERE k IS NULL", false),
         ("SELECT (SELECT count(*) FROM c), (SELECT count(*) FROM r)", true),
         ("SELECT meter FROM c WHERE meter IN (SELECT meter FROM r)", true),
         ("SELECT meter, count(*) FROM c JOIN r USING (meter) GROUP BY 1 ORDER BY 2 LIMIT 3", true),
