@@ -1,0 +1,78 @@
+# The journal
+
+Each file tells one decision, with its numbers and the wrong guesses.
+
+[bugs/](bugs) has a file for each bug since commit `516628f`: how it showed, its cause, the fix, its test and what the fix cost. Its name is that of its case in
+[tests/promises/cases/](../tests/promises/cases), if it has one. A file that begins with **Open** is among the README's [known issues](../README.md#known-issues).
+[bugs-found.md](bugs-found.md) has the earlier ones.
+
+- [adaptive-folding.md](adaptive-folding.md): States or rows
+- [backup.md](backup.md): Backup and restore
+- [baseline.md](baseline.md): The baseline
+- [benchmark.md](benchmark.md): Measuring bytes, and checking every answer
+- [bugs-found.md](bugs-found.md): Bugs found
+- [busy-replicas.md](busy-replicas.md): A scan goes where there is room
+- [caches.md](caches.md): What can change each cache
+- [checking.md](checking.md): Reading what clients send
+- [compaction.md](compaction.md): Compaction in tiers, and a store whose memory does not grow
+- [console.md](console.md): The console
+- [copies.md](copies.md): Copies that carry only the news
+- [cost-of-saving.md](cost-of-saving.md): What it costs to save a reading, up to the log
+- [cpu.md](cpu.md): Less CPU for a scan, and for a copy
+- [crowds.md](crowds.md): Crowds that ask nearly the same
+- [deleting-files.md](deleting-files.md): Every place that deletes
+- [dialect.md](dialect.md): PostgreSQL's value, or an error
+- [differential-fuzzer.md](differential-fuzzer.md): A fuzzer for caches
+- [erasure.md](erasure.md): Erasing removed rows
+- [exact-states.md](exact-states.md): Exact states: sums that no tree can change
+- [fault-tests.md](fault-tests.md): Testing the promises
+- [filters.md](filters.md): Who applies a filter
+- [full-scale.md](full-scale.md): The full scale
+- [homes.md](homes.md): A batch enters at its replica
+- [independent-check.md](independent-check.md): An independent check
+- [isolation.md](isolation.md): Where greedy statements run
+- [joins.md](joins.md): Joins that leave the large table where it is
+- [kafka.md](kafka.md): Kafka: exactly once, with the offsets in the ledger
+- [leader-loss.md](leader-loss.md): Losing the leader
+- [ledger.md](ledger.md): The ledger
+- [libraries.md](libraries.md): What we borrow, and what we wrote
+- [loader.md](loader.md): Loading a file so that every row counts once
+- [locality.md](locality.md): Finishing where the data is, and proving that we may
+- [many-groups.md](many-groups.md): Many groups
+- [memory.md](memory.md): One statement, all of a node's memory
+- [merge-tree.md](merge-tree.md): Partials, rollups and the merge tree
+- [other-workloads.md](other-workloads.md): Workloads that are not ours
+- [overload.md](overload.md): Why 600 nodes on one machine collapsed
+- [pairs-and-grouping-sets.md](pairs-and-grouping-sets.md): Aggregates of two columns, lists, and grouping sets in one pass
+- [parallel-scans.md](parallel-scans.md): One scan on many cores
+- [peers.md](peers.md): Measuring beside ClickHouse
+- [placement.md](placement.md): Which partition a batch goes to
+- [planner.md](planner.md): One planner and one cache
+- [postgres-wire.md](postgres-wire.md): The PostgreSQL wire
+- [processes.md](processes.md): A thousand processes on one machine, and none left behind
+- [removals.md](removals.md): Removing batches and rows
+- [repair.md](repair.md): Keeping three copies
+- [repeated-queries.md](repeated-queries.md): Repeated queries
+- [retention.md](retention.md): Retention
+- [returning-voter.md](returning-voter.md): A voter that returns
+- [rounds.md](rounds.md): HAVING, LIMIT, exact percentiles and huge sets
+- [sealing.md](sealing.md): Sealing: a ledger that forgets old batches
+- [security.md](security.md): Doors and keys
+- [segments.md](segments.md): Dense segments, and the scan over them
+- [shipping-files.md](shipping-files.md): Repair ships files
+- [shuffle.md](shuffle.md): Tree against shuffle
+- [sketches.md](sketches.md): Sketches: keeping 2%, 1% and 0.1%
+- [small-messages.md](small-messages.md): Small messages: fewer packets, and only their news
+- [sql.md](sql.md): SQL: how much of DataFusion to use
+- [standing-questions.md](standing-questions.md): Sending only what is new
+- [store.md](store.md): The store, and the bytes in it
+- [streamed-rows.md](streamed-rows.md): Streamed rows, first rows and windows
+- [summaries-on-disk.md](summaries-on-disk.md): Summaries on disk
+- [testing-sql.md](testing-sql.md): Testing SQL from end to end
+- [tiles.md](tiles.md): Series tiles
+- [time.md](time.md): Instants and wall-clock times
+- [transactions.md](transactions.md): Transactions
+- [transport.md](transport.md): Calls between nodes: our own framing, not gRPC
+- [vortex-or-pages.md](vortex-or-pages.md): Vortex, or our own pages
+- [what-the-ledger-deletes.md](what-the-ledger-deletes.md): What the ledger deletes
+- [writes.md](writes.md): Writing through SQL
