@@ -3,7 +3,7 @@
 import atexit, json, re, socket, subprocess, tempfile, time, urllib.request
 
 from cluster import BINARY
-from confluent_kafka import Producer
+from confluent_kafka import Consumer as Reader, KafkaError, Producer, TopicPartition
 from confluent_kafka.admin import NewTopic
 
 
@@ -39,6 +39,22 @@ class Pipe:
             text = json.dumps({"n": value}) if isinstance(value, int) else value
             producer.produce(self.name, text, key(value), partition, lambda error, _: errors.append(error))
         assert producer.flush(60) == 0 and not any(errors), [error for error in errors if error][:1]
+
+    def values(self, partitions):
+        """The value of every record in the topic."""
+        reader = Reader({"bootstrap.servers": self.brokers.addresses(), "group.id": self.name, "log_level": 0,
+                         "enable.auto.commit": False, "enable.partition.eof": True})
+        reader.assign([TopicPartition(self.name, partition, 0) for partition in range(partitions)])
+        values, ended, deadline = [], set(), time.monotonic() + 120
+        while len(ended) < partitions:
+            assert time.monotonic() < deadline, "the topic could not be read to its end"
+            for record in reader.consume(10_000, 1):
+                if record.error() is None:
+                    values.append(record.value())
+                elif record.error().code() == KafkaError._PARTITION_EOF:
+                    ended.add(record.partition())
+        reader.close()
+        return values
 
     def rows(self, sql):
         return json.loads(self.cluster.ask(sql)[1])["rows"]
