@@ -11,11 +11,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::{
-    called,
-    columns::is_star,
-    joins::{constraint, shares_columns},
-    limits::MOST_COLUMNS,
-    name_of, parts_of, shown_name,
+    called, columns::is_star, joins::constraint, limits::MOST_COLUMNS, name_of, parts_of,
+    shown_name,
 };
 
 /// The names of the columns of a table or a view, if there is one of that name.
@@ -109,11 +106,7 @@ impl<'a> Scope<'a> {
                 columns.extend(self.of_from(&select.from)?);
                 continue;
             };
-            let joined = select.from.iter().flat_map(|item| &item.joins).map(|join| &join.relation);
-            let mut tables = select.from.iter().map(|item| &item.relation).chain(joined);
-            columns.extend(
-                self.of_table(tables.find(|it| called(it).map(name_of) == parts_of(name).pop())?)?,
-            );
+            columns.extend(self.of_table(table_called(&select.from, &parts_of(name).pop()?)?)?);
         }
         Some(columns.into_iter().map(|column| column.name).collect())
     }
@@ -155,9 +148,10 @@ impl<'a> Scope<'a> {
             TableFactor::Table { name, alias: None, .. } => {
                 return Some(vec![Column { table: None, name: parts_of(name).pop()? }]);
             }
-            TableFactor::Table { alias, .. }
-            | TableFactor::Function { alias, .. }
-            | TableFactor::UNNEST { alias, .. } => (alias, None),
+            TableFactor::UNNEST { alias, array_exprs, .. } => {
+                (alias, Some(vec!["unnest".into(); array_exprs.len()]))
+            }
+            TableFactor::Table { alias, .. } | TableFactor::Function { alias, .. } => (alias, None),
             TableFactor::Derived { subquery, alias, .. } => (alias, self.of_query(subquery)),
             _ => return None,
         };
@@ -210,13 +204,8 @@ impl<'a> Scope<'a> {
                     SelectItemQualifiedWildcardKind::ObjectName(name),
                     _,
                 ) => {
-                    // The inputs lack a column that the right side of a join shares.
-                    if shares_columns(&select.from).unwrap_or(true) {
-                        return None;
-                    }
-                    let table = parts_of(name).pop();
-                    let own = inputs.iter().filter(|it| it.table.as_ref().map(name_of) == table);
-                    names.extend(own.map(|column| column.name.clone()));
+                    let table = table_called(&select.from, &parts_of(name).pop()?)?;
+                    names.extend(self.of_table(table)?.into_iter().map(|column| column.name));
                 }
                 other => names.push(output_name(other)?),
             }
@@ -226,6 +215,24 @@ impl<'a> Scope<'a> {
         }
         Some(names)
     }
+}
+
+/// The table of a `FROM` that has this name, also within brackets.
+#[recursive::recursive]
+fn table_called<'a>(from: &'a [TableWithJoins], name: &str) -> Option<&'a TableFactor> {
+    let joined = from.iter().flat_map(|item| &item.joins).map(|join| &join.relation);
+    from.iter().map(|item| &item.relation).chain(joined).find_map(|table| {
+        let own = match table {
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                return table_called(std::slice::from_ref(table_with_joins), name);
+            }
+            TableFactor::NestedJoin { alias, .. }
+            | TableFactor::Function { alias, .. }
+            | TableFactor::UNNEST { alias, .. } => alias.as_ref().map(|alias| &alias.name),
+            _ => called(table),
+        };
+        own.is_some_and(|own| name_of(own) == name).then_some(table)
+    })
 }
 
 fn listed_names(alias: &TableAlias) -> Option<Vec<String>> {
