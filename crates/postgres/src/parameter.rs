@@ -13,7 +13,7 @@ pub const UNTYPED: u32 = 0;
 pub const TEXT: u32 = 25;
 
 /// What a value of this type is cast to. A text is left a quoted constant, to take the type that it meets.
-fn our_type(oid: u32) -> Option<&'static str> {
+pub fn our_type(oid: u32) -> Option<&'static str> {
     Some(match Type::from_oid(oid)? {
         Type::BOOL => "BOOLEAN",
         Type::INT2 | Type::INT4 => "INT",

@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
 
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::{
     error::Result,
     sql::sqlparser::{
@@ -25,6 +26,7 @@ use crate::{
     quoted_name,
     syntax::{self, name_of, shown_name},
     text::STATEMENT_TIME,
+    types::canonical,
 };
 
 /// Checks that the view could be read now, and that its columns have different names.
@@ -64,6 +66,10 @@ pub(crate) fn create(
     if let Some(twice) = columns.iter().find(|column| !seen.insert(*column)) {
         return Err(bad_sql(format!("the view would have two columns called \"{twice}\"")));
     }
+    if create.or_replace {
+        let types = fields.iter().map(|field| canonical(field.data_type()));
+        check_replacement(&name, &Vec::from_iter(columns.iter().cloned().zip(types)), catalog)?;
+    }
     if !create.columns.is_empty() {
         let quoted = columns.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\"")));
         let list = Vec::from_iter(quoted).join(", ");
@@ -75,6 +81,31 @@ pub(crate) fn create(
         or_replace: create.or_replace,
         if_not_exists: create.if_not_exists,
     })
+}
+
+/// Refuses new columns for a view if they could give another meaning to a view that reads it.
+fn check_replacement(name: &str, columns: &[(String, DataType)], catalog: &Catalog) -> Result<()> {
+    let Some(former) = catalog.plain_views.get(name) else { return Ok(()) };
+    // A view that cannot be read has no meaning to keep.
+    let former = syntax::parse_query(&former.select).and_then(|it| typed(it, catalog, Some(0)));
+    let Ok(former) = former else { return Ok(()) };
+    let column = |field: &FieldRef| (shown_name(field.name()).to_owned(), canonical(field.data_type()));
+    let added = columns.strip_prefix(&Vec::from_iter(former.schema().fields().iter().map(column))[..]);
+    for (reader, select) in readers(name, catalog) {
+        let words = words_of(select)?;
+        let takes_all = words.contains("natural") || select.replace("(*)", "").contains('*');
+        let is_unseen = |(column, _): &(String, _)| !takes_all && !words.contains(column);
+        if !added.is_some_and(|added| added.iter().all(is_unseen)) {
+            return Err(cannot_follow(reader));
+        }
+    }
+    Ok(())
+}
+
+/// The name and the text of each plain view that reads the table or the view with this name.
+fn readers<'a>(name: &'a str, catalog: &'a Catalog) -> impl Iterator<Item = (&'a str, &'a str)> {
+    let naming = catalog.plain_views_naming(name).map(|(reader, view)| (&**reader, &*view.select));
+    naming.filter(move |&(reader, select)| reader != name && Uses::of(select, name).is_ok_and(|uses| uses.reads))
 }
 
 /// Refuses to drop what a plain view reads, or something of another kind than the statement says.
@@ -94,15 +125,9 @@ pub(crate) fn check_drop(kind: ast::ObjectType, name: &str, catalog: &Catalog) -
     // A table takes its materialized views along.
     let views = catalog.table(name).into_iter().flat_map(|table| catalog.views_of(table.id));
     for name in views.map(|view| view.name.as_str()).chain([name]) {
-        for (view, PlainView { select, .. }) in
-            catalog.plain_views_naming(name).map(|(name, it)| (name, &**it))
-        {
-            if view != name && Uses::of(select, name).is_ok_and(|uses| uses.reads) {
-                let advice = "drop or replace that view first";
-                return Err(unsupported(format!(
-                    "\"{name}\" is read by the view \"{view}\"; {advice}"
-                )));
-            }
+        if let Some((view, _)) = readers(name, catalog).next() {
+            let advice = "drop or replace that view first";
+            return Err(unsupported(format!("\"{name}\" is read by the view \"{view}\"; {advice}")));
         }
     }
     Ok(())

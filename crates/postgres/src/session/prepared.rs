@@ -5,13 +5,14 @@
 
 use std::ops::Range;
 
-use tallyfold_sql::{bind, parameter_count, token_places, words};
+use arrow::datatypes::DataType;
+use tallyfold_sql::{bind, parameter_count, postgres_type, token_places, words};
 
 use super::{Session, is_query, words_of_command};
 use crate::{
     connection::is_heavy,
     link::Link,
-    parameter::UNTYPED,
+    parameter::{UNTYPED, our_type},
     report::{Report, Result},
     rows::Rows,
     statements::Statement,
@@ -66,7 +67,16 @@ impl Session {
         let cast = |(number, to)| format!("CAST(${number} AS {to})");
         let typed = bind(body, &Vec::from_iter((1..).zip(&types).map(cast)))?;
         // This plans the statement, so that a wrong name in it shows now.
-        self.parameter_types(link, &typed).await?;
+        let inferred = self.parameter_types(link, &typed).await?;
+        // As in PostgreSQL, a value is converted to the type that its parameter meets.
+        let convert = |(number, inferred): (usize, &Option<DataType>)| {
+            let inferred = inferred.as_ref().filter(|it| number > types.len() && !it.is_nested());
+            match inferred.and_then(|it| our_type(postgres_type(it).oid)) {
+                Some(to) => format!("CAST(${number} AS {to})"),
+                None => format!("${number}"),
+            }
+        };
+        let typed = bind(&typed, &Vec::from_iter((1..).zip(&inferred).map(convert)))?;
         let count = parameter_count(body)?.max(types.len());
         self.statements.add(Some(name), Statement::new(typed, vec![UNTYPED; count]))?;
         Ok(Rows::none("PREPARE"))
