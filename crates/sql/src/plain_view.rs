@@ -89,8 +89,10 @@ fn check_replacement(name: &str, columns: &[(String, DataType)], catalog: &Catal
     // A view that cannot be read has no meaning to keep.
     let former = syntax::parse_query(&former.select).and_then(|it| typed(it, catalog, Some(0)));
     let Ok(former) = former else { return Ok(()) };
-    let column = |field: &FieldRef| (shown_name(field.name()).to_owned(), canonical(field.data_type()));
-    let added = columns.strip_prefix(&Vec::from_iter(former.schema().fields().iter().map(column))[..]);
+    let column =
+        |field: &FieldRef| (shown_name(field.name()).to_owned(), canonical(field.data_type()));
+    let added =
+        columns.strip_prefix(&Vec::from_iter(former.schema().fields().iter().map(column))[..]);
     for (reader, select) in readers(name, catalog) {
         let words = words_of(select)?;
         let takes_all = words.contains("natural") || select.replace("(*)", "").contains('*');
@@ -105,7 +107,9 @@ fn check_replacement(name: &str, columns: &[(String, DataType)], catalog: &Catal
 /// The name and the text of each plain view that reads the table or the view with this name.
 fn readers<'a>(name: &'a str, catalog: &'a Catalog) -> impl Iterator<Item = (&'a str, &'a str)> {
     let naming = catalog.plain_views_naming(name).map(|(reader, view)| (&**reader, &*view.select));
-    naming.filter(move |&(reader, select)| reader != name && Uses::of(select, name).is_ok_and(|uses| uses.reads))
+    naming.filter(move |&(reader, select)| {
+        reader != name && Uses::of(select, name).is_ok_and(|uses| uses.reads)
+    })
 }
 
 /// Refuses to drop what a plain view reads, or something of another kind than the statement says.
@@ -127,7 +131,9 @@ pub(crate) fn check_drop(kind: ast::ObjectType, name: &str, catalog: &Catalog) -
     for name in views.map(|view| view.name.as_str()).chain([name]) {
         if let Some((view, _)) = readers(name, catalog).next() {
             let advice = "drop or replace that view first";
-            return Err(unsupported(format!("\"{name}\" is read by the view \"{view}\"; {advice}")));
+            return Err(unsupported(format!(
+                "\"{name}\" is read by the view \"{view}\"; {advice}"
+            )));
         }
     }
     Ok(())

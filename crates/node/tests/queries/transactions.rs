@@ -127,21 +127,15 @@ async fn purged() -> Result<()> {
     Ok(())
 }
 
-/// The timeouts rise through the time that a commit takes.
+/// The read before the statement needs no disk, and its commit does.
 async fn hurried() -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
-    let mut were_in_doubt = 0;
-    for timeout_ms in (0..200).step_by(5) {
-        let sql = format!("CREATE TABLE t{timeout_ms} (n INT)");
-        let question =
-            Question { timeout: Duration::from_millis(timeout_ms), ..Question::new(sql) };
-        let Err(error) = cluster.put(question).await else { continue };
-        sleep(Duration::from_secs(1)).await;
-        let exists = cluster.ask(&format!("SELECT n FROM t{timeout_ms}"), None).await.is_ok();
-        ensure!(error.code == Code::InDoubt || !exists, "it took effect after {error}");
-        were_in_doubt += u32::from(exists);
-    }
-    ensure!(were_in_doubt > 0, "no timeout fell within a commit");
+    sleep(Duration::from_secs(5)).await;
+    cluster.machines.iter().for_each(|it| it.slow_disk(Duration::from_secs(3)));
+    let question =
+        Question { timeout: Duration::from_secs(1), ..Question::new("CREATE TABLE t (n INT)") };
+    let outcome = cluster.put(question).await;
+    ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::InDoubt), "{outcome:?}");
     Ok(())
 }
 

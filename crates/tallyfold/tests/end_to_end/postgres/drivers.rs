@@ -99,7 +99,8 @@ fn a_parameter_is_told_a_type_that_holds_what_it_meets() {
 fn a_parameter_keeps_the_type_that_its_driver_has_stated() {
     let cluster = Cluster::start(1);
     let mut client = Client::ready(&cluster);
-    let prepare = "PREPARE p AS SELECT n FROM generate_series(1, 3) n WHERE n = $1; EXECUTE p (1.4)";
+    let prepare =
+        "PREPARE p AS SELECT n FROM generate_series(1, 3) n WHERE n = $1; EXECUTE p (1.4)";
     assert_eq!(client.ask(prepare), "C T N 1 C Z");
     for (sql, oid, value, heard) in [
         ("DATE '2026-01-01' = ANY($1)", 1115_u32, r#"{"2026-01-01 10:00"}"#, "N f C"),

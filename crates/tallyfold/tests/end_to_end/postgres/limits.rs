@@ -30,7 +30,8 @@ async fn no_request_outlasts_its_token() {
         socket
     };
     let mut held = post("/v1/tokens", r#"{"name": "back-door", "rights": ["admin"]}"#, 1);
-    let mut running = post("/v1/query", &json!({"sql": ENDLESS, "timeout_ms": 3_600_000}).to_string(), 0);
+    let mut running =
+        post("/v1/query", &json!({"sql": ENDLESS, "timeout_ms": 3_600_000}).to_string(), 0);
     let [mut cursor, mut portal] = [(); 2].map(|()| Client::secure(&cluster, &token).0);
     let declare = "BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 3); FETCH c";
     assert_eq!(cursor.ask(declare), "C N C T 1 C ZT");
