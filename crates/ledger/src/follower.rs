@@ -25,8 +25,9 @@ use crate::{
     Config, Fences, Outdated,
     cluster::{Cluster, Hello, Introduce},
     feed::{Follow, HOLD, Page, held},
+    rules::Finding,
     sealing::Archive,
-    witness::{AskWorker, given_up, rows_are_ahead},
+    witness::{AskWorker, LossAccepted, given_up, rows_are_ahead},
 };
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -116,6 +117,12 @@ impl Follower {
     /// Returns at once. A node that also keeps a [`crate::Ledger`] starts that first.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
         let cluster = Cluster::open(&config, "worker", host, net).await?;
+        cluster.serve(&cluster, |cluster, _, LossAccepted(eras)| async move {
+            if eras.find(cluster.witness.seen()) == Finding::GivenUp {
+                cluster.stop_as(Outdated::Rows);
+            }
+            Ok(())
+        });
         cluster.serve(&cluster, |cluster, _, AskWorker| async move { Ok(cluster.witness.seen()) });
         cluster.serve(&cluster, |cluster, _, Introduce(replicas)| async move {
             cluster.learn_of(&replicas);

@@ -190,7 +190,8 @@ impl Node {
     /// one, so it stays as it is.
     pub fn dissent_from(&self, leader: NodeId) -> Error {
         let error = Error::unavailable(format!(
-            "the ledger under {leader} has forgotten entries that {} has, or else that node's folder `ledger` is of a history that has ended",
+            "the ledger under {leader} has forgotten entries that {} has: stop all nodes, keep the \
+             folder `ledger` of just one of these two, move all others away, and start them again",
             self.config.me.id
         ));
         if self.dissent.set(error.clone()).is_ok() {

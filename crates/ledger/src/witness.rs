@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{
     cluster::{WITNESS_FOLDER, message},
-    rules::Landmark,
+    rules::{Eras, Landmark},
     storage::frame,
 };
 
@@ -37,6 +37,11 @@ message!(AskReplica => (Landmark, bool), 27, Upkeep);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskWorker;
 message!(AskWorker => Landmark, 28, Upkeep);
+
+/// Shows a worker the ledger's eras just after a loss has been accepted, so that it stops if it must.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LossAccepted(pub Eras);
+message!(LossAccepted => (), 31, Upkeep);
 
 /// What a node must set aside before it goes on, since it has seen entries whose loss was accepted.
 /// Their snapshots, and the ids of their tables and attempts, now mean something else.

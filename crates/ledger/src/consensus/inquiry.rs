@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use futures::{FutureExt, StreamExt, TryFutureExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::join_all, stream::FuturesUnordered};
 use openraft::{ReadPolicy, async_runtime::WatchReceiver};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Layout, NodeId, Result};
@@ -19,7 +19,7 @@ use crate::{
     node::Node,
     rules::{Appeal, Command, Era, Finding, Landmark},
     ticks::Lane,
-    witness::{AskReplica, AskWorker, given_up},
+    witness::{AskReplica, AskWorker, LossAccepted, given_up},
 };
 
 const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
@@ -57,7 +57,15 @@ pub(super) fn serve(node: &Arc<Node>) {
         }
         tracing::warn!("going on without what the ledger has forgotten");
         let next = Era::drawn(node.host.random());
-        appeal(&life, Appeal::AcceptLoss { at: eras.newest(), next }).await
+        // Nobody is answered while workers that know the forgotten entries may still speak for them.
+        let ballot = life.inquired_under.send_replace(None);
+        let accepted = appeal(&life, Appeal::AcceptLoss { at: eras.newest(), next }).await;
+        let state = node.state(Clone::clone);
+        let workers = state.layout.members.values().filter(|member| member.roles.worker);
+        let tell = |id| node.cluster.call(id, LossAccepted(state.eras.clone()), WAIT_FOR_ALL);
+        join_all(workers.map(|worker| tell(worker.id))).await;
+        life.inquired_under.send_modify(|newer| *newer = ballot.max(*newer));
+        accepted
     });
 }
 

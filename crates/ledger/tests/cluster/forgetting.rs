@@ -162,6 +162,7 @@ async fn once_a_loss_is_accepted_its_witnesses_give_way() {
     let (cursor, _) = forget(&mut cluster, false).await;
     has_stopped(cluster.ledger(1)).await;
     cluster.ledger(1).accept_loss().await.unwrap();
+    assert!(cluster.nodes[&3].follower.outdated().is_some(), "it could still answer queries");
     cluster.settle().await;
 
     let witness = cluster.nodes[&3].follower.clone();
