@@ -8,7 +8,7 @@ Every place where a replica removes, cuts or overwrites a file or a record, and 
 | What follows a hole in the log | `consensus/damage.rs` | No replica could fill the hole, and a voter has as good a log, or enough voters lack the rest to show that it was never committed; or an operator's word. It used to be that any other replica existed. |
 | A last frame that is not whole | `storage/frame.rs` | It cannot be read, and so is of no use. If it had been committed, a voter returns by the usual rule, and a witness stops a ledger that lacks it. |
 | Files that cannot be read | `consensus/damage.rs` | Two tries have failed, and enough other voters answer to have all that was committed. |
-| The end of the log, at a leader's word | `storage/log.rs` | Raft's own rule, and never an entry that this replica has applied. |
+| The end of the log, at a leader's word | `storage/log.rs` | Raft's own rule, and never an entry that this replica has seen committed. |
 | The start of the log | `storage/log.rs` | A synced checkpoint covers it. |
 | A damaged `head` and its index | `consensus/life.rs` | The log reaches back to the founding, or else this is a hole, as above. |
 | The whole state, for one that a leader sends | `consensus/transfer.rs` | The new one is synced, and contains this replica's last entry with commands. |

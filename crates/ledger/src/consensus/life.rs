@@ -40,8 +40,8 @@ use crate::{
     Config,
     cluster::ClusterId,
     node::Node,
-    rules::{Command, Era, Health, choose_voters},
-    storage::{Log, Replica, Salvage},
+    rules::{Command, Era, Health, Landmark, choose_voters},
+    storage::{Head, Log, Replica, Salvage},
 };
 
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
@@ -59,6 +59,8 @@ pub(crate) struct Life {
     /// The last ballot under which it has led and made its inquiry.
     pub(super) inquired_under: watch::Sender<Option<Ballot>>,
     pub(super) incarnations: Incarnations,
+    /// An entry of its log that an earlier life has seen committed, and that it may not have applied yet.
+    pub(super) witnessed: Option<(LogId, Landmark)>,
     /// Whether its files have damage that it could not mend.
     pub(super) is_rotten: AtomicBool,
     /// Whether it has said that it waits for its seeds.
@@ -80,6 +82,11 @@ impl Life {
         if let Some(index) = self.log.last_beyond(kept_bytes) {
             let _ = self.raft.trigger().purge_log(index).await;
         }
+    }
+
+    /// The last entry that this replica knows to be committed, and the newest landmark through it.
+    pub(super) fn last_committed(&self, head: &Head) -> Option<(LogId, Landmark)> {
+        head.applied.map(|id| (id, head.state.eras.newest())).max(self.witnessed)
     }
 
     /// Whether its disk answers, and holds what was written.
@@ -178,6 +185,8 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
     };
     let (view, segments, salvage) = node.suspect_index(node.host.io(start_afresh).await)?;
 
+    let seen = node.cluster.witness.seen();
+    let witnessed = salvage.unapplied(seen, &view.head.state.eras).map(|id| (id, seen));
     let incarnations = Incarnations::load(&node.host, folder, node.config.me.id).await;
     let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
     let ((report, written), writing) = (oneshot::channel(), replica.clone());
@@ -205,6 +214,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         era: Era::drawn(node.host.random()),
         inquired_under: watch::Sender::default(),
         incarnations,
+        witnessed,
     });
     let living = node.begin(life.clone(), view);
     life.raft.run();

@@ -87,12 +87,12 @@ pub(super) fn serve(node: &Arc<Node>) {
         }
         life.may_follow()?;
         life.incarnations.check(leader, ends)?;
-        // Each entry of a leader that has all that was committed lies on the same side of the last applied
+        // Each entry of a leader that has all that was committed lies on the same side of a committed
         // one by its id as by its place.
-        if let Some(applied) = node.view()?.head.applied {
+        if let Some((committed, _)) = life.last_committed(&node.view()?.head) {
             let mut ids =
                 request.prev_log_id.iter().chain(request.entries.iter().map(|it| &it.log_id));
-            if ids.any(|id| id.cmp(&applied) != id.index.cmp(&applied.index)) {
+            if ids.any(|id| id.cmp(&committed) != id.index.cmp(&committed.index)) {
                 return Err(node.dissent_from(leader));
             }
         }

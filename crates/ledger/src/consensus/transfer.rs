@@ -123,9 +123,9 @@ pub(super) fn serve(node: &Arc<Node>) {
         incoming.pages = incoming.pages.max(number + 1);
 
         let Some(head) = head else { return Ok(None) };
-        let ours = node.view()?.head.clone();
-        if head.applied > ours.applied
-            && head.state.eras.find(ours.state.eras.newest()) != Finding::Held
+        if let Some((committed, landmark)) = life.last_committed(&node.view()?.head)
+            && head.applied > Some(committed)
+            && head.state.eras.find(landmark) != Finding::Held
         {
             return Err(node.dissent_from(leader));
         }

@@ -30,8 +30,8 @@ impl Era {
 pub(crate) struct Landmark {
     /// How many losses had been accepted by then.
     losses: u32,
-    snapshot: Snapshot,
-    era: Era,
+    pub snapshot: Snapshot,
+    pub era: Era,
 }
 
 impl Landmark {

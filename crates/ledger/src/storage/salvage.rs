@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_model::Result;
@@ -18,7 +18,10 @@ use super::{
     log::{MESSAGE_BYTES, command_bytes},
     segments::parse_name,
 };
-use crate::consensus::{Ballot, LogEntry, LogId};
+use crate::{
+    consensus::{Ballot, LogEntry, LogId},
+    rules::{Command, Eras, Landmark},
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Run {
@@ -121,6 +124,24 @@ impl Salvage {
     /// tail does not count.
     pub fn missing(&self) -> Option<LogId> {
         self.runs[self.hole?].previous
+    }
+
+    /// The id of the entry at a landmark, if the log has it and a state with these eras has yet to apply it.
+    pub fn unapplied(&self, seen: Landmark, eras: &Eras) -> Option<LogId> {
+        let position = |index| self.entries.position(index);
+        let first = position(self.applied.next_index());
+        let ahead =
+            self.entries.kept.range(first..position(seen.snapshot.0.saturating_add(1)).max(first));
+        let id = ahead.clone().next_back()?.log_id;
+        let era_begun = |entry: &LogEntry| {
+            let EntryPayload::Normal(commands) = &entry.payload else { return None };
+            match frame::decode::<Vec<Command>>(&commands.0).ok()?.first()? {
+                Command::Era(era) => Some(*era),
+                _ => None,
+            }
+        };
+        let era = ahead.rev().find_map(era_begun).unwrap_or(eras.newest().era);
+        (id.index == seen.snapshot.0 && era == seen.era).then_some(id)
     }
 
     /// Whether anything lies before the first hole.

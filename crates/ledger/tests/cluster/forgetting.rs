@@ -249,3 +249,34 @@ async fn a_worker_s_rows_testify_when_its_witness_is_as_old_as_the_ledger() {
     soon(cluster.nodes[&0].follower.next(&cursor)).await.unwrap();
     cluster.check([0]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_restarted_keeps_the_last_true_log_too() {
+    let mut cluster = Cluster::new(10, 3, 3, |_| {}).await;
+    cluster.add(3, gateway(3), |_| {}).await;
+    cluster.save(0, 0..5).await;
+    sleep(ms(1000)).await;
+    let old = [0, 1, 2].map(|i| cluster.nodes[&i].machine.image());
+    cluster.save(3, 5..20).await;
+    sleep(ms(2000)).await;
+    (0..4).for_each(|i| cluster.kill(i));
+    for (i, disk) in (0..).zip(old) {
+        cluster.restart_from(i, disk).await;
+    }
+    sleep(ms(1000)).await;
+    cluster.restart(3).await;
+    has_stopped(cluster.ledger(0)).await;
+    sleep(ms(5000)).await;
+
+    (0..4).for_each(|i| cluster.kill(i));
+    let is_ledger = |path: &str| path.starts_with("ledger/");
+    let mut newest = cluster.nodes[&3].machine.image().files;
+    newest.retain(|path, _| is_ledger(path));
+    for i in 0..4 {
+        let mut disk = cluster.nodes[&i].machine.image();
+        disk.files.retain(|path, _| !is_ledger(path));
+        disk.files.append(&mut newest);
+        cluster.restart_from(i, disk).await;
+    }
+    cluster.check(0..4).await;
+}
