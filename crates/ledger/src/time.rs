@@ -70,20 +70,22 @@ async fn keep_anchored(node: Arc<Node>) {
     }
 }
 
-/// Whether the last anchor is old, or most wall clocks have jumped since.
+/// Whether the last anchor is old, or most wall clocks have something new to say.
 async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
-    let has_jumped =
-        |(it, _): (Anchor, _)| clock.has_missed_a_jump(it.steady_micros, it.wall_micros);
+    let is_news = |steady_micros, wall_micros| {
+        clock.has_missed_a_jump(steady_micros, wall_micros)
+            || node.state(|state| state.is_doubt_over(steady_micros, wall_micros))
+    };
     now.steady_micros.saturating_sub(clock.anchored_micros) >= ANCHOR_EVERY_MICROS
-        || clock.has_missed_a_jump(now.steady_micros, node.host.wall_clock_micros())
-            && poll(node).await.is_ok_and(has_jumped)
+        || is_news(now.steady_micros, node.host.wall_clock_micros())
+            && poll(node).await.is_ok_and(|(it, _)| is_news(it.steady_micros, it.wall_micros))
 }
 
 /// The time by this machine alone, if it has an offset. It only tells when to ask the voters.
 fn own_time(node: &Node) -> Option<Time> {
     let clock = node.state(|state| state.clock.clone())?;
     let steady_micros = clock.read(node.config.me.id, &node.host.uptime())?;
-    let retention_micros = steady_micros.saturating_add(clock.correction_micros);
+    let retention_micros = clock.retention_time(steady_micros);
     Some(Time { steady_micros, retention_micros })
 }
 
@@ -162,7 +164,7 @@ fn agree(
         (*voter, uptime.boot.clone(), steady_micros.saturating_sub(uptime.micros))
     });
     let basis = clock.map(|clock| clock.version);
-    let corrected = steady_micros.saturating_add(clock.map_or(0, |clock| clock.correction_micros));
+    let corrected = clock.map_or(steady_micros, |clock| clock.retention_time(steady_micros));
     Some((
         Anchor { basis, steady_micros, wall_micros, offsets: offsets.collect() },
         Time { steady_micros, retention_micros: corrected.min(wall_micros) },

@@ -6,7 +6,8 @@
 //!
 //! Grace periods and erasures only measure spans of this *steady* time. Retention compares it with the
 //! times in rows, and so adds a correction that an operator can set. The first anchor has only wall
-//! clocks to go by, so the ledger itself lowers the correction when there is reason to doubt it.
+//! clocks to go by, so the ledger puts the time of retention back when they fall behind it. It takes
+//! that back only if they return to where they were, and rows bear them out.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -20,7 +21,7 @@ use super::State;
 /// suspended, say, or put back from an image.
 pub(crate) const TOLERANCE_MICROS: i64 = 10_000_000;
 
-/// The time is put back if the wall clocks and all rows are further than this behind it.
+/// The time is put back if the wall clocks are further than this behind it.
 const DOUBT_MICROS: i64 = 3_600_000_000;
 
 /// A record of the time. All times here are microseconds since 1970.
@@ -43,7 +44,9 @@ pub(crate) struct Clock {
     pub anchored_micros: i64,
     /// How far the wall clocks were ahead of it.
     wall_lead_micros: i64,
-    pub correction_micros: i64,
+    correction_micros: i64,
+    /// How far the time of retention has been put back since, because the wall clocks were behind it.
+    doubt_micros: i64,
     offsets: BTreeMap<NodeId, (String, i64)>,
 }
 
@@ -63,7 +66,16 @@ impl Clock {
 
     /// How far the wall clocks were ahead of the time that retention goes by, at the last anchor.
     pub fn gap_micros(&self) -> i64 {
-        self.wall_lead_micros.saturating_sub(self.correction_micros)
+        self.wall_lead_micros.saturating_sub(self.retention_time(0))
+    }
+
+    /// The time that retention goes by at a steady time.
+    pub fn retention_time(&self, steady_micros: i64) -> i64 {
+        self.undoubted_time(steady_micros).saturating_sub(self.doubt_micros)
+    }
+
+    fn undoubted_time(&self, steady_micros: i64) -> i64 {
+        steady_micros.saturating_add(self.correction_micros)
     }
 }
 
@@ -88,21 +100,50 @@ impl State {
         if clock.anchored_micros > steady_micros {
             return;
         }
-        let time = steady_micros.saturating_add(clock.correction_micros);
-        let newest_rows = self.catalog.tables.values().filter_map(|table| self.newest_time(table));
-        let witnessed = newest_rows.fold(wall_micros, i64::max);
-        if basis.is_none() {
-            self.take_over_from_format_3(at, steady_micros);
-        } else if witnessed.saturating_add(DOUBT_MICROS) < time {
-            self.correct_time(at, witnessed.saturating_sub(steady_micros));
+        match basis {
+            None => self.take_over_from_format_3(at, steady_micros),
+            Some(_) => self.weigh_wall_clocks(at, steady_micros, wall_micros),
         }
+    }
+
+    fn weigh_wall_clocks(&mut self, at: Snapshot, steady_micros: i64, wall_micros: i64) {
+        let is_borne_out = self.rows_bear_out(steady_micros);
+        let is_doubt_over = self.is_doubt_over(steady_micros, wall_micros);
+        let clock = Arc::make_mut(self.clock.get_or_insert_default());
+        if is_doubt_over {
+            clock.doubt_micros = 0;
+        } else if wall_micros.saturating_add(DOUBT_MICROS) < clock.retention_time(steady_micros) {
+            clock.doubt_micros = clock.undoubted_time(steady_micros).saturating_sub(wall_micros);
+            if !is_borne_out {
+                self.lower_limits(at);
+            }
+        }
+    }
+
+    /// Whether an anchor with these times would take back the putting back of the time.
+    pub fn is_doubt_over(&self, steady_micros: i64, wall_micros: i64) -> bool {
+        self.clock.as_ref().is_some_and(|clock| {
+            clock.doubt_micros > 0
+                && wall_micros.abs_diff(clock.undoubted_time(steady_micros)) <= DOUBT_MICROS as u64
+                && self.rows_bear_out(steady_micros)
+        })
+    }
+
+    /// Whether some table has a row about as new as the time, had that not been put back.
+    fn rows_bear_out(&self, steady_micros: i64) -> bool {
+        let Some(clock) = &self.clock else { return false };
+        let oldest = clock.undoubted_time(steady_micros).saturating_sub(DOUBT_MICROS);
+        self.catalog.tables.values().any(|table| self.newest_time(table) >= Some(oldest))
     }
 
     /// Only an upgraded ledger has tables that are older than its time. The clocks may be wrong just
     /// now, so retention goes on from what those tables show, and a dropped one is kept another day.
     fn take_over_from_format_3(&mut self, at: Snapshot, steady_micros: i64) {
         let shown = self.catalog.tables.values().filter_map(|table| {
-            Some(self.newest_time(table)?.max(table.floor.due(table.spec.retention?)))
+            let due = table.floor.due(table.spec.retention?);
+            Some(
+                self.newest_time(table)?.clamp(due, due.saturating_add(Floor::LONGEST_STEP_MICROS)),
+            )
         });
         self.correct_time(at, shown.fold(steady_micros, i64::min).saturating_sub(steady_micros));
         let earliest = steady_micros.saturating_add(TimeSpan::MICROS_PER_DAY);
@@ -115,11 +156,18 @@ impl State {
         });
     }
 
-    /// Sets the time that retention goes by. Limits that an earlier time had raised come down.
+    /// Sets the time that retention goes by.
     pub(super) fn correct_time(&mut self, at: Snapshot, correction_micros: i64) {
         let clock = Arc::make_mut(self.clock.get_or_insert_default());
         clock.correction_micros = correction_micros;
-        let time = clock.anchored_micros.saturating_add(correction_micros);
+        clock.doubt_micros = 0;
+        self.lower_limits(at);
+    }
+
+    /// Brings down the limits that a later time had raised.
+    fn lower_limits(&mut self, at: Snapshot) {
+        let Some(clock) = &self.clock else { return };
+        let time = clock.retention_time(clock.anchored_micros);
         self.amend_tables(at, |table| {
             let limit = Floor::at(time, table.spec.retention?).max(table.floor);
             (limit < table.limit).then(|| Table { limit, ..table.clone() })

@@ -177,14 +177,31 @@ async fn the_time_that_erasures_wait_for_follows_no_wall_clock() {
 
 #[tokio::test(start_paused = true)]
 async fn a_time_that_began_under_fast_clocks_is_put_back_with_them() {
+    begin_under_fast_clocks(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_from_those_fast_clocks_does_not_keep_the_time_ahead() {
+    begin_under_fast_clocks(true).await;
+}
+
+async fn begin_under_fast_clocks(has_future_row: bool) {
     let members = Vec::from_iter((0..3).map(|node| member(node, 3)));
     let cluster = Cluster::unfounded(1, members.clone(), |_| ()).await;
     cluster.nodes.values().for_each(|node| node.machine.jump_clock(YEAR));
     soon(cluster.ledger(0).init(members)).await.unwrap();
     soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
-    let story = Story::on(cluster, 20).await;
+    let mut story = Story::on(cluster, 20).await;
+    if has_future_row {
+        story.save(9, 0).await;
+    }
     story.jump_clocks(-YEAR);
     sleep(ms(2000)).await;
+    if has_future_row {
+        let spec = TableSpec { retention: Some(ms(20_000)), ..table("later") };
+        story.take(0, Step::CreateTable(spec)).await.unwrap();
+        story.shard.table = story.cluster.ledger(0).catalog().table("later").unwrap().id;
+    }
     story.save(0, -YEAR / SECOND).await;
     story.jump_clocks(YEAR / 2);
     sleep(ms(16_000)).await;
@@ -201,5 +218,16 @@ async fn clocks_that_were_slow_for_a_while_delay_no_later_expiry() {
     sleep(ms(5000)).await;
     story.jump_clocks(YEAR);
     sleep(ms(7000)).await;
+    assert!(story.listed(0, None).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_time_that_slow_clocks_have_put_back_goes_on_once_a_row_bears_it_out() {
+    let story = Story::new().await;
+    story.jump_clocks(-YEAR);
+    sleep(ms(2000)).await;
+    story.jump_clocks(YEAR);
+    story.save(0, 0).await;
+    sleep(ms(10_000)).await;
     assert!(story.listed(0, None).await.is_empty());
 }
