@@ -198,7 +198,7 @@ impl Token {
     /// only gets its own name back.
     pub fn check_rename(&self, former: &str, name: &str) -> Result<()> {
         let reaches = |name| self.rights.require_table(name).is_ok();
-        if reaches(former) || !reaches(name) || former.starts_with(RESTORING) {
+        if reaches(former) || !reaches(name) || is_being_restored(former) {
             return Ok(());
         }
         let message = format!(
@@ -207,6 +207,14 @@ impl Token {
         );
         Err(Error::new(Code::Forbidden, message))
     }
+}
+
+/// Such a name goes on with the backup's checksum and the table's id.
+fn is_being_restored(name: &str) -> bool {
+    let parts = name.strip_prefix(RESTORING).and_then(|rest| rest.split_once('_'));
+    parts.is_some_and(|(checksum, _)| {
+        checksum.len() >= 8 && checksum.bytes().all(|digit| digit.is_ascii_hexdigit())
+    })
 }
 
 /// The hash of a token's secret.

@@ -14,11 +14,13 @@ const FREE_BYTES: usize = 64 << 10;
 pub struct Allowance {
     charge: Option<OwnedSemaphorePermit>,
     kept_bytes: usize,
+    /// The last part of the budget is only for rows, so that idle sessions cannot stop a `COPY`.
+    reserve_bytes: usize,
 }
 
 impl Allowance {
-    pub fn within(budget: Arc<Semaphore>) -> Self {
-        Self { charge: budget.try_acquire_many_owned(0).ok(), kept_bytes: 0 }
+    pub fn within(budget: Arc<Semaphore>, budget_bytes: usize) -> Self {
+        Self { charge: budget.try_acquire_many_owned(0).ok(), kept_bytes: 0, reserve_bytes: budget_bytes / 2 }
     }
 
     /// The session keeps so much between two messages, and nothing else.
@@ -29,6 +31,15 @@ impl Allowance {
 
     /// It holds so much besides, until the next call. It never waits, since others may hold theirs for ever.
     pub fn work_on(&mut self, bytes: usize) -> Result<()> {
+        self.hold(bytes, self.reserve_bytes)
+    }
+
+    /// The same for the rows of a `COPY`.
+    pub fn work_on_rows(&mut self, bytes: usize) -> Result<()> {
+        self.hold(bytes, 0)
+    }
+
+    fn hold(&mut self, bytes: usize, spared_bytes: usize) -> Result<()> {
         let Some(charge) = &mut self.charge else { return Ok(()) };
         let wanted = (self.kept_bytes + bytes).saturating_sub(FREE_BYTES);
         let held = charge.num_permits();
@@ -36,9 +47,23 @@ impl Allowance {
             drop(charge.split(held - wanted));
             return Ok(());
         }
-        let more = charge.semaphore().clone().try_acquire_many_owned((wanted - held) as u32);
-        let full =
-            |_| Report::error("53200", "this gateway's sessions hold too much memory").fatal();
-        more.map(|more| charge.merge(more)).map_err(full)
+        let budget = charge.semaphore().clone();
+        let has_room = budget.available_permits() >= wanted - held + spared_bytes;
+        let more = has_room.then(|| budget.try_acquire_many_owned((wanted - held) as u32).ok());
+        let full = || Report::error("53200", "this gateway's sessions hold too much memory").fatal();
+        more.flatten().map(|more| charge.merge(more)).ok_or_else(full)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn statements_and_messages_leave_room_for_the_rows_of_a_copy() {
+        let budget = Arc::new(Semaphore::new(8 << 20));
+        let mut sessions = [(); 16].map(|()| Allowance::within(budget.clone(), 8 << 20));
+        assert!(sessions[1..].iter_mut().any(|session| session.keep(1 << 20).is_err()));
+        assert!(sessions[0].work_on_rows(2 << 20).is_ok());
     }
 }

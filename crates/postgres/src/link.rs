@@ -169,8 +169,14 @@ impl Link {
             return Err(Report::violation(format!("a message may have 4 to {most_bytes} bytes")));
         }
         // It is held once as it arrives, and once more when it is decoded.
-        self.allowance.work_on(2 * length)?;
-        self.fill(type_bytes + length).await?;
+        for arrived in (0..length).step_by(FLUSH_BYTES) {
+            let next = length.min(arrived + FLUSH_BYTES);
+            // A short one may be the end of a `COPY`, whose rows are still held.
+            if length > MOST_GREETING_BYTES {
+                self.allowance.work_on(2 * next)?;
+            }
+            self.fill(type_bytes + next).await?;
+        }
         let frame = self.incoming.split_to(type_bytes + length);
         if length > FLUSH_BYTES {
             // The rest would keep all of the large buffer alive.

@@ -86,7 +86,7 @@ impl Server {
         let opening = visitor.stay(timeout(LOGIN, Box::pin(self.open(Link::new(stream)))));
         let Some(Ok(Some((mut link, session, _seat)))) = opening.await else { return };
         visitor.note_known();
-        link.allowance = Allowance::within(self.memory.clone());
+        link.allowance = Allowance::within(self.memory.clone(), self.door.budget_bytes);
         Connection::new(link, session).run(&self.closing).await;
     }
 

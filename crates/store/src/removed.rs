@@ -10,9 +10,9 @@ use std::{
 };
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array},
+    array::{RecordBatchOptions, Array, ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array},
     buffer::BooleanBuffer,
-    compute::{concat, filter, filter_record_batch, not, prep_null_mask_filter},
+    compute::{concat, filter, not, prep_null_mask_filter},
     datatypes::SchemaRef,
     error::ArrowError,
 };
@@ -346,7 +346,15 @@ fn surviving(
             rows.columns().get(column).cloned().unwrap_or_else(nulls)
         });
         let survives = test.apply(columns.collect(), rows.num_rows())?;
-        rows = filter_record_batch(&rows, survives.as_boolean()).map_err(internal)?;
+        let survives = survives.as_boolean();
+        // A column that was added later takes no memory until it is copied.
+        let kept = |column: &ArrayRef| match column.null_count() == column.len() {
+            true => Ok(column.slice(0, survives.true_count())),
+            false => arrow::compute::filter(column, survives),
+        };
+        let columns = rows.columns().iter().map(kept).collect::<Result<_, _>>().map_err(internal)?;
+        let count = RecordBatchOptions::new().with_row_count(Some(survives.true_count()));
+        rows = RecordBatch::try_new_with_options(rows.schema(), columns, &count).map_err(internal)?;
     }
     Ok(rows)
 }

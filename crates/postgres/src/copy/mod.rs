@@ -60,7 +60,7 @@ pub fn incoming<'a>(
         let Some((link, mut reader, failure)) = state else { return Ok(None) };
         let mut is_last = false;
         while !is_last && !reader.has_enough() {
-            let charged = link.allowance.work_on(2 * reader.waiting_bytes());
+            let charged = link.allowance.work_on_rows(2 * reader.waiting_bytes());
             match async { charged }.and_then(|()| link.copy_input()).await {
                 Ok(CopyInput::Data(bytes)) => reader.push(&bytes)?,
                 Ok(CopyInput::Done) => is_last = true,

@@ -3,9 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::Router;
+use futures::TryFutureExt;
 use hyper::{
     Request,
-    body::Incoming,
+    body::{Body, Incoming},
+    header::{CONNECTION, HeaderValue},
     server::conn::http1,
     service::{Service, service_fn},
 };
@@ -20,6 +22,7 @@ use tallyfold_node::Cadence;
 use tokio::{
     io::{AsyncWriteExt, copy, sink},
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
     task::JoinHandle,
     time::timeout,
 };
@@ -30,6 +33,11 @@ const MAX_CONNECTIONS: usize = 8192;
 /// For the next request's headers. Longer than clients keep idle connections, so that they are the
 /// ones to close, and never send into a connection that is closing.
 const IDLE: Duration = Duration::from_secs(120);
+
+/// A connection that has carried a larger body keeps about 128 KiB of buffers for as long as it is open.
+const SMALL_BODY_BYTES: u64 = 16 << 10;
+/// So many of those may stay open. Any other is closed after its response.
+const MOST_LARGE_CONNECTIONS: usize = 512;
 
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// What a connection may buffer, and so the most that a request's headers may take.
@@ -69,6 +77,7 @@ async fn accept(
     connections: &GracefulShutdown,
 ) {
     let lobby = Lobby::new(listener, MAX_CONNECTIONS);
+    let large_places = Arc::new(Semaphore::new(MOST_LARGE_CONNECTIONS));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER_BYTES);
     loop {
@@ -77,10 +86,22 @@ async fn accept(
         let routes = TowerToHyperService::new(router.clone());
         let cadence = SharedCadence::default();
         let sender = visitor.clone();
+        let (large_places, large_place) = (large_places.clone(), Mutex::new(None));
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(sender.clone());
             request.extensions_mut().insert(cadence.clone());
-            routes.call(request)
+            let is_large = request.body().size_hint().upper().is_none_or(|it| it > SMALL_BODY_BYTES);
+            let must_close = is_large && {
+                let mut place = large_place.lock();
+                *place = place.take().or_else(|| large_places.clone().try_acquire_owned().ok());
+                place.is_none()
+            };
+            routes.call(request).map_ok(move |mut response| {
+                if must_close {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                response
+            })
         });
         let (http, tls, watcher) = (http.clone(), tls.clone(), connections.watcher());
         let serving = async move {

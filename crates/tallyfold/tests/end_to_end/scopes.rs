@@ -168,12 +168,12 @@ async fn a_limited_token_learns_no_constant_of_another_clients_query() {
 #[tokio::test]
 async fn a_rename_brings_no_table_within_reach_of_a_token() {
     let cluster = Cluster::secure(1);
-    for table in ["shown", "staged", "secret"] {
+    for table in ["shown", "staged", "restoring_secret"] {
         cluster.ask(&format!("CREATE TABLE {table} (n INT)")).await;
     }
     cluster.token("create ann --rights read --tables shown,staged");
     cluster.ask("ALTER TABLE shown RENAME TO former").await;
-    let rename = Question::new("ALTER TABLE secret RENAME TO shown");
+    let rename = Question::new("ALTER TABLE restoring_secret RENAME TO shown");
     assert_eq!(refusal(cluster.client(0).ask(&rename).await).code, "forbidden");
     cluster.ask("ALTER TABLE staged RENAME TO shown").await;
 }

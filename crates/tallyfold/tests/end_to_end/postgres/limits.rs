@@ -1,7 +1,7 @@
 //! On either port, what a client holds ends with its time, its token or its share of the gateway.
 
 use std::{
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
 };
 
@@ -103,7 +103,7 @@ fn statements_that_never_wait_stop_for_a_cancel() {
 
 #[test]
 fn sessions_share_one_budget_of_memory() {
-    let cluster = Cluster::with_settings(1, &["memory_bytes=536870912"]);
+    let cluster = Cluster::with_settings(1, &["memory_bytes=1073741824"]);
     let message = |kind: &str, body: String| {
         [kind.as_bytes(), &(body.len() as u32 + 4).to_be_bytes(), body.as_bytes()].concat()
     };
@@ -139,4 +139,19 @@ async fn slow_readers_of_a_batch_share_one_budget_of_memory() {
     let body = std::io::read_to_string(slow).unwrap();
     assert!(body.len() > csv.len() && body.ends_with("\r\n0\r\n\r\n"));
     eventually("its room is free again", || fetch().0 == "200");
+}
+
+#[test]
+fn only_so_many_connections_keep_the_buffers_of_a_large_body() {
+    let cluster = Cluster::start(1);
+    let (address, body) = (cluster.node(0).http, " ".repeat(20_000));
+    let mut sockets = Vec::new();
+    let is_closed = (0..513).any(|_| {
+        let socket = sockets.push_mut(TcpStream::connect(address).unwrap());
+        let request = format!("POST /v1/query HTTP/1.1\r\ncontent-length: 20000\r\n\r\n{body}");
+        socket.write_all(request.as_bytes()).unwrap();
+        let lines = BufReader::new(socket).lines().map(Result::unwrap);
+        lines.take_while(|line| !line.is_empty()).any(|line| line == "connection: close")
+    });
+    assert!(is_closed && sockets.len() > 1);
 }
