@@ -20,7 +20,11 @@ pub struct Allowance {
 
 impl Allowance {
     pub fn within(budget: Arc<Semaphore>, budget_bytes: usize) -> Self {
-        Self { charge: budget.try_acquire_many_owned(0).ok(), kept_bytes: 0, reserve_bytes: budget_bytes / 2 }
+        Self {
+            charge: budget.try_acquire_many_owned(0).ok(),
+            kept_bytes: 0,
+            reserve_bytes: budget_bytes / 2,
+        }
     }
 
     /// The session keeps so much between two messages, and nothing else.
@@ -50,7 +54,8 @@ impl Allowance {
         let budget = charge.semaphore().clone();
         let has_room = budget.available_permits() >= wanted - held + spared_bytes;
         let more = has_room.then(|| budget.try_acquire_many_owned((wanted - held) as u32).ok());
-        let full = || Report::error("53200", "this gateway's sessions hold too much memory").fatal();
+        let full =
+            || Report::error("53200", "this gateway's sessions hold too much memory").fatal();
         more.flatten().map(|more| charge.merge(more)).ok_or_else(full)
     }
 }

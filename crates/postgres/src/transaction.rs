@@ -90,12 +90,12 @@ impl Transaction {
         }
     }
 
-    /// About the memory of its texts and savepoints.
+    /// About the memory of its texts, savepoints and cursors.
     pub fn bytes(&self) -> usize {
         let saved = self.savepoints.iter().map(|savepoint| savepoint.bytes);
         let texts =
             self.cursors.keys().chain(self.last_write.iter().map(|it| &it.sql)).map(String::len);
-        saved.chain(texts).sum()
+        saved.chain(texts).chain(self.cursors.values().map(Cursor::bytes)).sum()
     }
 
     /// Whether it was opened by `BEGIN`.

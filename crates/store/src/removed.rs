@@ -10,7 +10,9 @@ use std::{
 };
 
 use arrow::{
-    array::{RecordBatchOptions, Array, ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array},
+    array::{
+        Array, ArrayRef, AsArray, BooleanArray, RecordBatch, RecordBatchOptions, new_null_array,
+    },
     buffer::BooleanBuffer,
     compute::{concat, filter, not, prep_null_mask_filter},
     datatypes::SchemaRef,
@@ -352,9 +354,11 @@ fn surviving(
             true => Ok(column.slice(0, survives.true_count())),
             false => arrow::compute::filter(column, survives),
         };
-        let columns = rows.columns().iter().map(kept).collect::<Result<_, _>>().map_err(internal)?;
+        let columns =
+            rows.columns().iter().map(kept).collect::<Result<_, _>>().map_err(internal)?;
         let count = RecordBatchOptions::new().with_row_count(Some(survives.true_count()));
-        rows = RecordBatch::try_new_with_options(rows.schema(), columns, &count).map_err(internal)?;
+        rows =
+            RecordBatch::try_new_with_options(rows.schema(), columns, &count).map_err(internal)?;
     }
     Ok(rows)
 }

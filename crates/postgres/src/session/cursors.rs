@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_model::{Code, Error};
-use tallyfold_sql::{OutputColumn, token_places};
+use tallyfold_sql::{OutputColumn, batch_bytes, token_places};
 use tokio::sync::Mutex;
 
 use super::{Session, is_query};
@@ -32,6 +32,8 @@ pub struct Cursor {
 struct Unread {
     /// What the last `FETCH` has left of a batch.
     leftover: Option<RecordBatch>,
+    /// The size of all of that batch, which any part of it keeps in memory.
+    batch_bytes: usize,
     batches: stream::Fuse<Batches>,
     /// After a rollback to a savepoint, a cursor that has failed must not seem to have ended.
     has_failed: bool,
@@ -47,6 +49,7 @@ impl Unread {
             let next = self.batches.try_next().await;
             self.has_failed = next.is_err();
             self.leftover = next?;
+            self.batch_bytes = self.leftover.as_ref().map_or(0, batch_bytes);
         }
         let Some(batch) = self.leftover.take() else { return Ok(None) };
         let taken = most.min(batch.num_rows());
@@ -57,6 +60,11 @@ impl Unread {
 }
 
 impl Cursor {
+    /// The memory of the rows that it has in hand.
+    pub fn bytes(&self) -> usize {
+        self.unread.try_lock().map_or(0, |unread| unread.batch_bytes)
+    }
+
     fn next_rows(&self, count: usize) -> Batches {
         let step = |(unread, wanted): (Arc<Mutex<Unread>>, usize)| async move {
             if wanted == 0 {
@@ -119,7 +127,12 @@ impl Session {
         let statements_before = self.transaction.statements_run;
         let asked = self.ask(link, query, query).await;
         let (answer, notice) = asked.map_err(|report| report.after(&sql[..start]))?;
-        let unread = Unread { leftover: None, batches: answer.rows.fuse(), has_failed: false };
+        let unread = Unread {
+            leftover: None,
+            batch_bytes: 0,
+            batches: answer.rows.fuse(),
+            has_failed: false,
+        };
         let cursor =
             Cursor { statements_before, columns: answer.columns, unread: Arc::new(unread.into()) };
         self.transaction.cursors.insert(name.into(), cursor);

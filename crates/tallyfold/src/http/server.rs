@@ -90,7 +90,8 @@ async fn accept(
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(sender.clone());
             request.extensions_mut().insert(cadence.clone());
-            let is_large = request.body().size_hint().upper().is_none_or(|it| it > SMALL_BODY_BYTES);
+            let is_large =
+                request.body().size_hint().upper().is_none_or(|it| it > SMALL_BODY_BYTES);
             let must_close = is_large && {
                 let mut place = large_place.lock();
                 *place = place.take().or_else(|| large_places.clone().try_acquire_owned().ok());
