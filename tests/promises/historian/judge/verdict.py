@@ -1,8 +1,6 @@
 """The tally of observations for each promise, under its number in docs/promises.md."""
 import collections
 
-from .known import known_case
-
 PROMISES = {
     1: "confirmed data is never lost", 2: "a later query has every confirmed write", 3: "a batch counts exactly once",
     4: "a replay is a duplicate of the same snapshot", 5: "other rows under an identity are refused", 6: "refusals have a reason and save nothing",
@@ -63,8 +61,7 @@ class Verdict:
         print(f"\n{seconds}{faults.total()} faults, {sum(map(is_confirmed_write, requests))} writes confirmed, {self.notes['answers recomputed']} answers judged")
         unjudged = [f"P{number}" for number in PROMISES if not self.judged[number]]
         if self.breaks:
-            cases = [known_case(why, breaks[0][2]) for why, _, breaks in self.kinds()]
-            print("BROKEN:", *(f"P{number}" for number in sorted(broken)), f"(kinds of break: {len(cases)}; without a case so far: {cases.count(None)})")
+            print("BROKEN:", *(f"P{number}" for number in sorted(broken)), f"(kinds of break: {len(list(self.kinds()))})")
         else:
             print(f"nothing broke; not judged: {' '.join(unjudged)}" if unjudged else "holds")
 
@@ -77,8 +74,6 @@ class Verdict:
             print(f"    {len(breaks)} times, first at {event['start'] - self.events[0]['start']:.1f} s, {when}; events {' '.join(str(other['id']) for _, other, _ in breaks[:8])}")
             for line in filter(None, (event.get("sql"), event.get("message"), detail)):
                 print(f"    {' '.join(str(line).split())[:400]}")
-            if case := known_case(why, detail):
-                print(f"    probably the bug of cases/{case}.py")
             print(f"    evidence: {command} --show {event['id']}")
 
 
