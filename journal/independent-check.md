@@ -378,3 +378,85 @@ The check was wrong three times. It misread a backup's manifest, it took partial
 - Its audit of replicas asks only that they agree, where a table has removals. For every other table it still demands the ledger's count of rows.
 - The test of a producer's home allows ten replies before the worker is named, since a reply waits only 50 ms for a URL. It still fails if the worker is never named.
 - The refusals that were deleted are of statements that now work. A token that may only write can now read the catalog, on purpose, and is still refused every table.
+
+## The twelfth check
+
+On 2 January 2027, while the bugs of `516628f` were being mended, an independent check ran [the history check](../tests/promises/history.py) against [the list of promises](../docs/promises.md), on fresh seeds.
+That list was held against the README and the guarantees of `516628f`. It has all that they promise of data and answers, and leaves out their figures of speed.
+
+There were 25 runs of nine processes, 14 of them with every fault and request: 508 faults, 127,344 confirmed writes and 216,492 recomputed answers. The machine had up to four times more work than cores.
+The faults were kills, pauses, cuts, lost packets, power losses, wrong clocks, nodes that come and go, and disks that were empty, old, damaged, full or failing. At the end a partition was destroyed and given up, and two voters forgot together (*amnesia*).
+An *upgrade* ran `516628f` under load and faults for about 40 s, killed all nodes, started the new binary on their folders with more kills, and went on with other faults. Its script is not kept.
+
+| commit | seed | kind | voters | faults | writes | answers | breaks, by the numbers below |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `9f74103` | 400988 | all | 3 | 29 | 6,903 | 11,852 | bugs of `516628f` that were not yet mended |
+| `9f74103` | 48060 | all | 3 | 29 | 6,490 | 11,746 | the same, and a mistake of the judge |
+| `9f74103` | 321586 | all | 3 | 29 | 7,293 | 12,626 | the same, and that mistake |
+| `9f74103` | 399015 | upgrade | 6 | 21 | 4,555 | 8,099 | the same, and that mistake |
+| `4bf7955` | 369584 | upgrade | 3 | 18 | 4,242 | 7,446 | none |
+| `4bf7955` | 376076 | all | 3 | 29 | 6,186 | 9,286 | none |
+| `4bf7955` | 183955 | all | 6 | 29 | 7,966 | 14,009 | none |
+| `4bf7955` | 407900 | rot | 3 | 5 | 3,653 | 6,796 | none |
+| `4bf7955` | 861479 | all | 6 | 30 | 6,790 | 11,572 | none |
+| `4bf7955` | 892599 | all | 6 | 30 | 6,959 | 12,463 | none |
+| `4bf7955` | 403802 | amnesia | 3 | 4 | 896 | 1,687 | none, but the check took the documented stop of nodes for an exit; see 7 |
+| `4bf7955` | 869763 | upgrade | 6 | 16 | 4,134 | 7,067 | **6**; and P27 before the upgrade |
+| `c0e5b52` | 870500 | all | 3 | 30 | 8,187 | 13,599 | none |
+| `c0e5b52` | 798159 | all | 6 | 30 | 7,836 | 13,419 | **5** |
+| `c0e5b52` | 839896 | amnesia | 3 | 3 | 551 | 1,051 | none |
+| `c0e5b52` | 945752 | amnesia | 6 | 3 | 458 | 967 | none |
+| `c0e5b52` | 478694 | amnesia | 6 | 2 | 434 | 801 | **5** |
+| `c0e5b52` | 163904 | all | 3 | 30 | 7,474 | 12,563 | none |
+| `c0e5b52` | 293733 | all | 6 | 30 | 8,116 | 12,784 | none |
+| `c0e5b52` | 373382 | amnesia | 6 | 2 | 308 | 661 | none |
+| `c0e5b52` | 325872 | amnesia | 6 | 2 | 318 | 650 | **5** |
+| `c0e5b52` | 3679 | all | 6 | 30 | 7,651 | 13,285 | none |
+| `c0e5b52` | 204178 | all | 3 | 30 | 7,493 | 10,953 | **4** |
+| `eea13c8` | 577267 | upgrade | 6 | 17 | 4,198 | 7,211 | P27, before the upgrade |
+| `eea13c8` | 865569 | all | 6 | 30 | 8,253 | 13,899 | none |
+
+All 43 errors that were planted in the record of seed 293733 were caught.
+
+### What was found
+
+No answer was wrong from `4bf7955` on. The first three bugs were found by scripts aimed at the ledger's new time, and the others by the history check.
+
+1. **An upgrade under fast clocks emptied tables with a retention**, which `516628f` kept. It is [mended](bugs/ledger/founded-under-fast-clocks.md), and was seen to hold.
+2. **A cluster that was founded under fast clocks lost batches at their next jump**, and its first tables refused today's rows. That is mended too, and was seen to hold.
+3. **That fix failed if any table had a row from the future**, and a few seconds of slow clocks delayed retention for good. Both have cases, and a second fix.
+4. **Disks that failed for five seconds cost the past.** The leader gave up retracted batches whose files were only set aside, and `as_of` got a 410 for good. `516628f` did not. The case is `ledger/failing-disks-cost-the-past`.
+5. **After `accept-loss`, tables that had had an erasure stayed out of reach.** It has [a fix](bugs/ledger/accept-loss-after-erasure.md).
+6. **Once, six voters were stuck after two had forgotten**, and `accept-loss` failed. A voter with every confirmed entry came to lead, and the four others would not follow it. Nothing was answered wrongly. It was not seen again.
+7. The cluster called itself healthy just after `accept-loss`, before four workers stopped. Those are now stopped first.
+
+Retention stays late until an operator sets the time, if a cluster is founded under slow clocks. And once a batch has expired, a longer retention still refuses older ones. Both are documented, and both fall short of P33 and P9 as they are listed.
+These held: replays of expired, retracted and truncated batches after a longer retention; `CREATE` and `ALTER` under fast clocks; two voters that return empty and 400 days ahead; and `set-time` to the years 1 and 9999.
+
+The judge was wrong once. To settle whether a `DELETE` had reached a batch that raced with it, it also counted the rows of that batch's second life, after a give-up. It now counts only the life in question, and demands what it did before.
+The check gained two things: the fault `rot`, which flips bits in segments and manifests on all replicas at once, and an operator who accepts the loss after *amnesia*, after which every table is read back.
+With every manifest of nine nodes damaged at once, the cluster took 74 s to become healthy; `rot` now damages twenty.
+
+### Changes to our own tests
+
+Every changed line of an existing test was read, up to `dadd460`. The cases and the judge's demands are unchanged.
+
+Four changes were looser at first, and were made as strict again:
+
+- All stories of the store had come to run without parity, which no node does. They now run with it too, but for two that need damage which it would mend.
+- The scrubber's story flipped 200 bits in place of 20. It now does both.
+- The story of a leader that is cut off allowed three or six stray copies. It demands three again, and first lets a survey end.
+- The test of a transaction that sees its own changes had lost a step. It has that again, and now expects 40001 where the commit would drop a batch that it never saw.
+
+One is looser, as the price of a fix. The budgets of bytes in `density.rs` and in the store's stories leave parity out, and bound it apart. With parity, two would be passed, by 0.6% and 1.2%.
+
+These are as strict as before:
+
+- The ledger's tests count elections by the term of every replica, since anchors of time now add entries too.
+- The fading table of the simulation follows the table's limit, which is what the floor was.
+- A pause in a test waits until every thread has stopped.
+- The fault run allows `in_doubt` only for a `DELETE`, and only where it allowed a 503. It takes `rows_at_most` only where rows may have been deleted, with the same number.
+- The fuzzer lets a `DELETE` say through which snapshot it counted, and demands that this lies between the last one acknowledged and its own.
+- The tests of lost manifests, of give-ups, of tombstones, of plain views and of retiring an unknown node asserted the bugs themselves, and now assert the mended behaviour.
+- The Kafka test under faults compares the tables with the topic, and no longer with what the producer sent. That is the same where the topic repeats nothing.
+  But its producer is idempotent, so the [74 doubled rows](bugs/tests/kafka-judged-by-the-producer.md) that led to the change are not explained by it.
