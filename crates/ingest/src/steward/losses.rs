@@ -102,9 +102,11 @@ impl Steward {
         if self.ledger.removals(table.id).state().is_none() {
             return Ok(());
         }
-        let Lost { loss, .. } = self.lost_in(&table, shard.partition).await?;
+        let Lost { loss, files_set_aside, .. } = self.lost_in(&table, shard.partition).await?;
         // Without the manifests of tombstones, it is only an estimate which batches had been removed.
-        if loss.amount(table.floor).batches > 0
+        // A file that is set aside may yet be read again, and a look back needs its batches.
+        if files_set_aside == 0
+            && loss.amount(table.floor).batches > 0
             && loss.counted_amount(table.floor).batches == 0
             && loss.tombstone_spans.is_empty()
         {

@@ -23,6 +23,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("an_epoch_that_has_lost_only_its_manifest", || lost_manifest().boxed_local()),
     ("a_query_that_waited_names_what_was_given_up", || waiting_query().boxed_local()),
     ("retracted_batches_stay_retracted_when_they_are_given_up", || retracted().boxed_local()),
+    ("disks_that_fail_for_a_while_cost_no_retracted_batch", || failing_disks().boxed_local()),
 ];
 
 /// So many nodes that the replicas of one partition are no gateways.
@@ -266,5 +267,25 @@ async fn retracted() -> Result<()> {
     let partial = Question { on_unreachable: OnUnreachable::Partial, ..Question::new(SUMS) };
     let missing = scene.cluster.gateway(0).ask(partial).await?.missing;
     ensure!(missing.len() == 1 && missing[0].batches == held as u64);
+    Ok(())
+}
+
+async fn failing_disks() -> Result<()> {
+    let scene = Scene::start().await?;
+    scene.save(0..24).await?;
+    let ledger = &scene.cluster.ledger;
+    let before = ledger.newest().await?;
+    let removals = ledger.removals(ledger.catalog().table("t")?.id);
+    for seq in 0..24 {
+        removals.retract(&BatchId { producer: "p".into(), seq }).await?;
+    }
+    let disks = || scene.replicas.iter().map(|node| &scene.cluster.machines[node.0 as usize]);
+    disks().for_each(|disk| disk.fail_reads(Some("shards")));
+    let look_back = async || scene.cluster.ask("SELECT sum(n) FROM t WHERE n % 2 < 2", Some(before)).await;
+    ensure!(look_back().await.is_err());
+    sleep(Duration::from_secs(20)).await;
+    disks().for_each(|disk| disk.fail_reads(None));
+    sleep(Duration::from_secs(70)).await;
+    ensure!(json!(look_back().await?.rows) == json!([[(0..24).sum::<u64>()]]));
     Ok(())
 }
