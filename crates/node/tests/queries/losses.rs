@@ -281,7 +281,8 @@ async fn failing_disks() -> Result<()> {
     }
     let disks = || scene.replicas.iter().map(|node| &scene.cluster.machines[node.0 as usize]);
     disks().for_each(|disk| disk.fail_reads(Some("shards")));
-    let look_back = async || scene.cluster.ask("SELECT sum(n) FROM t WHERE n % 2 < 2", Some(before)).await;
+    let look_back =
+        async || scene.cluster.ask("SELECT sum(n) FROM t WHERE n % 2 < 2", Some(before)).await;
     ensure!(look_back().await.is_err());
     sleep(Duration::from_secs(20)).await;
     disks().for_each(|disk| disk.fail_reads(None));
