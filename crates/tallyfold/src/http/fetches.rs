@@ -3,7 +3,7 @@
 //! The size of a batch is known only once it is decoded. So only a few are decoded at once, and each then
 //! counts against the budget until its client has read it. Its reply is written a slice at a time.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use arrow::{
     array::RecordBatch, datatypes::DataType, error::ArrowError, ipc::writer::StreamWriter,
@@ -23,6 +23,8 @@ use tokio::{
 const MEMORY_FOR_A_TURN_BYTES: usize = 512 << 20;
 /// Long enough for clients that read at an ordinary pace to make room.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A fetch that takes longer may be waiting for a partition that is out of reach, and lets others by.
+const LONGEST_TURN: Duration = Duration::from_millis(500);
 const SLICE_BYTES: usize = 256 << 10;
 /// A connection may buffer as much anyway.
 const FREE_KIB: usize = 64;
@@ -50,10 +52,18 @@ impl Fetches {
         &self,
         fetching: impl Future<Output = Result<RecordBatch>>,
     ) -> Result<Fetched> {
-        let _turn = self.turns.acquire().await;
-        let rows = fetching.await?;
+        let turn = self.turns.acquire().await;
+        let mut fetching = pin!(fetching);
+        let (rows, patience) = match timeout(LONGEST_TURN, &mut fetching).await {
+            Ok(rows) => (rows?, PATIENCE),
+            // Without a turn, it must not wait while it holds rows.
+            Err(_) => {
+                drop(turn);
+                (fetching.await?, Duration::ZERO)
+            }
+        };
         let kib = (batch_bytes(&rows) >> 10).saturating_sub(FREE_KIB).min(self.budget_kib);
-        let charge = timeout(PATIENCE, self.budget.clone().acquire_many_owned(kib as u32)).await;
+        let charge = timeout(patience, self.budget.clone().acquire_many_owned(kib as u32)).await;
         let full = || Error::new(Code::Overloaded, "this gateway is sending too many batches");
         let charge = charge.ok().and_then(Result::ok).ok_or_else(full)?;
         Ok(Fetched { rows, _charge: charge })
