@@ -1,9 +1,11 @@
 # saving/replaces-not-utf8
 
-**Open.** Found by an independent check of the fix for txn/statement-not-utf8. No fix has been tried yet.
+**Showed.** `?replaces=M%FCller/1` removes the batch of a producer whose name has U+FFFD in the place of that byte. Found by an independent check of the fix for txn/statement-not-utf8.
 
-**Showed.** `?replaces=M%FCller/1` removes the batch of a producer whose name has U+FFFD in the place of that byte.
+**Cause.** The parameters of a URL were decoded with replacement characters, while its path was checked.
 
-**Cause.** The parameters of a URL are decoded with replacement characters, while its path is checked.
+**Fix.** Any request whose parameters are not UTF-8 once they were decoded gets a 400.
 
-**Test.** The case of this name.
+**Test.** `bad_input::a_parameter_that_is_not_utf8_names_no_other_batch`, end to end.
+
+**Cost.** None.

@@ -134,6 +134,10 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
                     Failure::new(Code::BadRequest, format!("{method} {route} takes no parameters"));
                 return body::decline(request, why).await.into_response();
             }
+            Ok(_) if !uri.query().is_none_or(is_utf8_once_decoded) => {
+                let why = Failure::new(Code::BadRequest, "the URL's parameters are not UTF-8");
+                return body::decline(request, why).await.into_response();
+            }
             Ok(rights) => request.extensions_mut().insert(rights),
             Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
         };
@@ -160,6 +164,19 @@ fn has_unknown_parameters(method: &Method, route: &str, query: Option<&str>) -> 
             | ("PUT", "/v1/restore/batch" | "/v1/tables/{table}/offsets/{producer}")
     );
     route.starts_with("/v1/") && !takes_some && query.is_some_and(|query| !query.is_empty())
+}
+
+/// The parser of parameters puts U+FFFD in the place of other bytes, which would make two names one.
+fn is_utf8_once_decoded(query: &str) -> bool {
+    let mut parts = query.as_bytes().split(|&byte| byte == b'%');
+    let mut decoded = parts.next().unwrap_or_default().to_vec();
+    for part in parts {
+        match part.get(..2).and_then(|digits| hex::decode(digits).ok()) {
+            Some(byte) => decoded.extend(byte.iter().chain(&part[2..])),
+            None => decoded.extend(b"%".iter().chain(part)),
+        }
+    }
+    std::str::from_utf8(&decoded).is_ok()
 }
 
 /// `otherwise` says what it means if the time runs out.

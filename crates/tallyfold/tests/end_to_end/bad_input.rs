@@ -50,6 +50,22 @@ async fn bad_batches_save_nothing() {
 }
 
 #[tokio::test]
+async fn a_parameter_that_is_not_utf8_names_no_other_batch() {
+    let cluster = with_table().await;
+    let put = |target: &str, id: u8| {
+        let head = "content-type: text/csv\r\ncontent-length: 5";
+        let request =
+            format!("PUT /v1/tables/t/batches/{target} HTTP/1.1\r\n{head}\r\n\r\nid\n{id}\n");
+        raw(cluster.node(0).http, &request, false).0
+    };
+    assert_eq!(put("M%EF%BF%BDller/1", 1) / 100, 2);
+    assert_eq!(put("p/1?replaces=M%FCller/1", 2), 400);
+    assert_eq!(cluster.rows("SELECT id FROM t").await, json!([[1]]));
+    assert_eq!(put("p/1?replaces=M%ef%BF%BDller/1", 2) / 100, 2);
+    assert_eq!(cluster.rows("SELECT id FROM t").await, json!([[2]]));
+}
+
+#[tokio::test]
 async fn bad_questions_are_refused_by_name() {
     let cluster = with_table().await;
     cluster.put(0, 0, "id,amount\n0,9223372036854775807\n").await.unwrap();
