@@ -222,19 +222,27 @@ impl Saved {
         !self.files.contains_key(source) && self.files.iter().any(is_suspect)
     }
 
-    /// The files that a new one may be under another name, since they have its first row. Each comes
-    /// with its first batch, unless that has expired.
+    /// The files that a new one may be under another name, since they have its first row, or began as
+    /// half of it. Each comes with its first batch, unless that has expired or is still the half.
     pub fn namesakes(&self, source: &Source, first_row: &[u8]) -> Vec<(&Source, Option<&Span>)> {
         if self.files.contains_key(source) {
             return Vec::new();
         }
-        let others = self.files.iter().filter(|&(other, record)| {
-            (record.counts() || record.spans.is_empty())
-                && [Source::hashing, Source::of_open_line]
-                    .iter()
-                    .any(|named| named(&other.label, first_row) == *other)
+        let others = self.files.iter().filter(|(_, it)| it.counts() || it.spans.is_empty());
+        let namesakes = others.filter_map(|(other, record)| {
+            let first = record.spans.get(&0);
+            let namings = [Source::hashing, Source::of_open_line];
+            if namings.iter().any(|named| named(&other.label, first_row) == *other) {
+                return Some((other, first));
+            }
+            // Half a line is a batch of its own, so few files need to be tried.
+            let has_lone_row = first.map_or(record.cuts.contains(&1), |it| it.end <= 1);
+            let mut halves = (1..first_row.len()).take(LONGEST_HALF_LINE);
+            let is_half = |end| Source::of_open_line(&other.label, &first_row[..end]) == *other;
+            let grown = first.filter(|it| it.batch != other.batch(0));
+            (has_lone_row && halves.any(is_half)).then_some((other, grown))
         });
-        others.map(|(other, record)| (other, record.spans.get(&0))).collect()
+        namesakes.collect()
     }
 }
 

@@ -139,7 +139,8 @@ impl Loader {
         Ok(Some(source))
     }
 
-    /// One of some files whose first batch this one begins with, or may, as that batch has expired.
+    /// One of some files whose first batch this one begins with, or may, as that batch is not
+    /// there to compare, or has more rows than this file.
     fn first_alike<'a>(
         &self,
         input: &Input,
@@ -155,9 +156,11 @@ impl Loader {
         let pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), record);
         let pieces = pieces.map_while(Result::ok).map(|(piece, _)| piece);
         let pieces = pieces.take_while(|piece| piece.rows.start < MOST_ROWS as u64);
+        let pieces = pieces.take_while(|piece| !piece.ends_in_open_line());
         let checked = Vec::from_iter(pieces.map_while(|piece| piece.read(spec).ok()));
         let rows = concat_batches(&spec.arrow_schema(), &checked)?;
-        let is_alike = |first: Option<&Span>| first.is_none_or(|it| it.length_in(&rows).is_some());
-        Ok(files.iter().find(|(_, first)| is_alike(*first)).map(|(source, _)| *source))
+        let is_alike =
+            |it: &Span| (rows.num_rows() as u64) < it.end || it.length_in(&rows).is_some();
+        Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
     }
 }

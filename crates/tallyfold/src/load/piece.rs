@@ -76,6 +76,11 @@ impl Batch {
 }
 
 impl Piece {
+    /// Whether its last line lacks its line break, and so may be half of one.
+    pub fn ends_in_open_line(&self) -> bool {
+        self.format == Format::Csv && !self.body.ends_with(b"\n")
+    }
+
     pub fn check(self, table: &TableSpec) -> Result<Batch> {
         let values = self.read(table)?;
         let place = format!("{}s {} to {}", self.unit(), self.places.start, self.places.end - 1);

@@ -184,3 +184,28 @@ async fn rows_are_not_taken_for_a_header() {
         says(load(&cluster, "a", file.as_bytes(), &[]).unwrap(), "no rows");
     }
 }
+
+#[tokio::test]
+async fn a_shorter_copy_is_not_taken_for_a_new_file() {
+    let cluster = Cluster::start(1);
+    let whole = csv(0..10);
+    load(&cluster, "a.csv", whole.as_bytes(), &[]).unwrap();
+    for copy in [&csv(0..9), whole.strip_suffix("x\n").unwrap()] {
+        says(load(&cluster, "a.bak", copy.as_bytes(), &[]).unwrap_err(), "--as a.csv");
+    }
+    holds_once_each(&cluster, 10).await;
+    says(load(&cluster, "a.bak", csv(0..9).as_bytes(), &["--as", "b"]).unwrap(), "9 rows added");
+}
+
+#[tokio::test]
+async fn a_file_that_began_as_half_a_line_is_known_under_another_name() {
+    let cluster = Cluster::start(1);
+    let whole = b"n\n1000\n1001\n";
+    for written in [&whole[..4], whole] {
+        load(&cluster, "a.csv", written, &[]).unwrap();
+        says(load(&cluster, "a.csv.1", whole, &[]).unwrap_err(), "--as a.csv");
+    }
+    load(&cluster, "a.csv.1", whole, &["--as", "a.csv"]).unwrap();
+    load(&cluster, "b.csv", b"n\n1002\n", &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[1000], [1001], [1002]]));
+}
