@@ -135,3 +135,27 @@ fn quoted(text: &str) -> String {
 fn bug(error: ArrowError) -> Error {
     Error::new(Code::Internal, error.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use arrow::datatypes::Schema;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn fetches_that_wait_for_their_partition_let_another_by() {
+        let fetches = Fetches::within(MEMORY_FOR_A_TURN_BYTES);
+        let turns = fetches.turns.available_permits();
+        let waiting = join_all((0..turns).map(|_| fetches.hold(pending())));
+        let rows = RecordBatch::new_empty(Arc::new(Schema::empty()));
+        let sound = timeout(Duration::from_secs(10), fetches.hold(ready(Ok(rows))));
+        tokio::select! {
+            biased;
+            _ = waiting => unreachable!("their partition never answers"),
+            fetched = sound => assert!(fetched.expect("it gets a turn").is_ok()),
+        }
+    }
+}
