@@ -38,6 +38,7 @@ pub struct Expression {
     pub(super) buckets: Option<Buckets>,
     /// The same function, if it can be computed from parts.
     pub(super) composite: Option<Arc<Composite>>,
+    shared_bytes: Option<Arc<dyn Fn() -> usize + Send + Sync>>,
 }
 
 impl fmt::Debug for Expression {
@@ -61,6 +62,7 @@ impl Expression {
             is_volatile: false,
             buckets: None,
             composite: None,
+            shared_bytes: None,
         }
     }
 
@@ -85,6 +87,7 @@ impl Expression {
             is_volatile: false,
             buckets: None,
             composite: None,
+            shared_bytes: None,
         }
     }
 
@@ -119,6 +122,17 @@ impl Expression {
     pub fn constant_within(self, buckets: Buckets) -> Self {
         assert!(self.columns.len() == 1 && !self.is_volatile, "{self:?} cannot have buckets");
         Self { buckets: Some(buckets), ..self }
+    }
+
+    /// The same expression, which writes out for each row values that no column of the table has.
+    /// `most_bytes` says how long they may be together.
+    pub fn repeating(self, most_bytes: impl Fn() -> usize + Send + Sync + 'static) -> Self {
+        Self { shared_bytes: Some(Arc::new(most_bytes)), ..self }
+    }
+
+    /// The most that it [repeats](Self::repeating) for one row. Slices are sized by this.
+    pub fn shared_bytes(&self) -> usize {
+        self.shared_bytes.as_ref().map_or(0, |most_bytes| most_bytes())
     }
 
     /// The positions of the columns that it reads.

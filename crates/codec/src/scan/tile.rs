@@ -17,6 +17,8 @@ use crate::{
 
 /// What it costs to open a tile or to take a slice of it, whatever their size.
 const WORK_PER_VISIT: usize = 4096;
+/// A condition writes out at most so much of what a slice's rows share, unless that is a single row.
+const SHARED_BYTES_A_SLICE: usize = 32 << 20;
 
 /// The rows of a tile whose series and ticks have passed a scan's conditions.
 pub struct Tile {
@@ -250,6 +252,9 @@ impl Tile {
             Some(runs) => runs,
             None => Runs::of(&self.reader, self.series.as_deref(), self.ticks.as_deref())?,
         };
+        let shared = self.conditions.iter().map(|condition| condition.test.shared_bytes());
+        let fitting = shared.filter_map(|bytes| SHARED_BYTES_A_SLICE.checked_div(bytes));
+        let most_rows = fitting.fold(most_rows, usize::min);
         let most_rows = most_rows.min(self.reader.block.most_slice_rows).max(1);
         let runs = self.runs.insert(left).take_front(most_rows);
         Slice::new(self.reader.clone(), runs, &self.conditions)

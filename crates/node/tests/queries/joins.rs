@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_large_table_is_aggregated_before_it_moves", || aggregated_first().boxed_local()),
     ("a_partial_answer_says_what_both_sides_lack", || a_partial_answer().boxed_local()),
     ("restarted_workers_fetch_the_side_again", || restarts().boxed_local()),
+    ("a_long_joined_text_is_computed_with", || a_long_text().boxed_local()),
 ];
 
 const WHOLE: Setup =
@@ -250,4 +251,30 @@ async fn restarts() -> Result<()> {
     ensure!(streamed as u64 == METERS * HOURS, "{streamed} rows");
     utility.read_all(HOURS).await?;
     utility.compare().await.map(drop)
+}
+
+/// Written out for all the rows of one batch, the text would take 150 MB.
+async fn a_long_text() -> Result<()> {
+    const ALONE: Setup = Setup { name: "alone", nodes: 1, sites: 1, tune: |_| {} };
+    let cluster = Cluster::start(&ALONE).await;
+    for create in ["orders (id INT, plan INT)", "plans (plan INT, terms TEXT)"] {
+        cluster.ask(&format!("CREATE TABLE {create}"), None).await?;
+    }
+    let orders = String::from_iter((0..50_000).map(|id| format!("\n{id},{}", id % 2)));
+    cluster.save("orders", "shop", 0, &format!("id,plan{orders}")).await?;
+    let terms = "x".repeat(3000);
+    cluster.save("plans", "shop", 0, &format!("plan,terms\n0,{terms}\n1,{terms}y")).await?;
+    catch_up().await;
+    for (value, filter, expected) in [
+        ("sum(CASE WHEN terms LIKE '%y' THEN id END)", "true", "625000000"),
+        ("sum(length(terms) + id)", "true", "1400000000"),
+        ("length(max(terms) FILTER (WHERE id > 5))", "true", "3001"),
+        ("length(arg_max(terms, id))", "true", "3001"),
+        ("count(*)", "length(terms) > id", "3000"),
+    ] {
+        let sql = format!("SELECT {value} FROM orders JOIN plans USING (plan) WHERE {filter}");
+        let rows = cluster.ask(&sql, None).await?.rows;
+        ensure!(text(&rows[0][0]) == expected, "{sql} gave {rows:?}");
+    }
+    Ok(())
 }

@@ -40,13 +40,14 @@ fn computed(
     expr: &Expr,
     cast_to: Option<DataType>,
 ) -> Result<Expression> {
-    if let Some(ExpressionParts { parts, schema, function }) = ExpressionParts::of(expr, table)? {
+    if let Some(apart) = ExpressionParts::of(expr, table)? {
+        let looked_up_bytes = apart.looked_up_bytes(planner.sides().clone());
+        let ExpressionParts { parts, schema, function } = apart;
         let parts = parts.iter().map(|part| expression(planner, table, part));
         let selection = Selection::compile(planner, &schema, &[], &[function])?;
-        return Ok(Expression::composed(
-            parts.collect::<Result<_>>()?,
-            applying(selection, cast_to),
-        ));
+        let whole =
+            Expression::composed(parts.collect::<Result<_>>()?, applying(selection, cast_to));
+        return Ok(whole.repeating(looked_up_bytes));
     }
     let selection = Selection::compile(planner, table, &[], slice::from_ref(expr))?;
     let expression = Expression::coded(selection.reads.clone(), applying(selection, cast_to));

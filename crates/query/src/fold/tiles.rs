@@ -140,6 +140,8 @@ impl TileFold<'_> {
     fn rows_within_text_bytes(&self, tile: &Tile) -> usize {
         let kept = self.arguments.iter().filter(|it| it.kind != Kind::Count).map(|it| it.value);
         let texts = self.keys.iter().chain(kept).map(|input| tile.longest_texts(input));
+        let inputs = self.keys.iter().chain(self.arguments.iter().map(|it| it.value));
+        let texts = texts.chain(inputs.map(Expression::shared_bytes));
         let row_bytes = texts.fold(0, usize::saturating_add).saturating_mul(self.texts.copies);
         TEXT_BYTES_A_SLICE.checked_div(row_bytes).map_or(usize::MAX, |rows| rows.max(1))
     }

@@ -22,7 +22,7 @@ pub(super) struct SideColumn {
     values: ArrayRef,
     codes: Option<Vec<u16>>,
     /// The size of its largest value.
-    widest_bytes: usize,
+    pub(super) widest_bytes: usize,
 }
 
 impl SideColumn {

@@ -1,5 +1,7 @@
 //! Takes an expression apart at its lookups, so that a scan can compute each part as seldom as it allows.
 
+use std::sync::Arc;
+
 use arrow::datatypes::{Field, Schema};
 use datafusion::{
     common::{
@@ -10,7 +12,7 @@ use datafusion::{
 };
 use tallyfold_model::Result;
 
-use super::{Lookup, lookups_in};
+use super::{Lookup, Output, SideName, SideStore, lookups_in};
 use crate::{cut::position, error_of};
 
 /// An expression as a function of some parts, which are evaluated before it in any case.
@@ -52,5 +54,22 @@ impl ExpressionParts {
         };
         let fields = parts.iter().enumerate().map(field).collect::<Result<Vec<_>>>()?;
         Ok(Some(Self { parts, schema: Schema::new(fields), function }))
+    }
+
+    /// Tells the most that its parts look up for one row, by the sides that are there when it is asked.
+    pub fn looked_up_bytes(&self, sides: Arc<SideStore>) -> impl Fn() -> usize + use<> {
+        let lookups = lookups_in(&self.parts).into_iter().filter_map(Lookup::of);
+        let columns = Vec::from_iter(lookups.filter_map(|(lookup, _)| {
+            match (&lookup.side.name, &lookup.output) {
+                (&SideName::Known(version), &Output::Column(column)) => Some((version, column)),
+                _ => None,
+            }
+        }));
+        move || {
+            let widest = columns.iter().filter_map(|&(version, column)| {
+                Some(sides.get(version)?.columns.get(column)?.widest_bytes)
+            });
+            widest.sum()
+        }
     }
 }
