@@ -24,6 +24,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_write_does_not_follow_a_rename", || renamed().boxed_local()),
     ("an_insert_takes_no_identity_that_is_taken", || identities().boxed_local()),
     ("too_many_deletions_are_refused_for_certain", || too_many().boxed_local()),
+    ("a_fetch_after_a_delete_does_not_write_out_added_columns", || added_columns().boxed_local()),
 ];
 
 const SMALL: Setup = Setup {
@@ -269,5 +270,19 @@ async fn too_many() -> Result<()> {
     let refusals = join_all(commits).await.into_iter().filter_map(Result::err);
     let codes = Vec::from_iter(refusals.map(|error| error.code));
     ensure!(codes == [Code::Overloaded], "{codes:?}");
+    Ok(())
+}
+
+async fn added_columns() -> Result<()> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE wide (n INT)", None).await?;
+    let lines = String::from_iter((0..1000).map(|n| format!("\n{n}")));
+    cluster.save("wide", "p", 1, &format!("n{lines}")).await?;
+    cluster.ask("ALTER TABLE wide ADD COLUMN later BIGINT", None).await?;
+    cluster.ask("DELETE FROM wide WHERE n >= 3", None).await?;
+    let batch = BatchId { producer: "p".into(), seq: 1 };
+    let rows = cluster.nth_front(0).fetcher.fetch("wide", &batch, None).await?;
+    // It is still a part of the NULLs that were never touched, and so take no memory.
+    ensure!(rows.num_rows() == 3 && rows.column(1).get_buffer_memory_size() >= 8000);
     Ok(())
 }

@@ -155,3 +155,22 @@ fn only_so_many_connections_keep_the_buffers_of_a_large_body() {
     });
     assert!(is_closed && sockets.len() > 1);
 }
+
+#[tokio::test]
+async fn the_rows_that_cursors_have_in_hand_count_against_the_budget() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=1073741824"]);
+    let rows = "SELECT repeat(n::TEXT, 1000000) FROM generate_series(1, 9) AS s(n)";
+    let mut client = Client::ready(&cluster);
+    client.ask("SET statement_timeout = 0; BEGIN");
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    cluster.ask(&format!("INSERT INTO t {rows}")).await;
+    let mut sessions = vec![client];
+    let is_refused = (0..200).any(|nth| {
+        if nth % 16 == 15 {
+            sessions.push_mut(Client::ready(&cluster)).ask("SET statement_timeout = 0; BEGIN");
+        }
+        let open = format!("DECLARE c{nth} CURSOR FOR SELECT s FROM t; MOVE 1 c{nth}");
+        sessions.last_mut().unwrap().ask(&open).contains("53200")
+    });
+    assert!(is_refused);
+}
