@@ -119,13 +119,19 @@ impl Table {
 
     /// Whether a name stood for another of its columns at a snapshot than it does now.
     pub fn had_other_column(&self, name: &str, at: Snapshot) -> bool {
+        let now = self.spec.columns.iter().position(|it| it.name == name);
+        let then = self.column_names_at(at).iter().position(|it| *it == name);
+        then.is_some() && then != now
+    }
+
+    /// The names that its columns had at a snapshot, in their order.
+    pub fn column_names_at(&self, at: Snapshot) -> Vec<&str> {
         let mut names = Vec::from_iter(self.spec.columns.iter().map(|it| it.name.as_str()));
-        let now = names.iter().position(|it| *it == name);
         for alteration in self.history.alterations.iter().rev().take_while(|it| it.snapshot > at) {
             names.truncate(alteration.former_width);
             alteration.former_names.iter().for_each(|(column, former)| names[*column] = former);
         }
-        names.iter().position(|it| *it == name).is_some_and(|then| Some(then) != now)
+        names
     }
 
     /// Its losses in one partition.

@@ -141,6 +141,8 @@ pub(crate) struct Names<'a> {
     pub(crate) evaluated: RefCell<Vec<Expr>>,
     /// The names of the tables and views that have been looked up.
     pub(crate) relations: RefCell<BTreeSet<String>>,
+    /// The names without a table, in the query and in its views.
+    pub(crate) bare: RefCell<syntax::BareNames>,
     /// The plain views that have been named. One that is still being planned has no source yet.
     plain_views: RefCell<BTreeMap<String, Option<Arc<dyn TableSource>>>>,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
@@ -158,6 +160,7 @@ impl<'a> Names<'a> {
             now_micros,
             evaluated: RefCell::default(),
             relations: RefCell::default(),
+            bare: RefCell::default(),
             plain_views: RefCell::default(),
             relation_planners: [Arc::new(OpaqueRelations::default())],
         }
@@ -168,6 +171,7 @@ impl<'a> Names<'a> {
         if let Some(system) = self.system {
             system::rewrite(&mut query, self.catalog, system)?;
         }
+        self.bare.borrow_mut().add(&query);
         syntax::spell_out(&mut query, &|table| self.columns_of(table))?;
         let options = ParserOptions::new()
             .with_parse_float_as_decimal(true)

@@ -266,6 +266,7 @@ impl Planner {
             }
         }
         query.relations = names.relations.take();
+        *query.bare = names.bare.take();
         Ok(query)
     }
 

@@ -3,6 +3,8 @@
 //! A statement is planned under one catalog. It may read any later snapshot that no `CREATE`, `ALTER`
 //! or `DROP` has come before, and an earlier one only if each of its names meant the same there.
 
+use std::collections::BTreeSet;
+
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_sql::NamesRead;
 
@@ -27,10 +29,12 @@ pub fn check_names(question: &Question, committed: &Catalog, names: &NamesRead) 
     let Some(at) = question.as_of.or(question.pinned).filter(|&at| at < committed.last_ddl) else {
         return Ok(());
     };
-    let refusal = |code, what: &str, name: &str| {
+    let refuse = |code, message: String| {
         let code = if question.as_of.is_some() { code } else { Code::SerializationFailure };
-        let message = format!("the name {name:?} has passed to another {what} since snapshot {at}");
         Err(Error::new(code, message))
+    };
+    let refusal = |code, what: &str, name: &str| {
+        refuse(code, format!("the name {name:?} has passed to another {what} since snapshot {at}"))
     };
     if let Some(name) = names.relations.iter().find(|it| committed.names.has_passed_since(it, at)) {
         return refusal(Code::UnknownTable, "table or view", name);
@@ -40,5 +44,26 @@ pub fn check_names(question: &Question, committed: &Catalog, names: &NamesRead) 
             return refusal(Code::BadRequest, "column", name);
         }
     }
-    Ok(())
+    binding_doubt(committed, names, at).map_or(Ok(()), |doubt| refuse(Code::BadRequest, doubt))
+}
+
+/// Why a name without a table may have been bound to another table at a snapshot, if one may.
+fn binding_doubt(committed: &Catalog, names: &NamesRead, at: Snapshot) -> Option<String> {
+    let (mut gone, mut come) = (BTreeSet::new(), BTreeSet::new());
+    for table in names.tables.iter().filter_map(|id| committed.tables.get(id)) {
+        let then = BTreeSet::from_iter(table.column_names_at(at));
+        let now = BTreeSet::from_iter(table.spec.columns.iter().map(|it| it.name.as_str()));
+        gone.extend(then.difference(&now).copied());
+        come.extend(now.difference(&then).copied());
+    }
+    let bare = &names.bare;
+    // Outside a subquery only one table can have a name, so it must have gone from one to another.
+    let (name, advice) = gone.union(&come).find_map(|&name| {
+        let has_moved = gone.contains(name) && come.contains(name);
+        if bare.nested.contains(name) || (has_moved && bare.all.contains(name)) {
+            return Some((name, "write its table's name before it"));
+        }
+        bare.has_natural_join.then_some((name, "join by USING or ON, not NATURAL"))
+    })?;
+    Some(format!("a column {name:?} has been added or renamed since snapshot {at}: {advice}"))
 }

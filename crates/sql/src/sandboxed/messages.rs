@@ -180,6 +180,10 @@ pub struct NamesRead {
     pub relations: BTreeSet<String>,
     /// Of the columns that its fragments read.
     pub columns: BTreeSet<(TableId, String)>,
+    /// The tables among the relations, even those of which the plan reads nothing.
+    pub tables: BTreeSet<TableId>,
+    /// Those that stand without a table.
+    pub bare: Box<crate::BareNames>,
 }
 
 /// What `EXPLAIN` says of a plan.

@@ -300,7 +300,10 @@ impl Plan {
             let columns = fragment.expressions().flat_map(|expr| expr.column_refs());
             columns.map(|column| (fragment.table, column.name.clone()))
         });
-        NamesRead { relations: self.query.relations.clone(), columns: columns.collect() }
+        let relations = self.query.relations.clone();
+        let tables = relations.iter().filter_map(|name| Some(self.catalog.table(name).ok()?.id));
+        let (tables, bare) = (tables.collect(), self.query.bare.clone());
+        NamesRead { relations, columns: columns.collect(), tables, bare }
     }
 
     fn encoded(&self, fragments: &[Fragment]) -> Result<Vec<Bytes>> {
