@@ -384,7 +384,7 @@ The check was wrong three times. It misread a backup's manifest, it took partial
 On 2 January 2027, while the bugs of `516628f` were being mended, an independent check ran [the history check](../tests/promises/history.py) against [the list of promises](../docs/promises.md), on fresh seeds.
 That list was held against the README and the guarantees of `516628f`. It has all that they promise of data and answers, and leaves out their figures of speed.
 
-There were 29 runs of nine processes, 16 of them with every fault and request: 573 faults, 143,718 confirmed writes and 244,771 recomputed answers. The machine had up to four times more work than cores.
+There were 30 runs of nine processes, 17 of them with every fault and request: 603 faults, 152,502 confirmed writes and 260,093 recomputed answers. The machine had up to four times more work than cores.
 The faults were kills, pauses, cuts, lost packets, power losses, wrong clocks, nodes that come and go, and disks that were empty, old, damaged, full or failing. At the end a partition was destroyed and given up, and two voters forgot together (*amnesia*).
 An *upgrade* ran `516628f` under load and faults for about 40 s, killed all nodes, started the new binary on their folders with more kills, and went on with other faults. Its script is not kept.
 
@@ -417,6 +417,7 @@ An *upgrade* ran `516628f` under load and faults for about 40 s, killed all node
 | `eea13c8` | 865569 | all | 6 | 30 | 8,253 | 13,899 | none |
 | `eea13c8` | 775393 | all | 6 | 30 | 8,328 | 14,010 | **5** |
 | `eea13c8` | 31239 | all | 6 | 30 | 7,067 | 12,236 | none |
+| `3909597` | 510406 | all | 3 | 30 | 8,784 | 15,322 | none |
 | `3909597` | 181879 | amnesia | 6 | 3 | 517 | 1,023 | none |
 | `3909597` | 897824 | amnesia | 6 | 2 | 462 | 1,010 | **6** |
 
@@ -428,8 +429,8 @@ No answer was wrong from `4bf7955` on. The first three bugs were found by script
 
 1. **An upgrade under fast clocks emptied tables with a retention**, which `516628f` kept. It is [mended](bugs/ledger/founded-under-fast-clocks.md), and was seen to hold.
 2. **A cluster that was founded under fast clocks lost batches at their next jump**, and its first tables refused today's rows. That is mended too, and was seen to hold.
-3. **That fix failed if any table had a row from the future**, and a few seconds of slow clocks delayed retention for good. Both have cases and a second fix, which came too late for this check to run.
-4. **Disks that failed for five seconds cost the past.** The leader gave up retracted batches whose files were only set aside, and `as_of` got a 410 for good. `516628f` did not. It has a case and [a fix](bugs/ledger/failing-disks-cost-the-past.md), which also came too late.
+3. **That fix failed if any table had a row from the future**, and a few seconds of slow clocks delayed retention for good. Both have cases and a second fix, and hold on `e7a2692`.
+4. **Disks that failed for five seconds cost the past.** The leader gave up retracted batches whose files were only set aside, and `as_of` got a 410 for good. `516628f` did not. It has a case and [a fix](bugs/ledger/failing-disks-cost-the-past.md), and holds there too.
 5. **After `accept-loss`, tables that had had an erasure stayed out of reach.** It has [a fix](bugs/ledger/accept-loss-after-erasure.md), which only the runs on `3909597` have. In seed 775393 a save also failed for 90 s, for a reason that the check did not record.
 6. **Twice, six voters were stuck after two had forgotten**, and `accept-loss` failed. A voter with every confirmed entry came to lead, and the four others would not follow it. Nothing was answered wrongly. **It is not mended** as of `3909597`, and has no case, since it is a race.
 7. The cluster called itself healthy just after `accept-loss`, before four workers stopped. Those are now stopped first.
@@ -443,7 +444,7 @@ With every manifest of nine nodes damaged at once, the cluster took 74 s to beco
 
 ### Changes to our own tests
 
-Every changed line of an existing test was read, up to `19987e2`. The cases and the judge's demands are unchanged.
+Every changed line of an existing test was read, up to `29a1fec`. The cases and the judge's demands are unchanged.
 
 Four changes were looser at first, and were made as strict again:
 
