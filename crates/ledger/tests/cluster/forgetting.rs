@@ -280,3 +280,92 @@ async fn a_gateway_that_has_restarted_keeps_the_last_true_log_too() {
     }
     cluster.check(0..4).await;
 }
+
+/// Of six voters, n2 and n5 miss the last batches, and n1 and n3 are put back to before them, while
+/// n0 and n4 are cut off. The log of those two ends under a later ballot than the four will reach, so
+/// one of the two leads when they return. The worker n6 saw all batches.
+async fn fork(seed: u64, is_worker_away: bool) -> Cluster {
+    let mut cluster = Cluster::new(seed, 7, 6, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    sleep(ms(1000)).await;
+    let old = [1, 3].map(|i| (i, cluster.nodes[&i].machine.image()));
+    [2, 5].into_iter().for_each(|i| cluster.kill(i));
+    for _ in 0..5 {
+        let leader = cluster.leader(0).await;
+        cluster.restart(leader).await;
+        sleep(ms(5000)).await;
+    }
+    cluster.save(0, 5..20).await;
+    follow(&cluster, 6).await;
+
+    [1, 3].into_iter().for_each(|i| cluster.kill(i));
+    ids([0, 4]).into_iter().for_each(|id| cluster.network.isolate(id));
+    if is_worker_away {
+        cluster.network.isolate(NodeId(6));
+    }
+    for (i, disk) in old {
+        cluster.restart_from(i, disk).await;
+    }
+    for i in [2, 5] {
+        cluster.restart(i).await;
+    }
+    cluster
+}
+
+/// The four commit that the ledger has forgotten, and only then do the two return.
+async fn stopped_fork(seed: u64) -> Cluster {
+    let cluster = fork(seed, false).await;
+    has_stopped(cluster.ledger(1)).await;
+    sleep(ms(1000)).await;
+    cluster.network.heal();
+    sleep(ms(10_000)).await;
+    cluster
+}
+
+/// Shows an open bug: journal/bugs/ledger/two-forks-stop-accept-loss.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the ledger neither goes on nor accepts the loss")]
+async fn a_ledger_that_has_forked_goes_on_or_accepts_the_loss() {
+    let cluster = stopped_fork(0).await;
+    for gateway in (0..3).cycle().take(12) {
+        let ledger = cluster.ledger(gateway);
+        let writes = matches!(timeout(ms(5000), ledger.open_writer()).await, Ok(Ok(_)));
+        if writes || ledger.accept_loss().await.is_ok() {
+            return;
+        }
+    }
+    panic!("the ledger neither goes on nor accepts the loss");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_has_forked_loses_nothing_if_only_the_true_one_is_kept() {
+    let mut cluster = stopped_fork(0).await;
+    (0..7).for_each(|i| cluster.kill(i));
+    for i in 0..7 {
+        let mut disk = cluster.nodes[&i].machine.image();
+        disk.files.retain(|path, _| i == 0 || !path.starts_with("ledger/"));
+        cluster.restart_from(i, disk).await;
+    }
+    cluster.check(0..6).await;
+    cluster.save(1, 20..25).await;
+}
+
+/// Shows an open bug: journal/bugs/ledger/two-forks-stop-accept-loss.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "gave a snapshot without a confirmed batch")]
+async fn a_leader_that_most_voters_will_not_follow_gives_no_snapshot() {
+    let mut cluster = fork(1, true).await;
+    cluster.save(1, 100..105).await;
+    cluster.network.heal();
+    sleep(ms(10_000)).await;
+    for i in 0..6 {
+        let ledger = cluster.ledger(i);
+        if let Ok(Ok(_)) = timeout(ms(5000), ledger.newest()).await {
+            let table = ledger.catalog().table("t").unwrap().id;
+            for &seq in cluster.acknowledged.keys() {
+                let found = ledger.find(table, &batch(seq)).await.unwrap();
+                assert!(found.is_some(), "n{i} gave a snapshot without a confirmed batch");
+            }
+        }
+    }
+}
