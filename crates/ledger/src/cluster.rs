@@ -149,8 +149,8 @@ impl Request for Hello {
 pub(crate) struct Join {
     pub member: Member,
     pub seen: Landmark,
-    /// Whether it has started on a folder of this cluster's. Only then may it have a new address.
-    pub has_folder: bool,
+    /// Whether it has started on a folder of this cluster's, and been told that it has a new address.
+    pub has_moved: bool,
 }
 message!(Join => (), 7, Upkeep, cancellable: true);
 
@@ -167,8 +167,8 @@ pub(crate) struct Cluster {
     pub seeds: Vec<String>,
     pub witness: Witness,
     has_rows: bool,
-    /// See [`Join::has_folder`].
-    has_folder: bool,
+    /// See [`Join::has_moved`].
+    has_moved: bool,
     /// When this node will next say that no seed answers.
     next_warning: Mutex<Instant>,
     /// The former address of each seed that has moved, for as long as the layout may still have that.
@@ -200,7 +200,7 @@ impl Cluster {
             me,
             seeds,
             has_rows: config.has_rows,
-            has_folder: id.is_some(),
+            has_moved: config.has_moved && id.is_some(),
             next_warning: Mutex::new(Instant::now() + WARN_EVERY),
             former_addresses: Mutex::default(),
             has_joined: AtomicBool::new(false),
@@ -339,7 +339,7 @@ impl Cluster {
 
     /// Whether this node is the member with its id, as another knows that.
     pub async fn is_me(&self, known: &Member) -> bool {
-        known.peer == self.me.peer || (self.has_folder && self.has_left_address(known).await)
+        known.peer == self.me.peer || (self.has_moved && self.has_left_address(known).await)
     }
 
     /// Whether this node's own cluster is there. A seed that has lost its disk may have founded another.
@@ -378,11 +378,8 @@ impl Cluster {
     }
 
     pub async fn join_through(&self, replica: NodeId) -> Result<()> {
-        let join = Join {
-            member: self.me.clone(),
-            seen: self.witness.seen(),
-            has_folder: self.has_folder,
-        };
+        let join =
+            Join { member: self.me.clone(), seen: self.witness.seen(), has_moved: self.has_moved };
         let joined = self.call(replica, join, self.stretched(JOIN_TIMEOUT)).await;
         if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
             self.refuse(error.clone());

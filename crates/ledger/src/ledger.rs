@@ -62,9 +62,9 @@ impl Ledger {
         time::start(&node);
         retention::start(&node);
         sealing::start(&node);
-        node.serve(|node, _, Join { member, seen, has_folder }| async move {
+        node.serve(|node, _, Join { member, seen, has_moved }| async move {
             node.hear_witness(member.id, seen).await?;
-            Self(node).admit(member, has_folder).await
+            Self(node).admit(member, has_moved).await
         });
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));
@@ -614,9 +614,9 @@ impl Ledger {
     }
 
     /// This replica must be up to date.
-    async fn admit(&self, member: Member, has_folder: bool) -> Result<()> {
+    async fn admit(&self, member: Member, has_moved: bool) -> Result<()> {
         if let Some(known) = self.layout().members.get(&member.id)
-            && has_folder
+            && has_moved
             && (&known.site, known.roles) == (&member.site, member.roles)
             && known.peer != member.peer
             && self.0.cluster.has_left_address(known).await

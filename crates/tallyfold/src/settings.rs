@@ -103,6 +103,7 @@ pub struct Settings {
     pub advertise_http: Option<String>,
     pub pg: Option<String>,
     pub seeds: Vec<String>,
+    pub has_moved: bool,
     pub certs: Option<PathBuf>,
     pub insecure: bool,
     /// Threads for sockets and protocols.
@@ -161,6 +162,7 @@ impl Default for Settings {
             advertise_http: None,
             pg: None,
             seeds: Vec::new(),
+            has_moved: false,
             certs: None,
             insecure: false,
             threads: crate::cores().div_ceil(4).clamp(2, 8),

@@ -163,12 +163,19 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
         node.cluster.ask_seeds().await;
     }
     // A copy of a running node's folder must not poll, since its claim would supersede that node.
-    let recorded = life.report().await?.replicas.into_iter().find(|known| known.id == me);
-    while let Some(known) = &recorded
-        && known.peer != node.config.me.peer
-        && !node.cluster.has_left_address(known).await
-    {
-        sleep(Duration::from_millis(PAUSE_MS)).await;
+    let replicas = life.report().await?.replicas;
+    if let Some(known) = replicas.iter().find(|it| it.id == me && it.peer != node.config.me.peer) {
+        let may_move = node.config.has_moved || replicas.len() == 1;
+        if !may_move {
+            tracing::warn!(
+                recorded = known.peer,
+                present = node.config.me.peer,
+                "this folder is that of a node at another address; if that has moved here, set `has_moved`"
+            );
+        }
+        while !(may_move && node.cluster.has_left_address(known).await) {
+            sleep(Duration::from_millis(PAUSE_MS)).await;
+        }
     }
     let mut raise = None;
     loop {
@@ -237,9 +244,10 @@ async fn has_heard_seeds_if_alone(node: &Node, life: &Life) -> Result<bool> {
     let seeds = Vec::from_iter(node.cluster.seeds.iter().filter(|seed| !has_no_vote(seed)));
     let answers = join_all(seeds.iter().map(|seed| ask(seed))).await;
     node.cluster.ask_seeds().await;
-    // The ledger keeps no addresses of those that have left, so each may account for one silent seed.
-    let silent = answers.iter().filter(|answer| answer.is_none()).count();
-    let has_heard = !answers.contains(&Some(false)) && silent <= head.state.former_members();
+    let is_heard = |(seed, answer): (&&String, &Option<bool>)| {
+        answer.unwrap_or_else(|| head.state.former_peers.contains(*seed))
+    };
+    let has_heard = seeds.iter().zip(&answers).all(is_heard);
     if !has_heard && !life.has_missed_seeds.swap(true, Relaxed) {
         tracing::warn!(
             ?seeds,

@@ -34,11 +34,6 @@ impl State {
         }
     }
 
-    /// How many nodes have been members, and are none now.
-    pub fn former_members(&self) -> usize {
-        self.stamps.members.keys().filter(|id| !self.layout.members.contains_key(id)).count()
-    }
-
     pub(super) fn found(&mut self, at: Snapshot, layout: Layout) {
         for (id, member) in layout.members {
             self.set_member(at, id, Some(member));
@@ -179,6 +174,11 @@ impl State {
 
     /// Gives what the member was before.
     fn set_member(&mut self, at: Snapshot, id: NodeId, member: Option<Member>) -> Option<Member> {
+        if let Some(left) =
+            self.layout.members.get(&id).filter(|_| member.is_none() && self.is_upgraded)
+        {
+            Arc::make_mut(&mut self.former_peers).insert(left.peer.clone());
+        }
         Arc::make_mut(&mut self.stamps).members.insert(id, at);
         let members = &mut self.layout_mut(at).members;
         match member {

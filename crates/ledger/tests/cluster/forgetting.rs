@@ -152,6 +152,11 @@ async fn a_cluster_that_has_shrunk_to_one_does_not_wait_for_those_that_left() {
         cluster.save(0, 0..10).await;
         cluster.restart(0).await;
         cluster.check([0]).await;
+
+        // They account for no other seed, which may be a later voter.
+        cluster.nodes.get_mut(&0).unwrap().config.seeds = vec!["later:1".into()];
+        cluster.restart(0).await;
+        never(cluster.ledger(0).newest()).await;
     }
 }
 

@@ -151,6 +151,7 @@ async fn nodes_that_keep_their_folders_may_change_their_addresses() {
         let peers = Vec::from_iter(cluster.nodes.values().map(|node| node.config.me.peer.clone()));
         for i in moving {
             cluster.nodes.get_mut(&i).unwrap().config.seeds = peers[..3].to_vec();
+            cluster.nodes.get_mut(&i).unwrap().config.has_moved = true;
             cluster.restart(i).await;
         }
         step(&cluster.nodes[&3].follower, &mut Cursor::new()).await;
@@ -164,7 +165,9 @@ async fn nodes_that_keep_their_folders_may_change_their_addresses() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_of_a_folder_cannot_take_the_place_of_a_node_that_is_running() {
     let mut cluster = Cluster::new(22, 3, 3, |_| {}).await;
-    cluster.add(TWIN, Member { peer: "elsewhere:1".into(), ..member(2, 3) }, |_| {}).await;
+    cluster
+        .add(TWIN, Member { peer: "elsewhere:1".into(), ..member(2, 3) }, |it| it.has_moved = true)
+        .await;
     cluster.restart_from(TWIN, cluster.nodes[&2].machine.image()).await;
     assert!(soon(cluster.ledger(TWIN).refused()).await.message.contains("n2 at host2:1"));
     cluster.save(2, 0..5).await;
@@ -190,7 +193,9 @@ async fn a_worker_that_wakes_after_another_process_has_taken_its_place_stops() {
         let (former, mut cursor) = (cluster.nodes[&3].follower.clone(), Cursor::new());
         step(&former, &mut cursor).await;
         let copy = cluster.nodes[&3].machine.image();
-        cluster.add(TWIN, Member { peer: peer.into(), ..member(3, 3) }, |_| {}).await;
+        cluster
+            .add(TWIN, Member { peer: peer.into(), ..member(3, 3) }, |it| it.has_moved = true)
+            .await;
         if peer != "host3:1" {
             // Nothing answers for it at its old address, while a copy of its folder starts elsewhere.
             cluster.kill(TWIN);
@@ -204,4 +209,19 @@ async fn a_worker_that_wakes_after_another_process_has_taken_its_place_stops() {
         let refusal = soon(former.refused()).await;
         assert!(refusal.message.contains("another process runs as n3"), "{refusal}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_a_folder_does_not_take_the_place_of_a_node_that_restarts() {
+    let mut cluster = Cluster::new(23, 3, 3, |_| {}).await;
+    let copy = cluster.nodes[&2].machine.image();
+    cluster.add(TWIN, Member { peer: "elsewhere:1".into(), ..member(2, 3) }, |_| {}).await;
+    cluster.kill(2);
+    cluster.restart_from(TWIN, copy).await;
+    tokio::time::sleep(ms(10_000)).await;
+    assert_eq!(cluster.ledger(0).layout().members[&NodeId(2)].peer, "host2:1");
+    cluster.kill(TWIN);
+    cluster.restart(2).await;
+    cluster.save(2, 0..5).await;
+    cluster.check(0..3).await;
 }
