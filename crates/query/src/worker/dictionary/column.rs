@@ -143,10 +143,23 @@ impl ColumnKeys {
         (presence.through, presence.floor)
     }
 
+    /// A reader of every batch that has been read into this, which the caller's need not be.
+    ///
+    /// The shard may lack some for a while: after a restart or damage, or if its checkpoint came ahead
+    /// of its rows. Nothing may be forgotten then. Their values would come back under new numbers,
+    /// while rollups still have the old.
+    fn reader_of_all_read(&self) -> Result<ShardReader> {
+        let reader = self.context.store.local_reader(self.shard)?;
+        if reader.through() < self.position().0 {
+            let message = format!("the keys of {} are ahead of its rows", self.shard);
+            return Err(Error::unavailable(message));
+        }
+        Ok(reader)
+    }
+
     /// Moves to a higher floor, reading only the batches that straddle it.
     async fn expire(self: &Arc<Self>, table: &Table, floor: Floor) -> Result<()> {
-        // The caller's reader may be at an older snapshot than the batches that have been read.
-        let reader = self.context.store.local_reader(self.shard)?;
+        let reader = self.reader_of_all_read()?;
         if reader.floor() != floor {
             return Err(self.floors_differ());
         }
@@ -156,7 +169,7 @@ impl ColumnKeys {
             let has_even_slots = table.floor == floor && !table.has_changed_retention();
             let reach = if has_even_slots { 0 } else { Floor::LONGEST_STEP_MICROS };
             let below = TimeSpan { last: floor.0.saturating_add(reach - 1), ..TimeSpan::ALL };
-            (presence.through.min(reader.through()), (!presence.has_untimed_rows).then_some(below))
+            (presence.through, (!presence.has_untimed_rows).then_some(below))
         };
         let step = Step { span: Span::through(through), is_last: true };
         let (straddlers, _) = self.scan(table, &reader, step, times).await?;
@@ -167,7 +180,7 @@ impl ColumnKeys {
 
     /// Moves to a later erasure, reading only the slots that have lost rows.
     async fn erase(self: &Arc<Self>, table: &Table, asker: &ShardReader) -> Result<()> {
-        let reader = self.context.store.local_reader(self.shard)?;
+        let reader = self.reader_of_all_read()?;
         if reader.floor() != asker.floor() || reader.erasing() != asker.erasing() {
             return Err(self.floors_differ());
         }
@@ -179,12 +192,10 @@ impl ColumnKeys {
         let times =
             removed.iter().map(|it| it.times.unwrap_or(TimeSpan::ALL)).reduce(TimeSpan::hull);
         if let Some(times) = times.filter(|_| through > Snapshot::EMPTY) {
-            // All slots are filled again if some have keys of batches that this reader lacks.
-            let (slots, times) = match !has_untimed_rows && through <= reader.through() {
-                true => slots_of(times, reader.floor()),
-                false => (Floor::NONE..=Floor(i64::MAX), None),
+            let (slots, times) = match has_untimed_rows {
+                false => slots_of(times, reader.floor()),
+                true => (Floor::NONE..=Floor(i64::MAX), None),
             };
-            let through = through.min(reader.through());
             let step = Step { span: Span::through(through), is_last: true };
             let (remaining, rows) = self.scan(table, &reader, step, times).await?;
             self.state.write().presence.refill(slots, through, remaining, rows);

@@ -12,6 +12,8 @@ mod key_scan;
 mod numbering;
 mod presence;
 mod stored;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::BTreeMap,
