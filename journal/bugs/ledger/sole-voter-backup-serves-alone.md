@@ -5,7 +5,7 @@
 **Cause.** It asked its seeds once, and then believed its disk.
 
 **Fix.** A sole voter waits, however long, until each seed has shown that it knows of nothing later. It leaves out those that its ledger knows to have
-left or to have no vote, and since that keeps no addresses of former members, one silent seed for each of them. A replica that meets a leader which
+left or to have no vote. A replica that meets a leader which
 lacks entries that it has applied stops answering.
 
 **Test.** `a_voter_restored_to_when_it_was_alone_waits_for_its_seeds` and `a_cluster_that_has_shrunk_to_one_does_not_wait_for_those_that_left`, in the
