@@ -4,8 +4,8 @@
 
 **Cause.** Each former member excuses one silent seed, whatever its roles were.
 
-**Fix.** The ledger keeps the addresses of the nodes that have left, and only those seeds are excused.
+**Fix.** At first only the addresses of nodes that had left were excused. That was wrong too (ledger/reused-address-excuses-seed), and now no seed is.
 
-**Test.** `a_cluster_that_has_shrunk_to_one_does_not_wait_for_those_that_left`, in the ledger's suite `cluster`, which now also demands that it waits for any other.
+**Test.** `a_cluster_that_has_shrunk_to_one_waits_only_for_the_seeds_that_it_is_given`, in the ledger's suite `cluster`.
 
-**Cost.** A field of the state. A sole voter whose `seeds` name a node that left before the upgrade waits until that seed is taken out.
+**Cost.** A sole voter whose `seeds` name a node that has left waits until that seed is taken out.

@@ -165,15 +165,20 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     // A copy of a running node's folder must not poll, since its claim would supersede that node.
     let replicas = life.report().await?.replicas;
     if let Some(known) = replicas.iter().find(|it| it.id == me && it.peer != node.config.me.peer) {
-        let may_move = node.config.has_moved || replicas.len() == 1;
-        if !may_move {
-            tracing::warn!(
-                recorded = known.peer,
-                present = node.config.me.peer,
-                "this folder is that of a node at another address; if that has moved here, set `has_moved`"
-            );
-        }
-        while !(may_move && node.cluster.has_left_address(known).await) {
+        let is_told = node.config.has_moved || replicas.len() == 1;
+        let mut has_warned = false;
+        loop {
+            let may_move = is_told || is_known_to_have_moved(node).await;
+            if may_move && node.cluster.has_left_address(known).await {
+                break;
+            }
+            if !may_move && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(
+                    recorded = known.peer,
+                    present = node.config.me.peer,
+                    "this folder is that of a node at another address; if that has moved here, set `has_moved`"
+                );
+            }
             sleep(Duration::from_millis(PAUSE_MS)).await;
         }
     }
@@ -211,47 +216,44 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     Ok(())
 }
 
+/// Whether another replica has this node at its present address. Its own disk is then from before its move.
+async fn is_known_to_have_moved(node: &Node) -> bool {
+    node.cluster.ask_seeds().await;
+    let me = &node.config.me;
+    let ask = |other| node.cluster.call(other, Poll::default(), poll_timeout(node));
+    let answers = join_all(node.cluster.other_replicas().into_iter().map(ask)).await;
+    let mut known = answers.iter().flatten().flat_map(|polled| &polled.replicas);
+    known.any(|it| it.id == me.id && it.peer == me.peer)
+}
+
 /// A sole voter's disk may be from before others joined, and only its seeds can tell it so. It waits
-/// for each that may be a voter, however long.
+/// for each, however long: whatever that disk says of an address, a later voter may have it now.
 async fn has_heard_seeds_if_alone(node: &Node, life: &Life) -> Result<bool> {
-    let Polled { report: own, replicas, .. } = life.report().await?;
+    let own = life.report().await?.report;
     let alone = [[node.config.me.id].into()];
     if own.voters != alone || node.has_just_founded.load(Relaxed) {
         return Ok(true);
     }
-    let head = node.view()?.head.clone();
-    let mut ever_known = life.log.replicas_named();
-    ever_known.extend(head.state.layout.members.values().cloned());
-    let may_vote =
-        |member: &Member| member.roles.ledger && replicas.iter().any(|it| it.id == member.id);
-    let has_no_vote = |seed: &String| {
-        let mut there = ever_known.iter().filter(|member| member.peer == *seed).peekable();
-        there.peek().is_some() && !there.any(may_vote)
-    };
-    // Some(true) if the seed knows of nothing later.
-    let ask = async |seed: &String| match node
+    let knows_nothing_later = async |seed: &String| match node
         .cluster
         .call_address(seed, Poll::default(), poll_timeout(node))
         .await
     {
-        Ok(Polled { report, .. }) => Some(report.last <= own.last || report.voters == alone),
-        Err(error) if error.code == Code::AlreadyExists => Some(true),
+        Ok(Polled { report, .. }) => report.last <= own.last || report.voters == alone,
+        Err(error) if error.code == Code::AlreadyExists => true,
         Err(_) => {
             let card = node.cluster.net.call_address(seed, &Hello(None), poll_timeout(node)).await;
-            matches!(card, Ok(None)).then_some(true)
+            card.is_ok_and(|card| card.is_none_or(|it| !it.speaker.roles.keeps_ledger()))
         }
     };
-    let seeds = Vec::from_iter(node.cluster.seeds.iter().filter(|seed| !has_no_vote(seed)));
-    let answers = join_all(seeds.iter().map(|seed| ask(seed))).await;
+    let seeds = &node.cluster.seeds;
+    let answers = join_all(seeds.iter().map(knows_nothing_later)).await;
     node.cluster.ask_seeds().await;
-    let is_heard = |(seed, answer): (&&String, &Option<bool>)| {
-        answer.unwrap_or_else(|| head.state.former_peers.contains(*seed))
-    };
-    let has_heard = seeds.iter().zip(&answers).all(is_heard);
+    let has_heard = !answers.contains(&false);
     if !has_heard && !life.has_missed_seeds.swap(true, Relaxed) {
         tracing::warn!(
             ?seeds,
-            "this node is the only voter by its own disk, and waits for its seeds to confirm that"
+            "this node is the only voter by its own disk, and waits for its seeds to confirm that; take any that has left for good out of `seeds`"
         );
     }
     Ok(has_heard)

@@ -174,11 +174,6 @@ impl State {
 
     /// Gives what the member was before.
     fn set_member(&mut self, at: Snapshot, id: NodeId, member: Option<Member>) -> Option<Member> {
-        if let Some(left) =
-            self.layout.members.get(&id).filter(|_| member.is_none() && self.is_upgraded)
-        {
-            Arc::make_mut(&mut self.former_peers).insert(left.peer.clone());
-        }
         Arc::make_mut(&mut self.stamps).members.insert(id, at);
         let members = &mut self.layout_mut(at).members;
         match member {

@@ -207,8 +207,6 @@ pub(crate) struct State {
     pub kept_taken: BTreeMap<TableId, Arc<IdentitySet>>,
     /// Whether [`Command::Upgrade`] has been applied.
     pub is_upgraded: bool,
-    /// The addresses of the nodes that have left since.
-    pub former_peers: Arc<BTreeSet<String>>,
     /// Present from the first anchor on.
     pub clock: Option<Arc<Clock>>,
     pub eras: Eras,

@@ -17,7 +17,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tallyfold_host::Host;
-use tallyfold_model::{Member, Result};
+use tallyfold_model::Result;
 use tokio::{
     sync::{Mutex as AsyncMutex, mpsc, oneshot, watch},
     time::Instant,
@@ -169,16 +169,6 @@ impl Log {
         if id > purged && self.synced.clone().wait_for(|synced| *synced >= id).await.is_err() {
             std::future::pending().await
         }
-    }
-
-    /// The replicas that any of its memberships names.
-    pub fn replicas_named(&self) -> Vec<Member> {
-        let memory = self.memory.lock();
-        let memberships = memory.entries.kept.iter().filter_map(|entry| match &entry.payload {
-            EntryPayload::Membership(membership) => Some(membership),
-            _ => None,
-        });
-        memberships.flat_map(|it| it.nodes()).map(|(_, member)| member.clone()).collect()
     }
 
     /// The entries that lead up to this one, if it is here.

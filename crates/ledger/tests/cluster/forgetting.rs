@@ -134,7 +134,22 @@ async fn a_voter_restored_to_when_it_was_alone_waits_for_its_seeds() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cluster_that_has_shrunk_to_one_does_not_wait_for_those_that_left() {
+async fn a_sole_voter_waits_for_a_seed_that_had_no_vote_when_its_disk_was_written() {
+    let mut cluster = Cluster::new(5, 4, 1, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    cluster.nodes.get_mut(&0).unwrap().config.seeds = vec!["host1:1".into(), "host3:1".into()];
+    // A gateway, and then a worker.
+    for seed in [1, 3] {
+        cluster.kill(seed);
+        cluster.restart(0).await;
+        never(cluster.ledger(0).newest()).await;
+        cluster.restart(seed).await;
+        cluster.check([0]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_has_shrunk_to_one_waits_only_for_the_seeds_that_it_is_given() {
     for checkpoint_entries in [|_: &mut Config| {}, |it: &mut Config| it.checkpoint_entries = 1] {
         let mut cluster = Cluster::new(6, 3, 3, checkpoint_entries).await;
         let ledger = cluster.ledger(0);
@@ -150,10 +165,14 @@ async fn a_cluster_that_has_shrunk_to_one_does_not_wait_for_those_that_left() {
             cluster.kill(leaver.0);
         }
         cluster.save(0, 0..10).await;
+        // A later voter may have the address of one that has left.
+        cluster.restart(0).await;
+        never(cluster.ledger(0).newest()).await;
+
+        cluster.nodes.get_mut(&0).unwrap().config.seeds = vec!["host0:1".into()];
         cluster.restart(0).await;
         cluster.check([0]).await;
 
-        // They account for no other seed, which may be a later voter.
         cluster.nodes.get_mut(&0).unwrap().config.seeds = vec!["later:1".into()];
         cluster.restart(0).await;
         never(cluster.ledger(0).newest()).await;

@@ -163,6 +163,23 @@ async fn nodes_that_keep_their_folders_may_change_their_addresses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_voter_that_has_moved_comes_back_on_a_disk_from_before_its_move() {
+    let mut cluster = Cluster::new(24, 3, 3, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    let before = cluster.nodes[&1].machine.image();
+    cluster.kill(1);
+    let config = &mut cluster.nodes.get_mut(&1).unwrap().config;
+    (config.me.peer, config.has_moved) = ("moved:1".into(), true);
+    cluster.restart(1).await;
+    until(|| cluster.ledger(0).layout().members[&NodeId(1)].peer == "moved:1").await;
+    cluster.save(1, 5..10).await;
+
+    cluster.nodes.get_mut(&1).unwrap().config.has_moved = false;
+    cluster.restart_from(1, before).await;
+    cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_of_a_folder_cannot_take_the_place_of_a_node_that_is_running() {
     let mut cluster = Cluster::new(22, 3, 3, |_| {}).await;
     cluster
