@@ -13,7 +13,7 @@ use tallyfold_model::{
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::{Erasure, Wanted};
 
-use crate::{bases::ProducerHash, proof, steward::survey::Probe};
+use crate::{bases::ProducerHash, proof, steward::survey::Probe, turns::Turn};
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
@@ -178,13 +178,28 @@ impl Fetch {
         layout: &Layout,
         table: &Arc<Table>,
         saved_rows: u32,
+        turn: &mut Turn<'_>,
     ) -> Option<RecordBatch> {
         let batch = *self.wanted.first()?;
         let erasure = self.erasure;
         for timeout in Self::TIMEOUTS {
             let (mut decoded, mut evidence) = (Vec::new(), Vec::new());
+            let mut has_asked_all = true;
             for holder in holders(net, layout, self.shard) {
+                if decoded.is_empty() {
+                    turn.give_back();
+                }
+                let share = tokio::select! {
+                    biased;
+                    share = turn.take(holder) => share,
+                    () = until(|| net.is_suspect(holder)) => continue,
+                    () = tokio::time::sleep(timeout) => {
+                        has_asked_all = false;
+                        continue;
+                    }
+                };
                 let reply = self.ask(net, holder, timeout).await;
+                drop(share);
                 let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
                 let table = table.clone();
                 let examine =
@@ -199,7 +214,7 @@ impl Fetch {
             let stands = |&at: &usize| {
                 evidence[at].stands_beside(&[&evidence[..at], &evidence[at + 1..]].concat())
             };
-            if let Some(at) = (0..evidence.len()).find(stands) {
+            if let Some(at) = (0..evidence.len()).find(stands).filter(|_| has_asked_all) {
                 return Some(decoded.swap_remove(at));
             }
         }

@@ -11,7 +11,7 @@ use tallyfold_model::{
 use tallyfold_net::Net;
 use tallyfold_store::{CompilePredicate, Erasure, undeleted};
 
-use crate::{PredicateCompiler, compiler_for, copies::Fetch, proof};
+use crate::{PredicateCompiler, Turn, compiler_for, copies::Fetch, proof};
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
 #[derive(Clone)]
@@ -35,6 +35,7 @@ impl Fetcher {
         table: &str,
         batch: &BatchId,
         at: Option<Snapshot>,
+        turn: &mut Turn<'_>,
     ) -> Result<RecordBatch> {
         let Self { host, net, ledger, compiler } = self;
         ledger.newest().await?;
@@ -65,10 +66,10 @@ impl Fetcher {
         let shard = Shard { table: table.id, partition };
         let decoder = CopyDecoder::new(table.clone(), state, at, compiler);
         let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
-        let rows =
-            fetch.rows(host, net, &ledger.layout(), &table, entry.rows).await.ok_or_else(|| {
-                Error::unavailable(format!("no good copy of batch {batch} is within reach"))
-            })?;
+        let rows = fetch.rows(host, net, &ledger.layout(), &table, entry.rows, turn).await;
+        let rows = rows.ok_or_else(|| {
+            Error::unavailable(format!("no good copy of batch {batch} is within reach"))
+        })?;
         host.compute(move || decoder.undeleted(&entry, rows)).await
     }
 }

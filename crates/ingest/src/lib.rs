@@ -22,6 +22,7 @@ mod relay;
 mod replica;
 mod shelf;
 mod steward;
+mod turns;
 
 use std::{sync::Arc, time::Duration};
 
@@ -39,6 +40,7 @@ pub use replica::Replica;
 pub use steward::{
     ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, Steward, erasure::ProbeKeyErasure,
 };
+pub use turns::{Turn, Turns};
 
 /// Turns the predicate of a `DELETE` into its conjuncts, which takes knowing SQL.
 pub type PredicateCompiler =

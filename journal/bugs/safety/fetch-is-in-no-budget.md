@@ -10,5 +10,4 @@
 
 **Cost.** A fetch may wait for its turn, or get a 429. A large reply is chunked, and has several Arrow batches.
 
-An independent check found that fetches from a partition out of reach kept all the turns (safety/fetches-wait-for-another-partition). A fetch now gives up its turn after
-half a second, so each such fetch delays the others by at most that. It has no Rust test.
+An independent check found that fetches from a partition out of reach kept all the turns (safety/fetches-wait-for-another-partition).

@@ -4,8 +4,8 @@
 
 **Cause.** `Fetches::hold` keeps one of its few turns while it waits for replicas, and not only while it decodes.
 
-**Fix.** A fetch gives up its turn after half a second. Without a turn it gets a 429 if its rows find no room at once.
+**Fix.** At first a fetch gave up its turn after half a second, which was not enough: see safety/many-fetches-hold-up-another. It now has a turn only while it asks one holder.
 
-**Test.** `fetches_that_wait_for_their_partition_let_another_by`, among the units of `tallyfold`.
+**Test.** `repair::fetches_from_holders_that_are_away_or_hung_do_not_hold_up_another`, in the suite `stories` of `tallyfold-ingest`.
 
-**Cost.** More slow fetches may be under way at once.
+**Cost.** Half as many batches come from one holder at once.

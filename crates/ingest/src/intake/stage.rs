@@ -23,7 +23,7 @@ use super::{
     write::{Copier, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::{Format, copies::Fetch, steward::losses::TakeInventory};
+use crate::{Format, Turn, copies::Fetch, steward::losses::TakeInventory};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -115,7 +115,8 @@ impl Intake {
         let wanted = Wanted { snapshot: Snapshot(u64::MAX), attempt, digest };
         let fetch = Fetch { shard, wanted: vec![wanted], erasure: Erasure::default() };
         let Shared { host, net, ledger, .. } = &*self.0;
-        fetch.rows(host, net, &ledger.layout(), &staged.table, rows).await.ok_or_else(|| {
+        let turn = &mut Turn::default();
+        fetch.rows(host, net, &ledger.layout(), &staged.table, rows, turn).await.ok_or_else(|| {
             let message = "rows that the transaction has written are out of reach";
             Error::new(Code::SerializationFailure, message)
         })

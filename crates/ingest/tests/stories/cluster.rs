@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{
     ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, PredicateCompiler, ProbeKeyErasure,
-    Receipt, Relay, Replica, Steward,
+    Receipt, Relay, Replica, Steward, Turn,
 };
 use tallyfold_ledger::{Follower, Ledger, Step, Storage};
 use tallyfold_model::*;
@@ -140,7 +140,11 @@ impl Cluster {
     }
 
     pub async fn fetch(&self, gateway: u32, seq: u64) -> Result<RecordBatch> {
-        self.nodes[&gateway].fetcher.as_ref().unwrap().fetch("t", &batch(seq), None).await
+        self.fetcher(gateway).fetch("t", &batch(seq), None, &mut Turn::default()).await
+    }
+
+    pub fn fetcher(&self, gateway: u32) -> &Fetcher {
+        self.nodes[&gateway].fetcher.as_ref().unwrap()
     }
 
     pub fn machine(&self, id: u32) -> &MemoryMachine {

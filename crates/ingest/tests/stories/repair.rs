@@ -101,6 +101,42 @@ async fn a_last_holder_that_is_slow_is_waited_for() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn fetches_from_holders_that_are_away_or_hung_do_not_hold_up_another() {
+    for is_hung in [false, true] {
+        let cluster = Cluster::of(9).await;
+        cluster.save(0..40).await;
+        cluster.heal().await;
+        let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+        let mut holders = Vec::new();
+        for seq in 0..40 {
+            let (partition, _) = cluster.ledger(0).find(table, &batch(seq)).await.unwrap().unwrap();
+            holders.push(cluster.replicas(partition.0));
+        }
+        let near = holders.iter().position(|it| it.iter().all(|it| !holders[0].contains(it)));
+        for &holder in &holders[0] {
+            match is_hung {
+                false => cluster.wires.isolate(NodeId(holder)),
+                true if holder % 3 == 0 => {
+                    cluster.machine(holder).slow_disk(Duration::from_secs(50))
+                }
+                true => {}
+            }
+        }
+        let turns = tallyfold_ingest::Turns::new(2);
+        let fetch =
+            async |seq| cluster.fetcher(0).fetch("t", &batch(seq), None, &mut turns.claim()).await;
+        let crowd = futures::future::join_all((0..128).map(|_| fetch(0)));
+        let sound = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::timeout(Duration::from_secs(5), fetch(near.unwrap() as u64)).await
+        };
+        let (crowd, sound) = tokio::join!(crowd, sound);
+        assert_eq!(sound.expect("it gets a turn").unwrap().num_rows(), 1);
+        assert!(crowd.iter().all(|rows| rows.is_ok() == is_hung));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_worker_that_rotted_while_it_was_down_is_not_called_whole_until_it_is() {
     let mut cluster = Cluster::of(3).await;
     cluster.save(0..64).await;

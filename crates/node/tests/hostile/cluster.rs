@@ -130,8 +130,8 @@ impl Cluster {
     }
 
     pub async fn fetch(&self) -> Result<RecordBatch> {
-        patiently(self.front().fetcher.fetch("t", &BatchId { producer: "p1".into(), seq: 1 }, None))
-            .await
+        let batch = BatchId { producer: "p1".into(), seq: 1 };
+        patiently(self.front().fetcher.fetch("t", &batch, None, &mut Default::default())).await
     }
 
     async fn fill(&self, table: &str) -> Result<()> {

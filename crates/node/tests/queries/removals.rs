@@ -95,7 +95,8 @@ async fn later_batches() -> Result<()> {
         expect(&cluster, json!([2, 3, 2_000_000_000])).await?;
         ensure!(cluster.ask("SELECT * FROM v", None).await?.rows[0][0] == 2_000_000_005);
         let later = BatchId { producer: "p".into(), seq: 1 };
-        ensure!(cluster.nth_front(1).fetcher.fetch("t", &later, None).await?.num_rows() == 1);
+        let turn = &mut Default::default();
+        ensure!(cluster.nth_front(1).fetcher.fetch("t", &later, None, turn).await?.num_rows() == 1);
     }
 
     let open = Open::with(&cluster, &["DELETE FROM t"]).await?;
@@ -281,7 +282,8 @@ async fn added_columns() -> Result<()> {
     cluster.ask("ALTER TABLE wide ADD COLUMN later BIGINT", None).await?;
     cluster.ask("DELETE FROM wide WHERE n >= 3", None).await?;
     let batch = BatchId { producer: "p".into(), seq: 1 };
-    let rows = cluster.nth_front(0).fetcher.fetch("wide", &batch, None).await?;
+    let rows =
+        cluster.nth_front(0).fetcher.fetch("wide", &batch, None, &mut Default::default()).await?;
     // It is still a part of the NULLs that were never touched, and so take no memory.
     ensure!(rows.num_rows() == 3 && rows.column(1).get_buffer_memory_size() >= 8000);
     Ok(())

@@ -178,8 +178,10 @@ pub async fn fetch(
 ) -> Reply {
     let batch = BatchId { producer: as_of.producer.unwrap_or(name.producer), seq: name.seq };
     let fetcher = &app.node.front()?.fetcher;
-    let fetching = app.fetches.hold(fetcher.fetch(&name.table, &batch, as_of.snapshot));
-    let fetched = within(TIMEOUT, "the batch is out of reach", fetching).await?;
+    let mut turn = app.fetches.turn();
+    let fetching = fetcher.fetch(&name.table, &batch, as_of.snapshot, &mut turn);
+    let rows = within(TIMEOUT, "the batch is out of reach", fetching).await?;
+    let fetched = app.fetches.hold(rows, turn).await?;
     let host = app.node.host().clone();
     Ok(match text(&headers, header::ACCEPT).contains("text/csv") {
         true => body::respond("text/csv", fetched.csv(host)).await?,

@@ -3,7 +3,7 @@
 //! The size of a batch is known only once it is decoded. So only a few are decoded at once, and each then
 //! counts against the budget until its client has read it. Its reply is written a slice at a time.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use arrow::{
     array::RecordBatch, datatypes::DataType, error::ArrowError, ipc::writer::StreamWriter,
@@ -12,6 +12,7 @@ use arrow::{
 use bytes::Bytes;
 use futures::{Stream, stream};
 use tallyfold_host::Host;
+use tallyfold_ingest::{Turn, Turns};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::batch_bytes;
 use tokio::{
@@ -23,14 +24,12 @@ use tokio::{
 const MEMORY_FOR_A_TURN_BYTES: usize = 512 << 20;
 /// Long enough for clients that read at an ordinary pace to make room.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// A fetch that takes longer may be waiting for a partition that is out of reach, and lets others by.
-const LONGEST_TURN: Duration = Duration::from_millis(500);
 const SLICE_BYTES: usize = 256 << 10;
 /// A connection may buffer as much anyway.
 const FREE_KIB: usize = 64;
 
 pub struct Fetches {
-    turns: Semaphore,
+    turns: Turns,
     budget: Arc<Semaphore>,
     budget_kib: usize,
 }
@@ -43,27 +42,19 @@ pub struct Fetched {
 impl Fetches {
     pub fn within(memory_bytes: usize) -> Self {
         let budget_kib = (memory_bytes / 8) >> 10;
-        let turns = Semaphore::new((memory_bytes / MEMORY_FOR_A_TURN_BYTES).max(2));
+        let turns = Turns::new(memory_bytes / MEMORY_FOR_A_TURN_BYTES);
         Self { turns, budget: Arc::new(Semaphore::new(budget_kib)), budget_kib }
     }
 
-    /// A batch that is larger than the budget is given all of it.
-    pub async fn hold(
-        &self,
-        fetching: impl Future<Output = Result<RecordBatch>>,
-    ) -> Result<Fetched> {
-        let turn = self.turns.acquire().await;
-        let mut fetching = pin!(fetching);
-        let (rows, patience) = match timeout(LONGEST_TURN, &mut fetching).await {
-            Ok(rows) => (rows?, PATIENCE),
-            // Without a turn, it must not wait while it holds rows.
-            Err(_) => {
-                drop(turn);
-                (fetching.await?, Duration::ZERO)
-            }
-        };
+    pub fn turn(&self) -> Turn<'_> {
+        self.turns.claim()
+    }
+
+    /// Trades the turn in which rows were fetched for room. A batch that is larger than the budget is
+    /// given all of it.
+    pub async fn hold(&self, rows: RecordBatch, _turn: Turn<'_>) -> Result<Fetched> {
         let kib = (batch_bytes(&rows) >> 10).saturating_sub(FREE_KIB).min(self.budget_kib);
-        let charge = timeout(patience, self.budget.clone().acquire_many_owned(kib as u32)).await;
+        let charge = timeout(PATIENCE, self.budget.clone().acquire_many_owned(kib as u32)).await;
         let full = || Error::new(Code::Overloaded, "this gateway is sending too many batches");
         let charge = charge.ok().and_then(Result::ok).ok_or_else(full)?;
         Ok(Fetched { rows, _charge: charge })
@@ -134,28 +125,4 @@ fn quoted(text: &str) -> String {
 
 fn bug(error: ArrowError) -> Error {
     Error::new(Code::Internal, error.to_string())
-}
-
-#[cfg(test)]
-mod tests {
-    use std::future::{pending, ready};
-
-    use arrow::datatypes::Schema;
-    use futures::future::join_all;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn fetches_that_wait_for_their_partition_let_another_by() {
-        let fetches = Fetches::within(MEMORY_FOR_A_TURN_BYTES);
-        let turns = fetches.turns.available_permits();
-        let waiting = join_all((0..turns).map(|_| fetches.hold(pending())));
-        let rows = RecordBatch::new_empty(Arc::new(Schema::empty()));
-        let sound = timeout(Duration::from_secs(10), fetches.hold(ready(Ok(rows))));
-        tokio::select! {
-            biased;
-            _ = waiting => unreachable!("their partition never answers"),
-            fetched = sound => assert!(fetched.expect("it gets a turn").is_ok()),
-        }
-    }
 }
