@@ -1,7 +1,8 @@
-//! The places for a port's connections, which strangers must not be able to take up.
+//! The places for a port's connections, which no one client must be able to take up.
 //!
-//! A connection is a *stranger* until it has shown a token or a certificate. A port always accepts. When
-//! its places run out, the address with the most strangers loses its oldest.
+//! A connection is a *stranger* until it has shown a token or a certificate. A port always accepts, since
+//! the others may have only some of its places. When all are taken, the address with the most strangers
+//! loses its oldest. When too many are known, the client with the most loses the one that it used longest ago.
 
 use std::{
     cmp::Reverse,
@@ -22,14 +23,21 @@ pub struct Lobby {
     places: Arc<Mutex<Places>>,
 }
 
-#[derive(Default)]
 struct Places {
-    arrivals: u64,
-    /// How many connections are no strangers.
-    known: usize,
-    /// By address, and then by the order of their arrival.
-    strangers: BTreeMap<IpAddr, BTreeMap<u64, CancellationToken>>,
-    stranger_count: usize,
+    /// Counts up with each arrival and each use.
+    clock: u64,
+    strangers: Crowd<IpAddr>,
+    known: Crowd<Client>,
+    most_known: usize,
+}
+
+/// Tells one token or certificate from others. On an open node all have `None`.
+type Client = Option<u64>;
+
+/// The means to evict connections, by their owners, and then by when they were last used.
+struct Crowd<Owner> {
+    groups: BTreeMap<Owner, BTreeMap<u64, CancellationToken>>,
+    count: usize,
 }
 
 /// One connection's place, which is free once all its clones are dropped.
@@ -39,57 +47,102 @@ pub struct Visitor(Arc<Place>);
 struct Place {
     places: Arc<Mutex<Places>>,
     from: SocketAddr,
-    arrival: u64,
+    /// Where it is filed: as whom it is known, and when it was last used.
+    entry: Mutex<(Client, u64)>,
     evicted: CancellationToken,
 }
 
 impl Lobby {
-    /// `most` counts strangers and others alike.
-    pub fn new(listener: TcpListener, most: usize) -> Self {
-        Self { listener, most, places: Arc::default() }
+    /// `most` counts strangers and others alike, and must be more than `most_known`.
+    pub fn new(listener: TcpListener, most: usize, most_known: usize) -> Self {
+        let places = Places { clock: 0, strangers: Crowd::new(), known: Crowd::new(), most_known };
+        Self { listener, most, places: Arc::new(places.into()) }
     }
 
-    /// The next connection that gets a place. If no stranger has one to lose, a new one is closed.
+    /// The next connection.
     pub async fn accept(&self) -> (TcpStream, Visitor) {
         loop {
             let Ok((stream, from)) = self.listener.accept().await else {
                 // Most likely out of file descriptors.
-                self.places.lock().evict();
+                self.places.lock().evict_from_largest();
                 tokio::time::sleep(Duration::from_millis(10)).await;
                 continue;
             };
             let mut places = self.places.lock();
-            if places.known + places.stranger_count >= self.most && !places.evict() {
-                continue;
+            if places.known.count + places.strangers.count >= self.most {
+                places.strangers.evict();
             }
-            places.arrivals += 1;
-            places.stranger_count += 1;
-            let (arrival, evicted) = (places.arrivals, CancellationToken::new());
-            places.strangers.entry(from.ip()).or_default().insert(arrival, evicted.clone());
-            let place = Place { places: self.places.clone(), from, arrival, evicted };
+            places.clock += 1;
+            let (now, evicted) = (places.clock, CancellationToken::new());
+            places.strangers.insert(from.ip(), now, evicted.clone());
+            let entry = Mutex::new((None, now));
+            let place = Place { places: self.places.clone(), from, entry, evicted };
             return (stream, Visitor(Arc::new(place)));
         }
     }
 }
 
 impl Places {
-    /// False if there is no stranger.
-    fn evict(&mut self) -> bool {
-        let oldest = self.strangers.iter().filter_map(|(&from, strangers)| {
-            Some((strangers.len(), Reverse(*strangers.keys().next()?), from))
-        });
-        let Some((_, Reverse(arrival), from)) = oldest.max() else { return false };
-        self.remove_stranger(from, arrival).inspect(|evicted| evicted.cancel()).is_some()
+    fn evict_from_largest(&mut self) {
+        if self.known.largest() > self.strangers.count {
+            self.known.evict();
+        } else {
+            self.strangers.evict();
+        }
     }
 
-    fn remove_stranger(&mut self, from: IpAddr, arrival: u64) -> Option<CancellationToken> {
-        let strangers = self.strangers.get_mut(&from)?;
-        let evicted = strangers.remove(&arrival)?;
-        if strangers.is_empty() {
-            self.strangers.remove(&from);
+    /// False if it has been evicted before.
+    fn note_known(&mut self, place: &Place, client: Client) -> bool {
+        if !self.remove(place) {
+            return false;
         }
-        self.stranger_count -= 1;
+        self.clock += 1;
+        *place.entry.lock() = (client, self.clock);
+        self.known.insert(client, self.clock, place.evicted.clone());
+        if self.known.count > self.most_known {
+            self.known.evict();
+        }
+        true
+    }
+
+    /// False if it has been evicted.
+    fn remove(&mut self, place: &Place) -> bool {
+        let (client, used) = *place.entry.lock();
+        self.strangers.remove(place.from.ip(), used).or(self.known.remove(client, used)).is_some()
+    }
+}
+
+impl<Owner: Copy + Ord> Crowd<Owner> {
+    fn new() -> Self {
+        Self { groups: BTreeMap::new(), count: 0 }
+    }
+
+    fn largest(&self) -> usize {
+        self.groups.values().map(BTreeMap::len).max().unwrap_or(0)
+    }
+
+    fn insert(&mut self, owner: Owner, used: u64, evicted: CancellationToken) {
+        self.groups.entry(owner).or_default().insert(used, evicted);
+        self.count += 1;
+    }
+
+    fn remove(&mut self, owner: Owner, used: u64) -> Option<CancellationToken> {
+        let group = self.groups.get_mut(&owner)?;
+        let evicted = group.remove(&used)?;
+        if group.is_empty() {
+            self.groups.remove(&owner);
+        }
+        self.count -= 1;
         Some(evicted)
+    }
+
+    fn evict(&mut self) {
+        let oldest = self.groups.iter().filter_map(|(&owner, group)| {
+            Some((group.len(), Reverse(*group.keys().next()?), owner))
+        });
+        if let Some((_, Reverse(used), owner)) = oldest.max() {
+            self.remove(owner, used).inspect(|evicted| evicted.cancel());
+        }
     }
 }
 
@@ -99,12 +152,18 @@ impl Visitor {
         self.0.from
     }
 
-    /// It has shown who it is, and keeps its place from now on.
-    pub fn note_known(&self) {
+    /// It has shown who it is, for the first time or again.
+    pub fn note_known(&self, client: Client) {
+        self.0.places.lock().note_known(&self.0, client);
+    }
+
+    /// The same for a stranger, where a connection is dear to its client. It is refused if the place would
+    /// be taken from the same client, or from one that has hardly more.
+    pub fn try_note_known(&self, client: Client) -> bool {
         let mut places = self.0.places.lock();
-        if places.remove_stranger(self.0.from.ip(), self.0.arrival).is_some() {
-            places.known += 1;
-        }
+        let own = places.known.groups.get(&client).map_or(0, BTreeMap::len);
+        let has_room = places.known.count < places.most_known || own + 1 < places.known.largest();
+        has_room && places.note_known(&self.0, client)
     }
 
     /// Serves the connection, unless it loses its place first.
@@ -115,11 +174,7 @@ impl Visitor {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let mut places = self.places.lock();
-        let was_stranger = places.remove_stranger(self.from.ip(), self.arrival).is_some();
-        if !was_stranger && !self.evicted.is_cancelled() {
-            places.known -= 1;
-        }
+        self.places.lock().remove(self);
     }
 }
 
@@ -129,25 +184,44 @@ mod tests {
 
     use super::*;
 
+    async fn arrive(lobby: &Lobby, host: u8) -> Visitor {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        let _client = socket.connect(lobby.listener.local_addr().unwrap()).await.unwrap();
+        lobby.accept().await.1
+    }
+
+    fn are_evicted(visitors: &[Visitor]) -> Vec<bool> {
+        visitors.iter().map(|it| it.0.evicted.is_cancelled()).collect()
+    }
+
     #[tokio::test]
     #[cfg(target_os = "linux")]
     async fn the_address_with_the_most_strangers_loses_its_oldest() {
-        let lobby = Lobby::new(TcpListener::bind("127.0.0.1:0").await.unwrap(), 4);
-        let arrive = async |host: u8| {
-            let socket = TcpSocket::new_v4().unwrap();
-            socket.bind(([127, 0, 0, host], 0).into()).unwrap();
-            let _client = socket.connect(lobby.listener.local_addr().unwrap()).await.unwrap();
-            lobby.accept().await.1
-        };
+        let lobby = Lobby::new(TcpListener::bind("127.0.0.1:0").await.unwrap(), 4, 3);
         let mut visitors = Vec::new();
         for host in [9, 1, 9, 9, 9, 9] {
-            visitors.push(arrive(host).await);
-            visitors[0].note_known();
+            visitors.push(arrive(&lobby, host).await);
+            visitors[0].note_known(None);
         }
-        let are_evicted = Vec::from_iter(visitors.iter().map(|it| it.0.evicted.is_cancelled()));
-        assert_eq!(are_evicted, [false, false, true, true, false, false]);
+        assert_eq!(are_evicted(&visitors), [false, false, true, true, false, false]);
         visitors.clear();
-        let places = lobby.places.lock();
-        assert_eq!((places.known, places.stranger_count, places.strangers.len()), (0, 0, 0));
+        let Places { known, strangers, .. } = &*lobby.places.lock();
+        assert_eq!((known.count, strangers.count, strangers.groups.len()), (0, 0, 0));
+    }
+
+    #[tokio::test]
+    async fn the_client_with_the_most_connections_loses_the_one_that_it_used_longest_ago() {
+        let lobby = Lobby::new(TcpListener::bind("127.0.0.1:0").await.unwrap(), 5, 4);
+        let mut visitors = Vec::new();
+        for client in [1, 2, 2, 2] {
+            visitors.push_mut(arrive(&lobby, 1).await).note_known(Some(client));
+        }
+        visitors[1].note_known(Some(2));
+        let newcomer = visitors.push_mut(arrive(&lobby, 1).await);
+        assert!(!newcomer.try_note_known(Some(2)) && newcomer.try_note_known(Some(3)));
+        assert_eq!(are_evicted(&visitors), [false, false, true, false, false]);
+        visitors.clear();
+        assert!(lobby.places.lock().known.groups.is_empty());
     }
 }

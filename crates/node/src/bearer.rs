@@ -12,11 +12,13 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tallyfold_model::{Result, Rights};
-use tokio::time::{Instant, sleep_until};
+use tallyfold_model::{Code, Error, Result, Rights};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// How long work goes on before its token is asked for again.
 pub const RECHECK: Duration = Duration::from_millis(100);
+/// The same for a client that only holds something.
+const IDLE_RECHECK: Duration = Duration::from_secs(2);
 /// Work gets on even if each check takes longer than that.
 const SHORTEST_TURN: Duration = Duration::from_millis(5);
 
@@ -49,6 +51,17 @@ impl Bearer {
     /// Tells its token from others.
     pub fn digest(&self) -> Option<u64> {
         self.0.as_ref().map(|token| token.digest)
+    }
+
+    /// Returns soon after the token has been revoked, and never because it cannot be checked.
+    pub async fn revoked(&self) -> Error {
+        let Some(token) = &self.0 else { return std::future::pending().await };
+        loop {
+            sleep(IDLE_RECHECK).await;
+            if let Err(why @ Error { code: Code::Unauthenticated, .. }) = (token.rights)().await {
+                return why;
+            }
+        }
     }
 
     /// Does some work, but drops it if the token is revoked or can no longer be checked.

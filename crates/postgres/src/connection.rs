@@ -1,6 +1,6 @@
 //! The order of a session's messages, and the simple protocol, in which one message does it all.
 
-use std::{panic::AssertUnwindSafe, time::Duration};
+use std::{panic::AssertUnwindSafe, pin::pin, time::Duration};
 
 use futures::FutureExt;
 use pgwire::messages::{
@@ -13,6 +13,7 @@ use tallyfold_sql::{LONG_TEXT_BYTES, mentions};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    allowance::Allowance,
     extended::Portals,
     link::Link,
     report::{Report, Result, Severity},
@@ -29,6 +30,12 @@ pub struct Connection {
     pub portals: Portals,
 }
 
+enum Ending {
+    Terminated,
+    /// Its token was revoked between two messages.
+    Revoked(Error),
+}
+
 /// Whether a text takes long to read. An `EXECUTE` may stand for one of any length.
 pub fn is_heavy(sql: &str) -> bool {
     sql.len() > LONG_TEXT_BYTES || mentions(sql, "execute")
@@ -40,11 +47,23 @@ impl Connection {
     }
 
     pub async fn run(mut self, closing: &CancellationToken) {
-        let why = self.converse(closing).await.err();
+        let why = match self.converse(closing).await {
+            Ok(Ending::Terminated) => None,
+            Ok(Ending::Revoked(why)) => {
+                // It lets go of all that it holds, and tells its client when that next listens.
+                drop((self.session, self.portals));
+                self.link.allowance = Allowance::default();
+                closing.run_until_cancelled(self.link.readable()).await;
+                Some(why.into())
+            }
+            Err(why) => Some(why),
+        };
         self.link.close(why).await;
     }
 
-    async fn converse(&mut self, closing: &CancellationToken) -> Result<()> {
+    async fn converse(&mut self, closing: &CancellationToken) -> Result<Ending> {
+        let bearer = self.session.cancel.bearer.clone();
+        let mut revoked = pin!(bearer.revoked());
         self.ready().await?;
         let (mut is_between_requests, mut skips_to_sync) = (true, false);
         loop {
@@ -54,6 +73,7 @@ impl Connection {
             let idle_timeout = self.session.settings.idle_timeout();
             tokio::select! {
                 biased;
+                why = &mut revoked => return Ok(Ending::Revoked(why)),
                 readable = self.link.readable() => readable?,
                 () = closing.cancelled(), if is_between_requests && !has_unread_rows => {
                     return Err(Report::error("57P01", "this gateway is stopping"));
@@ -72,7 +92,7 @@ impl Connection {
             let (message, checked) = self.link.receive().await?;
             is_between_requests = matches!(message, Frontend::Query(_) | Frontend::Sync(_));
             let outcome = match message {
-                Frontend::Terminate(_) => return Ok(()),
+                Frontend::Terminate(_) => return Ok(Ending::Terminated),
                 // The client sent these before it heard of the error.
                 _ if skips_to_sync && !matches!(message, Frontend::Sync(_)) => continue,
                 _ if checked.is_err() => checked,

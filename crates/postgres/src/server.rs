@@ -51,7 +51,8 @@ pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken
     let memory = Arc::new(Semaphore::new(door.budget_bytes));
     let server =
         Arc::new(Server { door: Arc::new(door), closing, memory, sessions: Mutex::default() });
-    let (lobby, connections) = (Lobby::new(listener, MOST_SOCKETS), TaskTracker::new());
+    let (lobby, connections) =
+        (Lobby::new(listener, MOST_SOCKETS, MOST_SESSIONS), TaskTracker::new());
     let accepting = async {
         loop {
             let (stream, visitor) = lobby.accept().await;
@@ -83,14 +84,15 @@ impl Server {
         stream.set_nodelay(true).ok();
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE);
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok();
-        let opening = visitor.stay(timeout(LOGIN, Box::pin(self.open(Link::new(stream)))));
-        let Some(Ok(Some((mut link, session, _seat)))) = opening.await else { return };
-        visitor.note_known();
+        let opening = timeout(LOGIN, Box::pin(self.open(Link::new(stream), &visitor)));
+        let Some(Ok(Some((mut link, session, _seat)))) = visitor.stay(opening).await else {
+            return;
+        };
         link.allowance = Allowance::within(self.memory.clone(), self.door.budget_bytes);
-        Connection::new(link, session).run(&self.closing).await;
+        visitor.stay(Connection::new(link, session).run(&self.closing)).await;
     }
 
-    async fn open(&self, mut link: Link) -> Option<(Link, Session, Seat<'_>)> {
+    async fn open(&self, mut link: Link, visitor: &Visitor) -> Option<(Link, Session, Seat<'_>)> {
         let mut wanted_tls = self.door.tls.as_ref();
         let refusal = loop {
             let reply = match link.greeting().await {
@@ -111,7 +113,7 @@ impl Server {
                     break None;
                 }
                 Ok(Frontend::Startup(startup)) if wanted_tls.is_none() => {
-                    match self.log_in(&mut link, startup).await {
+                    match self.log_in(&mut link, startup, visitor).await {
                         Ok((session, seat)) => return Some((link, session, seat)),
                         Err(refusal) => break Some(refusal),
                     }
@@ -130,7 +132,12 @@ impl Server {
         None
     }
 
-    async fn log_in(&self, link: &mut Link, startup: Startup) -> Result<(Session, Seat<'_>)> {
+    async fn log_in(
+        &self,
+        link: &mut Link,
+        startup: Startup,
+        visitor: &Visitor,
+    ) -> Result<(Session, Seat<'_>)> {
         let (extensions, parameters): (BTreeMap<_, _>, _) =
             startup.parameters.into_iter().partition(|(name, _)| name.starts_with("_pq_."));
         if startup.protocol_number_minor > 0 || !extensions.is_empty() {
@@ -144,32 +151,29 @@ impl Server {
             token = Some(link.password().await?);
         }
         (self.door.rights)(token.clone()).await?;
-        let seat = self.seat()?;
+        let seat = self.seat();
         let (pid, secret) = seat.key;
         let settings = Settings::new(parameters, pid)?;
+        let mut cancel = seat.cancel.clone();
+        if let Some(secret) = &token {
+            let (door, token) = (self.door.clone(), token.clone());
+            cancel.bearer = Bearer::new(secret, move || (door.rights)(token.clone()));
+        }
+        if !visitor.try_note_known(cancel.bearer.digest()) {
+            let message = format!("this gateway has {MOST_SESSIONS} clients");
+            return Err(Report::error("53300", message));
+        }
         link.send(Backend::Authentication(Authentication::Ok)).await?;
         for status in settings.reported() {
             link.send(Backend::ParameterStatus(status)).await?;
         }
         link.send(Backend::BackendKeyData(BackendKeyData::new(pid, SecretKey::I32(secret))))
             .await?;
-        let mut cancel = seat.cancel.clone();
-        if let Some(secret) = &token {
-            let (door, token) = (self.door.clone(), token.clone());
-            cancel.bearer = Bearer::new(secret, move || (door.rights)(token.clone()));
-        }
         Ok((Session::new(self.door.clone(), token, settings, cancel), seat))
     }
 
-    fn seat(&self) -> Result<Seat<'_>> {
-        let mut sessions = self.sessions.lock();
-        if sessions.len() >= MOST_SESSIONS {
-            return Err(Report::error(
-                "53300",
-                format!("this gateway has {MOST_SESSIONS} clients"),
-            ));
-        }
+    fn seat(&self) -> Seat<'_> {
         let key = (rand::random_range(1..i32::MAX), rand::random());
-        Ok(Seat { server: self, key, cancel: sessions.entry(key).or_default().clone() })
+        Seat { server: self, key, cancel: self.sessions.lock().entry(key).or_default().clone() }
     }
 }

@@ -8,4 +8,4 @@
 
 **Test.** `lobby::tests::the_address_with_the_most_strangers_loses_its_oldest` in `tallyfold-net`.
 
-**Cost.** If all places are held by known clients, a new connection is closed at once, where it used to wait.
+**Cost.** A connection that has shown no token may be closed. For those that have, see safety/one-token-takes-all-connections.

@@ -123,18 +123,17 @@ impl Pool {
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let lobby = Lobby::new(listener, MAX_ACCEPTED);
+        let lobby = Lobby::new(listener, MAX_ACCEPTED + MAX_ACCEPTED / 8, MAX_ACCEPTED);
         loop {
             let (stream, visitor) = lobby.accept().await;
             let pool = self.clone();
             self.endpoint.host.spawn(async move {
                 match visitor.stay(pool.greet(async { Ok(stream) }, End::Accepting)).await {
-                    Some(Ok(greeted)) => {
-                        visitor.note_known();
+                    Some(Ok(greeted)) if visitor.try_note_known(None) => {
                         pool.carry(pool.add(greeted.peer, greeted.peer), greeted).await;
                     }
                     Some(Err(error)) => pool.complain(visitor.address(), &error),
-                    None => {}
+                    _ => {}
                 }
             });
         }

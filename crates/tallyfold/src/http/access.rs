@@ -69,8 +69,8 @@ pub async fn run(app: &App, route: &str, mut request: Request, next: Next) -> Re
     if !route.starts_with("/v1/") {
         return Ok(next.run(request).await);
     }
-    request.extensions().get::<Visitor>().inspect(|visitor| visitor.note_known());
     let bearer = app.guard.bearer(token(request.headers()));
+    request.extensions().get::<Visitor>().inspect(|visitor| visitor.note_known(bearer.digest()));
     request.extensions_mut().insert(bearer.clone());
     let response = match route {
         // Only its handler knows whether a statement that is cut short may have changed anything.

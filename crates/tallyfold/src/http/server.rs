@@ -30,6 +30,8 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tokio_util::{either::Either, sync::CancellationToken};
 
 const MAX_CONNECTIONS: usize = 8192;
+/// Besides those, for connections that have yet to show their token.
+const ARRIVING_CONNECTIONS: usize = 1024;
 /// For the next request's headers. Longer than clients keep idle connections, so that they are the
 /// ones to close, and never send into a connection that is closing.
 const IDLE: Duration = Duration::from_secs(120);
@@ -76,7 +78,7 @@ async fn accept(
     router: Router,
     connections: &GracefulShutdown,
 ) {
-    let lobby = Lobby::new(listener, MAX_CONNECTIONS);
+    let lobby = Lobby::new(listener, MAX_CONNECTIONS + ARRIVING_CONNECTIONS, MAX_CONNECTIONS);
     let large_places = Arc::new(Semaphore::new(MOST_LARGE_CONNECTIONS));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER_BYTES);

@@ -31,3 +31,5 @@ def _():
         held += filter(None, map(idle, range(0 if CONTROL else 200)))
         status, reply = c.call("PUT", "/v1/tables/t/batches/p/1", "x\n1\n", content_type="text/csv", timeout=10)
         demand(status == 200, f"beside {len(held)} idle connections of one limited token, a batch got {status} {reply}")
+        status, reply = c.call("POST", "/v1/tokens/partner/revoke", timeout=10)
+        demand(status == 200, f"beside {len(held)} idle connections of one limited token, its revocation got {status} {reply}")

@@ -43,8 +43,38 @@ async fn no_request_outlasts_its_token() {
     held.write_all(b"}").ok();
     assert_eq!([status_of(&mut held), status_of(&mut running)], ["401", "401"]);
     assert_eq!(cluster.token("list"), "");
-    assert_eq!(cursor.ask("FETCH ALL FROM c"), "T 28P01");
-    assert_eq!(portal.say(b'E', "\0\0\0\0\x01").say(b'S', "").hear(), "28P01");
+    // The columns come first only if the session has yet to notice by itself.
+    assert_eq!(cursor.ask("FETCH ALL FROM c").trim_start_matches("T "), "28P01");
+    assert_eq!(portal.say(b'E', "\0\0\0\0\x01").hear(), "28P01");
+}
+
+#[tokio::test]
+async fn an_idle_session_of_a_revoked_token_lets_go_of_what_it_holds() {
+    let cluster = Cluster::secure(1);
+    let mut stolen = Client::secure(&cluster, &cluster.token("create stolen --rights read")).0;
+    let mut watcher = Client::secure(&cluster, &cluster.token("create other --rights admin")).0;
+    let declare = "SET statement_timeout = 0; BEGIN; DECLARE c CURSOR FOR SELECT 1";
+    assert_eq!(stolen.ask(declare), "C C N C ZT");
+    assert_eq!(watcher.ask(RUNNING), "T 2 C Z");
+    cluster.token("revoke stolen");
+    eventually("its cursor is closed", || watcher.ask(RUNNING) == "T 1 C Z");
+    assert_eq!(stolen.ask("SHOW as_of"), "28P01");
+}
+
+#[tokio::test]
+async fn one_token_cannot_take_all_sessions() {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    let (_, most) = getrlimit(RLIMIT_NOFILE).unwrap();
+    setrlimit(RLIMIT_NOFILE, most, most).ok();
+    let cluster = Cluster::secure(1);
+    let [greedy, other] =
+        ["greedy", "other"].map(|name| cluster.token(&format!("create {name} --rights read")));
+    let mut sessions = Vec::from_iter((0..1024).map(|_| Client::secure(&cluster, &greedy).0));
+    assert_eq!(Client::secure(&cluster, &greedy).1, "R 53300");
+    let (mut newcomer, heard) = Client::secure(&cluster, &other);
+    assert_eq!([heard, newcomer.ask("SELECT 7")], ["R R Z", "T N 7 C Z"]);
+    assert_eq!(Client::secure(&cluster, &greedy).1, "R 53300");
+    assert_eq!([sessions[0].hear(), sessions[1].ask("SELECT 7")], ["", "T N 7 C Z"]);
 }
 
 #[test]
