@@ -128,7 +128,7 @@ async fn fetches_from_holders_that_are_away_or_hung_do_not_hold_up_another() {
         let crowd = futures::future::join_all((0..128).map(|_| fetch(0)));
         let sound = async {
             tokio::time::sleep(Duration::from_millis(100)).await;
-            tokio::time::timeout(Duration::from_secs(5), fetch(near.unwrap() as u64)).await
+            tokio::time::timeout(Duration::from_millis(1500), fetch(near.unwrap() as u64)).await
         };
         let (crowd, sound) = tokio::join!(crowd, sound);
         assert_eq!(sound.expect("it gets a turn").unwrap().num_rows(), 1);

@@ -142,7 +142,7 @@ async fn a_sole_voter_waits_for_a_seed_that_had_no_vote_when_its_disk_was_writte
     for seed in [1, 3] {
         cluster.kill(seed);
         cluster.restart(0).await;
-        never(cluster.ledger(0).newest()).await;
+        timeout(ms(60_000), cluster.ledger(0).newest()).await.unwrap_err();
         cluster.restart(seed).await;
         cluster.check([0]).await;
     }
