@@ -88,6 +88,16 @@ impl Table {
         self.history.alterations.iter().any(|it| it.former_retention != self.spec.retention)
     }
 
+    /// The snapshot of its last `RENAME TO`, which is an alteration that has changed nothing else.
+    pub fn last_rename(&self) -> Option<Snapshot> {
+        let mut after = (self.spec.columns.len(), self.spec.retention);
+        let rename = self.history.alterations.iter().rev().find(|it| {
+            let before = (it.former_width, it.former_retention);
+            std::mem::replace(&mut after, before) == before && it.former_names.is_empty()
+        });
+        rename.map(|it| it.snapshot)
+    }
+
     /// How many columns it was created with. Every stored batch has at least those.
     pub fn original_width(&self) -> usize {
         self.history.alterations.first().map_or(self.spec.columns.len(), |it| it.former_width)

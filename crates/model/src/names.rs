@@ -4,11 +4,11 @@
 //! present one. That is right for a name that stood for the same then, and harmless for one that stood
 //! for nothing, so renamed data keeps its past. Any other name must be refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Snapshot};
+use crate::{Catalog, Snapshot, TableId};
 
 /// So many names are remembered after they have gone out of use.
 const MOST_UNUSED: usize = 1024;
@@ -33,6 +33,38 @@ struct Tenure {
 }
 
 impl NameHistory {
+    /// What can be told of a catalog that has given out so many ids while no history was kept. A name
+    /// counts as having passed when its holder got it, unless no other can have had it.
+    pub fn reconstructed(catalog: &Catalog, ids: u32) -> Self {
+        let present = holders(catalog);
+        let mut known = BTreeSet::from_iter(present.values().copied());
+        let mut dropped_names = BTreeSet::new();
+        for table in catalog.tables.values() {
+            if !table.is_visible() {
+                let views = table.dropped_views().unwrap_or_default();
+                known.extend(views.iter().map(|view| view.id.0).chain([table.id.0]));
+                dropped_names
+                    .extend(views.iter().map(|view| &*view.name).chain([&*table.spec.name]));
+            }
+            if table.last_rename().is_some() {
+                known.remove(&table.id.0);
+            }
+        }
+        let unknown = Vec::from_iter((0..ids).filter(|id| !known.contains(id)));
+
+        let tenure = |(name, holder): (&str, u32)| {
+            // Ids are given out in order, and a view has its name from the start.
+            let (passed, later_ids) = match catalog.tables.range(TableId(holder)..).next() {
+                Some((id, table)) if id.0 == holder => (table.last_rename()?, ids),
+                next => (next.map_or(catalog.version, |(_, table)| table.created), holder),
+            };
+            let has_rival = unknown.iter().any(|&id| id != holder && id < later_ids);
+            let tenure = Tenure { holder, passed, released: passed };
+            (has_rival || dropped_names.contains(name)).then(|| (name.into(), tenure))
+        };
+        Self { tenures: present.into_iter().filter_map(tenure).collect(), ..Self::default() }
+    }
+
     /// Whether a name that is in use may have stood for something else at a snapshot, or since.
     pub fn has_passed_since(&self, name: &str, at: Snapshot) -> bool {
         self.tenures.get(name).is_some_and(|tenure| tenure.passed > at)

@@ -8,4 +8,4 @@
 
 **Test.** `script::names` in the node's `queries` suite.
 
-**Cost.** One field of the catalog. Renaming a column makes the table's materialized views anew, so their names cannot be used to look back past that. What the names of tables and views stood for before the upgrade was never recorded, so a rename from before it is not noticed.
+**Cost.** One field of the catalog. Renaming a column makes the table's materialized views anew, so their names cannot be used to look back past that. What names stood for before the upgrade was never recorded, and [is worked out as far as it can be](as-of-before-the-upgrade.md).

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    Catalog, Code, Error, Floor, PlainView, Result, Snapshot, Table, TableId, TableSpec, View,
-    ViewId,
+    Catalog, Code, Error, Floor, NameHistory, PlainView, Result, Snapshot, Table, TableId,
+    TableSpec, View, ViewId,
 };
 
 use super::{State, transaction::conflict};
@@ -95,6 +95,16 @@ impl State {
     pub(super) fn next_id(&mut self) -> u32 {
         self.names_made += 1;
         self.names_made - 1
+    }
+
+    /// From here on the history of names is kept.
+    pub(super) fn upgrade(&mut self, at: Snapshot) {
+        if !std::mem::replace(&mut self.is_upgraded, true) {
+            let names = NameHistory::reconstructed(&self.catalog, self.names_made);
+            if names != NameHistory::default() {
+                self.catalog_mut(at).names = names.into();
+            }
+        }
     }
 
     /// Records what a transaction has made of the catalog, if it has changed it.

@@ -313,7 +313,7 @@ impl State {
             Command::Expire(table, now) => self.expire(at, table, now),
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => self.anchor(at, anchor),
-            Command::Upgrade => self.is_upgraded = true,
+            Command::Upgrade => self.upgrade(at),
             Command::Found(layout) => self.found(at, Arc::unwrap_or_clone(layout)),
         }
         Ok(Ok(Done::Changed(at)))

@@ -448,3 +448,34 @@ fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
     assert_eq!(story.state.clock.as_ref().unwrap().gap_micros(), 400 * DAY);
     assert!(!story.state.catalog.tables[&TableId(0)].is_due_for_purge(wrong + DAY - 1));
 }
+
+#[test]
+fn a_name_that_may_have_passed_before_an_upgrade_is_not_taken_for_a_fresh_one() {
+    let rename = |id, name| {
+        let (id, spec) = (TableId(id), spec(name));
+        Step::AlterTable(AlterTable { id, alterations: 0, spec, views: Vec::new() })
+    };
+    let view = |name: &str| Step::CreatePlainView {
+        name: name.into(),
+        select: String::new(),
+        or_replace: true,
+    };
+    let table = |name| Step::CreateTable(spec(name));
+    let passed_after = |steps: &[Step]| {
+        let mut story = Story::new();
+        story.state.is_upgraded = false;
+        story.change(transact(&[view("first"), view("v"), table("next"), table("other")])).unwrap();
+        let before = story.at;
+        story.change(transact(steps)).unwrap();
+        let after = story.at;
+        story.apply(Command::Upgrade).unwrap();
+        let names = &story.state.catalog.names;
+        let all = ["t", "first", "v", "next", "other", "fresh"];
+        assert!(!all.iter().any(|name| names.has_passed_since(name, after)));
+        Vec::from_iter(all.into_iter().filter(|name| names.has_passed_since(name, before)))
+    };
+    assert!(passed_after(&[rename(0, "fresh")]).is_empty());
+    assert!(passed_after(&[rename(0, "fresh"), rename(3, "t")]).contains(&"t"));
+    assert_eq!(passed_after(&[drop_table(TableId(0)), rename(3, "t")]), ["t"]);
+    assert_eq!(passed_after(&[view("v")]), ["v"]);
+}
