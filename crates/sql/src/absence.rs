@@ -24,14 +24,14 @@ use crate::{
 pub struct Absence {
     /// The tables in which the query looks for rows that are not there.
     pub tested: BTreeSet<TableId>,
-    /// Whether a count, a sum or the like picks rows, as in `HAVING`.
-    pub picks_by_totals: bool,
+    /// Whether other rows decide if one is kept, as in `HAVING`, `ORDER BY … LIMIT` or `DISTINCT ON`.
+    pub picks_by_others: bool,
 }
 
 impl Absence {
     pub(crate) fn of(plan: &LogicalPlan) -> Result<Self> {
-        let picks_by_totals = promises(plan, &[], Doubt::Totals)?.picked_by_estimate;
-        let mut absence = Self { tested: BTreeSet::new(), picks_by_totals };
+        let picks_by_others = promises(plan, &[], Doubt::Totals)?.picked_by_estimate;
+        let mut absence = Self { tested: BTreeSet::new(), picks_by_others };
         absence.visit(plan, false, true)?;
         Ok(absence)
     }

@@ -59,7 +59,7 @@ impl Caveat {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Doubt {
     Estimates,
-    /// All that is computed over several rows, as in a partial answer. Only filters count as picking.
+    /// All that is computed over several rows, as in a partial answer, and which rows come first.
     Totals,
 }
 
@@ -160,7 +160,7 @@ pub(crate) fn promises(
         LogicalPlan::Distinct(Distinct::On(on)) => {
             let (keys, rest) = own.split_at(on.on_expr.len());
             let (selected, order) = rest.split_at(width);
-            picked |= is_inexact(keys) || is_inexact(order);
+            picked |= is_inexact(keys) || is_inexact(order) || doubt == Doubt::Totals;
             // Unless it is told otherwise, it takes the row of each key that comes first.
             let asked = on.sort_expr.iter().flatten().filter(|key| !is_tiebreaker(key)).count();
             let is_by_order = ordered && asked <= keys.len();
@@ -189,7 +189,7 @@ pub(crate) fn promises(
             match plan {
                 LogicalPlan::Sort(sort) => {
                     let asked = sort.expr.iter().filter(|key| !is_tiebreaker(key)).count();
-                    ordered = doubt == Doubt::Estimates && is_inexact(&own[..asked]);
+                    ordered = doubt == Doubt::Totals && asked > 0 || is_inexact(&own[..asked]);
                 }
                 LogicalPlan::Limit(_) => picked |= ordered,
                 LogicalPlan::Distinct(_) => picked |= any_estimate,

@@ -53,14 +53,25 @@ async fn refutable() -> Result<()> {
         ("SELECT 1 FROM (SELECT (SELECT 1 FROM r WHERE meter = 2) k) z WHERE k IS NULL", false),
         ("SELECT (SELECT count(*) FROM c), (SELECT count(*) FROM r)", true),
         ("SELECT meter FROM c WHERE meter IN (SELECT meter FROM r)", true),
-        ("SELECT meter, count(*) FROM c JOIN r USING (meter) GROUP BY 1 ORDER BY 2 LIMIT 3", true),
+        ("SELECT meter, count(*) FROM c JOIN r USING (meter) GROUP BY 1 ORDER BY 2", true),
+        ("SELECT meter FROM r LIMIT 1", true),
     ] {
         let reply = homes.cluster.put_at(0, partial(sql)).await?;
         ensure!(reply.columns.iter().all(|column| column.exact == is_sure), "{sql}");
         ensure!(reply.caveats.is_empty() == is_sure && !reply.missing.is_empty(), "{sql}");
     }
-    let rare = partial("SELECT meter FROM r GROUP BY 1 HAVING count(*) = 1");
-    ensure!(homes.cluster.put_at(0, rare).await?.caveats == ["picked_by_partial_data"]);
+    for sql in [
+        "SELECT meter FROM r GROUP BY 1 HAVING count(*) = 1",
+        "SELECT meter, count(*) FROM c JOIN r USING (meter) GROUP BY 1 ORDER BY 2 LIMIT 3",
+        "SELECT meter FROM r ORDER BY meter DESC LIMIT 1",
+        "SELECT meter FROM r ORDER BY meter DESC OFFSET 1",
+        "SELECT DISTINCT ON (meter > 0) meter FROM r ORDER BY meter > 0, meter DESC",
+        "SELECT meter FROM c WHERE meter - 1 IN (SELECT meter FROM r ORDER BY 1 DESC LIMIT 1)",
+    ] {
+        let reply = homes.cluster.put_at(0, partial(sql)).await?;
+        ensure!(reply.caveats == ["picked_by_partial_data"], "{sql}");
+        ensure!(reply.columns.iter().all(|it| it.exact) && !reply.missing.is_empty(), "{sql}");
+    }
     Ok(())
 }
 

@@ -275,7 +275,7 @@ fn promises(query: &PlannedQuery, missing: &[Missing]) -> (Vec<OutputColumn>, Ve
     if may_invent_rows {
         columns.iter_mut().for_each(|column| column.bound = Accuracy::Derived);
     }
-    if may_invent_rows || query.absence.picks_by_totals && !missing.is_empty() {
+    if may_invent_rows || query.absence.picks_by_others && !missing.is_empty() {
         caveats.push(Caveat::PickedByPartialData);
     }
     (columns, caveats)
