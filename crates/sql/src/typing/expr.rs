@@ -16,9 +16,8 @@ use datafusion::{
     error::{DataFusionError, Result},
     execution::context::ExecutionProps,
     logical_expr::{
-        BinaryExpr, Case, Expr, ExprSchemable, GroupingSet, Operator, binary_expr,
+        BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr,
         expr::{Placeholder, ScalarFunction},
-        expr_rewriter::NamePreserver,
         lit,
     },
     optimizer::analyzer::type_coercion::TypeCoercionRewriter,
@@ -252,17 +251,6 @@ impl<'a> Typer<'a> {
 
     pub(crate) fn typed(&self, expr: Expr) -> Result<Expr> {
         expr.transform_up(|node| Ok(Transformed::yes(fold(self.node(node)?)))).data()
-    }
-
-    /// Types each key of grouping sets under its old name, by which the plan above knows it.
-    pub(super) fn grouping_sets(&self, sets: Expr) -> Result<Expr> {
-        let Expr::GroupingSet(GroupingSet::GroupingSets(sets)) = sets else {
-            return self.typed(sets);
-        };
-        let names = NamePreserver::new_for_projection();
-        let key = |key: Expr| Ok(names.save(&key).restore(self.groupable(self.typed(key)?)?));
-        let sets = sets.into_iter().map(|set| set.into_iter().map(key).collect());
-        Ok(Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect::<Result<_>>()?)))
     }
 
     fn node(&self, expr: Expr) -> Result<Expr> {

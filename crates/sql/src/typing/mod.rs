@@ -7,6 +7,7 @@
 mod compare;
 mod expr;
 mod functions;
+mod grouping_sets;
 mod intervals;
 mod rounding;
 mod time;
