@@ -45,7 +45,8 @@ pub struct Insert {
 enum Source {
     /// Rows with the types of the columns, as Arrow IPC.
     Constants(Bytes),
-    Query(String),
+    /// Its text, and the types that its columns had when it was checked.
+    Query(String, Vec<String>),
 }
 
 /// Where the rows of an `INSERT` come from.
@@ -61,13 +62,15 @@ impl Insert {
     pub fn source(&self) -> tallyfold_model::Result<InsertSource<'_>> {
         Ok(match &self.source {
             Source::Constants(rows) => InsertSource::Constants(read_batch(rows.clone())?),
-            Source::Query(select) => InsertSource::Query(select),
+            Source::Query(select, _) => InsertSource::Query(select),
         })
     }
 
     /// Gives some rows of its query the names and types of their columns.
     pub fn assign(&self, rows: &RecordBatch) -> tallyfold_model::Result<RecordBatch> {
-        if rows.num_columns() != self.columns.len() {
+        // The query was planned anew, and its conversions hold only for the types that it had before.
+        let types = rows.columns().iter().map(|values| type_name(values.data_type()));
+        if matches!(&self.source, Source::Query(_, checked) if !types.eq(checked.iter().cloned())) {
             let message = "the query's tables have been altered meanwhile";
             return Err(Error::new(Code::SerializationFailure, message));
         }
@@ -108,18 +111,27 @@ pub(crate) fn plan(
     }
 
     let select = syntax::sql_of(&query);
-    let given = planner.select(query, catalog, now_micros)?.columns;
+    let mut given = planner.select(query, catalog, now_micros)?.columns;
     columns.fit(given.len())?;
     for (given, column) in given.iter().zip(&columns.list) {
         check_assignable(&given.data_type, column)?;
     }
-    let source = Source::Query(with_typed_conversions(select, &given, &columns.list));
+    let converted = with_typed_conversions(&select, &given, &columns.list);
+    if let Some(converted) = &converted {
+        given = planner.select(syntax::parse_query(converted)?, catalog, now_micros)?.columns;
+    }
+    let types = given.iter().map(OutputColumn::type_name).collect();
+    let source = Source::Query(converted.unwrap_or(select), types);
     Ok(Statement::Insert(Insert { table: table.id, columns: columns.list, source }))
 }
 
 /// Has the query make the conversions that depend on what only typing knows: which way a double's half is
 /// rounded, and whether a time has an offset. [`Insert::assign`] makes the others, and names a bad column.
-fn with_typed_conversions(select: String, given: &[OutputColumn], columns: &[Column]) -> String {
+fn with_typed_conversions(
+    select: &str,
+    given: &[OutputColumn],
+    columns: &[Column],
+) -> Option<String> {
     let names = Vec::from_iter((0..given.len()).map(|at| format!("c{at}")));
     let value = |((name, given), column): ((&String, &OutputColumn), &Column)| match (
         &given.data_type,
@@ -130,10 +142,8 @@ fn with_typed_conversions(select: String, given: &[OutputColumn], columns: &[Col
         _ => name.clone(),
     };
     let values = Vec::from_iter(names.iter().zip(given).zip(columns).map(value));
-    if values == names {
-        return select;
-    }
-    format!("SELECT {} FROM ({select}) AS given ({})", values.join(", "), names.join(", "))
+    let (values, names) = (values.join(", "), names.join(", "));
+    (values != names).then(|| format!("SELECT {values} FROM ({select}) AS given ({names})"))
 }
 
 /// The query of an `INSERT`, in which each parameter that is a whole value is cast to its column's type.

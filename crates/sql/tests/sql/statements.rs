@@ -1,8 +1,9 @@
 //! Statements that are not questions.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use tallyfold_model::{Placement, View, ViewId};
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
+use tallyfold_model::{Code, Placement, View, ViewId};
 use tallyfold_sql::{Statement, Subject, System, quoted};
 
 use crate::harness::Database;
@@ -117,4 +118,16 @@ fn drop_and_explain() {
         panic!("not explained")
     };
     assert_eq!(query.steps(), ["limit", "sort", "filter"]);
+}
+
+#[test]
+fn an_insert_takes_no_rows_of_other_types_than_it_was_checked_for() {
+    let statement = Database::new().plan("INSERT INTO r (feeder) SELECT count(*) FROM r");
+    let Ok(Statement::Insert(insert)) = statement else { panic!("{statement:?}") };
+    let assign = |values: ArrayRef| {
+        let rows = RecordBatch::try_from_iter([("", values)]).unwrap();
+        insert.assign(&rows).map(|rows| rows.num_rows()).map_err(|error| error.code)
+    };
+    assert_eq!(assign(Arc::new(Int64Array::from(vec![2]))), Ok(1));
+    assert_eq!(assign(Arc::new(Float64Array::from(vec![2.5]))), Err(Code::SerializationFailure));
 }
