@@ -141,8 +141,8 @@ pub(crate) struct Names<'a> {
     pub(crate) evaluated: RefCell<Vec<Expr>>,
     /// The names of the tables and views that have been looked up.
     pub(crate) relations: RefCell<BTreeSet<String>>,
-    /// The names without a table, in the query and in its views.
-    pub(crate) bare: RefCell<syntax::BareNames>,
+    /// If the catalog has former names of columns: the present one, whose names the views' texts use.
+    pub(crate) catalog_of_views: Option<&'a Catalog>,
     /// The plain views that have been named. One that is still being planned has no source yet.
     plain_views: RefCell<BTreeMap<String, Option<Arc<dyn TableSource>>>>,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
@@ -160,7 +160,7 @@ impl<'a> Names<'a> {
             now_micros,
             evaluated: RefCell::default(),
             relations: RefCell::default(),
-            bare: RefCell::default(),
+            catalog_of_views: None,
             plain_views: RefCell::default(),
             relation_planners: [Arc::new(OpaqueRelations::default())],
         }
@@ -171,7 +171,6 @@ impl<'a> Names<'a> {
         if let Some(system) = self.system {
             system::rewrite(&mut query, self.catalog, system)?;
         }
-        self.bare.borrow_mut().add(&query);
         syntax::spell_out(&mut query, &|table| self.columns_of(table))?;
         let options = ParserOptions::new()
             .with_parse_float_as_decimal(true)
@@ -187,7 +186,10 @@ impl<'a> Names<'a> {
     }
 
     pub(crate) fn view(&self, select: &str) -> Result<Arc<dyn TableSource>> {
-        Ok(Arc::new(Expanded(self.plan(syntax::parse_query(select)?)?)))
+        match (self.plan(syntax::parse_query(select)?), self.catalog_of_views) {
+            (Err(_), Some(catalog)) => Names::new(catalog, None, self.now_micros).view(select),
+            (plan, _) => Ok(Arc::new(Expanded(plan?))),
+        }
     }
 
     #[recursive::recursive]

@@ -16,7 +16,8 @@ use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
 use tallyfold_sandbox::Pool;
 
 use crate::{
-    Delete, Fragment, Insert, Program, Query, SideStore, Subject, System, alter,
+    Delete, FormerColumns, Fragment, Insert, Program, Query, SideStore, Subject, System, alter,
+    bindings,
     clock::Readings,
     ddl, delete,
     error::unsupported,
@@ -230,6 +231,24 @@ impl Planner {
         Ok(types)
     }
 
+    /// Whether a query, or the one in an `EXPLAIN`, meant something else under former names of columns.
+    pub(crate) fn is_bound_anew(
+        &self,
+        sql: &str,
+        catalog: &Catalog,
+        former: &FormerColumns,
+        now_micros: i64,
+    ) -> Result<bool> {
+        guarded(sql, || {
+            let statement = match syntax::parse(sql)? {
+                ast::Statement::Explain { statement, .. } => *statement,
+                other => other,
+            };
+            let ast::Statement::Query(query) = statement else { return Ok(false) };
+            bindings::is_bound_anew(query, catalog, former, now_micros)
+        })
+    }
+
     /// A query as one plan over whole tables, typed but not cut, for an independent check to run.
     /// [`crate::table_of`] and [`crate::statistic_of`] say what its scans and aggregates stand for.
     pub fn whole_plan(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<LogicalPlan> {
@@ -266,7 +285,6 @@ impl Planner {
             }
         }
         query.relations = names.relations.take();
-        *query.bare = names.bare.take();
         Ok(query)
     }
 

@@ -97,8 +97,6 @@ pub struct Query {
     pub(crate) absence: Absence,
     /// The tables and views that it names, also through views.
     pub(crate) relations: BTreeSet<String>,
-    /// The names that it and its views use without a table.
-    pub(crate) bare: Box<crate::BareNames>,
     /// How it depends on the time of asking.
     pub(crate) readings: Readings,
     /// What was decided of its joins, and from which inputs.
@@ -179,7 +177,6 @@ impl Query {
             caveats: Vec::new(),
             absence: Absence::default(),
             relations: BTreeSet::new(),
-            bare: Box::default(),
             readings: Readings::default(),
             joins: JoinPlan::default(),
             unplaced: None,

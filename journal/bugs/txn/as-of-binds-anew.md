@@ -4,8 +4,8 @@
 
 **Cause.** A look back is planned under the present names, and [refused](as-of-other-table.md) only a name that stood for another column of the same table then. A name that has left a table, or is new to it, changes which table a name is bound to.
 
-**Fix.** Planning notes the unqualified names and the `NATURAL` joins of a statement and of its views. If a name has come to one of its tables or left it since the snapshot, a look back refuses a `NATURAL JOIN`, that name unqualified in a subquery, and that name unqualified anywhere if it has left one table and come to another. The error is 400, or 40001 in a transaction.
+**Fix.** A look back is refused if the query was bound to other columns under the former names. The error is 400, or 40001 in a transaction. The first attempt listed the forms that may be bound anew, and [missed some](as-of-binds-alias-anew.md).
 
 **Test.** `script::names` in the node's `queries` suite.
 
-**Cost.** Some look backs past an `ALTER TABLE` are refused although their names would have been bound as before, such as a new name in a `WITH` query. Qualified names, and `ON` or `USING`, are answered.
+**Cost.** A look back past a new or renamed column takes longer to plan.

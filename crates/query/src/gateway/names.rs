@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
-use tallyfold_sql::NamesRead;
+use tallyfold_sql::{FormerColumns, NamesRead, PlannedQuery};
 
 use super::{Question, Shared};
 
@@ -26,44 +26,57 @@ pub fn plan_again() -> Error {
 /// Fails if the question reads an earlier snapshot, at which one of its names stood for something else.
 /// The catalog is the committed one, since a transaction knows what its own renames mean.
 pub fn check_names(question: &Question, committed: &Catalog, names: &NamesRead) -> Result<()> {
-    let Some(at) = question.as_of.or(question.pinned).filter(|&at| at < committed.last_ddl) else {
-        return Ok(());
-    };
-    let refuse = |code, message: String| {
-        let code = if question.as_of.is_some() { code } else { Code::SerializationFailure };
-        Err(Error::new(code, message))
-    };
-    let refusal = |code, what: &str, name: &str| {
-        refuse(code, format!("the name {name:?} has passed to another {what} since snapshot {at}"))
+    let Some(at) = snapshot_before_ddl(question, committed) else { return Ok(()) };
+    let passed = |code, what: &str, name: &str| {
+        let message = format!("the name {name:?} has passed to another {what} since snapshot {at}");
+        Err(refusal(question, code, message))
     };
     if let Some(name) = names.relations.iter().find(|it| committed.names.has_passed_since(it, at)) {
-        return refusal(Code::UnknownTable, "table or view", name);
+        return passed(Code::UnknownTable, "table or view", name);
     }
     for (table, name) in &names.columns {
         if committed.tables.get(table).is_some_and(|table| table.had_other_column(name, at)) {
-            return refusal(Code::BadRequest, "column", name);
+            return passed(Code::BadRequest, "column", name);
         }
     }
-    binding_doubt(committed, names, at).map_or(Ok(()), |doubt| refuse(Code::BadRequest, doubt))
+    Ok(())
 }
 
-/// Why a name without a table may have been bound to another table at a snapshot, if one may.
-fn binding_doubt(committed: &Catalog, names: &NamesRead, at: Snapshot) -> Option<String> {
-    let (mut gone, mut come) = (BTreeSet::new(), BTreeSet::new());
-    for table in names.tables.iter().filter_map(|id| committed.tables.get(id)) {
-        let then = BTreeSet::from_iter(table.column_names_at(at));
-        let now = BTreeSet::from_iter(table.spec.columns.iter().map(|it| it.name.as_str()));
-        gone.extend(then.difference(&now).copied());
-        come.extend(now.difference(&then).copied());
-    }
-    let bare = &names.bare;
-    // Outside a subquery only one table can have a name, so it must have gone from one to another.
-    let (name, advice) = gone.union(&come).find_map(|&name| {
-        let has_moved = gone.contains(name) && come.contains(name);
-        if bare.nested.contains(name) || (has_moved && bare.all.contains(name)) {
-            return Some((name, "write its table's name before it"));
+/// Fails if the question reads an earlier snapshot, at which its text was bound to other columns.
+pub async fn check_bindings(
+    question: &Question,
+    committed: &Catalog,
+    query: &PlannedQuery,
+) -> Result<()> {
+    let Some(at) = snapshot_before_ddl(question, committed) else { return Ok(()) };
+    let mut former = FormerColumns::new();
+    let mut changed = BTreeSet::new();
+    for table in query.names.tables.iter().filter_map(|id| committed.tables.get(id)) {
+        let then = table.column_names_at(at);
+        for (position, column) in table.spec.columns.iter().enumerate() {
+            if then.get(position) != Some(&column.name.as_str()) {
+                changed.extend(then.get(position).copied().into_iter().chain([&*column.name]));
+                former
+                    .entry(table.id)
+                    .or_insert_with(|| then.iter().map(|&it| it.into()).collect());
+            }
         }
-        bare.has_natural_join.then_some((name, "join by USING or ON, not NATURAL"))
-    })?;
-    Some(format!("a column {name:?} has been added or renamed since snapshot {at}: {advice}"))
+    }
+    if former.is_empty() || !query.is_bound_anew(former).await? {
+        return Ok(());
+    }
+    let message = format!(
+        "the query meant something else at snapshot {at}, before the names {changed:?} were added or \
+         renamed: name each column with its table, and write no NATURAL join"
+    );
+    Err(refusal(question, Code::BadRequest, message))
+}
+
+fn snapshot_before_ddl(question: &Question, committed: &Catalog) -> Option<Snapshot> {
+    question.as_of.or(question.pinned).filter(|&at| at < committed.last_ddl)
+}
+
+/// A transaction that has only kept its snapshot can begin again.
+fn refusal(question: &Question, code: Code, message: String) -> Error {
+    Error::new(if question.as_of.is_some() { code } else { Code::SerializationFailure }, message)
 }

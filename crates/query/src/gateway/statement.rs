@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     Answer, BegunRead, Gateway, OnUnreachable, Question, Shared, Stats,
     access::{authorize, authorize_query, check_renames},
-    names::{check_names, plan_again},
+    names::{check_bindings, check_names, plan_again},
     places::Place,
     run::Run,
     session::Session,
@@ -119,7 +119,10 @@ impl<'a> Statement<'a> {
             None => {
                 let mut planned = self.plan().await?;
                 if let Planned::Query(query) | Planned::Explain(query, _) = &planned {
-                    let reading = timeout_at(self.deadline, self.catalog_with_own_writes(query));
+                    let reading = timeout_at(self.deadline, async {
+                        check_bindings(self.question, &self.committed, query).await?;
+                        self.catalog_with_own_writes(query).await
+                    });
                     if let Some(catalog) =
                         Box::pin(reading).await.map_err(|_| self.question.too_late())??
                     {

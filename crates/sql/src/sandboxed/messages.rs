@@ -18,8 +18,8 @@ use tallyfold_model::{Catalog, Code, Error, Result, TableId};
 use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
-    Absence, Accuracy, Caveat, JoinStatistics, SideVersion, Statement, Subject, System,
-    pipeline::Pipeline,
+    Absence, Accuracy, Caveat, FormerColumns, JoinStatistics, SideVersion, Statement, Subject,
+    System, pipeline::Pipeline,
 };
 
 /// About the most rows, in bytes, that one message of a stream holds. A single row may be larger.
@@ -66,6 +66,7 @@ pub(super) enum Request {
         catalog: u64,
     },
     Plan(Arc<Source>),
+    IsBoundAnew(Arc<Source>, FormerColumns),
     /// Makes a plan from another, whose source is the same but for its statistics.
     PlaceJoins {
         plan: PlanRef,
@@ -137,6 +138,7 @@ pub(super) enum Reply {
     ParameterTypes {
         are_known: Vec<bool>,
     },
+    IsBoundAnew(bool),
     Change(Statement),
     /// The attached schema is that of the answer.
     Query(Outline, Option<Explanation>),
@@ -182,8 +184,6 @@ pub struct NamesRead {
     pub columns: BTreeSet<(TableId, String)>,
     /// The tables among the relations, even those of which the plan reads nothing.
     pub tables: BTreeSet<TableId>,
-    /// Those that stand without a table.
-    pub bare: Box<crate::BareNames>,
 }
 
 /// What `EXPLAIN` says of a plan.

@@ -27,7 +27,8 @@ use super::{
     },
 };
 use crate::{
-    Absence, Caveat, Fragment, JoinInput, JoinStatistics, OutputColumn, SmallSide, Weight,
+    Absence, Caveat, FormerColumns, Fragment, JoinInput, JoinStatistics, OutputColumn, SmallSide,
+    Weight,
     clock::{Readings, Validity},
     error_of,
     pipeline::Pipeline,
@@ -147,6 +148,16 @@ impl PlannedQuery {
             supplied: Vec::new(),
             joins,
         })
+    }
+
+    /// Whether its text meant something else while its tables' columns had these names.
+    pub async fn is_bound_anew(&self, former: FormerColumns) -> Result<bool> {
+        let request = Request::IsBoundAnew(self.plan.source.clone(), former);
+        let mut sandbox = self.sandboxed.pool.lease(None).await?;
+        match call_with(&mut sandbox, &request, &self.catalog).await? {
+            (Reply::IsBoundAnew(is_anew), _) => Ok(is_anew),
+            _ => Err(Error::met_a_bug()),
+        }
     }
 
     /// Whether planning its statement at another time, with the same catalog, would give this plan.

@@ -105,6 +105,14 @@ impl SqlService {
                 Some(catalog) => return self.outline(&source, catalog),
                 None => Reply::NeedsCatalog,
             },
+            Request::IsBoundAnew(source, former) => match self.catalog(source.catalog) {
+                Some(catalog) => {
+                    let Source { sql, now_micros, .. } = &*source;
+                    let is_anew = self.planner.is_bound_anew(sql, &catalog, &former, *now_micros);
+                    Reply::IsBoundAnew(is_anew?)
+                }
+                None => Reply::NeedsCatalog,
+            },
             Request::PlaceJoins { plan, source, explains } => match self.recall(&plan)? {
                 Some(plan) => {
                     let plan = Plan::new(&source, plan.catalog.clone(), plan.query.clone())?;
@@ -302,8 +310,7 @@ impl Plan {
         });
         let relations = self.query.relations.clone();
         let tables = relations.iter().filter_map(|name| Some(self.catalog.table(name).ok()?.id));
-        let (tables, bare) = (tables.collect(), self.query.bare.clone());
-        NamesRead { relations, columns: columns.collect(), tables, bare }
+        NamesRead { tables: tables.collect(), relations, columns: columns.collect() }
     }
 
     fn encoded(&self, fragments: &[Fragment]) -> Result<Vec<Bytes>> {

@@ -1,7 +1,6 @@
 //! From text to a syntax tree, and from an error back to a place in the text.
 
 mod ambiguity;
-mod bare;
 mod brackets;
 mod clauses;
 mod columns;
@@ -20,7 +19,6 @@ mod windows;
 
 use std::ops::ControlFlow;
 
-pub use bare::BareNames;
 pub(crate) use clauses::analyzes;
 pub(crate) use columns::{name_columns, shown_name};
 use datafusion::{
