@@ -26,6 +26,10 @@ const FORMAT: u8 = 4;
 pub struct BlobId([u8; 16]);
 
 impl BlobId {
+    fn of(contents: &[u8]) -> Self {
+        Self(xxh3_128(contents).to_be_bytes())
+    }
+
     fn name(self) -> String {
         format!("{:032x}", u128::from_be_bytes(self.0))
     }
@@ -41,7 +45,7 @@ pub struct Draft {
 impl Draft {
     /// Adds a blob that is not on the disk yet.
     pub fn add(&mut self, contents: Vec<u8>) -> BlobId {
-        let id = BlobId(xxh3_128(&contents).to_be_bytes());
+        let id = BlobId::of(&contents);
         self.new.push((id, contents));
         self.keep(id)
     }
@@ -72,12 +76,13 @@ impl Checkpoint {
     /// The last manifest that was committed, if it can be read.
     pub async fn manifest<M: DeserializeOwned>(&self) -> Option<M> {
         let file = self.get(Blobs::MANIFEST.into()).await?;
-        postcard::from_bytes(file.strip_prefix(&[FORMAT])?).ok()
+        let (hash, manifest) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
+        (BlobId::of(manifest) == BlobId(*hash)).then(|| postcard::from_bytes(manifest).ok())?
     }
 
     /// A blob's contents, or `None` if they have been lost.
     pub async fn blob(&self, id: BlobId) -> Option<Bytes> {
-        self.get(id.name()).await
+        self.get(id.name()).await.filter(|contents| BlobId::of(contents) == id)
     }
 
     /// A test of whether a blob has a file now. The file may still turn out to be damaged.
@@ -90,8 +95,8 @@ impl Checkpoint {
 
     /// Replaces the checkpoint. After an error either the old or the new one is on the disk, whole.
     pub async fn commit(&self, manifest: &impl Serialize, draft: Draft) -> Result<()> {
-        let manifest = postcard::to_extend(manifest, vec![FORMAT]);
-        let manifest = manifest.expect("plain data can be serialized");
+        let manifest = postcard::to_stdvec(manifest).expect("plain data can be serialized");
+        let manifest = [&[FORMAT][..], &BlobId::of(&manifest).0, &manifest].concat();
         let blobs = self.blobs.clone();
         let commit = move || {
             for (id, contents) in &draft.new {
@@ -113,5 +118,42 @@ impl Checkpoint {
     async fn get(&self, name: String) -> Option<Bytes> {
         let blobs = self.blobs.clone();
         self.host.io(move || blobs.get(&name)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::MemoryMachine;
+
+    use super::*;
+
+    fn checkpoint() -> Checkpoint {
+        let host = Host::new(MemoryMachine::new(0));
+        Checkpoint::new(host.clone(), Blobs::new(host, "summaries".into()))
+    }
+
+    #[tokio::test]
+    async fn a_blob_or_a_manifest_with_a_true_checksum_and_other_contents_is_lost() {
+        let (checkpoint, mut draft) = (checkpoint(), Draft::default());
+        let id = draft.add(vec![1, 2, 3]);
+        checkpoint.commit(&7u8, draft).await.unwrap();
+        assert_eq!(checkpoint.manifest().await, Some(7u8));
+        assert!(checkpoint.blob(id).await.is_some());
+
+        for name in checkpoint.blobs.list().unwrap() {
+            let mut contents = checkpoint.blobs.get(&name).unwrap().to_vec();
+            *contents.last_mut().unwrap() ^= 1;
+            checkpoint.blobs.put(&name, &contents).unwrap();
+        }
+        assert_eq!(checkpoint.manifest::<u8>().await, None);
+        assert_eq!(checkpoint.blob(id).await, None);
+    }
+
+    /// Its key dictionaries may have given a value two numbers.
+    #[tokio::test]
+    async fn a_checkpoint_of_format_3_is_ignored() {
+        let checkpoint = checkpoint();
+        checkpoint.blobs.put(Blobs::MANIFEST, &[3, 7]).unwrap();
+        assert_eq!(checkpoint.manifest::<u8>().await, None);
     }
 }

@@ -1,6 +1,7 @@
 //! Gives out the batches of each segment once in a life, so that their rows can be hashed.
 //!
-//! The scrubber's checksums show only that a file is as it was written. A value may have gone wrong before.
+//! A store [proves](crate::proof) what it can by itself. But only other replicas can contradict a batch
+//! that an erasure had trimmed before it came here.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -36,7 +37,19 @@ impl Audit {
     pub async fn next_copies(&mut self) -> Option<Vec<(Wanted, Bytes)>> {
         let (folder, segment, unit) = (self.folder.clone(), self.segment.clone(), self.next_unit);
         self.next_unit += 1;
-        let read = move || Unpacker::new(&folder, &segment, &[])?.all_in(unit);
+        let read = move || {
+            let source = Source::open(&folder, &segment)?;
+            let units = source.units()?;
+            // A segment without hashes is written anew, so that later lives need not decode it.
+            if unit == units.len()
+                && folder.proves_rows()
+                && units.iter().any(|it| it.unit.hash.is_none())
+            {
+                folder.holdings.lock().wear(&segment, []);
+                folder.may_need_upkeep.notify_one();
+            }
+            Unpacker::new(&folder, &segment, &[])?.all_in(unit)
+        };
         self.folder.around.host.io(read).await.ok()?
     }
 
@@ -47,9 +60,7 @@ impl Audit {
             let source = Source::open(&folder, &segment)?;
             let batches = source.contents()?.listing.batches.iter();
             let wrong = Vec::from_iter(batches.filter(|batch| wrong.contains(&batch.id)).cloned());
-            segment.refuted.lock().extend_from_slice(&wrong);
-            folder.report(&segment.path, |holdings| holdings.wear(&segment, wrong));
-            Ok(())
+            folder.refute(&segment, wrong)
         };
         self.folder.around.host.io(refute).await
     }

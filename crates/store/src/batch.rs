@@ -95,6 +95,11 @@ impl Batch {
         (entry, has_seq)
     }
 
+    /// Its rows before any erasure, unless it was listed in format 3.
+    pub fn rows_when_saved(&self) -> Option<u32> {
+        Some(self.saved_rows).filter(|&rows| rows != NOT_KEPT)
+    }
+
     /// The same as format 3 has it.
     pub fn without_seq(&self) -> Self {
         Self { seq: 0, saved_rows: NOT_KEPT, ..self.clone() }

@@ -23,7 +23,7 @@ pub const SUMMARIES: &str = "summaries";
 pub struct Blobs {
     host: Host,
     folder: String,
-    /// Cancelled when the shard that holds the folder is removed.
+    /// Cancelled when the shard that holds the folder is removed, or discards these blobs.
     removed: CancellationToken,
 }
 
@@ -40,7 +40,7 @@ impl Blobs {
         Self { host, folder: format!("{shard_folder}/{SUMMARIES}"), removed }
     }
 
-    /// Whether the shard has been removed. If it comes back, it has another folder.
+    /// Whether the shard has been removed, or has discarded these blobs. It may have others since.
     pub fn is_removed(&self) -> bool {
         self.removed.is_cancelled()
     }

@@ -16,15 +16,16 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_codec::{BatchOutline, Batches, Block, BlockReader, Reader};
-use tallyfold_model::{Floor, Result, Span};
+use tallyfold_model::{Error, Floor, Result, Span};
 
 use crate::{
     StoreConfig,
     batch::{Batch, Listing, Position},
     folder::{Folder, Selected},
     log::Place,
+    proof::Verdict,
     removed::Removed,
-    segment::{self, CodedUnit, Contents, Segment, SegmentWriter, UnitReader},
+    segment::{self, CodedUnit, Contents, Segment, SegmentWriter, UnitHash, UnitReader},
     selection::Selection,
     source::{Source, copy_of, outline_of},
 };
@@ -82,20 +83,22 @@ pub async fn write_units(folder: &Arc<Folder>, span: Span, floor: Floor) -> Resu
     let host = &folder.around.host;
     let planner = folder.clone();
     let begin = move || {
+        let is_proven = planner.proves_rows();
         let job = Compaction::plan(&planner, span, floor)?;
         let path = Segment::path(&planner.path, span);
         let unit_sizes = job.units.iter().map(Vec::len);
-        let writer = SegmentWriter::create(&planner.around.host, &path, &job.contents, unit_sizes)?;
+        let host = &planner.around.host;
+        let writer = SegmentWriter::create(host, &path, &job.contents, unit_sizes, is_proven)?;
         Result::<_>::Ok((Arc::new(job), writer))
     };
     let (job, mut writer) = host.io(begin).await?;
     let units = stream::iter(0..job.units.len()).map(|unit| job.clone().make_unit(unit).boxed());
     let mut units = units.buffered(folder.around.config.blocks_at_once).boxed();
-    while let Some(unit) = units.try_next().await? {
+    while let Some((unit, hash)) = units.try_next().await? {
         if folder.removed.is_cancelled() {
             return Err(folder.overtaken());
         }
-        writer = host.io(move || writer.append(unit).map(|()| writer)).await?;
+        writer = host.io(move || writer.append(unit, hash).map(|()| writer)).await?;
     }
     Ok(writer)
 }
@@ -126,6 +129,7 @@ impl Compaction {
                 }));
                 // A unit that gives no batch may be damaged.
                 if members.len() > before {
+                    open.prove_rows(unit, is_taken)?;
                     widest = widest.max(columns_of(open, reader)?);
                 }
             }
@@ -175,18 +179,36 @@ impl Compaction {
         })
     }
 
-    async fn make_unit(self: Arc<Self>, unit: usize) -> Result<CodedUnit> {
+    async fn make_unit(self: Arc<Self>, unit: usize) -> Result<(CodedUnit, UnitHash)> {
         let host = self.folder.around.host.clone();
         let loader = self.clone();
         let inputs = host.io(move || loader.load(unit)).await?;
         let coder = self.clone();
-        let coded = host.chore(move || coder.code(unit, &coder.trim(unit, inputs)?)).await;
+        let coded =
+            host.chore(move || coder.code_and_prove(unit, &coder.trim(unit, inputs)?)).await;
         // Blocks are decoded from memory, where damage is reported to nobody.
         if coded.is_err() {
-            let check = |it: &Arc<Source>| drop(it.report_damage(true));
-            host.io(move || self.sources.iter().for_each(check)).await;
+            host.io(move || self.blame(unit)).await;
         }
         coded
+    }
+
+    /// Reports those of a unit's inputs that are damaged or wrong.
+    fn blame(&self, unit: usize) {
+        self.sources.iter().for_each(|source| drop(source.report_damage(true)));
+        for &at in &self.units[unit] {
+            match self.origins[at as usize] {
+                Origin::Log(ref place) => {
+                    place.forget_verdict();
+                    drop(self.folder.read_proven(self.batch(at), place));
+                }
+                // The next try proves it again.
+                Origin::Segment { source, unit, .. } => {
+                    self.sources[source].segment.proven_units.lock().remove(&unit);
+                }
+                Origin::Nowhere => {}
+            }
+        }
     }
 
     fn batch(&self, at: u32) -> &Batch {
@@ -247,6 +269,33 @@ impl Compaction {
             None => Ok(Input::Copy(copy)),
         };
         places.iter().zip(copies).map(trim).collect()
+    }
+
+    /// Codes a unit, and decodes it again to see that it has the rows that were saved.
+    fn code_and_prove(&self, unit: usize, inputs: &[Input]) -> Result<(CodedUnit, UnitHash)> {
+        let coded = self.code(unit, inputs)?;
+        // The hash comes first, so that it cannot vouch for a change after the proof.
+        let hash = coded.hash();
+        if !self.folder.proves_rows() {
+            return Ok((coded, hash));
+        }
+        let batches = Vec::from_iter(self.units[unit].iter().map(|&at| self.batch(at)));
+        let outlines = Vec::from_iter(batches.iter().copied().map(outline_of));
+        let judge = |inputs: &[Input]| -> Result<Vec<Verdict>> {
+            let copies = batches.iter().zip(copies_of(&outlines, inputs)?);
+            copies.map(|(batch, copy)| self.folder.judge(batch, &copy)).collect()
+        };
+        let verdicts = judge(&match &coded {
+            CodedUnit::Copies(copies) => Vec::from_iter(copies.iter().cloned().map(Input::Copy)),
+            CodedUnit::Block(Block { head, body, .. }) => {
+                let block = BlockReader::untyped(head, Arc::new(body.clone()))?;
+                (0..batches.len()).map(|place| Input::InBlock(block.clone(), place)).collect()
+            }
+        })?;
+        let is_right = verdicts.iter().all(|&it| it == Verdict::Right)
+            || !verdicts.contains(&Verdict::Wrong) && verdicts == judge(inputs)?;
+        let wrong = || Error::corrupt("a new unit does not have the rows that were saved");
+        is_right.then_some((coded, hash)).ok_or_else(wrong)
     }
 
     /// Makes a block of a unit's batches. Those that cannot be made one stay copies, and so does a
@@ -355,7 +404,6 @@ mod tests {
 
     use arrow::array::{ArrayRef, Int64Array};
     use tallyfold_codec::{Storage, Writer};
-    use tallyfold_model::Error;
 
     use super::*;
 

@@ -6,7 +6,7 @@
 use std::{
     collections::BTreeSet,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
 };
@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    StoreConfig, Wanted,
+    Blobs, StoreConfig, Tables, Wanted,
     batch::{Batch, CopyName},
     holdings::Holdings,
     log::{Log, Place},
@@ -35,6 +35,8 @@ const COPY_BYTES_PER_ROW: u64 = 6;
 pub struct Surroundings {
     pub host: Host,
     pub config: StoreConfig,
+    /// See [`crate::Store::prove_by`].
+    pub tables: OnceLock<Tables>,
     pub damage_found: Notify,
     pub uncommitted_copies_lost: AtomicU64,
     /// One segment is written at a time, which bounds the memory and the cores that it takes.
@@ -62,6 +64,8 @@ pub struct Folder {
     pub advanced: Notify,
     pub may_need_upkeep: Notify,
     pub removed: CancellationToken,
+    /// Cancelled when the shard is removed, or its summaries are discarded.
+    summaries_removed: Mutex<CancellationToken>,
 }
 
 /// Where the batches of a selection lie.
@@ -77,6 +81,7 @@ impl Folder {
         path: String,
         former_paths: Vec<String>,
     ) -> Self {
+        let removed = CancellationToken::new();
         Self {
             around,
             shard,
@@ -87,8 +92,22 @@ impl Folder {
             span_in_compaction: tokio::sync::Mutex::default(),
             advanced: Notify::new(),
             may_need_upkeep: Notify::new(),
-            removed: CancellationToken::new(),
+            summaries_removed: Mutex::new(removed.child_token()),
+            removed,
         }
+    }
+
+    pub fn summaries(&self) -> Blobs {
+        Blobs::of_shard(self.around.host.clone(), &self.path, self.summaries_removed.lock().clone())
+    }
+
+    /// Has all that was worked out from the shard's rows begin again from nothing.
+    pub fn discard_summaries(&self) -> Result<()> {
+        // The old ones can write no more, and new ones are cancelled too until the old files are gone.
+        self.summaries_removed.lock().cancel();
+        let cleared = self.summaries().retain(|_| false);
+        *self.summaries_removed.lock() = self.removed.child_token();
+        cleared
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &String> {

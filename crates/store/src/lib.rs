@@ -12,6 +12,7 @@
 //! account of both, kept in memory: an entry for each batch in the log, and an outline for each segment.
 //!
 //! No file is deleted on a doubt. One that fails a read is set aside, and `review` tries it again.
+//! No row is answered or rewritten without `proof` that it is the one that was saved.
 //!
 //! Rows that the ledger has `removed` are left out of every scan, until `erasure` has rewritten their files.
 //!
@@ -33,6 +34,7 @@ mod lull;
 mod mark;
 mod morsels;
 mod parity;
+mod proof;
 mod reader;
 mod recovery;
 mod remains;
@@ -51,6 +53,7 @@ pub use blobs::Blobs;
 pub use erasure::Erasure;
 pub use holdings::Status;
 pub use morsels::Morsels;
+pub use proof::Tables;
 pub use reader::{Scan, ShardReader};
 pub use recovery::has_shards;
 pub use remains::Hole;

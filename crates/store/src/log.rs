@@ -5,9 +5,10 @@
 //! or a sync fails: after a failed fsync the kernel may have dropped the pages and report success
 //! the next time, so the log moves on to a new file.
 
-use std::{io::ErrorKind, sync::Arc};
+use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Attempt, Error, Result, WriterId};
@@ -29,6 +30,14 @@ const PIECE_BYTES: usize = 64 << 10;
 pub struct LogFile {
     pub path: String,
     file: Arc<dyn File>,
+    /// Whether the copies at these offsets have [proved](crate::proof) right.
+    verdicts: Mutex<BTreeMap<u64, bool>>,
+}
+
+impl LogFile {
+    fn new(file: Arc<dyn File>, path: String) -> Arc<Self> {
+        Arc::new(Self { path, file, verdicts: Mutex::default() })
+    }
 }
 
 /// Where a copy lies. It stays readable after its file has been removed.
@@ -47,8 +56,22 @@ impl PartialEq for Place {
 }
 
 impl Place {
-    /// The copy, unless it is damaged.
+    /// Whether the copy has the rows that were saved, if that has been tried in this life.
+    pub fn is_right(&self) -> Option<bool> {
+        self.file.verdicts.lock().get(&self.offset).copied()
+    }
+
+    pub fn note_right(&self, is_right: bool) {
+        self.file.verdicts.lock().insert(self.offset, is_right);
+    }
+
+    pub fn forget_verdict(&self) {
+        self.file.verdicts.lock().remove(&self.offset);
+    }
+
+    /// The copy, unless it is damaged or known to be wrong.
     pub fn read(&self) -> Option<Bytes> {
+        (self.is_right() != Some(false)).then_some(())?;
         let frame = self.file.file.read_at(self.offset, self.length as usize).ok()?;
         let payload = Framing::new(&self.file.path, FORMAT).payload(&frame, self.offset).ok()??;
         match Record::read(payload).ok()? {
@@ -196,7 +219,7 @@ impl Log {
 
     /// Takes in a file of an earlier life.
     pub fn recover(&mut self, host: &Host, path: String) -> Result<Salvage> {
-        let file = Arc::new(LogFile { file: host.open(&path)?, path });
+        let file = LogFile::new(host.open(&path)?, path);
         // A killed process leaves writes that can be read but are not yet durable. Should the sync
         // fail, they are still good to answer from, and `put` never acknowledges on their word.
         if let Err(error) = file.file.sync() {
@@ -268,7 +291,7 @@ impl Log {
 
     fn begin_file(&mut self, host: &Host) -> Result<()> {
         let path = format!("{}/{:016x}{SUFFIX}", self.folder, host.random());
-        self.files.push(Arc::new(LogFile { file: host.create(&path)?, path }));
+        self.files.push(LogFile::new(host.create(&path)?, path));
         Ok(())
     }
 }

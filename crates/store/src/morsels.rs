@@ -121,7 +121,7 @@ impl Morsels {
                     request().tiles_of_unit(source, at, filters)?
                 }
                 Morsel::Logged(ref batch, ref place) => {
-                    let copy = request().folder.read_committed(batch, place)?;
+                    let copy = request().folder.read_proven(batch, place)?;
                     request().tiles_of_copy(batch, copy)?
                 }
             };
@@ -183,6 +183,7 @@ impl Request {
         if is_wanted.as_ref().is_some_and(|is_wanted| !is_wanted.contains(&true)) {
             return Ok(Vec::new());
         }
+        source.prove_unit(at, |batch| self.selection.takes_stored(batch))?;
         if unit.is_block() {
             let (head, body) = source.block(unit)?;
             let block = BlockReader::new(&head, body, &self.schema, &self.columns_with(filters)?)?;

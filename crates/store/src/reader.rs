@@ -154,8 +154,7 @@ impl ShardReader {
 
     /// The files in which others keep what they have worked out from this shard's rows.
     pub fn summaries(&self) -> Blobs {
-        let Folder { around, path, removed, .. } = &*self.folder;
-        Blobs::of_shard(around.host.clone(), path, removed.clone())
+        self.folder.summaries()
     }
 
     /// The newest snapshot that it can read.

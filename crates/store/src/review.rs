@@ -20,6 +20,7 @@ use crate::{
     log::Salvage,
     segment::{OpenSegment, Segment},
     shipping::Unpacker,
+    source::Source,
 };
 
 /// An operator makes a file of this name in a shard's folder to have its old files count again,
@@ -90,7 +91,7 @@ impl Folder {
     }
 
     /// Whether all the batches of a span are held, in files that have been read just now.
-    fn is_proven_held(&self, span: Span) -> bool {
+    fn is_proven_held(self: &Arc<Self>, span: Span) -> bool {
         let holdings = self.holdings.lock();
         if !holdings.holds(span) {
             return false;
@@ -100,8 +101,12 @@ impl Folder {
             holdings.loose(span).filter_map(|(it, place)| Some((it.clone(), place?.clone())));
         let logged = Vec::from_iter(logged);
         drop(holdings);
-        segments.iter().all(|segment| self.check_segment(segment))
-            && logged.iter().all(|(batch, place)| self.read_committed(batch, place).is_ok())
+        let is_proven = |segment| {
+            let source = Source::open(self, segment)?;
+            (0..source.units()?.len()).try_for_each(|at| source.prove_rows(at, |_| true).map(drop))
+        };
+        segments.iter().all(|segment| self.check_segment(segment) && is_proven(segment).is_ok())
+            && logged.iter().all(|(batch, place)| self.read_proven(batch, place).is_ok())
             && self.holdings.lock().holds(span)
     }
 

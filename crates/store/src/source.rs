@@ -14,7 +14,7 @@ use crate::{
 };
 
 pub struct Source {
-    folder: Arc<Folder>,
+    pub folder: Arc<Folder>,
     pub segment: Arc<Segment>,
     open: OpenSegment,
 }

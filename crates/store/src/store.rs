@@ -104,7 +104,7 @@ pub struct Scrubbed {
 /// A cheap handle on a node's shards.
 #[derive(Clone)]
 pub struct Store {
-    around: Arc<Surroundings>,
+    pub(crate) around: Arc<Surroundings>,
     put_budget: Arc<Semaphore>,
     shards: Arc<Mutex<Shards>>,
 }
@@ -139,6 +139,7 @@ impl Store {
         let around = Arc::new(Surroundings {
             host,
             config,
+            tables: Default::default(),
             damage_found: Default::default(),
             uncommitted_copies_lost: Default::default(),
             compacting: Default::default(),
@@ -193,8 +194,8 @@ impl Store {
         let batches =
             Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
         holdings.learn(Listing { span, batches });
-        holdings.is_fed = true;
-        if holdings.has_news() {
+        let was_fed = std::mem::replace(&mut holdings.is_fed, true);
+        if holdings.has_news() || !was_fed && folder.proves_rows() {
             folder.may_need_upkeep.notify_one();
         }
         folder.advanced.notify_waiters();
@@ -378,6 +379,8 @@ impl Store {
             Some(segment) => {
                 folder.check_segment(&segment);
                 folder.check_parity(&segment);
+                // What this finds it reports, and what it cannot tell the next round does.
+                let _ = folder.check_hashes(&segment);
                 segment.outline.size_bytes
             }
             None => {

@@ -141,6 +141,10 @@ async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Re
     let Some((span, floor)) = host.io(move || chooser.choose_span(&sizes, is_quiet)).await? else {
         return Ok(false);
     };
+    // No row can be proven until the ledger has been heard.
+    if folder.proves_rows() && !folder.holdings.lock().is_fed {
+        return Ok(false);
+    }
     *claim = Some(span);
     drop(claim);
 

@@ -8,4 +8,4 @@
 
 **Test.** `proofs::a_shipped_segment_does_not_bring_a_wrong_value_along` and `the_replica_that_has_a_wrong_value_finds_it_and_takes_the_right_one`, in ingest's stories.
 
-**Cost.** A repair decodes and hashes all that it receives. The audit takes up to a twentieth of a core while there are new segments. Until it comes to a wrong value, the replica that has it answers with it, and a rollup that has folded it in keeps it.
+**Cost.** A repair decodes and hashes all that it receives. The audit takes up to a twentieth of a core while there are new segments. A replica does not [answer with the value](wrong-value-before-audit.md) meanwhile.

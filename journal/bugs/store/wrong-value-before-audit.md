@@ -1,14 +1,19 @@
 # store/wrong-value-before-audit
 
-**Open.** Each replica now [hashes its segments](shipped-segment-unproven.md) once in a life, in the background, and has a wrong batch fetched again. That begins half a minute after a start.
-Until it reaches the value, scans answer with it, and a rollup that has folded it in keeps it. To close the gap, every segment would have to be decoded and hashed before its first scan after each start, which was not tried.
+**Showed.** A stored value was changed in a way that CRC-32C cannot see, as a fault of memory before the checksum would change it. The replica answered with it until its audit came to it, and a rollup that had folded it in kept it. The same held for a copy in the log, and for a page of a rollup.
 
-**Showed.** A stored value was changed in a way that CRC-32C cannot see, as a fault of memory before the checksum would change it. The replica answered with it.
+**Cause.** A scan reads some columns of some tiles, and trusted their checksums. A batch's digest covers all its values, and only repair and a slow audit compared it.
 
-**Cause.** A scan reads some columns of some tiles, and a batch's digest covers all its values.
+**Fix.** No row is scanned, trimmed or flushed without proof (`store/src/proof.rs`).
 
-**Fix.** In part, as above. The value no longer spreads to other replicas.
+- A copy in the log is decoded and hashed at its first read in each life.
+- A new unit of a segment is decoded again and hashed before it is written. The directory keeps a 128-bit hash of its bytes, which is checked at its first read in each life and in each round of the scrubber.
+- A unit without such a hash, as 516628f wrote them, is decoded and hashed at its first read. The audit then has its segment written anew, once.
+- A batch that fails is lacking, so another replica answers and repair fetches it. Its file is kept meanwhile. The shard's rollups and key dictionaries are discarded.
+- A checkpoint's blobs are compared with the hashes that name them, and its manifest has one too. Checkpoints of 516628f are not read at all.
 
-**Test.** The case `store/wrong-value-before-audit`, which is expected to fail.
+A batch that an erasure has trimmed has no digest. It is proven against the copy from which it was coded, and is lacking if its unit's hash fails. One that was trimmed by 516628f, or lies trimmed in the log, can only be compared with other replicas, which the audit does after the first scans. A gateway's cache is not told if that comparison fails. The digests do not cover a segment's index, nor a fault while totals or an answer are worked out.
 
-**Cost.** None.
+**Test.** The five tests of `proofs` in the store's suite, `a_blob_or_a_manifest_with_a_true_checksum_and_other_contents_is_lost` in `query/src/checkpoint.rs`, and the cases `store/wrong-value-before-audit` and `store/wrong-value-in-log`.
+
+**Cost.** Each batch is decoded and hashed once more in the log, and once more at each flush or merge. The first scan of a unit after a start reads all of it, even if it needs only totals. A unit takes 32 bytes more. Segments of 516628f are decoded at their first scan until they have been written anew.

@@ -111,6 +111,8 @@ impl Replica {
         bases: DeltaBases,
         compiler: PredicateCompiler,
     ) -> Arc<Self> {
+        let ledger = follower.clone();
+        store.prove_by(Box::new(move |table| ledger.catalog().tables.get(&table).cloned()));
         let replica = Arc::new(Self {
             host: host.clone(),
             net,

@@ -4,28 +4,43 @@ use std::sync::Arc;
 
 use arrow::array::Int64Array;
 use tallyfold_codec::Writer;
-use tallyfold_host::MemoryMachine;
+use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ledger::ErasureStep;
 use tallyfold_model::{NodeId, Shard};
-use tallyfold_store::Wanted;
+use tallyfold_store::{Store, StoreConfig, Wanted};
 
 use crate::cluster::*;
 
-/// A cluster in whose first worker batch 0 is wrong, in a segment.
+/// A cluster in whose first worker batch 0 is wrong, in a segment that was written without proof.
 async fn spoilt_cluster() -> (Cluster, Shard, Wanted) {
-    let cluster = Cluster::of(3).await;
-    cluster.save(0..1).await;
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..4).await;
     cluster.heal().await;
+    seconds(2).await;
+    // The next copy makes the entries durable too.
+    cluster.save(4..5).await;
     let table = cluster.ledger(0).catalog().table("t").unwrap().id;
     let (partition, entry) = cluster.ledger(0).find(table, &batch(0)).await.unwrap().unwrap();
     let shard = Shard { table, partition };
     let mut wrong = Writer::new();
     wrong.columns(1, &[Arc::new(Int64Array::from(vec![-1]))]).unwrap();
     let wrong = wrong.into_bytes().into();
-    cluster.store(3).put(shard, entry.attempt, entry.digest, wrong).await.unwrap();
-    cluster.save(1..16).await;
+
+    let machine = cluster.kill(3);
+    let host = Host::new(machine.clone());
+    let config = StoreConfig { segment_batches: 3, ..cluster.store_config.clone() };
+    let careless = Store::open(host.clone(), config).await.unwrap();
+    careless.put(shard, entry.attempt, entry.digest, wrong).await.unwrap();
+    seconds(3).await;
+    assert!(careless.status(shard).unwrap().segments > 0);
+    host.stop();
+    cluster.start(3, machine.power_loss()).await;
+    cluster.save(5..16).await;
     seconds(10).await;
-    assert!(cluster.store(3).status(shard).unwrap().segments > 0);
+    assert_ne!(
+        cluster.store(3).read(shard, vec![Wanted::from(&entry)], 0).await,
+        cluster.store(5).read(shard, vec![Wanted::from(&entry)], 0).await
+    );
     (cluster, shard, Wanted::from(&entry))
 }
 

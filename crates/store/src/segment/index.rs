@@ -5,9 +5,10 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Attempt, Error, Extent, Floor, Result, Snapshot, Span, WriterId};
+use tallyfold_model::{Attempt, Extent, Floor, Result, Snapshot, Span, WriterId};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
     batch::{Batch, Listing},
@@ -91,6 +92,38 @@ pub struct Unit {
     pub snapshots: (Snapshot, Snapshot),
     pub extent: Extent,
     pub storage: UnitStorage,
+    /// Given if its rows were [proven](crate::proof) when it was coded. The hashes follow the rest of
+    /// the directory, since segments of earlier versions have none.
+    #[serde(skip)]
+    pub hash: Option<UnitHash>,
+}
+
+/// The hash of a block's head and body, or of a unit's copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct UnitHash([u8; 16]);
+
+impl UnitHash {
+    pub fn of<Part: AsRef<[u8]>>(parts: impl IntoIterator<Item = Part>) -> Self {
+        let mut hasher = Xxh3Default::new();
+        for part in parts {
+            hasher.update(&(part.as_ref().len() as u64).to_le_bytes());
+            hasher.update(part.as_ref());
+        }
+        Self(hasher.digest128().to_le_bytes())
+    }
+}
+
+fn write_directory(units: &[Unit]) -> Vec<u8> {
+    let hashes = units.iter().filter_map(|unit| unit.hash).flat_map(|hash| hash.0);
+    serialize(&units).into_iter().chain(hashes).collect()
+}
+
+pub fn read_directory(bytes: &[u8]) -> Option<Vec<Unit>> {
+    let (mut units, hashes): (Vec<Unit>, _) = postcard::take_from_bytes(bytes).ok()?;
+    for (unit, &hash) in units.iter_mut().zip(hashes.as_chunks().0) {
+        unit.hash = Some(UnitHash(hash));
+    }
+    Some(units)
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -159,7 +192,11 @@ pub struct Index {
 
 impl Index {
     /// `unit_sizes` says how many batches of the stored order each unit has.
-    pub fn new(contents: &Contents, unit_sizes: impl Iterator<Item = usize>) -> Self {
+    pub fn new(
+        contents: &Contents,
+        unit_sizes: impl Iterator<Item = usize>,
+        is_proven: bool,
+    ) -> Self {
         let mut end = 0;
         let directory = unit_sizes.map(|size| {
             end += size;
@@ -170,6 +207,7 @@ impl Index {
                 snapshots: snapshots().min().zip(snapshots().max()).unwrap_or_default(),
                 extent: extent_of(batches()),
                 storage: UnitStorage::default(),
+                hash: is_proven.then(UnitHash::default),
             }
         });
         let directory: Vec<Unit> = directory.collect();
@@ -192,7 +230,7 @@ impl Index {
             first_expiry: expiries.clone().min().unwrap_or(Floor::NONE),
             last_expiry: expiries.max().unwrap_or(Floor::NONE),
             serials,
-            directory_bytes: (OVERHEAD_BYTES + serialize(&directory).len()) as u32,
+            directory_bytes: (OVERHEAD_BYTES + write_directory(&directory).len()) as u32,
             contents_bytes: (OVERHEAD_BYTES + written_contents.len()) as u32,
             size_bytes: 0,
             key_index_buckets: 0,
@@ -204,7 +242,7 @@ impl Index {
 
     pub fn write(&self, framing: Framing) -> Vec<u8> {
         let mut out = Vec::new();
-        for payload in [&self.outline.write(), &serialize(&self.directory), &self.contents] {
+        for payload in [&self.outline.write(), &write_directory(&self.directory), &self.contents] {
             framing.append(&mut out, 0, &[payload]);
         }
         out
@@ -222,10 +260,6 @@ fn extent_of<'a>(batches: impl Iterator<Item = &'a Batch>) -> Extent {
 
 fn serialize(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data can be serialized")
-}
-
-pub fn deserialize<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|_| Error::corrupt("a segment's index is malformed"))
 }
 
 #[cfg(test)]
@@ -248,7 +282,7 @@ mod tests {
             let batches = Batch::from_entries([entry].iter());
             let listing = Listing { span: Span::through(Snapshot(1)), batches };
             let contents = Contents { listing, weights: vec![1000], stored_order: vec![0] };
-            Index::new(&contents, [1].into_iter()).outline.fingerprint()
+            Index::new(&contents, [1].into_iter(), true).outline.fingerprint()
         };
         assert_ne!(fingerprint(800), fingerprint(700));
     }

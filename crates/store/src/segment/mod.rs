@@ -21,14 +21,17 @@ mod layout;
 mod open;
 mod writer;
 
-use std::sync::{Arc, OnceLock, atomic::AtomicBool};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock, atomic::AtomicBool},
+};
 
 use parking_lot::Mutex;
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Floor, Result, Snapshot, Span};
 
 pub use self::{
-    index::{Contents, Outline, Unit},
+    index::{Contents, Outline, Unit, UnitHash},
     layout::units,
     open::{OpenSegment, UnitReader, WatchedUnit},
     writer::{CodedUnit, SegmentWriter},
@@ -48,7 +51,9 @@ pub struct Segment {
     kept_open: OnceLock<Arc<dyn File>>,
     /// Whether its rows have been [audited](crate::Audit) in this life.
     pub is_audited: AtomicBool,
-    /// The batches that were then found to be wrong, although their checksums hold.
+    /// The units that have been [proven](crate::proof) in this life.
+    pub proven_units: Mutex<BTreeSet<usize>>,
+    /// The batches that were found to be wrong, although their checksums hold.
     pub refuted: Mutex<Vec<Batch>>,
     /// The pages that its parity could not mend at the last try, until they are sought elsewhere.
     pub bad_pages: Mutex<Vec<Page>>,
@@ -56,8 +61,8 @@ pub struct Segment {
 
 impl Segment {
     pub fn new(path: String, outline: Outline) -> Self {
-        let (counted, kept_open, is_audited, refuted, bad_pages) = Default::default();
-        Self { path, outline, counted, kept_open, is_audited, refuted, bad_pages }
+        let (counted, kept_open, is_audited, proven_units, refuted, bad_pages) = Default::default();
+        Self { path, outline, counted, kept_open, is_audited, proven_units, refuted, bad_pages }
     }
 
     pub fn path(folder: &str, span: Span) -> String {

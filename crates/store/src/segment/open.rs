@@ -1,6 +1,7 @@
 //! Reads a segment's file. Only bytes that pass their checksum leave here.
 
 use std::{
+    collections::BTreeSet,
     io::ErrorKind,
     ops::Range,
     sync::{Arc, OnceLock},
@@ -12,7 +13,7 @@ use tallyfold_codec::{BlockReader, Reader, Storage};
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, Result};
 
-use super::{Contents, Outline, Unit, index, key_index};
+use super::{Contents, Outline, Unit, UnitHash, index, key_index};
 use crate::{
     batch::Batch,
     frame::{Framing, HEADER_BYTES},
@@ -107,8 +108,7 @@ impl OpenSegment {
             let (payload, _) = self.frames.either(self.directory_frame.start).ok()??;
             let mut offset = self.contents_frame.end;
             let mut place = 0;
-            let directory: Vec<Unit> = index::deserialize(&payload).ok()?;
-            let units = directory.into_iter().map(|unit| {
+            let units = index::read_directory(&payload)?.into_iter().map(|unit| {
                 let range = offset..offset + u64::from(unit.storage.size_bytes);
                 let places = place..place + unit.batches as usize;
                 offset = range.end;
@@ -221,12 +221,34 @@ impl UnitReader {
         self.places.clone().map(|_| Some(bytes.slice_ref(input.bytes().ok()?))).collect()
     }
 
+    /// Whether its bytes are those whose rows were proven when it was coded.
+    pub fn has_its_hash(&self) -> bool {
+        self.unit.hash.is_some() && self.hash() == self.unit.hash
+    }
+
+    /// Whether it was proven when it was coded, and has now been read and has other bytes.
+    pub fn has_another_hash(&self) -> bool {
+        self.unit.hash.is_some_and(|proven| self.hash().is_some_and(|hash| hash != proven))
+    }
+
+    /// Whether both copies of a block's head pass their checksum, and differ all the same.
+    pub fn has_unequal_heads(&self) -> bool {
+        self.is_block() && self.heads().flatten().collect::<BTreeSet<_>>().len() > 1
+    }
+
+    fn hash(&self) -> Option<UnitHash> {
+        match self.is_block() {
+            true => Some(UnitHash::of([self.head()?, self.body()?])),
+            false => self.copies().map(UnitHash::of),
+        }
+    }
+
     fn read_checked(&self, range: Range<u64>) -> Option<Bytes> {
         self.frames.read(range).filter(|bytes| crc32c(bytes) == self.unit.storage.checksum)
     }
 
     /// Whether it has any damage, and the positions of the batches that cannot be read back.
-    fn check(&self) -> (bool, Vec<usize>) {
+    pub fn check(&self) -> (bool, Vec<usize>) {
         let all_lost = || (true, (0..self.places.len()).collect());
         if !self.is_block() {
             return if self.copies().is_some() { (false, Vec::new()) } else { all_lost() };

@@ -9,7 +9,7 @@ use tallyfold_host::{File, Host};
 use tallyfold_model::Result;
 
 use super::{
-    Contents, Outline, Segment,
+    Contents, Outline, Segment, UnitHash,
     index::{self, Index, UnitStorage},
     key_index,
 };
@@ -22,6 +22,15 @@ const SYNC_BYTES: u64 = 16 << 20;
 pub enum CodedUnit {
     Block(Block),
     Copies(Vec<Bytes>),
+}
+
+impl CodedUnit {
+    pub fn hash(&self) -> UnitHash {
+        match self {
+            Self::Block(block) => UnitHash::of([&block.head[..], &block.body]),
+            Self::Copies(copies) => UnitHash::of(copies),
+        }
+    }
 }
 
 pub struct SegmentWriter {
@@ -43,14 +52,16 @@ impl SegmentWriter {
         format!("{path}.draft")
     }
 
-    /// `unit_sizes` says how many batches of the stored order each unit will have.
+    /// `unit_sizes` says how many batches of the stored order each unit will have. The units of a
+    /// segment that `is_proven` keep their hashes.
     pub fn create(
         host: &Host,
         path: &str,
         contents: &Contents,
         unit_sizes: impl Iterator<Item = usize>,
+        is_proven: bool,
     ) -> Result<Self> {
-        let index = Index::new(contents, unit_sizes);
+        let index = Index::new(contents, unit_sizes, is_proven);
         Ok(Self {
             host: host.clone(),
             path: path.into(),
@@ -64,7 +75,7 @@ impl SegmentWriter {
         })
     }
 
-    pub fn append(&mut self, unit: CodedUnit) -> Result<()> {
+    pub fn append(&mut self, unit: CodedUnit, hash: UnitHash) -> Result<()> {
         let start = self.pending.len();
         let mut storage = UnitStorage::default();
         match unit {
@@ -85,7 +96,9 @@ impl SegmentWriter {
             }
         }
         storage.size_bytes = (self.pending.len() - start) as u32;
-        self.index.directory[self.units_written].storage = storage;
+        let listed = &mut self.index.directory[self.units_written];
+        listed.storage = storage;
+        listed.hash = listed.hash.and(Some(hash));
         self.units_written += 1;
         if self.pending.len() >= WRITE_BYTES {
             self.write_pending()?;

@@ -12,6 +12,7 @@ mod losses;
 mod memory;
 mod meters;
 mod parity;
+mod proofs;
 mod shipping;
 mod stories;
 mod upgrade;

@@ -35,11 +35,17 @@ pub struct Setup {
     tile_rows: u64,
     copy: fn(u64) -> Copy,
     keeps_parity: bool,
+    proves_rows: bool,
 }
 
 /// Each batch lies in its segment as the copy that it was.
-pub const APART: Setup =
-    Setup { block_rows: ROWS, tile_rows: ROWS, copy: Copy::new, keeps_parity: false };
+pub const APART: Setup = Setup {
+    block_rows: ROWS,
+    tile_rows: ROWS,
+    copy: Copy::new,
+    keeps_parity: false,
+    proves_rows: false,
+};
 /// Blocks of up to eight batches that share their series, with a tile for each.
 pub const PAGED: Setup =
     Setup { block_rows: 8 * ROWS, tile_rows: ROWS, copy: Copy::repeating, ..APART };
@@ -168,7 +174,7 @@ impl World {
     pub async fn of(setup: Setup, seed: u64) -> Self {
         let machine = MemoryMachine::new(seed);
         let host = Host::new(machine.clone());
-        let store = Store::open(host.clone(), setup.config()).await.unwrap();
+        let store = setup.open(&host).await;
         let (committed, pending, acknowledged) = Default::default();
         Self {
             setup,
@@ -189,7 +195,7 @@ impl World {
         self.host.stop();
         self.host = Host::new(machine.clone());
         self.machine = machine;
-        self.store = Store::open(self.host.clone(), self.setup.config()).await.unwrap();
+        self.store = self.setup.open(&self.host).await;
     }
 
     pub fn draw(&self, below: u64) -> u64 {
@@ -406,6 +412,19 @@ impl Setup {
     /// As a node has it.
     pub fn with_parity(self) -> Self {
         Self { keeps_parity: true, ..self }
+    }
+
+    /// As a worker has it, whose ledger tells it the table.
+    pub fn with_proofs(self) -> Self {
+        Self { proves_rows: true, ..self }
+    }
+
+    async fn open(self, host: &Host) -> Store {
+        let store = Store::open(host.clone(), self.config()).await.unwrap();
+        if self.proves_rows {
+            store.prove_by(Box::new(|id| Some(Table::new(id, Snapshot::EMPTY, table()).into())));
+        }
+        store
     }
 
     pub fn config(self) -> StoreConfig {
