@@ -11,8 +11,9 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use tallyfold_host::Machine;
 use tallyfold_ingest::Format;
-use tallyfold_model::{BatchId, NodeId, Snapshot};
+use tallyfold_model::{BatchId, Member, NodeId, Snapshot};
 use tallyfold_workload::{
     client::{Failure, OnUnreachable, Question},
     faults::Gateways,
@@ -69,8 +70,18 @@ struct Answered {
 pub struct Fading {
     batches: Mutex<Vec<Batch>>,
     answers: Mutex<Vec<Answered>>,
-    /// Floors that gateways had, each with the first and last snapshot at which it was seen to hold.
-    floors: Mutex<BTreeMap<i64, (Snapshot, Snapshot)>>,
+    /// What gateways had in their catalogs, by the versions of those.
+    floors: Mutex<BTreeMap<Snapshot, Seen>>,
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    floor: i64,
+    limit: i64,
+    /// The last snapshot at which they were seen to hold.
+    through: Snapshot,
+    /// Whether some clock had been behind by then, which may bring the limit down to the floor.
+    may_fall: bool,
 }
 
 impl Fading {
@@ -93,19 +104,23 @@ impl Fading {
         Ok(())
     }
 
-    /// Gives the highest so far.
+    /// Gives the highest limit so far.
     fn note_floors(&self, world: &World) -> i64 {
         let mut floors = self.floors.lock();
+        let highest = floors.values().map(|seen| seen.limit).max();
+        let is_behind = |it: &Member| Some(world.machine(it.id).wall_clock_micros()) < highest;
+        let may_fall = floors.values().any(|seen| seen.may_fall) || !world.all(is_behind).is_empty();
         for node in (0..SITES).filter_map(|gateway| world.node(NodeId(gateway))) {
             let Ok(ledger) = node.ledger() else { continue };
             let catalog = ledger.catalog();
             if let Ok(table) = catalog.table("fading") {
-                let seen = (catalog.version, ledger.applied().max(catalog.version));
-                let known = floors.entry(table.limit.0).or_insert(seen);
-                *known = (known.0.min(seen.0), known.1.max(seen.1));
+                let through = ledger.applied().max(catalog.version);
+                let seen = Seen { floor: table.floor.0, limit: table.limit.0, through, may_fall };
+                let known = floors.entry(catalog.version).or_insert(seen);
+                known.through = known.through.max(through);
             }
         }
-        *floors.keys().last().expect("the table's maker has seen it")
+        floors.values().map(|seen| seen.limit).max().expect("the table's maker has seen it")
     }
 
     async fn keep_saving(&self, world: &World) -> Result<()> {
@@ -176,9 +191,12 @@ impl Fading {
     /// Says whether it could be checked: not if it may hold a batch whose fate we never learnt.
     fn check(&self, answer: &Answered) -> Result<bool> {
         let (floors, batches, at) = (self.floors.lock(), self.batches.lock(), answer.snapshot);
-        let lowest = floors.iter().rfind(|(_, seen)| seen.0.0 <= at).context("no floor before")?;
-        let highest = floors.iter().find(|(_, seen)| seen.1.0 >= at).context("no floor after")?;
-        let (lowest, highest) = (*lowest.0, *highest.0);
+        let (_, before) = floors.range(..=Snapshot(at)).next_back().context("no floor before")?;
+        let after = floors.values().find(|seen| seen.through.0 >= at).context("no floor after")?;
+        let (lowest, highest) = match after.may_fall && before.through.0 < at {
+            true => (before.floor, after.floor),
+            false => (before.limit, after.limit),
+        };
         let is_in_doubt = |it: &Batch| it.snapshot.is_none() && it.newest_time >= lowest;
         if batches[..answer.sent].iter().any(is_in_doubt) {
             return Ok(false);
@@ -198,8 +216,12 @@ impl Fading {
             };
             Vec::from_iter(groups.into_iter().map(row))
         };
+        // The truth changes only where a floor, which is a whole second, passes a batch.
+        let passing = batches.iter().map(|it| (it.newest_time.div_euclid(SECOND) + 1) * SECOND);
+        let mut possible = BTreeSet::from_iter(passing.filter(|it| (lowest..=highest).contains(it)));
+        possible.insert(lowest);
         ensure!(
-            (lowest..=highest).step_by(SECOND as usize).any(|floor| truth(floor) == answer.rows),
+            possible.into_iter().any(|floor| truth(floor) == answer.rows),
             "{:?} at {at} gave {:?}, and not {:?}",
             answer.question,
             answer.rows,

@@ -107,16 +107,14 @@ impl State {
     }
 
     fn weigh_wall_clocks(&mut self, at: Snapshot, steady_micros: i64, wall_micros: i64) {
-        let is_borne_out = self.rows_bear_out(steady_micros);
         let is_doubt_over = self.is_doubt_over(steady_micros, wall_micros);
         let clock = Arc::make_mut(self.clock.get_or_insert_default());
         if is_doubt_over {
             clock.doubt_micros = 0;
         } else if wall_micros.saturating_add(DOUBT_MICROS) < clock.retention_time(steady_micros) {
             clock.doubt_micros = clock.undoubted_time(steady_micros).saturating_sub(wall_micros);
-            if !is_borne_out {
-                self.lower_limits(at);
-            }
+            // No row can show which clocks were right, and to refuse a good batch loses it.
+            self.lower_limits(at);
         }
     }
 

@@ -185,13 +185,28 @@ async fn a_row_from_those_fast_clocks_does_not_keep_the_time_ahead() {
     begin_under_fast_clocks(true).await;
 }
 
-async fn begin_under_fast_clocks(has_future_row: bool) {
+#[tokio::test(start_paused = true)]
+async fn a_table_with_a_row_from_those_fast_clocks_takes_the_rows_of_today() {
+    let story = founded_under_wrong_clocks(YEAR).await;
+    story.save(9, 0).await;
+    story.jump_clocks(-YEAR);
+    sleep(ms(2000)).await;
+    assert!(matches!(story.commit(0, -YEAR / SECOND).await, Ok(Outcome::Saved(_))));
+    sleep(ms(25_000)).await;
+    assert_eq!(story.listed(0, None).await, [9]);
+}
+
+async fn founded_under_wrong_clocks(lead_micros: i64) -> Story {
     let members = Vec::from_iter((0..3).map(|node| member(node, 3)));
     let cluster = Cluster::unfounded(1, members.clone(), |_| ()).await;
-    cluster.nodes.values().for_each(|node| node.machine.jump_clock(YEAR));
+    cluster.nodes.values().for_each(|node| node.machine.jump_clock(lead_micros));
     soon(cluster.ledger(0).init(members)).await.unwrap();
     soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();
-    let mut story = Story::on(cluster, 20).await;
+    Story::on(cluster, 20).await
+}
+
+async fn begin_under_fast_clocks(has_future_row: bool) {
+    let mut story = founded_under_wrong_clocks(YEAR).await;
     if has_future_row {
         story.save(9, 0).await;
     }
