@@ -25,7 +25,7 @@ use crate::{
     node::Node,
     retention,
     rules::{
-        Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, unexpected,
+        Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, taken, unexpected,
     },
     sealing,
     ticks::{self, Lane, Ticks},
@@ -501,12 +501,22 @@ impl Ledger {
         if !self.is_caught_up() {
             self.newest().await?;
         }
-        match self.verdict_on(Change::Transact { steps, staged, now_micros }).await {
-            Ok(Ok(Done::Changed(snapshot))) => Ok(snapshot),
-            Ok(Ok(other)) => Err(Error::in_doubt(unexpected(other))),
-            // The rules say that only of a change that is too old for them to know.
-            Ok(Err(refusal)) if refusal.code != Code::Unavailable => Err(refusal),
-            Ok(Err(error)) | Err(error) => Err(Error::in_doubt(error.message)),
+        loop {
+            let basis = self.applied();
+            for Commit { shard, batch, .. } in &staged.commits {
+                if self.find(shard.table, batch).await != Ok(None) {
+                    return Err(taken(batch));
+                }
+            }
+            let change = Change::Transact { steps: steps.clone(), staged: staged.clone(), now_micros };
+            return match self.verdict_on(change, basis).await {
+                Ok(Ok(Done::Changed(snapshot))) => Ok(snapshot),
+                Ok(Ok(Done::CheckAgain)) => continue,
+                Ok(Ok(other)) => Err(Error::in_doubt(unexpected(other))),
+                // The rules say that only of a change that is too old for them to know.
+                Ok(Err(refusal)) if refusal.code != Code::Unavailable => Err(refusal),
+                Ok(Err(error)) | Err(error) => Err(Error::in_doubt(error.message)),
+            };
         }
     }
 
@@ -645,12 +655,12 @@ impl Ledger {
 
     /// Makes a change and waits until this replica shows it. The replica must be up to date.
     async fn once(&self, change: Change) -> Result<Done> {
-        self.verdict_on(change).await?
+        self.verdict_on(change, self.applied()).await?
     }
 
     /// The same. The inner result is the ledger's answer, and the outer fails if none was heard.
-    async fn verdict_on(&self, change: Change) -> Result<Result<Done>> {
-        let command = Command::Once { nonce: self.0.host.random(), basis: self.applied(), change };
+    async fn verdict_on(&self, change: Change, basis: Snapshot) -> Result<Result<Done>> {
+        let command = Command::Once { nonce: self.0.host.random(), basis, change };
         let (snapshot, mut answers) = self.0.submit(vec![command]).await?;
         self.reached(snapshot).await;
         Ok(answers.remove(0))

@@ -126,7 +126,7 @@ impl Intake {
     ///
     /// The ledger refuses a batch whose partition has other replicas by now, whose gateway has been
     /// taken for dead, or whose identity is taken. It cannot know that copies have been lost, which
-    /// nobody repairs before a commit, nor which identities are sealed.
+    /// nobody repairs before a commit.
     pub async fn restage(&self, batches: &mut [Arc<StagedBatch>]) -> Result<bool> {
         let mut by_shard = BTreeMap::<Shard, Vec<&Commit>>::new();
         for StagedBatch { commit, .. } in batches.iter().map(Arc::as_ref) {

@@ -59,6 +59,7 @@ pub(crate) use removals::Retraction;
 pub use removals::{ErasureStep, has_room_for};
 pub(crate) use seats::{Health, are_settled, choose_voters};
 pub use staged::Staged;
+pub(crate) use staged::taken;
 pub use transaction::{CountedRows, Step, Transaction};
 
 use crate::IdentitySet;
@@ -77,7 +78,8 @@ pub(crate) enum Command {
     Found(Arc<Layout>),
     /// Says that this time has come, for a table's retention.
     Expire(TableId, i64),
-    /// `basis` is a snapshot from before the change was first sent.
+    /// `basis` is a snapshot from before the change was first sent. The sender has found no batch
+    /// through it that has the identity of a [staged](Staged) one.
     Once {
         nonce: u64,
         basis: Snapshot,
@@ -337,6 +339,10 @@ impl State {
         }
         let is_admitted = match &change {
             Change::Transact { staged, .. } if self.is_upgraded => {
+                // The horizon only rises, so a repetition gets this answer too.
+                if self.has_sealed_since(staged, basis) {
+                    return Ok(Ok(Done::CheckAgain));
+                }
                 self.check_identities(staged, records)?
             }
             _ => Ok(()),

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{BatchId, Code, Error, Result, Shard, Snapshot, TableId};
 
 use super::{Commit, Record, Records, State, too_old};
 
@@ -16,7 +16,7 @@ use super::{Commit, Record, Records, State, too_old};
 pub struct Staged {
     /// For each pending table that has rows, the id that was reserved for it.
     pub reserved: BTreeMap<TableId, TableId>,
-    /// The batches. The gateway has found none of their identities among the sealed ones.
+    /// The batches.
     pub commits: Vec<Commit>,
 }
 
@@ -30,10 +30,15 @@ impl State {
     ) -> Result<Result<()>> {
         for Commit { shard, batch, .. } in &staged.commits {
             if self.find_open(shard.table, batch, records)?.is_some() {
-                return Ok(Err(unusable(&format!("another batch has been saved as {batch}"))));
+                return Ok(Err(taken(batch)));
             }
         }
         Ok(Ok(()))
+    }
+
+    /// Whether a batch from after `checked` may have been sealed under one of their identities.
+    pub(super) fn has_sealed_since(&self, staged: &Staged, checked: Snapshot) -> bool {
+        staged.commits.iter().any(|commit| checked < self.horizon(commit.shard.table))
     }
 
     /// Counts a transaction's batches, after its steps, and gives their records.
@@ -62,6 +67,10 @@ impl State {
         }
         Ok(records)
     }
+}
+
+pub(crate) fn taken(batch: &BatchId) -> Error {
+    unusable(&format!("another batch may have been saved as {batch}"))
 }
 
 fn unusable(why: &str) -> Error {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use futures::future::join_all;
 use tallyfold_host::{Disk, DiskImage, Machine};
-use tallyfold_ledger::{Commit, Config, Cursor, Inventory, Outcome, Step};
+use tallyfold_ledger::{Commit, Config, Cursor, Inventory, Outcome, Staged, Step, Transaction};
 use tallyfold_model::*;
 use tokio::{task::JoinHandle, time::sleep};
 
@@ -198,6 +198,27 @@ async fn a_gateway_that_has_not_heard_of_a_sealed_batch_cannot_save_it_again() {
     story.cluster.network.heal();
     assert_eq!(soon(late).await.unwrap(), Ok(Outcome::Duplicate(story.saved[0].snapshot)));
     story.check_entries(behind).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_a_seal_overtakes_takes_no_identity_twice() {
+    for (seq, refusal) in [(0, Some(Code::SerializationFailure)), (99, None)] {
+        let mut story = Story::new(None).await;
+        let behind = if story.cluster.leader(0).await == 1 { 2 } else { 1 };
+        let ledger = story.cluster.ledger(behind);
+        soon(ledger.newest()).await.unwrap();
+        story.cluster.network.isolate(NodeId(behind));
+        let same = story.request(seq, 0);
+        let rival = Commit { attempt: Attempt { serial: 999, ..same.attempt }, ..same };
+        let staged = Staged { commits: vec![rival], ..Staged::default() };
+        let late =
+            tokio::spawn(async move { ledger.transact_with(Transaction::default(), staged).await });
+        story.save(0..30, |_| 0).await;
+        sleep(ms(8000)).await;
+        assert!(story.sealed_batches() > 0);
+        story.cluster.network.heal();
+        assert_eq!(soon(late).await.unwrap().err().map(|error| error.code), refusal);
+    }
 }
 
 #[tokio::test(start_paused = true)]
