@@ -262,7 +262,9 @@ impl TableRemovals {
     /// Whether some tombstone may have expired or been lost, here or before a backup.
     fn may_have_forgotten(&self) -> bool {
         let table = self.node.state(|state| state.table(self.table).cloned());
-        table.is_some_and(|table| table.floor != Floor::NONE || !table.losses.is_empty())
+        table.is_some_and(|table| {
+            table.floor != Floor::NONE || table.losses.iter().any(|it| !it.is_of_unknown_size())
+        })
     }
 
     /// Waits until this replica shows what the command did.

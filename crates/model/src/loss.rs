@@ -78,6 +78,13 @@ pub struct Loss {
 impl Loss {
     /// The partition of a loss that came with a backup. Answers name it, but no shard has its batches.
     pub const BEFORE_RESTORE: PartitionId = PartitionId(u32::MAX);
+    /// The partition of a loss that stands for entries which the ledger has forgotten.
+    pub const FORGOTTEN: PartitionId = PartitionId(u32::MAX - 1);
+
+    /// Whether the ledger has forgotten entries, so that nobody knows what is lost, if anything.
+    pub fn is_of_unknown_size(&self) -> bool {
+        self.cohorts.is_empty()
+    }
 
     /// Whether it has the batch that this attempt committed at this snapshot.
     pub fn has(&self, snapshot: Snapshot, attempt: Attempt) -> bool {

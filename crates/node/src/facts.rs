@@ -79,8 +79,11 @@ impl Facts {
     /// How much has been given up of the tables that the answer has read, if anything.
     pub fn given_up(&self) -> Option<String> {
         let total = |of| self.given_up.iter().filter_map(|loss| loss[of].as_u64()).sum::<u64>();
-        let amount = || format!("{} rows in {} batches", total("rows"), total("batches"));
-        (!self.given_up.is_empty()).then(amount)
+        let batches = total("batches");
+        let known = (batches > 0).then(|| format!("{} rows in {batches} batches", total("rows")));
+        let is_unknown = self.given_up.iter().any(|loss| loss["batches"].is_null());
+        let unknown = is_unknown.then(|| "writes that the ledger has forgotten".to_owned());
+        known.into_iter().chain(unknown).reduce(|known, unknown| format!("{known} and {unknown}"))
     }
 
     /// How much a partial answer lacks.

@@ -31,6 +31,14 @@ impl State {
         Ok(())
     }
 
+    /// Has every table name the forgotten entries, since any may have had batches or removals in them.
+    pub(super) fn give_up_forgotten(&mut self, at: Snapshot) {
+        let loss = Arc::new(Loss { partition: Loss::FORGOTTEN, snapshot: at, ..Loss::default() });
+        for table in self.catalog_mut(at).tables.values_mut() {
+            Arc::make_mut(table).losses.push(loss.clone());
+        }
+    }
+
     pub(super) fn keep_taken(&mut self, table: TableId, identities: &IdentitySet) {
         if self.catalog.tables.contains_key(&table) {
             Arc::make_mut(self.kept_taken.entry(table).or_default()).include(identities);

@@ -276,7 +276,13 @@ impl State {
         }
         match command {
             Command::Era(_) => {}
-            Command::Appeal(appeal) => self.eras.hear(at, appeal),
+            Command::Appeal(appeal) => {
+                let was_stopped = self.eras.check().is_err();
+                self.eras.hear(at, appeal);
+                if was_stopped && self.eras.check().is_ok() {
+                    self.give_up_forgotten(at);
+                }
+            }
             Command::Commit(commit) => return self.commit(at, commit, Snapshot::EMPTY, records),
             Command::CheckedCommit { commit, checked } => {
                 return self.commit(at, commit, checked, records);

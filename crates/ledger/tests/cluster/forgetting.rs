@@ -198,6 +198,8 @@ async fn once_a_loss_is_accepted_its_witnesses_give_way() {
     }
     cluster.save(0, 0..10).await;
     cluster.check(0..3).await;
+    let table = cluster.ledger(2).catalog().table("t").unwrap().clone();
+    assert!(matches!(&table.losses[..], [loss] if loss.is_of_unknown_size()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -208,8 +208,10 @@ pub(crate) fn gap(missing: &Missing) -> Value {
 /// What a snapshot does without of some tables, and would otherwise still hold.
 pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> {
     let losses = tables.iter().flat_map(|table| table.losses.iter().map(move |loss| (table, loss)));
+    // The ledger may have served for a while before it learnt that it had forgotten something.
     let felt = losses.filter(|(table, it)| {
-        it.snapshot <= snapshot && it.counted_amount(table.floor).batches > 0
+        it.is_of_unknown_size()
+            || it.snapshot <= snapshot && it.counted_amount(table.floor).batches > 0
     });
     let describe = |(table, loss): (&Arc<Table>, &Arc<Loss>)| {
         let mut described =
@@ -217,6 +219,11 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
         described["since"] = json!(loss.snapshot);
         if loss.partition == Loss::BEFORE_RESTORE {
             described["partition"] = Value::Null;
+        }
+        if loss.is_of_unknown_size() {
+            for field in ["partition", "batches", "rows", "cluster_by"] {
+                described[field] = Value::Null;
+            }
         }
         described
     };

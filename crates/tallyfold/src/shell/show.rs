@@ -102,6 +102,9 @@ pub fn footer(answer: &Answer) -> String {
     if let rows @ 1.. = answer.given_up.iter().filter_map(|loss| loss["rows"].as_u64()).sum() {
         lines.push(format!("without {} that were lost and given up", count(rows, "row", "rows")));
     }
+    if answer.given_up.iter().any(|loss| loss["rows"].is_null()) {
+        lines.push("without the writes that the ledger has forgotten".into());
+    }
     lines.join("\n")
 }
 

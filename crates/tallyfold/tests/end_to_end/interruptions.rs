@@ -129,5 +129,9 @@ async fn a_node_whose_ledger_has_forgotten_stops_and_keeps_the_rest_once_that_is
     assert!(accepting.wait().unwrap().success());
     assert!(!cluster.put(0, 1, "n\n100\n").await.unwrap().duplicate);
     assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[101]]));
+    let named = cluster.ask("SELECT sum(n) FROM t").await.given_up;
+    assert!(matches!(&named[..], [loss] if loss["table"] == "t" && loss["rows"].is_null()));
+    cluster.ask("CREATE TABLE later (n INT)").await;
+    assert!(cluster.ask("SELECT sum(n) FROM later").await.given_up.is_empty());
     restarted.kill().and_then(|()| restarted.wait()).unwrap();
 }
