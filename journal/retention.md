@@ -71,4 +71,3 @@ new, and two partitions each counted it as private. Lexicons now keep their numb
 - Batches scattered over the far future cost the ledger a tally each, in memory, until their time comes.
 - Up to 64 KB of a shard's log, and under half of a segment, may be expired rows that wait for a rewrite. The ledger's index
   gives its disk back when fjall compacts. Retention is for space, and is no proof of erasure.
-- A table's retention cannot be changed.

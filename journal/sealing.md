@@ -66,7 +66,7 @@ The span only has to lead to a few manifests, so each page rounds its spans outw
 ## The timeline
 
 The design that this began from kept only a count and a digest for an epoch. But a partial answer `as_of` a snapshot within an epoch must say how many batches and rows it lacks, just when the partition with the manifest is out of reach,
-and the fault checker asks exactly that. Either the promise or the budget had to bend, and the budget had room: each batch's distance in snapshots, its rows and its day of expiry are entropy-coded.
+and the fault checker asks exactly that. Either the promise or the budget had to bend, and the budget had room: each batch's distance in snapshots, its rows and the second of its newest row are entropy-coded.
 It is most of what a counted batch costs, and the cost depends on the producer. One whose batches vary in size by thousands of rows pays a byte more. It also leaves `as_of` and pruning local and synchronous.
 
 ## The index

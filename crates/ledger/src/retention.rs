@@ -5,7 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::sleep;
+use tallyfold_model::{Floor, Result, Snapshot, TableId};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     node::Node,
@@ -16,9 +17,13 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A sweep begins with a checkpoint, which takes a few fsyncs.
 const SWEEP_PAUSE: Duration = Duration::from_secs(2);
+/// Cohorts that cannot be split are tried again and again, so that may take only one part in so many
+/// of the time.
+const SPLITTING_ONE_PART_IN: u32 = 10;
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.host.spawn(expire_and_purge(node.clone()));
+    node.host.spawn(split_cohorts(node.clone()));
     node.host.spawn(sweep(node.clone()));
 }
 
@@ -45,6 +50,48 @@ fn due_at(state: &State, Time { steady_micros, retention_micros }: Time) -> Vec<
         }
     }
     due
+}
+
+async fn split_cohorts(node: Arc<Node>) {
+    let mut took = Duration::ZERO;
+    loop {
+        sleep(LOOK_EVERY.max(took * SPLITTING_ONE_PART_IN)).await;
+        took = Duration::ZERO;
+        let held = |time: Time| node.state(|state| held_back(state, time.retention_micros));
+        if *node.leader.borrow() == Some(node.config.me.id)
+            && let Some(time) = time::agreed_if(&node, |time| !held(time).is_empty()).await
+        {
+            let began = Instant::now();
+            for table in held(time) {
+                // If it fails, the next look finds it still to do.
+                let _ = split(&node, table, time.retention_micros).await;
+            }
+            took = began.elapsed().min(SWEEP_PAUSE);
+        }
+    }
+}
+
+/// The tables whose limits wait in front of a cohort that is only partly due.
+fn held_back(state: &State, now: i64) -> Vec<TableId> {
+    let held = state.catalog.tables.values().filter(|table| {
+        let due = table.spec.retention.map_or(Floor::NONE, |kept| Floor::at(now, kept));
+        state.raised_limit(table, now).unwrap_or(table.limit) < due
+    });
+    held.map(|table| table.id).collect()
+}
+
+async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
+    let reader = node.clone();
+    let count = move || {
+        reader.read_view(Snapshot::EMPTY, |view| {
+            view.head.state.table(table).map_or(Ok(None), |table| view.split(table, now))
+        })
+    };
+    if let Some(split) = node.host.io(count).await? {
+        let (at, _) = node.submit(vec![Command::Split(split), Command::Expire(table, now)]).await?;
+        node.reached(at).await;
+    }
+    Ok(())
 }
 
 /// An idle cluster makes no checkpoints of its own accord, and a busy one too few. A sweep makes

@@ -164,8 +164,8 @@ impl Table {
         self.losses_in(partition).any(|loss| loss.has(snapshot, attempt))
     }
 
-    /// The highest floor that this table can have without a batch expiring. It is rounded by the
-    /// retention that held when the batch was committed, so it never changes.
+    /// The highest floor that this table can have without a batch expiring, by the steps of the
+    /// retention that held when the batch was committed.
     pub fn last_floor_of(&self, entry: &Entry) -> Floor {
         let Some(times) = entry.extent.times else { return Floor(i64::MAX) };
         let alterations = &self.history.alterations;

@@ -1,11 +1,13 @@
 # ledger/shorter-retention-holds-new-batches
 
-**Open.** Nothing has been changed. A floor that passed the wide cohort would need that cohort tallied again by the new step. But the floor that a batch outlasts is also
-in the timelines of sealed epochs, in their `first_expiry` and `last_expiry`, in losses and in tombstones, and all must change in one command, from records and manifests that
-only the workers may still have. Keeping the cohort's oldest time was considered: it lets the floor pass only a cohort none of whose batches is due, and leaves those other places wrong.
-
 **Showed.** A table without a retention had a row from later today, and was given one of 5 seconds. A batch that was saved afterwards still counted after 35 s, and would until midnight.
 
-**Cause.** A table has one floor, which waits in front of any cohort that it would cut. So an old, wide cohort keeps all newer batches too, for at most its own step, which is a day or less.
+**Cause.** A table has one floor, which waits in front of any cohort that it would cut. So an old, wide cohort kept its own batches too long and all newer ones too, for up to its own step.
 
-**Test.** The case, which CI expects to fail.
+**Fix.** A timeline now keeps the second of each batch's newest row, so every count of sealed batches is right under any floor. When a cohort holds a limit back, the leader counts its batches again from timelines and records,
+and `Command::Split` puts narrow cohorts in its place. The command does nothing if anything but a commit has touched them since. Cohorts of tombstones hold the limit back and are split in the same way, so they need no longer be those of their batches.
+A give-up that was listed before a split is refused with a 503. [Two kinds of cohort](shorter-retention-waits-for-a-loss.md) are still not split.
+
+**Test.** The case; `sealing::batches_from_before_a_shorter_retention_expire_by_its_steps` in the ledger's suite `cluster`; `given_up::tombstones_and_losses_follow_a_shorter_retention` in the suite `queries` of `node`.
+
+**Cost.** A new command, and a field in the checkpoint. A sealed batch took about 1.2 B of the ledger. In a timeline of 8,192 batches it takes no more if their times come in order, 0.75 B more if they are scattered over 20 s, and 1.4 B more over 15 minutes.

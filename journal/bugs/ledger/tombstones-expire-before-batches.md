@@ -4,7 +4,7 @@
 
 **Cause.** A tombstone's expiry was rounded by the retention at the retraction, and its batch's by that at the save.
 
-**Fix.** Since `Upgrade` a tombstone is tallied in the cohort of its batch. An epoch that format 3 has sealed lasts until its newest time is below the floor.
+**Fix.** Since `Upgrade` the floor [cuts no cohort of tombstones](shorter-retention-holds-new-batches.md) either. An epoch that format 3 has sealed lasts until its newest time is below the floor.
 
 **Test.** `given_up::a_tombstone_expires_with_its_batch`, in the suite `queries` of `node`.
 

@@ -215,12 +215,7 @@ impl State {
         if let Some(times) = extent.times {
             Arc::make_mut(&mut status.histogram).add(times, rows);
         }
-        // A tombstone expires with its batch, whatever retention the table has been given since.
-        let outlasts = match shard.table.is_of_tombstones() && self.is_upgraded {
-            true => table.last_floor_of(&Tombstone::as_batch(&entry)),
-            false => table.last_floor_of(&entry),
-        };
-        status.enrol(outlasts, &entry);
+        status.enrol(table.last_floor_of(&entry), &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
         Record { entry, batches, rows }

@@ -6,13 +6,14 @@
 //!
 //! A table without a retention has cohorts too, one for each day, since it may be given one. After
 //! its retention has shrunk, a table has cohorts that are wider than the floor's new steps. The floor
-//! then waits in front of each until all of it is due, so no tally is ever cut in two.
+//! never cuts a tally in two, so it waits in front of such a cohort until the leader has counted its
+//! batches again, and has it [split](Split).
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Alteration, Code, Entry, Error, Extent, Floor, Result, Snapshot, Span, Table, TableId, TimeSpan,
+    Alteration, Code, Entry, Error, Extent, Floor, Result, Shard, Snapshot, Span, Table, TableId, TimeSpan,
 };
 
 use super::{ShardStatus, State};
@@ -28,8 +29,25 @@ pub(crate) struct Tally {
     newest_time: i64,
 }
 
+/// By the highest floor that all their batches outlast.
+pub(crate) type Cohorts = BTreeMap<Floor, Tally>;
+
+/// A request to tally some batches of a table in narrower cohorts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Split {
+    pub table: TableId,
+    /// The snapshot at which they were counted.
+    pub basis: Snapshot,
+    /// For some shards of batches or of tombstones, the cohorts as they were then and as they are to be.
+    pub shards: Vec<(Shard, Cohorts, Cohorts)>,
+}
+
 impl Tally {
-    fn add(&mut self, other: Self) {
+    pub fn of_batch(snapshot: Snapshot, rows: u32, time: i64) -> Self {
+        Self { batches: 1, rows: rows.into(), first: snapshot, last: snapshot, newest_time: time }
+    }
+
+    pub fn add(&mut self, other: Self) {
         *self = match self.batches {
             0 => other,
             _ => Self {
@@ -46,8 +64,7 @@ impl Tally {
 /// When a shard's batches will expire, and which have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ages {
-    /// By the highest floor that they outlast.
-    cohorts: BTreeMap<Floor, Tally>,
+    cohorts: Cohorts,
     pub expired: Tally,
     /// The snapshot at which a batch last expired.
     pub last_expiry: Snapshot,
@@ -57,14 +74,32 @@ impl ShardStatus {
     /// Adds a batch to the cohort with which it will expire, unless it has no times.
     pub(crate) fn enrol(&mut self, outlasts: Floor, entry: &Entry) {
         let Some(times) = entry.extent.times else { return };
-        let one = Tally {
-            batches: 1,
-            rows: entry.rows.into(),
-            first: entry.snapshot,
-            last: entry.snapshot,
-            newest_time: times.last,
-        };
+        let one = Tally::of_batch(entry.snapshot, entry.rows, times.last);
         Arc::make_mut(&mut self.ages).cohorts.entry(outlasts).or_default().add(one);
+    }
+
+    /// The first cohort that no floor can pass without passing this one, or else this one.
+    pub(crate) fn cohort_around(&self, floor: Floor) -> Floor {
+        let earliest = Floor(floor.0.saturating_sub(Floor::LONGEST_STEP_MICROS));
+        let mut near = self.ages.cohorts.range(earliest..=floor);
+        near.find(|(_, cohort)| floor.0 <= cohort.newest_time).map_or(floor, |(&first, _)| first)
+    }
+
+    /// The cohorts that a limit would cut, with all that overlap those. They have just the batches
+    /// that outlast one of the floors which come with them.
+    pub(crate) fn cut_by(&self, limit: Floor) -> Option<(RangeInclusive<Floor>, Cohorts)> {
+        let mut cohorts = self.ages.cohorts.iter().peekable();
+        while let Some((&first, cohort)) = cohorts.next_if(|(first, _)| **first < limit) {
+            let mut last = Floor(cohort.newest_time);
+            while let Some((_, next)) = cohorts.next_if(|(next, _)| **next <= last) {
+                last = last.max(Floor(next.newest_time));
+            }
+            if limit <= last {
+                let cut = self.ages.cohorts.range(first..=last).map(|(&floor, &it)| (floor, it));
+                return Some((first..=last, cut.collect()));
+            }
+        }
+        None
     }
 
     /// Its running total of batches, which counts the expired too.
@@ -104,7 +139,9 @@ impl State {
     pub fn raised_limit(&self, table: &Table, now: i64) -> Option<Floor> {
         let mut limit = Floor::at(now, table.spec.retention?);
         while limit > table.limit {
-            let statuses = self.statuses(table.id).ok()?;
+            // Format 3 did not wait for cohorts of tombstones.
+            let tombstones = self.statuses(table.id.tombstones()).ok()?.filter(|_| self.is_upgraded);
+            let statuses = self.statuses(table.id).ok()?.chain(tombstones);
             let below = statuses.flat_map(|status| status.ages.cohorts.range(..limit));
             let cut = below.filter(|(_, cohort)| limit.0 <= cohort.newest_time);
             match cut.map(|(&outlasts, _)| outlasts).min() {
@@ -129,6 +166,32 @@ impl State {
         for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
             if status.expire(at, floor) {
                 self.last_discard = at;
+            }
+        }
+    }
+
+    /// Does nothing unless all that has happened to the cohorts since they were counted is that
+    /// batches have joined them. Losses go by cohorts too, so a new one counts as a change.
+    pub(super) fn split(&mut self, at: Snapshot, Split { table, basis, shards }: Split) {
+        let is_unchanged = |(shard, ..): &(Shard, _, _)| {
+            self.status(*shard).is_some_and(|status| status.ages.last_expiry <= basis)
+        };
+        if basis < self.last_split.max(self.last_loss(table)) || !shards.iter().all(is_unchanged) {
+            return;
+        }
+        self.last_split = at;
+        for (shard, wide, narrow) in shards {
+            let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
+            let status = statuses.entry(shard.partition).or_default();
+            let cohorts = &mut Arc::make_mut(&mut status.ages).cohorts;
+            for (floor, counted) in wide {
+                let rest = cohorts.entry(floor).or_default();
+                rest.batches -= counted.batches;
+                rest.rows -= counted.rows;
+            }
+            cohorts.retain(|_, rest| rest.batches > 0);
+            for (floor, counted) in narrow {
+                cohorts.entry(floor).or_default().add(counted);
             }
         }
     }

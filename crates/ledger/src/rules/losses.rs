@@ -13,7 +13,8 @@ use super::{ShardStatus, State, catalog::dropped};
 use crate::IdentitySet;
 
 impl State {
-    /// `known` is how many losses the table had when these were listed.
+    /// `known` is how many losses the table had when these were listed, and each has the snapshot
+    /// at which that was.
     pub(super) fn give_up(
         &mut self,
         at: Snapshot,
@@ -24,6 +25,10 @@ impl State {
         let table = self.catalog.tables.get(&id).ok_or_else(|| dropped(id))?;
         if table.losses.len() != known {
             return Err(Error::new(Code::Conflict, "other batches have been given up meanwhile"));
+        }
+        let is_of_shard = |loss: &&Loss| loss.partition != Loss::BEFORE_RESTORE;
+        if losses.iter().filter(is_of_shard).any(|loss| loss.snapshot < self.last_split) {
+            return Err(Error::unavailable("batches have been counted anew since these were listed"));
         }
         let mut table = Table::clone(table);
         table.losses.extend(losses.into_iter().map(|it| Arc::new(Loss { snapshot: at, ..it })));

@@ -50,6 +50,7 @@ pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, Resealing, TableSeals};
 pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark};
 pub use expiry::too_old;
+pub(crate) use expiry::{Cohorts, Split, Tally};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
@@ -129,6 +130,7 @@ pub(crate) enum Command {
     Reseal(Resealing),
     /// See [`State::kept_taken`].
     KeepTaken(TableId, IdentitySet),
+    Split(Split),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -212,6 +214,8 @@ pub(crate) struct State {
     /// Present from the first anchor on.
     pub clock: Option<Arc<Clock>>,
     pub eras: Eras,
+    /// The last snapshot at which cohorts were [split](Split).
+    pub last_split: Snapshot,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -319,6 +323,7 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
             Command::Expire(table, now) => self.expire(at, table, now),
+            Command::Split(split) => self.split(at, split),
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => self.anchor(at, anchor),
             Command::Upgrade => self.upgrade(at),

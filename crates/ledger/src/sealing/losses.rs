@@ -125,6 +125,7 @@ impl Node {
         lost.loss.partition = shard.partition;
         let first = self.view()?;
         let end = first.head.state.status(shard).map_or(Snapshot::EMPTY, |status| status.changed);
+        lost.loss.snapshot = first.head.snapshot();
         lost.truncated = first.head.state.last_truncation(table.id);
         // No batch before this snapshot survives.
         let mut first_survivor = Snapshot(u64::MAX);
@@ -148,7 +149,7 @@ impl Node {
                 let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 heard.silence.clone()?;
                 let kept =
-                    lost.add_unlisted(table, epoch, &view.timeline(shard, &epoch)?.0, &heard);
+                    lost.add_unlisted(table, epoch, &view.timeline(shard, &epoch)?.marks, &heard);
                 first_survivor = kept.map_or(first_survivor, |kept| kept.min(first_survivor));
                 continue;
             };
@@ -172,6 +173,13 @@ impl Node {
             return Ok(lost);
         }
         self.add_tombstones(table, &mut lost, first_survivor).await?;
+        // By the second they would be too many for the catalog.
+        let status = first.head.state.status(shard).cloned().unwrap_or_default();
+        for cohorts in [&mut lost.loss.cohorts, &mut lost.loss.removed] {
+            for (outlasts, amount) in std::mem::take(cohorts) {
+                *cohorts.entry(status.cohort_around(outlasts)).or_default() += amount;
+            }
+        }
         // A batch may have moved to a new holder, and left an old one, behind the inventories' backs.
         let partition =
             |view: &View| view.head.state.layout.partitions.get(&shard.partition).cloned();
@@ -228,7 +236,7 @@ impl Node {
                 }
                 None if span.through <= first_survivor => {
                     loss.tombstone_spans.push(span);
-                    view.timeline(shard, &epoch.expect("only an epoch has a manifest to lose"))?.0
+                    view.timeline(shard, &epoch.expect("only an epoch has a manifest to lose"))?.marks
                 }
                 None => continue,
             };
@@ -354,7 +362,10 @@ impl Lost {
         for (&(snapshot, _), &(rows, outlasts)) in
             singles.filter(|((at, _), _)| part.span.contains(*at))
         {
-            if let Some(at) = marks.iter().position(|&it| it == Mark { snapshot, rows, outlasts }) {
+            // Format 3 has rounded the floor of one or the other.
+            let alike = (0..).zip(&marks).filter(|(_, it)| (it.snapshot, it.rows) == (snapshot, rows));
+            let alike = alike.filter(|_| table.floor <= outlasts);
+            if let Some((at, _)) = alike.min_by_key(|(_, it)| it.outlasts.0.abs_diff(outlasts.0)) {
                 marks.swap_remove(at);
             }
         }

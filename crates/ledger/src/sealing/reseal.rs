@@ -60,7 +60,7 @@ impl Node {
                 let named = heard.entries().into_iter().filter(|(_, has_seq)| *has_seq);
                 let mut listed = Vec::from_iter(named.map(|(entry, _)| entry));
                 listed.retain(|entry| table.counts(shard.partition, entry));
-                let marks = view.timeline(shard, &epoch)?.0;
+                let marks = view.timeline(shard, &epoch)?.marks;
                 entries = are_all(&listed, &marks, table, shard.partition, span).then_some(listed);
             }
             if let Some(entries) = entries {

@@ -250,5 +250,5 @@ pub(crate) fn closing(
         total_batches: last.batches,
         total_rows: last.rows,
     };
-    Some(Closing { shard, epoch, timeline: Timeline(marks).encode(after) })
+    Some(Closing { shard, epoch, timeline: Timeline::encode(&marks, after) })
 }

@@ -79,7 +79,7 @@ impl View {
         if is_within && floor <= epoch.first_expiry {
             return Ok(Amount { batches: epoch.batches, rows: epoch.rows });
         }
-        let Timeline(mut marks) = self.timeline(shard, epoch)?;
+        let mut marks = self.timeline(shard, epoch)?.marks;
         marks.retain(|mark| span.contains(mark.snapshot) && floor <= mark.outlasts);
         Ok(marks.iter().map(|mark| Amount::of_batch(mark.rows)).sum())
     }
@@ -192,7 +192,7 @@ impl View {
             }
             let mut batches = epoch.total_batches;
             let mut rows = epoch.total_rows;
-            for mark in self.timeline(shard, &epoch)?.0.into_iter().rev() {
+            for mark in self.timeline(shard, &epoch)?.marks.into_iter().rev() {
                 if mark.snapshot <= at && floor <= mark.outlasts {
                     return Ok(Some(Totals { snapshot: mark.snapshot, batches, rows }));
                 }

@@ -9,6 +9,7 @@
 //! and the rule for returning voters makes an old disk safe. What has a true checksum
 //! and still cannot be read is no damage: it is left alone, and the replica does not start.
 
+mod cohorts;
 mod epochs;
 mod format3;
 pub(crate) mod frame;

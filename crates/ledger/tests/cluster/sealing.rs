@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use futures::future::join_all;
 use tallyfold_host::{Disk, DiskImage, Machine};
-use tallyfold_ledger::{Commit, Config, Cursor, Inventory, Outcome, Staged, Step, Transaction};
+use tallyfold_ledger::{AlterTable, Commit, Config, Cursor, Inventory, Outcome, Staged, Step, Transaction};
 use tallyfold_model::*;
 use tokio::{task::JoinHandle, time::sleep};
 
@@ -298,6 +298,31 @@ async fn sealed_batches_expire_one_by_one_and_leave_nothing_behind() {
     assert_eq!(story.live(), []);
     assert!(story.index_bytes() < empty + 80, "{}", story.index_bytes());
     assert!(story.holders.iter().all(|&holder| story.manifests(holder) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_from_before_a_shorter_retention_expire_by_its_steps() {
+    let mut story = Story::new(None).await;
+    story.save(0..90, |seq| if seq % 9 == 0 { 200 } else { (seq * 7 % 40) as i64 }).await;
+    sleep(ms(5000)).await;
+    assert!(story.sealed_batches() > 60);
+    let ledger = story.cluster.ledger(0);
+    let id = story.shard.table;
+    let spec = TableSpec { retention: Some(ms(10_000)), ..table("s") };
+    let alter = AlterTable { id, alterations: 0, spec, views: Vec::new() };
+    soon(ledger.transact(Step::AlterTable(alter).into())).await.unwrap();
+    for pause_ms in [10_000, 10_000, 10_000, 60_000, 130_000] {
+        sleep(ms(pause_ms)).await;
+        let due = story.cluster.nodes[&0].machine.wall_clock_micros() - 10 * SECOND;
+        let live = story.live();
+        for entry in &story.saved {
+            let overdue = due - entry.extent.times.unwrap().last;
+            assert!(if live.contains(entry) { overdue < 2 * SECOND } else { overdue > 0 });
+        }
+        story.check_counts(0);
+        story.cluster.restart(1).await;
+    }
+    assert_eq!(story.live(), []);
 }
 
 #[tokio::test(start_paused = true)]

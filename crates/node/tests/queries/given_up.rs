@@ -29,6 +29,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("batches_that_were_all_removed_need_no_operator", || all_removed().boxed_local()),
     ("a_dropped_table_is_named_and_given_up", || dropped().boxed_local()),
     ("a_tombstone_expires_with_its_batch", || tombstones().boxed_local()),
+    ("tombstones_and_losses_follow_a_shorter_retention", || shortened().boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
 ];
@@ -290,6 +291,34 @@ async fn tombstones() -> Result<()> {
     let removals = ledger.removals(ledger.catalog().table("t")?.id);
     ensure!(removals.amount(partition, ledger.applied())?.batches == 12);
     scene.expect([12]).await
+}
+
+async fn shortened() -> Result<()> {
+    let mut scene = Scene::with(&SEALED, 0..0).await?;
+    for seq in 0..20 {
+        scene.0.save("t", "p", seq, &timed(seq, if seq % 2 == 0 { 60 } else { 400 })).await?;
+    }
+    scene.retract(0).await?;
+    scene.retract(1).await?;
+    scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
+    sleep(Duration::from_secs(130)).await;
+    scene.retract(3).await?;
+    scene.expect((5..20).step_by(2)).await?;
+
+    scene.destroy_rows().await;
+    scene.give_up(8).await?;
+    scene.0.save("t", "p", 98, &timed(98, 220)).await?;
+    scene.0.save("t", "p", 99, &timed(99, 900)).await?;
+    let lost = || {
+        let table = scene.0.ledger.catalog().table("t")?.clone();
+        anyhow::Ok(table.losses[0].counted_amount(table.floor).batches)
+    };
+    for lost_by_then in [8, 0] {
+        sleep(Duration::from_secs(150)).await;
+        scene.expect([99]).await?;
+        ensure!(lost()? == lost_by_then);
+    }
+    Ok(())
 }
 
 async fn outlived() -> Result<()> {
