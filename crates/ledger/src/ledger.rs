@@ -25,7 +25,8 @@ use crate::{
     node::Node,
     retention,
     rules::{
-        Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, taken, unexpected,
+        Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, taken,
+        unexpected,
     },
     sealing,
     ticks::{self, Lane, Ticks},
@@ -508,7 +509,8 @@ impl Ledger {
                     return Err(taken(batch));
                 }
             }
-            let change = Change::Transact { steps: steps.clone(), staged: staged.clone(), now_micros };
+            let change =
+                Change::Transact { steps: steps.clone(), staged: staged.clone(), now_micros };
             return match self.verdict_on(change, basis).await {
                 Ok(Ok(Done::Changed(snapshot))) => Ok(snapshot),
                 Ok(Ok(Done::CheckAgain)) => continue,

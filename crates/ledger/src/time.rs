@@ -72,13 +72,18 @@ async fn keep_anchored(node: Arc<Node>) {
 
 /// Whether the last anchor is old, or most wall clocks have something new to say.
 async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
-    let is_news = |steady_micros, wall_micros| {
+    let own_wall_micros = node.host.wall_clock_micros();
+    // The others are asked only on some cue, of which this machine's clock may be the wrong one.
+    let has_cue = clock.has_missed_a_jump(now.steady_micros, own_wall_micros)
+        || clock.is_ahead_of(now.steady_micros, own_wall_micros)
+        || node.state(|state| state.rows_bear_out(now.steady_micros));
+    let is_news = |Anchor { steady_micros, wall_micros, latest_wall_micros, .. }| {
         clock.has_missed_a_jump(steady_micros, wall_micros)
+            || clock.is_ahead_of(steady_micros, latest_wall_micros)
             || node.state(|state| state.is_doubt_over(steady_micros, wall_micros))
     };
     now.steady_micros.saturating_sub(clock.anchored_micros) >= ANCHOR_EVERY_MICROS
-        || is_news(now.steady_micros, node.host.wall_clock_micros())
-            && poll(node).await.is_ok_and(|(it, _)| is_news(it.steady_micros, it.wall_micros))
+        || has_cue && poll(node).await.is_ok_and(|(anchor, _)| is_news(anchor))
 }
 
 /// The time by this machine alone, if it has an offset. It only tells when to ask the voters.
@@ -146,7 +151,8 @@ fn agree(
     voters: usize,
 ) -> Option<(Anchor, Time)> {
     let walls = || answers.iter().map(|(_, clocks)| clocks.wall_micros);
-    let wall_micros = lower_median(walls()).filter(|_| answers.len() > voters / 2)?;
+    let wall_micros = lower_median(walls())?;
+    let latest_wall_micros = *sorted(walls()).get(voters / 2)?;
     let is_near = |a: i64, b: i64| a.abs_diff(b) <= TOLERANCE_MICROS as u64;
     let read = |(voter, clocks): &(NodeId, Clocks)| clock?.read(*voter, &clocks.uptime);
     let steady_micros = match clock {
@@ -166,13 +172,24 @@ fn agree(
     let basis = clock.map(|clock| clock.version);
     let corrected = clock.map_or(steady_micros, |clock| clock.retention_time(steady_micros));
     Some((
-        Anchor { basis, steady_micros, wall_micros, offsets: offsets.collect() },
+        Anchor {
+            basis,
+            steady_micros,
+            wall_micros,
+            latest_wall_micros,
+            offsets: offsets.collect(),
+        },
         Time { steady_micros, retention_micros: corrected.min(wall_micros) },
     ))
 }
 
 fn lower_median(times: impl Iterator<Item = i64>) -> Option<i64> {
+    let times = sorted(times);
+    times.get(times.len().checked_sub(1)? / 2).copied()
+}
+
+fn sorted(times: impl Iterator<Item = i64>) -> Vec<i64> {
     let mut times = Vec::from_iter(times);
     times.sort_unstable();
-    times.get(times.len().checked_sub(1)? / 2).copied()
+    times
 }

@@ -109,7 +109,8 @@ impl Fading {
         let mut floors = self.floors.lock();
         let highest = floors.values().map(|seen| seen.limit).max();
         let is_behind = |it: &Member| Some(world.machine(it.id).wall_clock_micros()) < highest;
-        let may_fall = floors.values().any(|seen| seen.may_fall) || !world.all(is_behind).is_empty();
+        let may_fall =
+            floors.values().any(|seen| seen.may_fall) || !world.all(is_behind).is_empty();
         for node in (0..SITES).filter_map(|gateway| world.node(NodeId(gateway))) {
             let Ok(ledger) = node.ledger() else { continue };
             let catalog = ledger.catalog();
@@ -218,7 +219,8 @@ impl Fading {
         };
         // The truth changes only where a floor, which is a whole second, passes a batch.
         let passing = batches.iter().map(|it| (it.newest_time.div_euclid(SECOND) + 1) * SECOND);
-        let mut possible = BTreeSet::from_iter(passing.filter(|it| (lowest..=highest).contains(it)));
+        let mut possible =
+            BTreeSet::from_iter(passing.filter(|it| (lowest..=highest).contains(it)));
         possible.insert(lowest);
         ensure!(
             possible.into_iter().any(|floor| truth(floor) == answer.rows),

@@ -32,6 +32,8 @@ pub(crate) struct Anchor {
     pub steady_micros: i64,
     /// What most voters' wall clocks showed.
     pub wall_micros: i64,
+    /// A majority of all voters showed no later time, whatever the clocks of the silent ones did.
+    pub latest_wall_micros: i64,
     /// The boot and the offset of each voter that needs a new one.
     pub offsets: Vec<(NodeId, String, i64)>,
 }
@@ -64,6 +66,11 @@ impl Clock {
         lead_micros.abs_diff(self.wall_lead_micros) > DOUBT_MICROS as u64
     }
 
+    /// Whether the time would be put back, if a majority of the wall clocks showed no more than this.
+    pub fn is_ahead_of(&self, steady_micros: i64, wall_micros: i64) -> bool {
+        wall_micros.saturating_add(DOUBT_MICROS) < self.retention_time(steady_micros)
+    }
+
     /// How far the wall clocks were ahead of the time that retention goes by, at the last anchor.
     pub fn gap_micros(&self) -> i64 {
         self.wall_lead_micros.saturating_sub(self.retention_time(0))
@@ -81,7 +88,7 @@ impl Clock {
 
 impl State {
     pub(super) fn anchor(&mut self, at: Snapshot, anchor: Anchor) {
-        let Anchor { basis, steady_micros, wall_micros, offsets } = anchor;
+        let Anchor { basis, steady_micros, wall_micros, latest_wall_micros, offsets } = anchor;
         let is_current = basis == self.clock.as_ref().map(|clock| clock.version);
         // Two voters may both try to begin the time, and only the first does.
         if basis.is_none() && !is_current {
@@ -100,18 +107,18 @@ impl State {
         if clock.anchored_micros > steady_micros {
             return;
         }
-        match basis {
-            None => self.take_over_from_format_3(at, steady_micros),
-            Some(_) => self.weigh_wall_clocks(at, steady_micros, wall_micros),
+        if basis.is_none() {
+            self.take_over_from_format_3(at, steady_micros);
+        } else if self.is_doubt_over(steady_micros, wall_micros) {
+            Arc::make_mut(self.clock.get_or_insert_default()).doubt_micros = 0;
+        } else {
+            self.put_time_back(at, steady_micros, latest_wall_micros);
         }
     }
 
-    fn weigh_wall_clocks(&mut self, at: Snapshot, steady_micros: i64, wall_micros: i64) {
-        let is_doubt_over = self.is_doubt_over(steady_micros, wall_micros);
+    fn put_time_back(&mut self, at: Snapshot, steady_micros: i64, wall_micros: i64) {
         let clock = Arc::make_mut(self.clock.get_or_insert_default());
-        if is_doubt_over {
-            clock.doubt_micros = 0;
-        } else if wall_micros.saturating_add(DOUBT_MICROS) < clock.retention_time(steady_micros) {
+        if clock.is_ahead_of(steady_micros, wall_micros) {
             clock.doubt_micros = clock.undoubted_time(steady_micros).saturating_sub(wall_micros);
             // No row can show which clocks were right, and to refuse a good batch loses it.
             self.lower_limits(at);
@@ -120,16 +127,17 @@ impl State {
 
     /// Whether an anchor with these times would take back the putting back of the time.
     pub fn is_doubt_over(&self, steady_micros: i64, wall_micros: i64) -> bool {
-        self.clock.as_ref().is_some_and(|clock| {
-            clock.doubt_micros > 0
-                && wall_micros.abs_diff(clock.undoubted_time(steady_micros)) <= DOUBT_MICROS as u64
-                && self.rows_bear_out(steady_micros)
-        })
+        let is_near = |clock: &Arc<Clock>| {
+            wall_micros.abs_diff(clock.undoubted_time(steady_micros)) <= DOUBT_MICROS as u64
+        };
+        self.clock.as_ref().is_some_and(is_near) && self.rows_bear_out(steady_micros)
     }
 
-    /// Whether some table has a row about as new as the time, had that not been put back.
-    fn rows_bear_out(&self, steady_micros: i64) -> bool {
-        let Some(clock) = &self.clock else { return false };
+    /// Whether the time has been put back, and some table has a row about as new as it would be.
+    pub fn rows_bear_out(&self, steady_micros: i64) -> bool {
+        let Some(clock) = self.clock.as_ref().filter(|it| it.doubt_micros > 0) else {
+            return false;
+        };
         let oldest = clock.undoubted_time(steady_micros).saturating_sub(DOUBT_MICROS);
         self.catalog.tables.values().any(|table| self.newest_time(table) >= Some(oldest))
     }

@@ -13,7 +13,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Alteration, Code, Entry, Error, Extent, Floor, Result, Shard, Snapshot, Span, Table, TableId, TimeSpan,
+    Alteration, Code, Entry, Error, Extent, Floor, Result, Shard, Snapshot, Span, Table, TableId,
+    TimeSpan,
 };
 
 use super::{ShardStatus, State};
@@ -140,7 +141,8 @@ impl State {
         let mut limit = Floor::at(now, table.spec.retention?);
         while limit > table.limit {
             // Format 3 did not wait for cohorts of tombstones.
-            let tombstones = self.statuses(table.id.tombstones()).ok()?.filter(|_| self.is_upgraded);
+            let tombstones =
+                self.statuses(table.id.tombstones()).ok()?.filter(|_| self.is_upgraded);
             let statuses = self.statuses(table.id).ok()?.chain(tombstones);
             let below = statuses.flat_map(|status| status.ages.cohorts.range(..limit));
             let cut = below.filter(|(_, cohort)| limit.0 <= cohort.newest_time);

@@ -28,7 +28,9 @@ impl State {
         }
         let is_of_shard = |loss: &&Loss| loss.partition != Loss::BEFORE_RESTORE;
         if losses.iter().filter(is_of_shard).any(|loss| loss.snapshot < self.last_split) {
-            return Err(Error::unavailable("batches have been counted anew since these were listed"));
+            return Err(Error::unavailable(
+                "batches have been counted anew since these were listed",
+            ));
         }
         let mut table = Table::clone(table);
         table.losses.extend(losses.into_iter().map(|it| Arc::new(Loss { snapshot: at, ..it })));

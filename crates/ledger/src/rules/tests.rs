@@ -442,8 +442,13 @@ fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
 
     story.apply(Command::Upgrade).unwrap();
     let wrong = 500 * DAY;
-    let first =
-        Anchor { basis: None, steady_micros: wrong, wall_micros: wrong, offsets: Vec::new() };
+    let first = Anchor {
+        basis: None,
+        steady_micros: wrong,
+        wall_micros: wrong,
+        latest_wall_micros: wrong,
+        offsets: Vec::new(),
+    };
     story.apply(Command::Anchor(first)).unwrap();
     assert_eq!(story.state.clock.as_ref().unwrap().gap_micros(), 400 * DAY);
     assert!(!story.state.catalog.tables[&TableId(0)].is_due_for_purge(wrong + DAY - 1));

@@ -236,7 +236,8 @@ impl Node {
                 }
                 None if span.through <= first_survivor => {
                     loss.tombstone_spans.push(span);
-                    view.timeline(shard, &epoch.expect("only an epoch has a manifest to lose"))?.marks
+                    view.timeline(shard, &epoch.expect("only an epoch has a manifest to lose"))?
+                        .marks
                 }
                 None => continue,
             };
@@ -363,7 +364,8 @@ impl Lost {
             singles.filter(|((at, _), _)| part.span.contains(*at))
         {
             // Format 3 has rounded the floor of one or the other.
-            let alike = (0..).zip(&marks).filter(|(_, it)| (it.snapshot, it.rows) == (snapshot, rows));
+            let alike =
+                (0..).zip(&marks).filter(|(_, it)| (it.snapshot, it.rows) == (snapshot, rows));
             let alike = alike.filter(|_| table.floor <= outlasts);
             if let Some((at, _)) = alike.min_by_key(|(_, it)| it.outlasts.0.abs_diff(outlasts.0)) {
                 marks.swap_remove(at);

@@ -68,7 +68,9 @@ impl View {
                 timeline.marks.into_iter().filter(is_within).for_each(&mut visit);
             }
         }
-        for record in self.records(shard, Span { after: self.head.state.seals(shard).closed, ..all }) {
+        for record in
+            self.records(shard, Span { after: self.head.state.seals(shard).closed, ..all })
+        {
             let mark = Mark::of(table, &record?.entry);
             if is_within(&mark) {
                 visit(mark);

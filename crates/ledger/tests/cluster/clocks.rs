@@ -90,6 +90,28 @@ async fn a_slow_leader_delays_no_expiry() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_slow_clock_puts_no_time_back_while_another_voter_is_away() {
+    let story = Story::new().await;
+    let leader = story.cluster.leader(0).await;
+    story.cluster.kill(if leader == 1 { 2 } else { 1 });
+    story.cluster.nodes[&leader].machine.jump_clock(-YEAR);
+    sleep(ms(3000)).await;
+    assert_eq!(story.commit(0, -100).await.map_err(|error| error.code), Err(Code::Expired));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_stays_slow_notices_that_the_other_clocks_have_returned() {
+    let story = Story::new().await;
+    story.save(0, 0).await;
+    story.jump_clocks(-YEAR);
+    sleep(ms(3000)).await;
+    story.jump_clocks(YEAR);
+    story.cluster.nodes[&story.cluster.leader(0).await].machine.jump_clock(-YEAR);
+    sleep(ms(10_000)).await;
+    assert!(story.listed(0, None).await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn restarts_in_turn_delay_no_expiry() {
     let mut story = Story::keeping(1440).await;
     story.save(0, -1400).await;

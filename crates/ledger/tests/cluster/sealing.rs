@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use futures::future::join_all;
 use tallyfold_host::{Disk, DiskImage, Machine};
-use tallyfold_ledger::{AlterTable, Commit, Config, Cursor, Inventory, Outcome, Staged, Step, Transaction};
+use tallyfold_ledger::{
+    AlterTable, Commit, Config, Cursor, Inventory, Outcome, Staged, Step, Transaction,
+};
 use tallyfold_model::*;
 use tokio::{task::JoinHandle, time::sleep};
 
