@@ -28,8 +28,9 @@ class Pipe:
         self.brokers.admin.create_topics([NewTopic(self.name, partitions, config=config)])[self.name].result()
 
     def producer(self, **config):
+        """With more than one request in flight, librdkafka repeats or loses records although it is idempotent."""
         return Producer({"bootstrap.servers": self.brokers.addresses(), "enable.idempotence": True,
-                         "log_level": 0, **config})
+                         "max.in.flight": 1, "log_level": 0, **config})
 
     def send(self, values, partition=0, producer=None, key=lambda value: None):
         """A number stands for the JSON of a row."""
@@ -91,7 +92,7 @@ class Consumer:
         return self.log.read()
 
     def check_is_running(self):
-        assert self.process.poll() is None, self.said()[-4000:]
+        assert self.process.poll() is None, f"it has ended with {self.process.returncode}: {self.said()[-4000:]}"
 
     def metric(self, name):
         """The sum of the series that begin so, or None if there is none yet."""

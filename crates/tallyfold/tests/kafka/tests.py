@@ -8,6 +8,7 @@ from cluster import BINARY, Cluster
 from confluent_kafka import Consumer as Librdkafka, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions
 from harness import Consumer, Pipe, eventually
+from relay import REFUSED, UNANSWERED, relay
 
 
 def pipe(name, *arguments, **options):
@@ -303,12 +304,29 @@ def tls_and_sasl():
     says(it.drain("--kafka-tls", listener="SSL"), "certificate")
 
 
+def the_producer_of_these_tests_writes_each_record_once():
+    own = Brokers(1)
+    for name, opening in [("repeating", [b"first"]), ("losing", [])]:
+        it = Pipe(own, cluster, name, 2)
+        producer = it.producer(**{"bootstrap.servers": relay(own.ports[0]["PLAINTEXT"])})
+        it.send(opening, producer=producer)
+        it.send([b"other"], partition=1, producer=producer)
+        for partition, value in [(0, REFUSED), (0, b"next"), (1, UNANSWERED)]:
+            producer.produce(name, value, partition=partition)
+            time.sleep(0.2)
+        same(producer.flush(60), 0)
+        same(sorted(it.values(2)), sorted([*opening, b"other", REFUSED, b"next", UNANSWERED]))
+    own.stop()
+
+
 def each_record_counts_once_while_everything_is_killed_under_load():
     """Two consumers read the same partitions with different cuts. One record in 97 is bad."""
     it = pipe("storm", 4)
     stop = threading.Event()
     def produce():
-        producer = it.producer(**{"linger.ms": 20, "message.timeout.ms": 0, "reconnect.backoff.max.ms": 500})
+        # Its queue has no limit, since the usual one is full if the brokers take 20 s to start.
+        producer = it.producer(**{"linger.ms": 20, "message.timeout.ms": 0, "reconnect.backoff.max.ms": 500,
+                                  "queue.buffering.max.messages": 0})
         errors = []
         count = 0
         while not stop.wait(0.02):
@@ -415,7 +433,11 @@ SIDE_BY_SIDE = [
     a_token_that_may_only_write_its_tables_will_do,
     tls_and_sasl,
 ]
-ALONE = [offsets_that_kafka_has_filled_anew_are_not_passed_over, each_record_counts_once_while_everything_is_killed_under_load]
+ALONE = [
+    offsets_that_kafka_has_filled_anew_are_not_passed_over,
+    the_producer_of_these_tests_writes_each_record_once,
+    each_record_counts_once_while_everything_is_killed_under_load,
+]
 
 if __name__ == "__main__":
     def is_wanted(test):
