@@ -2,7 +2,8 @@
 //!
 //! Batches end at *regular* places, which depend only on the rows before them, and also where a saved
 //! batch begins or ends, as one does where the file once ended. Two runs that overlap in time therefore
-//! send the same batches, or collide on a `seq` and are refused. They never save a row twice.
+//! send the same batches, or collide on a `seq` and are refused. They never save a row twice, provided
+//! that a batch which begins at no regular place is sent only once the one before it is saved.
 //!
 //! A last line without its line break may be half of one. It is a batch of its own, so that it alone
 //! can be replaced once the line has grown.

@@ -6,7 +6,8 @@
 //!
 //! A removed batch keeps its identity, but an expired one leaves no trace. Its rows would come back in
 //! one batch with newer ones. So wherever a batch that can expire ends at no regular place, a batch
-//! without rows, which never expires, marks the *cut*.
+//! without rows, which never expires, marks the *cut*. Another such batch marks a line that is saved
+//! without its line break, since no other row may ever be replaced.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,17 +19,17 @@ use arrow::array::RecordBatch;
 use tallyfold_model::{BatchId, Digest};
 use tallyfold_workload::client::{Identity, Listed};
 
-use super::{
-    input::{FirstRow, STDIN},
-    piece::LONGEST_HALF_LINE,
-};
+use super::input::{FirstRow, STDIN};
 use crate::connect::Connection;
 
 /// A producer may stick to one partition, so a large file is sent under several.
 const ROWS_A_PRODUCER: u64 = 1 << 18;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(600);
 const LONGEST_LABEL: usize = 64;
+/// Every beginning of a first row may have to be tried, in a time that grows with the square of this.
+const LONGEST_HALF_LINE: usize = 64 << 10;
 const CUTS: &str = "cuts";
+const OPEN: &str = "open";
 
 /// One file's identity.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +78,11 @@ impl Source {
     /// The batch that replaces half a line, once the line has grown to so many bytes.
     pub fn grown_line(&self, rows_before: u64, bytes: usize) -> BatchId {
         self.named(format_args!("line{bytes}"), rows_before)
+    }
+
+    /// The batch that marks a line of so many bytes as lacking its line break.
+    pub fn open_line(&self, rows_before: u64, bytes: usize) -> BatchId {
+        self.named(format_args!("{OPEN}{bytes}"), rows_before)
     }
 
     /// The batch that marks a cut.
@@ -131,9 +137,22 @@ pub struct Record {
     /// By the number of rows before them.
     pub spans: BTreeMap<u64, Span>,
     pub cuts: BTreeSet<u64>,
+    /// The lengths that lines have had without their line break, by the number of rows before them.
+    pub open_lines: BTreeMap<u64, Vec<usize>>,
 }
 
 impl Record {
+    /// The lengths at which a saved row may be half of its line. Rows after it show that it was whole,
+    /// unless it had been removed by then, and so was not replaced.
+    pub fn halves(&self, rows_before: u64) -> &[usize] {
+        let is_last = self.spans.last_key_value().is_some_and(|(&last, _)| last == rows_before);
+        let is_removed = self.spans.get(&rows_before).is_some_and(|span| span.is_removed);
+        self.open_lines
+            .get(&rows_before)
+            .filter(|_| is_last || is_removed)
+            .map_or(&[], Vec::as_slice)
+    }
+
     fn counts(&self) -> bool {
         self.spans.values().any(|span| !span.is_removed)
     }
@@ -162,6 +181,10 @@ impl Saved {
             let record = saved.record_mut(&Source { label: label.into(), hash: hash.into() });
             if part == CUTS {
                 record.cuts.insert(seq);
+                continue;
+            }
+            if let Some(bytes) = part.strip_prefix(OPEN) {
+                record.open_lines.entry(seq).or_default().extend(bytes.parse::<usize>());
                 continue;
             }
             let digest = Digest(hex::FromHex::from_hex(digest)?);
@@ -244,6 +267,25 @@ impl Saved {
         });
         namesakes.collect()
     }
+
+    /// The first batches of the files that a new one, of a single row without its line break, may have
+    /// been cut from. Files of that same kind are left out, as a table may be fed with many of them.
+    pub fn first_batches(&self, source: &Source) -> Vec<(&Source, &BatchId)> {
+        let others = self.files.iter().filter(|_| !self.files.contains_key(source));
+        let firsts = others.filter_map(|(other, record)| {
+            let first = record.spans.get(&0).filter(|it| !it.is_removed)?;
+            record.halves(0).is_empty().then_some((other, &first.batch))
+        });
+        firsts.collect()
+    }
+}
+
+/// The refusal of a file that may be a loaded one, or may not.
+pub fn in_doubt(why: &str, Source { label, .. }: &Source) -> anyhow::Error {
+    anyhow!(
+        "{why} a file that was loaded as {label}.\n\
+         If it is that file, say --as {label}. If not, give it a name of its own with --as NAME."
+    )
 }
 
 /// The refusal of a file that is not what it was.

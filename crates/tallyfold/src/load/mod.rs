@@ -20,14 +20,18 @@ mod text;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::compute::concat_batches;
+use arrow::{
+    array::RecordBatch, compute::concat_batches, ipc::reader::StreamReader,
+    util::display::array_value_to_string,
+};
 use indicatif::ProgressDrawTarget;
-use tallyfold_workload::gateways::Gateways;
+use tallyfold_model::BatchId;
+use tallyfold_workload::{client::Client, gateways::Gateways};
 use tokio::time::Instant;
 
 use self::{
     cutter::{Cutter, MOST_ROWS},
-    identity::{Record, Saved, Source, Span},
+    identity::{Record, Saved, Source, Span, in_doubt},
     input::{Format, Input},
     send::Load,
 };
@@ -76,10 +80,11 @@ pub async fn run(args: Args) -> Result<()> {
         table,
         gateways: Gateways::new(connection.clients),
         jobs: args.jobs.into(),
+        alias: args.alias,
         may_share_names: args.another,
     };
     for input in [Ok(first)].into_iter().chain(inputs) {
-        loader.load(input?, args.alias.as_deref(), &mut saved).await?;
+        loader.load(input?, &mut saved).await?;
     }
     Ok(())
 }
@@ -88,13 +93,14 @@ struct Loader {
     table: Arc<KnownTable>,
     gateways: Gateways,
     jobs: usize,
+    alias: Option<String>,
     may_share_names: bool,
 }
 
 impl Loader {
-    async fn load(&self, input: Input, alias: Option<&str>, saved: &mut Saved) -> Result<()> {
+    async fn load(&self, input: Input, saved: &mut Saved) -> Result<()> {
         let (began, shown) = (Instant::now(), input.shown.clone());
-        let Some(source) = self.identify(&input, alias, saved).context(shown.clone())? else {
+        let Some(source) = self.identify(&input, saved).await.context(shown.clone())? else {
             println!("{shown}: no rows");
             return Ok(());
         };
@@ -114,29 +120,45 @@ impl Loader {
     }
 
     /// The identity of a file that has rows. It fails if that is in doubt.
-    fn identify(
-        &self,
-        input: &Input,
-        alias: Option<&str>,
-        saved: &mut Saved,
-    ) -> Result<Option<Source>> {
+    async fn identify(&self, input: &Input, saved: &mut Saved) -> Result<Option<Source>> {
         let Some(first_row) = input.first_row(&self.table.spec)? else { return Ok(None) };
-        let name = alias.unwrap_or(&input.name);
+        let name = self.alias.as_deref().unwrap_or(&input.name);
         let source = saved.source(name, &first_row, self.may_share_names);
         ensure!(
             !saved.meet(name, &source) || self.may_share_names || name == input::STDIN,
             "a file of this name, but with another first row, was loaded before.\n\
              If this is not that file changed, but has other rows, add --another."
         );
-        let namesakes =
-            if alias.is_none() { saved.namesakes(&source, &first_row.text) } else { Vec::new() };
-        if let Some(Source { label, .. }) = self.first_alike(input, &namesakes)? {
-            bail!(
-                "it begins like a file that was loaded as {label}.\n\
-                 If it is that file, say --as {label}. If not, give it a name of its own with --as NAME."
-            );
+        if self.alias.is_some() {
+            return Ok(Some(source));
+        }
+        if let Some(other) = self.first_alike(input, &saved.namesakes(&source, &first_row.text))? {
+            return Err(in_doubt("it begins like", other));
+        }
+        if first_row.is_open && !self.may_share_names && name != input::STDIN {
+            self.check_is_no_stub(input, &saved.first_batches(&source)).await?;
         }
         Ok(Some(source))
+    }
+
+    /// Fails if a file's only row may be the first of another, cut short. No hash can tell that.
+    async fn check_is_no_stub(&self, input: &Input, firsts: &[(&Source, &BatchId)]) -> Result<()> {
+        let spec = &self.table.spec;
+        let mut rows = input.opening_rows()?;
+        rows.advance()?;
+        let row = rows.take(0..1)?.read(spec)?;
+        for (other, BatchId { producer, seq }) in firsts {
+            let fetch = |to: &Client| {
+                let to = to.clone();
+                async move { to.fetch(&spec.name, producer, *seq).await }
+            };
+            let body = self.gateways.request(fetch).await.outcome?;
+            let first = StreamReader::try_new(&body[..], None)?.next().transpose()?;
+            if first.is_some_and(|first| first.num_rows() > 0 && may_be_cut_from(&row, &first)) {
+                return Err(in_doubt("it may have been cut from the first row of", other));
+            }
+        }
+        Ok(())
     }
 
     /// One of some files whose first batch this one begins with, or may, as that batch is not
@@ -163,4 +185,20 @@ impl Loader {
             |it: &Span| (rows.num_rows() as u64) < it.end || it.length_in(&rows).is_some();
         Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
     }
+}
+
+/// Whether the first rows of two batches differ in just one value, and one begins the other there.
+fn may_be_cut_from(stub: &RecordBatch, whole: &RecordBatch) -> bool {
+    let texts = |rows: &RecordBatch| {
+        Vec::from_iter(
+            rows.columns().iter().map(|it| array_value_to_string(it, 0).unwrap_or_default()),
+        )
+    };
+    let mut differing =
+        texts(stub).into_iter().zip(texts(whole)).filter(|(stub, whole)| stub != whole);
+    // A number or a time that is cut short is filled up with zeros.
+    let begins = |(stub, whole): (String, String)| {
+        whole.starts_with(stub.trim_end_matches(['0', '.', ':', 'T', 'Z']))
+    };
+    differing.next().is_some_and(begins) && differing.next().is_none()
 }

@@ -132,6 +132,6 @@ impl Rows for Parquet {
         self.chunk = self.chunk.slice(taken, self.chunk.num_rows() - taken);
         let body = arrow_stream(&self.reader.schema(), &std::mem::take(&mut self.passed))?;
         let places = rows.start + 1..rows.end + 1;
-        Ok(Piece { rows, format: Format::Arrow, body, places, header_lines: 0 })
+        Ok(Piece { rows, format: Format::Arrow, body, places, header_lines: 0, last_row_at: 0 })
     }
 }

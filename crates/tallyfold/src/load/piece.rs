@@ -9,8 +9,6 @@ use tallyfold_ingest::Format;
 use tallyfold_model::TableSpec;
 
 const UNPACKED_BYTES: usize = 256 << 20;
-/// Every beginning of a line may have to be tried, in a time that grows with the square of this.
-pub const LONGEST_HALF_LINE: usize = 64 << 10;
 
 /// A file, read a row at a time.
 pub trait Rows: Send {
@@ -39,6 +37,8 @@ pub struct Piece {
     pub places: Range<u64>,
     /// How many lines of the body come before the rows.
     pub header_lines: u64,
+    /// Where in the body its last row begins, if it has lines.
+    pub last_row_at: usize,
 }
 
 /// Rows that fit the table.
@@ -49,6 +49,8 @@ pub struct Batch {
     pub values: RecordBatch,
     /// How the file has it, if it is a single row of CSV.
     pub line: Option<Piece>,
+    /// The length of its last line, if that lacks its line break.
+    pub open_bytes: Option<usize>,
 }
 
 impl Batch {
@@ -58,20 +60,19 @@ impl Batch {
         if middle >= self.rows.end {
             return (self, None);
         }
-        let part = |rows: Range<u64>| {
+        let part = |rows: Range<u64>, open_bytes| {
             let values =
                 self.values.slice((rows.start - self.rows.start) as usize, rows.clone().count());
-            Self { rows, place: self.place.clone(), values, line: None }
+            Self { rows, place: self.place.clone(), values, line: None, open_bytes }
         };
-        (part(self.rows.start..middle), Some(part(middle..self.rows.end)))
+        (part(self.rows.start..middle, None), Some(part(middle..self.rows.end, self.open_bytes)))
     }
 
-    /// What a single row would have been, had it been read before its line was written to the end.
-    pub fn half_lines(&self, table: &TableSpec) -> impl Iterator<Item = RecordBatch> {
-        self.line.iter().flat_map(move |line| {
-            let halves = (1..line.body.len()).rev().map(|length| line.body.slice(..length));
-            halves.filter_map(move |body| Piece { body, ..line.clone() }.read(table).ok())
-        })
+    /// What a single row would have been, had it been read when its line had only so many bytes.
+    pub fn half_line(&self, bytes: usize, table: &TableSpec) -> Option<RecordBatch> {
+        let line = self.line.as_ref()?;
+        let half = line.body.get(..line.last_row_at.checked_add(bytes)?)?;
+        Piece { body: line.body.slice_ref(half), ..line.clone() }.read(table).ok()
     }
 }
 
@@ -87,9 +88,15 @@ impl Piece {
         // The next batch's identity rests on this count.
         let counted = self.rows.end - self.rows.start;
         ensure!(values.num_rows() as u64 == counted, "{place} cannot be cut into rows");
-        let is_line =
-            counted == 1 && self.format == Format::Csv && self.body.len() <= LONGEST_HALF_LINE;
-        Ok(Batch { rows: self.rows.clone(), place, values, line: is_line.then_some(self) })
+        let is_line = counted == 1 && self.format == Format::Csv;
+        let open_bytes = self.ends_in_open_line().then(|| self.body.len() - self.last_row_at);
+        Ok(Batch {
+            rows: self.rows.clone(),
+            place,
+            values,
+            open_bytes,
+            line: is_line.then_some(self),
+        })
     }
 
     pub fn read(&self, table: &TableSpec) -> Result<RecordBatch> {

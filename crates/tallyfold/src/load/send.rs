@@ -11,12 +11,12 @@ use tallyfold_workload::{
     client::{Client, Failure, Format, Receipt, arrow_stream},
     gateways::Tried,
 };
-use tokio::task::spawn_blocking;
+use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{
     Loader, MOST_JOBS,
     cutter::Cutter,
-    identity::{Record, Source, Span, changed},
+    identity::{Record, Source, Span, changed, in_doubt},
     piece::{Batch, Rows},
 };
 use crate::shell::show::count;
@@ -99,7 +99,7 @@ impl<'a> Load<'a> {
     fn batches(&self, rows: Box<dyn Rows>) -> impl Stream<Item = Result<Ready>> + use<> {
         let (sender, mut receiver) = tokio::sync::mpsc::channel(self.loader.jobs);
         let table = self.loader.table.clone();
-        let spans = self.known.spans.clone();
+        let known = self.known.clone();
         let cutter = Cutter::new(rows, table.spec.columns.len(), self.known.clone());
         let runtime = tokio::runtime::Handle::current();
         // Not one of the runtime's threads, which would be awaited even if standard input never ends.
@@ -107,12 +107,13 @@ impl<'a> Load<'a> {
             let _entered = runtime.enter();
             for cut in cutter {
                 let table = table.clone();
-                let span =
-                    cut.as_ref().ok().and_then(|(piece, _)| spans.get(&piece.rows.start)).cloned();
+                let start = cut.as_ref().map_or(0, |(piece, _)| piece.rows.start);
+                let span = known.spans.get(&start).cloned();
+                let halves = known.halves(start).to_vec();
                 let check = move || -> Result<_> {
                     let (piece, has_regular_end) = cut?;
                     let batch = piece.check(&table.spec)?;
-                    Ok(Ready::all_of(batch, has_regular_end, span.as_ref(), &table.spec))
+                    Ok(Ready::all_of(batch, has_regular_end, span.as_ref(), &halves, &table.spec))
                 };
                 if sender.blocking_send(spawn_blocking(check)).is_err() {
                     break;
@@ -131,7 +132,21 @@ impl<'a> Load<'a> {
     ) -> Result<()> {
         let mut failed = false;
         let sound = batches.take_while(|batch| ready(!replace(&mut failed, batch.is_err())));
-        let sending = sound.map(async |batch| self.save(batch?).await);
+        // Until an irregular end is saved, another run may save a batch that reaches over it.
+        let mut unsaved_end = None;
+        let sending = sound.map(|batch| {
+            let must_be_awaited = batch.as_ref().is_ok_and(|it| {
+                !it.has_regular_end && !self.known.spans.contains_key(&it.batch.rows.start)
+            });
+            let (is_saved, saving) = oneshot::channel();
+            let previous = replace(&mut unsaved_end, must_be_awaited.then_some(saving));
+            async move {
+                if let Some(previous) = previous {
+                    previous.await?;
+                }
+                self.save(batch?).await.inspect(|_| _ = is_saved.send(()))
+            }
+        });
         let mut spans = pin!(sending.buffered(self.loader.jobs));
         while let Some(span) = spans.try_next().await? {
             saved.spans.insert(span.batch.seq, span);
@@ -141,18 +156,28 @@ impl<'a> Load<'a> {
 
     async fn save(&self, ready: Ready) -> Result<Span> {
         let Ready {
-            batch: Batch { rows, place, values, line },
+            batch: Batch { rows, place, values, line, open_bytes },
             digest,
             has_regular_end,
             has_grown,
         } = ready;
-        if self.loader.table.has_times && !has_regular_end && !self.known.cuts.contains(&rows.end) {
-            let marked = self.put(&self.source.cut(rows.end), None, &values.slice(0, 0)).await?;
-            if let Err(failure) = marked.outcome {
+        // With no earlier row in common, only its name says that it is the same file.
+        if has_grown && rows.start == 0 && self.loader.alias.is_none() {
+            return Err(in_doubt(
+                "its first row may have grown from the only row of",
+                &self.source,
+            ));
+        }
+        let known = self.known.spans.get(&rows.start);
+        let is_cut =
+            self.loader.table.has_times && !has_regular_end && !self.known.cuts.contains(&rows.end);
+        let open_bytes = open_bytes.filter(|_| known.is_none() || has_grown);
+        let open_line = open_bytes.map(|bytes| self.source.open_line(rows.start, bytes));
+        for mark in is_cut.then(|| self.source.cut(rows.end)).into_iter().chain(open_line) {
+            if let Err(failure) = self.put(&mark, None, &values.slice(0, 0)).await?.outcome {
                 bail!("{place} may not be saved: {failure}");
             }
         }
-        let known = self.known.spans.get(&rows.start);
         let is_removed = known.is_some_and(|span| span.is_removed);
         let mut batch = known.map_or_else(|| self.source.batch(rows.start), |it| it.batch.clone());
         let replaced = match line.filter(|_| has_grown) {
@@ -246,11 +271,12 @@ impl<'a> Load<'a> {
 }
 
 impl Ready {
-    /// A batch that begins where `span` does. It is cut in two if it goes on beyond that.
+    /// A batch that begins where `span` does. It is cut if it goes on beyond that, and again before an open line.
     fn all_of(
         batch: Batch,
         has_regular_end: bool,
         span: Option<&Span>,
+        halves: &[usize],
         table: &TableSpec,
     ) -> Vec<Self> {
         let length =
@@ -258,9 +284,8 @@ impl Ready {
         let rows = length.unwrap_or(batch.values.num_rows());
         let (first, rest) = batch.split(rows);
         let has_grown = span.is_some_and(|span| {
-            first.line.is_some()
-                && !span.was_saved_with(&first.values)
-                && first.half_lines(table).any(|half| span.was_saved_with(&half))
+            let mut halves = halves.iter().filter_map(|&bytes| first.half_line(bytes, table));
+            halves.any(|half| span.was_saved_with(&half)) && !span.was_saved_with(&first.values)
         });
         let ready = |batch: Batch, has_regular_end, has_grown| Self {
             digest: tallyfold_codec::digest(&batch.values),
@@ -269,7 +294,12 @@ impl Ready {
             has_grown,
         };
         let mut all = vec![ready(first, has_regular_end && rest.is_none(), has_grown)];
-        all.extend(rest.map(|rest| ready(rest, has_regular_end, false)));
+        if let Some(rest) = rest {
+            let whole_rows = rest.values.num_rows() - usize::from(rest.open_bytes.is_some());
+            let (rest, line) = rest.split(whole_rows.max(1));
+            all.push(ready(rest, has_regular_end && line.is_none(), false));
+            all.extend(line.map(|line| ready(line, has_regular_end, false)));
+        }
         all
     }
 }

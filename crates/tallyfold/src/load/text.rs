@@ -27,6 +27,8 @@ pub struct Text<R> {
     lines: Range<u64>,
     /// The length of a row that was read ahead.
     ahead: Option<usize>,
+    /// Where in the body the row begins that was last passed over.
+    last_row_at: usize,
 }
 
 /// Where in a field of CSV a byte stands. A quote opens only at a field's start.
@@ -57,8 +59,17 @@ impl<R: BufRead> Text<R> {
         }
         let (header, body, lines) = (Vec::new(), Vec::new(), 1..1);
         let (header_lines, blank_is_row, ahead) = (0, false, None);
-        let mut text =
-            Self { reader, format, header, header_lines, blank_is_row, body, lines, ahead };
+        let mut text = Self {
+            reader,
+            format,
+            header,
+            header_lines,
+            blank_is_row,
+            body,
+            lines,
+            ahead,
+            last_row_at: 0,
+        };
         if format == Format::Csv {
             text.read_record()?;
             // Either would be taken for a header, and leave no rows.
@@ -130,11 +141,15 @@ impl<R: BufRead + Send> Rows for Text<R> {
     }
 
     fn advance(&mut self) -> Result<Option<usize>> {
-        self.ahead.take().map_or_else(|| self.read_row(), |length| Ok(Some(length)))
+        let length =
+            self.ahead.take().map_or_else(|| self.read_row(), |length| Ok(Some(length)))?;
+        Ok(length.inspect(|length| self.last_row_at = self.body.len() - length))
     }
 
     fn is_at_open_line(&mut self) -> Result<bool> {
-        self.ahead = self.advance()?;
+        if self.ahead.is_none() {
+            self.ahead = self.read_row()?;
+        }
         Ok(self.format == Format::Csv && self.ahead.is_some() && !self.body.ends_with(b"\n"))
     }
 
@@ -144,7 +159,8 @@ impl<R: BufRead + Send> Rows for Text<R> {
         let body = std::mem::replace(&mut self.body, [&self.header[..], &ahead].concat()).into();
         let places = self.lines.start..self.lines.end - lines_ahead;
         self.lines.start = places.end;
-        Ok(Piece { rows, format: self.format, body, places, header_lines: self.header_lines })
+        let Self { format, header_lines, last_row_at, .. } = *self;
+        Ok(Piece { rows, format, body, places, header_lines, last_row_at })
     }
 }
 

@@ -11,6 +11,6 @@ def _():
         file = c.folder / "meters.csv"
         for written in ("n\n1000\n" if CONTROL else "n\n10", text):
             file.write_text(written)
-            must(c, "load", "t", file)
+            must(c, "load", "t", file, "--as", file.name)
         _, said = tool(c, "load", "t", file.rename(c.folder / "meters.csv.1"))
         demand(count(c, "t") == 1000, f"the table has {count(c, 't')} rows of a file of 1000: {said}")

@@ -12,7 +12,10 @@ use serde_json::json;
 use tallyfold_workload::client::Format;
 
 use super::{BATCH, batches, csv, holds_once_each, load, says};
-use crate::harness::{Cluster, eventually, text};
+use crate::{
+    harness::{Cluster, eventually, raw, text},
+    relay::relay,
+};
 
 fn gzipped(text: &str) -> Vec<u8> {
     let mut gzip = GzEncoder::new(Vec::new(), Compression::none());
@@ -74,7 +77,8 @@ async fn half_a_line_is_replaced_once_it_has_grown() {
     let cluster = Cluster::start(1);
     let whole = "n,amount\n1,1000\n2,2500\r\n3,4000\n";
     for length in [12, 12, 13, 15, 16, 19, 20, 20, 22, 24, 28, whole.len(), whole.len()] {
-        load(&cluster, "a.csv", &whole.as_bytes()[..length], &[]).unwrap();
+        let flags: &[_] = if matches!(length, 13 | 15) { &["--as", "a.csv"] } else { &[] };
+        load(&cluster, "a.csv", &whole.as_bytes()[..length], flags).unwrap();
     }
     let rows = cluster.rows("SELECT * FROM t ORDER BY n").await;
     assert_eq!(rows, json!([[1, 1000], [2, 2500], [3, 4000]]));
@@ -82,8 +86,8 @@ async fn half_a_line_is_replaced_once_it_has_grown() {
         says(load(&cluster, "a.csv", other.as_bytes(), &[]).unwrap_err(), "has changed");
     }
     // A row that has been saved is never replaced in silence.
-    load(&cluster, "c.csv", b"n\n1", &[]).unwrap();
-    says(load(&cluster, "c.csv", b"n\n15\n", &[]).unwrap(), "1 was saved before as half a line");
+    load(&cluster, "c.csv", b"n\n9\n1", &[]).unwrap();
+    says(load(&cluster, "c.csv", b"n\n9\n15\n", &[]).unwrap(), "1 was saved before as half a line");
     // A first row that was whole has not grown, but belongs to another file.
     load(&cluster, "b.csv", b"n\n7\n", &[]).unwrap();
     says(load(&cluster, "b.csv", b"n\n77\n", &[]).unwrap_err(), "--another");
@@ -202,10 +206,81 @@ async fn a_file_that_began_as_half_a_line_is_known_under_another_name() {
     let cluster = Cluster::start(1);
     let whole = b"n\n1000\n1001\n";
     for written in [&whole[..4], whole] {
-        load(&cluster, "a.csv", written, &[]).unwrap();
+        load(&cluster, "a.csv", written, &["--as", "a.csv"]).unwrap();
         says(load(&cluster, "a.csv.1", whole, &[]).unwrap_err(), "--as a.csv");
     }
     load(&cluster, "a.csv.1", whole, &["--as", "a.csv"]).unwrap();
     load(&cluster, "b.csv", b"n\n1002\n", &[]).unwrap();
     assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[1000], [1001], [1002]]));
+}
+
+#[tokio::test]
+async fn another_file_of_the_same_name_replaces_no_row() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "jan/a.csv", b"n\n1", &[]).unwrap();
+    says(load(&cluster, "feb/a.csv", b"n\n15\n16\n", &[]).unwrap_err(), "--as a.csv");
+    assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[1]]));
+    load(&cluster, "feb/a.csv", b"n\n15\n16\n", &["--as", "february"]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[1], [15], [16]]));
+}
+
+#[tokio::test]
+async fn a_line_that_was_whole_is_never_replaced() {
+    let cluster = Cluster::start(1);
+    let load = |csv: &str| load(&cluster, "a.csv", csv.as_bytes(), &[]);
+    load("n\n1\n").unwrap();
+    load("n\n1\n2\n").unwrap();
+    says(load("n\n1\n25\n").unwrap_err(), "has changed");
+    // This one lacks its line break at first, but the next row shows that it was whole.
+    load("n\n1\n2\n3").unwrap();
+    load("n\n1\n2\n3\n4\n").unwrap();
+    says(load("n\n1\n2\n35\n4\n").unwrap_err(), "has changed");
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[1], [2], [3], [4]]));
+}
+
+#[tokio::test]
+async fn a_copy_that_is_cut_inside_its_first_row_is_not_taken_for_a_new_file() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT, kwh DECIMAL(9,3))").await;
+    let whole = b"n,kwh\n7,12.75\n8,1\n";
+    load(&cluster, "a.csv", whole, &[]).unwrap();
+    for length in 8..=13 {
+        says(load(&cluster, "a.bak", &whole[..length], &[]).unwrap_err(), "loaded as a.csv");
+    }
+    load(&cluster, "b.csv", b"n,kwh\n7,13", &[]).unwrap();
+    load(&cluster, "c.csv", b"n,kwh\n6,12", &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[4]]));
+}
+
+#[tokio::test]
+async fn half_a_line_is_replaced_after_a_restore_too() {
+    let cluster = Cluster::start(1);
+    let load = |csv: &str| load(&cluster, "a.csv", csv.as_bytes(), &[]).unwrap();
+    load("n\n1\n2\n");
+    cluster.ask("DELETE FROM t WHERE n = 1").await;
+    assert!(cluster.run(&["backup", "--to", "backup"], b"").status.success());
+    cluster.ask("DROP TABLE t").await;
+    assert!(cluster.run(&["restore", "--from", "backup"], b"").status.success());
+    load("n\n1\n2\n3\n4");
+    load("n\n1\n2\n3\n45\n");
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[2], [3], [45]]));
+}
+
+#[tokio::test]
+async fn a_run_that_is_overtaken_saves_no_last_line_beside_the_other_runs_batch() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT, s TEXT)").await;
+    std::fs::write(cluster.local.dir().join("longer.csv"), csv(0..10)).unwrap();
+    let mut rival = Some(cluster.command(&["load", "t", "longer.csv", "--as", "a.csv"]));
+    let url = relay(cluster.node(0).http, move |request| {
+        if let Some(mut rival) = rival.take_if(|_| request.starts_with("GET /v1/tables/t/")) {
+            assert!(rival.status().unwrap().success());
+        }
+        true
+    });
+    load(&cluster, "a.csv", csv(0..6).trim_end().as_bytes(), &["--url", &url]).unwrap_err();
+    // The relay has now carried all that the run has sent.
+    raw(url.parse().unwrap(), "GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n", false);
+    holds_once_each(&cluster, 10).await;
+    assert_eq!(batches(&cluster).await.len(), 1);
 }
