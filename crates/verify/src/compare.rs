@@ -2,7 +2,8 @@
 //!
 //! A row is known by its exact columns. It must be among the recomputed rows that tie for its
 //! place, and each of those can be claimed once. An estimate must lie between the least and the
-//! greatest value that its bound allows, which two further runs give.
+//! greatest value that its bound allows, which two further runs give. A few may miss, but only
+//! narrowly, so after any miss the answer is judged again by bounds that no chance exceeds.
 //!
 //! Where ties or estimates leave a choice, an answer that differs is held against what no choice changes.
 
@@ -17,19 +18,35 @@ use crate::{
     cell::Cell,
     fetch::Rows,
     leeway::{Leeway, Picked, Values},
-    naive::Side,
+    naive::{Reach, Side},
     recompute::{opened, run},
     ties::Ties,
     verdict::{MOST_SHOWN, Verdict},
 };
 
-/// A top-k list's counts may be off by one in this many rows.
+/// A top-k list's counts may be off by one in this many rows. Chance takes them no further.
 const ROWS_PER_MISCOUNT: i128 = 1000;
 
 type Row = Vec<Cell>;
 
 /// `picked_by_estimate` says that the true values might keep other rows than the estimates did.
 pub async fn judge(
+    answer: &Answer,
+    plan: &LogicalPlan,
+    rows: &Rows,
+    picked_by_estimate: bool,
+) -> Result<Verdict> {
+    let within = |reach| judge_within(reach, answer, plan, rows, picked_by_estimate);
+    let mut verdict = within(Reach::Bound).await?;
+    if !verdict.missed_bounds.is_empty() {
+        let wide = within(Reach::Chance).await?.missed_bounds;
+        verdict.mismatches.extend(wide.iter().map(|miss| format!("{miss}, by more than chance")));
+    }
+    Ok(verdict)
+}
+
+async fn judge_within(
+    reach: Reach,
     answer: &Answer,
     plan: &LogicalPlan,
     rows: &Rows,
@@ -52,7 +69,7 @@ pub async fn judge(
     let is_estimated = picked_by_estimate
         || answer.columns.iter().any(|column| !column.exact)
         || plan.display_indent().to_string().contains("approx_");
-    let runs = Runs::of(&plan, rows, is_estimated).await?;
+    let runs = Runs::of(&plan, rows, is_estimated.then_some(reach)).await?;
     let is_order_sure = !picked_by_estimate && runs.agree_on_keys(width);
     let new_check = |compared| Check {
         answer,
@@ -62,8 +79,9 @@ pub async fn judge(
     };
     let mut strict = new_check(answer.columns.iter().map(|column| column.exact).collect());
     strict.count(runs.truth.len(), &kept);
-    strict.exact_columns(&runs.truth, kept.start, is_order_sure);
-    strict.all_estimates(&runs, |_| true);
+    let first_place = is_order_sure.then_some(kept.start);
+    strict.exact_columns(&runs.truth, first_place);
+    strict.all_estimates(&runs, first_place, |_| true);
     let Verdict { mismatches, missed_bounds, .. } = &strict.verdict;
     let ties = match mismatches.is_empty() && missed_bounds.is_empty() && !picked_by_estimate {
         true => Ties::default(),
@@ -75,7 +93,7 @@ pub async fn judge(
         let leeway = Leeway::of(&plan, &ties)?;
         let is_fixed = |at: usize| answer.columns[at].exact && leeway.columns[at] == Values::Fixed;
         let mut loose = new_check((0..width).map(is_fixed).collect());
-        let wider = Runs::of(&leeway.plan, rows, is_estimated).await?;
+        let wider = Runs::of(&leeway.plan, rows, is_estimated.then_some(reach)).await?;
         loose.within(&leeway, &runs, &wider, &kept, is_order_sure);
         let why = match ties.is_empty() {
             true => "but an estimate picks the rows",
@@ -106,9 +124,11 @@ struct Runs {
 }
 
 impl Runs {
-    async fn of(plan: &LogicalPlan, rows: &Rows, is_estimated: bool) -> Result<Self> {
-        let end =
-            async |side| if is_estimated { run(plan, rows, side).await } else { Ok(Vec::new()) };
+    async fn of(plan: &LogicalPlan, rows: &Rows, reach: Option<Reach>) -> Result<Self> {
+        let end = async |side: fn(Reach) -> Side| match reach {
+            Some(reach) => run(plan, rows, side(reach)).await,
+            None => Ok(Vec::new()),
+        };
         let truth = run(plan, rows, Side::Truth).await?;
         Ok(Self { truth, least: end(Side::Least).await?, greatest: end(Side::Greatest).await? })
     }
@@ -147,6 +167,11 @@ fn exact_part<'a>(compared: &[bool], row: &'a Row) -> Vec<&'a Cell> {
         .collect()
 }
 
+/// What the row in some place was sorted by, which follows its so many columns.
+fn sort_keys(rows: &[Row], place: Option<usize>, width: usize) -> Option<&[Cell]> {
+    Some(&rows.get(place?)?[width..])
+}
+
 /// How many of so many rows a `LIMIT` keeps.
 fn kept_of(rows: usize, kept: &Range<usize>) -> usize {
     kept.end.min(rows).saturating_sub(kept.start)
@@ -172,10 +197,11 @@ impl Check<'_> {
         } else if self.given.len() > kept.len() {
             self.verdict.mismatches.push("the answer has more rows than its LIMIT allows".into());
         }
+        let are_keys_fixed = leeway.columns[width..].iter().all(|&it| it == Values::Fixed);
+        let is_order_sure = is_order_sure && are_keys_fixed && leeway.picked == Picked::All;
+        let first_place = is_order_sure.then_some(kept.start);
         if leeway.picked != Picked::Unknown {
-            let are_keys_fixed = leeway.columns[width..].iter().all(|&it| it == Values::Fixed);
-            let is_order_sure = is_order_sure && are_keys_fixed && leeway.picked == Picked::All;
-            self.exact_columns(&wider.truth, kept.start, is_order_sure);
+            self.exact_columns(&wider.truth, first_place);
         }
         if leeway.picked == Picked::ByThreshold {
             self.threshold(runs, kept);
@@ -189,7 +215,7 @@ impl Check<'_> {
                 self.verdict.mismatches.push(format!("{name} has numbers that no order gives"));
             }
         }
-        self.all_estimates(wider, |at| {
+        self.all_estimates(wider, first_place, |at| {
             leeway.picked != Picked::Unknown && leeway.columns[at] == Values::Estimated
         });
     }
@@ -219,13 +245,18 @@ impl Check<'_> {
         self.verdict.estimates += total(|&[given, low, high]| given.max(low).max(high));
     }
 
-    fn all_estimates(&mut self, runs: &Runs, is_bounded: impl Fn(usize) -> bool) {
+    fn all_estimates(
+        &mut self,
+        runs: &Runs,
+        first_place: Option<usize>,
+        is_bounded: impl Fn(usize) -> bool,
+    ) {
         for (at, column) in
             self.answer.columns.iter().enumerate().filter(|(_, column)| !column.exact)
         {
             match &column.bound {
                 Some(bound) if bound.epsilon.is_some() && is_bounded(at) => {
-                    self.estimates(at, &runs.least, &runs.greatest);
+                    self.estimates(at, runs, first_place);
                 }
                 Some(bound) if bound.epsilon.is_some() => {
                     self.verdict
@@ -250,17 +281,19 @@ impl Check<'_> {
         }
     }
 
-    fn exact_columns(&mut self, truth: &[Row], skipped: usize, is_order_sure: bool) {
+    /// If the order is sure, the answer's first row has `first_place` among the true ones.
+    fn exact_columns(&mut self, truth: &[Row], first_place: Option<usize>) {
         let columns = &self.answer.columns;
         let compared = &self.compared;
-        let ties =
-            |row: usize| truth.get(row).filter(|_| is_order_sure).map(|row| &row[columns.len()..]);
+        let keys = |place| sort_keys(truth, place, columns.len());
         let mut unclaimed = BTreeMap::new();
         for (at, row) in truth.iter().enumerate() {
-            *unclaimed.entry((ties(at), exact_part(compared, row))).or_insert(0usize) += 1;
+            *unclaimed
+                .entry((keys(first_place.and(Some(at))), exact_part(compared, row)))
+                .or_insert(0usize) += 1;
         }
         for (at, row) in self.given.iter().enumerate() {
-            let key = (ties(skipped + at), exact_part(compared, row));
+            let key = (keys(first_place.map(|first| first + at)), exact_part(compared, row));
             match unclaimed.get_mut(&key) {
                 Some(left @ 1..) => {
                     *left -= 1;
@@ -291,60 +324,52 @@ impl Check<'_> {
         }
     }
 
-    /// Among rows that have the same exact columns, the nth smallest estimate must lie between the
-    /// nth smallest of the least and of the greatest values.
-    fn estimates(&mut self, column: usize, least: &[Row], greatest: &[Row]) {
+    /// Rows that have the same exact columns and tie for their place cannot be told apart. Each of
+    /// their estimates, from the smallest up, claims the lowest of their ranges that it lies in.
+    fn estimates(&mut self, column: usize, runs: &Runs, first_place: Option<usize>) {
         let columns = &self.answer.columns;
-        let compared = &self.compared;
         let mut alike: BTreeMap<_, [Vec<(&Cell, usize)>; 3]> = BTreeMap::new();
-        for (side, rows) in [self.given, least, greatest].into_iter().enumerate() {
+        let from_the_top = first_place.and(Some(0));
+        let sides = [
+            (self.given, first_place),
+            (&runs.least, from_the_top),
+            (&runs.greatest, from_the_top),
+        ];
+        for (side, (rows, first_place)) in sides.into_iter().enumerate() {
             for (at, row) in rows.iter().enumerate() {
-                alike.entry(exact_part(compared, row)).or_default()[side].push((&row[column], at));
+                let keys = sort_keys(&runs.truth, first_place.map(|it| it + at), columns.len());
+                let sides = alike.entry((keys, exact_part(&self.compared, row))).or_default();
+                sides[side].push((&row[column], at));
             }
         }
         for mut sides in alike.into_values() {
             sides.iter_mut().for_each(|side| side.sort());
             let [given, least, greatest] = &sides;
-            let is_paired = given.len() == least.len() && given.len() == greatest.len();
-            for (nth, &(estimate, row)) in given.iter().enumerate() {
+            let ranges = || least.iter().zip(greatest).map(|(low, high)| (low.0, high.0));
+            let mut unclaimed = ranges().peekable();
+            for &(estimate, row) in given {
                 let place = format!("{} in {}", columns[column].name, shown(self.answer, row));
-                let ends = if is_paired {
-                    least.get(nth).zip(greatest.get(nth))
-                } else {
-                    least.first().zip(greatest.last())
-                };
-                let Some((low, high)) = ends else {
+                if ranges().len() == 0 {
                     self.verdict.unchecked.push(place);
                     continue;
-                };
-                let keeps_bound = match estimate {
-                    Cell::Many(top) => least
-                        .iter()
-                        .zip(greatest)
-                        .any(|(all, true_top)| is_fair_top(top, all.0, true_top.0)),
-                    _ => (low.0..=high.0).contains(&estimate),
-                };
-                // The bound of a top-k list is certain, and no chance makes a count miss by half.
-                let is_count =
-                    columns[column].bound.as_ref().is_some_and(|it| it.kind == "relative");
-                let is_inexcusable = match (low.0, estimate, high.0) {
-                    (_, Cell::Many(_), _) => true,
-                    (Cell::Whole(low), Cell::Whole(count), Cell::Whole(high)) => {
-                        is_count && !(low / 2..=2 * high).contains(count)
-                    }
-                    _ => is_count,
-                };
-                if !keeps_bound && is_inexcusable {
-                    self.verdict.mismatches.push(format!("{place} is beyond its bound"));
                 }
                 self.verdict.estimates += 1;
+                let keeps_bound = match estimate {
+                    Cell::Many(top) => {
+                        ranges().any(|(all, true_top)| is_fair_top(top, all, true_top))
+                    }
+                    _ => {
+                        while unclaimed.next_if(|&(_, high)| high < estimate).is_some() {}
+                        unclaimed.next_if(|&(low, _)| low <= estimate).is_some()
+                    }
+                };
                 self.verdict.missed_bounds.extend((!keeps_bound).then_some(place));
             }
         }
     }
 }
 
-/// Whether each count is close to the truth, and no value is left out that must have been listed.
+/// Whether the counts fall and are close to the truth, and no value is left out that must have been listed.
 fn is_fair_top(listed: &[Cell], all: &Cell, true_top: &Cell) -> bool {
     fn counts(records: &[Cell]) -> BTreeMap<&Cell, i128> {
         let pairs = records.iter().filter_map(|record| match record {
@@ -362,6 +387,8 @@ fn is_fair_top(listed: &[Cell], all: &Cell, true_top: &Cell) -> bool {
     let is_full = given.len() >= true_top.len();
     let bar = given.values().min().filter(|_| is_full).unwrap_or(&0) + slack;
     given.len() == listed.len()
+        && given.len() <= true_top.len()
+        && listed.chunks(1).flat_map(|it| counts(it).into_values()).is_sorted_by(|a, b| a >= b)
         && given.iter().all(|(value, count)| {
             truth.get(value).is_some_and(|real| (real - count).abs() <= slack)
         })

@@ -78,6 +78,15 @@ pub async fn verify(args: &Args) -> Result<Verdict> {
     let on_unreachable = args.partial.then_some(OnUnreachable::Partial);
     let question = Question { as_of: args.snapshot, on_unreachable, ..Question::new(&sql) };
     let answer = client.ask(&question).await.context("the cluster gave no answer")?;
+    ensure!(
+        args.partial || answer.complete && answer.missing.is_empty(),
+        "the answer is partial, though a whole one was asked for"
+    );
+    ensure!(
+        args.snapshot.is_none_or(|asked| asked == answer.snapshot),
+        "the answer is of snapshot {}, and not of the one that was asked for",
+        answer.snapshot
+    );
     let plan = planner.whole_plan(&sql, &catalog, 0)?;
     ensure!(
         plan == planner.whole_plan(&sql, &catalog, Utc::now().timestamp_micros())?,

@@ -28,16 +28,44 @@ use crate::{
 
 const DISTINCT_PERCENT: u64 = 2;
 const RANK_ERROR: f64 = 0.01;
+/// A sketch misses by this many times its bound less than once in 10^20 tries.
+const BOUNDS_WITHIN_CHANCE: u64 = 4;
 
 /// What stands in for an estimate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Side {
     /// The true value.
     Truth,
-    /// The least value that keeps the bound. For a top-k list, every value with its true count.
-    Least,
-    /// The greatest value that keeps the bound.
-    Greatest,
+    /// The least value within reach. For a top-k list, every value with its true count.
+    Least(Reach),
+    /// The greatest value within reach.
+    Greatest(Reach),
+}
+
+/// How far an estimate may be from the truth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Reach {
+    /// As far as its bound, which one estimate in a hundred may miss.
+    Bound,
+    /// As far as chance can take it.
+    Chance,
+}
+
+impl Reach {
+    /// One collision of hashes takes a whole value off a count, however small that is.
+    fn of_count(self, distinct: u64) -> u64 {
+        match self {
+            Self::Bound => distinct * DISTINCT_PERCENT / 100,
+            Self::Chance => (distinct * DISTINCT_PERCENT * BOUNDS_WITHIN_CHANCE).div_ceil(100),
+        }
+    }
+
+    fn of_rank(self) -> f64 {
+        match self {
+            Self::Bound => RANK_ERROR,
+            Self::Chance => RANK_ERROR * BOUNDS_WITHIN_CHANCE as f64,
+        }
+    }
 }
 
 /// An aggregate of the dialect, with its name and types but none of its code.
@@ -151,12 +179,15 @@ impl Tally {
         use Statistic::*;
         let (rows, distinct) = (self.rows(), self.counts.len() as u64);
         let n = rows as f64;
-        let slack = distinct * DISTINCT_PERCENT / 100;
         Ok(match (&self.statistic, self.side) {
             (Count | RegrCount, _) => Cell::Whole(rows.into()),
             (CountDistinct, _) | (ApproxCountDistinct, Side::Truth) => Cell::Whole(distinct.into()),
-            (ApproxCountDistinct, Side::Least) => Cell::Whole((distinct - slack).into()),
-            (ApproxCountDistinct, Side::Greatest) => Cell::Whole((distinct + slack).into()),
+            (ApproxCountDistinct, Side::Least(reach)) => {
+                Cell::Whole((distinct - reach.of_count(distinct)).into())
+            }
+            (ApproxCountDistinct, Side::Greatest(reach)) => {
+                Cell::Whole((distinct + reach.of_count(distinct)).into())
+            }
             _ if rows == 0 => Cell::Null,
             (Min, _) => self.nth(1.0),
             (Max, _) => self.nth(n),
@@ -164,9 +195,11 @@ impl Tally {
                 self.nth((q.get() * n).ceil())
             }
             (PercentileDiscDesc(q), _) => self.nth(n + 1.0 - (q.get() * n).ceil()),
-            (ApproxQuantile(q), Side::Least) => self.nth(((q.get() - RANK_ERROR) * n).ceil()),
-            (ApproxQuantile(q), Side::Greatest) => {
-                self.nth(((q.get() + RANK_ERROR) * n).floor() + 1.0)
+            (ApproxQuantile(q), Side::Least(reach)) => {
+                self.nth(((q.get() - reach.of_rank()) * n).ceil())
+            }
+            (ApproxQuantile(q), Side::Greatest(reach)) => {
+                self.nth(((q.get() + reach.of_rank()) * n).floor() + 1.0)
             }
             (statistic @ (PercentileCont(q) | PercentileContDesc(q)), _) => {
                 let place = q.get() * (n - 1.0);
@@ -226,7 +259,7 @@ impl Tally {
         let DataType::Struct(fields) = item.data_type() else { bail!("a top-k lists records") };
         let mut top: Vec<_> = self.values().collect();
         top.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
-        top.truncate(if self.side == Side::Least { usize::MAX } else { k });
+        top.truncate(if matches!(self.side, Side::Least(_)) { usize::MAX } else { k });
         let values = top
             .iter()
             .map(|(value, _)| value.to_scalar(&self.input))

@@ -207,6 +207,41 @@ async fn estimates_must_keep_their_bounds() {
 }
 
 #[tokio::test]
+async fn no_chance_excuses_a_wide_miss() {
+    let third = |last: Value| json!([[0, 501], [1, 499], [2, last]]);
+    let wrong = [json!(560), json!(1_000_000), Value::Null].map(third);
+    let medians = "SELECT k, approx_median(n) FROM t GROUP BY k";
+    accepts_only(medians, &[third(json!(500)), third(json!(521))], &wrong).await;
+
+    let third = |last| json!([[0, 333], [1, 334], [2, last]]);
+    let counts = "SELECT k, approx_count_distinct(n) FROM t GROUP BY k";
+    accepts_only(counts, &[third(345)], &[third(200), third(600)]).await;
+
+    let all = "SELECT k FROM t GROUP BY k HAVING approx_count_distinct(n) > 100";
+    excuses_only(all, &[json!([[0], [1], [2]])], &[json!([[0], [1]])]).await;
+}
+
+#[tokio::test]
+async fn an_estimate_must_be_that_of_its_own_row() {
+    let medians = "SELECT approx_median(n) FROM t WHERE n < 1000 GROUP BY n / 250";
+    let ordered = format!("{medians} ORDER BY n / 250");
+    let swapped = json!([[374], [125], [624], [874]]);
+    accepts_only(&ordered, &[json!([[125], [374], [624], [874]])], &[swapped]).await;
+    accepts_only(&format!("{ordered} LIMIT 1 OFFSET 1"), &[json!([[374]])], &[json!([[624]])])
+        .await;
+    let wrong = [json!([[125], [500]]), json!([[125], [125]])];
+    accepts_only(&format!("{medians} LIMIT 2"), &[json!([[874], [125]])], &wrong).await;
+}
+
+#[tokio::test]
+async fn a_top_list_has_at_most_k_values_with_the_most_frequent_first() {
+    let item = |&k: &i64| json!({"value": k, "count": 333 + k % 2});
+    let list = |values: &[i64]| json!([[Value::from_iter(values.iter().map(item))]]);
+    let wrong = [list(&[0, 1]), list(&[1, 0, 2])];
+    accepts_only("SELECT approx_top_k(k, 2) FROM t", &[list(&[1, 0])], &wrong).await;
+}
+
+#[tokio::test]
 async fn what_rests_on_an_estimate_is_not_called_verified() {
     assert_eq!(
         verdict("SELECT approx_count_distinct(n) + 1 FROM t", json!([[7]])).await,

@@ -8,6 +8,14 @@ use std::{
 /// The address of a relay that carries one request at a time. `passes` is given each request once the
 /// gateway has answered it, and says whether the client gets that reply.
 pub fn relay(gateway: SocketAddr, mut passes: impl FnMut(&str) -> bool + Send + 'static) -> String {
+    forging_relay(gateway, move |request, _| passes(request))
+}
+
+/// The same, but `passes` may also change the reply.
+pub fn forging_relay(
+    gateway: SocketAddr,
+    mut passes: impl FnMut(&str, &mut Vec<u8>) -> bool + Send + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let mut carry = move |mut client: TcpStream| -> std::io::Result<()> {
@@ -25,7 +33,7 @@ pub fn relay(gateway: SocketAddr, mut passes: impl FnMut(&str) -> bool + Send + 
         upstream.write_all(&body)?;
         let mut reply = Vec::new();
         upstream.read_to_end(&mut reply)?;
-        match passes(&(head + &String::from_utf8_lossy(&body))) {
+        match passes(&(head + &String::from_utf8_lossy(&body)), &mut reply) {
             true => client.write_all(&reply),
             false => Ok(()),
         }

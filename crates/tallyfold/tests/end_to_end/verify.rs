@@ -2,7 +2,12 @@
 
 use std::process::Command;
 
-use crate::harness::{BINARY, Cluster, text};
+use serde_json::{Map, Value, json};
+
+use crate::{
+    harness::{BINARY, Cluster, text},
+    relay::forging_relay,
+};
 
 const QUERIES: [&str; 9] = [
     "SELECT k, corr(x, d), covar_samp(n, d), regr_intercept(x, n), arg_max(x, ts), mode() WITHIN GROUP (ORDER BY n % 7) FROM t GROUP BY k",
@@ -51,4 +56,37 @@ async fn answers_match_their_recomputation_now_and_at_an_earlier_snapshot() {
     assert!(holds && printed.contains("1002 rows in 2 batches"), "{printed}");
     assert!(!verify(&["DROP TABLE t"]).0);
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await[0][0], 2004);
+}
+
+#[tokio::test]
+async fn an_answer_to_another_question_is_not_verified() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    let first = cluster.put(0, 1, "n\n1\n").await.unwrap().snapshot;
+    let second = cluster.put(0, 2, "n\n2\n").await.unwrap().snapshot;
+    let missing =
+        (0..256).map(|partition| json!({"partition": partition, "after": 0, "table": "t"}));
+    let forgeries = [
+        (json!({"rows": [[1]], "snapshot": first}), "not of the one that was asked for"),
+        (
+            json!({"rows": [[0]], "complete": false, "missing": Value::from_iter(missing)}),
+            "partial",
+        ),
+    ];
+    for (forged, complaint) in forgeries {
+        let url = forging_relay(cluster.node(0).http, move |request, reply| {
+            if request.contains("count(*)") {
+                let mut answer: Map<_, _> =
+                    serde_json::from_str(text(reply).split_once("\r\n\r\n").unwrap().1).unwrap();
+                answer.extend(forged.as_object().unwrap().clone());
+                *reply =
+                    format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{}", Value::from(answer))
+                        .into();
+            }
+            true
+        });
+        let asked = ["verify", "SELECT count(*) FROM t", "--snapshot", &second.to_string()];
+        let run = cluster.command(&asked).args(["--url", &url]).output().unwrap();
+        assert!(!run.status.success() && text(&run.stderr).contains(complaint), "{run:?}");
+    }
 }
