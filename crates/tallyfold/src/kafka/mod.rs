@@ -79,8 +79,12 @@ pub struct Args {
 /// Runs until Ctrl-C or an error. To stop needs no care, since the offsets are never ahead of the rows.
 pub async fn run(args: Args) -> Result<()> {
     log::start("info,krafka=error", log::Format::Auto)?;
+    let has_an_end = args.reading.stop_at_end;
     tokio::select! {
-        () = crate::told_to_stop()? => Ok(()),
+        () = crate::told_to_stop()? => {
+            ensure!(!has_an_end, "interrupted before the end of the topic; run this again");
+            Ok(())
+        }
         outcome = consume(args) => outcome,
     }
 }

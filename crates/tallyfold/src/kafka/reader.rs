@@ -58,7 +58,7 @@ pub struct Args {
     skip_deleted: bool,
     /// Exit once all that the topic held at the start is saved
     #[arg(long)]
-    stop_at_end: bool,
+    pub stop_at_end: bool,
 }
 
 /// A range of one partition's log, with those of its records that have a value.

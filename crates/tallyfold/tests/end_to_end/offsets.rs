@@ -1,13 +1,14 @@
 //! Producers that copy from a log, and cut their batches differently each time.
 
-use std::{ops::Range, sync::Arc};
+use std::{net::TcpListener, ops::Range, sync::Arc};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::future::join_all;
+use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_workload::client::{Client, Failure, Format, Receipt, arrow_stream};
 
-use crate::harness::{Cluster, refusal};
+use crate::harness::{Cluster, refusal, signal};
 
 /// Saves the numbers in a range, which are also their offsets.
 async fn append(client: &Client, offsets: Range<u64>, time: &str) -> Result<Receipt, Failure> {
@@ -112,4 +113,17 @@ async fn rows_rejects_and_their_offset_are_saved_together_or_not_at_all() {
     let counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM bad)";
     assert_eq!(cluster.rows(counts).await, json!([[1, 1]]));
     assert_eq!(offset(&client).await, 2);
+}
+
+#[tokio::test]
+async fn a_consumer_that_is_stopped_before_the_end_of_its_topic_does_not_claim_success() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT)").await;
+    let broker = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = broker.local_addr().unwrap().to_string();
+    let job = ["kafka", "--brokers", &address, "--topic=t", "--table=t", "--stop-at-end"];
+    let mut job = cluster.command(&job).spawn().unwrap();
+    let _unanswered = broker.accept().unwrap();
+    signal(job.id(), Signal::SIGTERM);
+    assert_eq!(job.wait().unwrap().code(), Some(1));
 }
