@@ -49,7 +49,13 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let location = Location::of_argument(&args.to)?;
     let destination = location.open()?;
-    let previous = destination.read_manifest().await?;
+    let previous = destination.read_manifest().await.map_err(|error| match error.code {
+        Code::Corrupt => anyhow!(
+            "{error}\nNothing tells whose backup that is, or how recent, so it is left as it is. \
+             Name another place, or move that one away."
+        ),
+        _ => error.into(),
+    })?;
     let backup = Backup {
         admin,
         location,

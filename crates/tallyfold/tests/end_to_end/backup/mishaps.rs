@@ -78,6 +78,18 @@ async fn a_damaged_file_is_written_again() {
 }
 
 #[tokio::test]
+async fn a_backup_whose_manifest_is_damaged_is_left_alone_and_the_way_out_is_named() {
+    let (cluster, folder) = small(1, &[]).await;
+    back_up(&cluster, folder.path());
+    let parts = files(folder.path());
+    fs::write(folder.path().join("manifest.json"), "{").unwrap();
+    cluster.ask("TRUNCATE t").await;
+    let output = cluster.command(&["backup", "--to"]).arg(folder.path()).output().unwrap();
+    assert!(!output.status.success() && text(&output.stderr).contains("Name another place"));
+    assert_eq!(files(folder.path()), parts);
+}
+
+#[tokio::test]
 async fn a_file_is_not_kept_for_another_table_with_other_remains_of_the_same_batch() {
     let (cluster, folder) = small(1, &[]).await;
     cluster.ask("CREATE TABLE spare (n BIGINT)").await;
