@@ -102,6 +102,12 @@ fn split_day(text: &str) -> Option<(NaiveDate, &str)> {
 }
 
 fn nanos(text: &str) -> Option<i128> {
+    // Arrow takes any two digits for the minutes of an offset.
+    if let [.., b'+' | b'-', _, _, b':', b'6'..=b'9', _]
+    | [.., b'+' | b'-', _, b'0'..=b'9', b'6'..=b'9', _] = text.as_bytes()
+    {
+        return None;
+    }
     let time = string_to_datetime(&Utc, text).ok()?;
     Some(i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos()))
 }

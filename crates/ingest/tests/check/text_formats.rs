@@ -53,6 +53,9 @@ fn values_are_read_exactly_or_refused() {
         (Timestamp, "2027-07-01 12:00:00 CET", Some("2027-07-01T11:00:00")),
         (Timestamp, "1969-12-31T23:59:59.9999995Z", Some("1970-01-01T00:00:00")),
         (Timestamp, "2027-01-01T25:00:00", None),
+        (Timestamp, "2027-01-01 10:00:00+05:59", Some("2027-01-01T04:01:00")),
+        (Timestamp, "2027-01-01 10:00:00+05:60", None),
+        (Timestamp, "2027-01-01 10:00:00-0599", None),
         (Timestamp, "1798761600", None),
     ];
     for (column_type, spelling, expected) in cases {
