@@ -377,7 +377,10 @@ impl Store {
         };
         let check = move || match segment {
             Some(segment) => {
-                folder.check_segment(&segment);
+                // A file that cannot be opened is no copy, whatever it holds.
+                if !folder.check_segment(&segment) {
+                    folder.lose(&segment);
+                }
                 folder.check_parity(&segment);
                 // What this finds it reports, and what it cannot tell the next round does.
                 let _ = folder.check_hashes(&segment);

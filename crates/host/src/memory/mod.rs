@@ -50,6 +50,7 @@ struct State {
     open_files: Vec<Weak<MemoryFile>>,
     syncs_fail: bool,
     unreadable: Option<String>,
+    unopenable: Option<String>,
     /// See [`MemoryMachine::panic_on`].
     cursed: Option<&'static str>,
     steps_left: Option<u64>,
@@ -74,6 +75,7 @@ impl MemoryMachine {
             open_files: Vec::new(),
             syncs_fail: false,
             unreadable: None,
+            unopenable: None,
             cursed: None,
             steps_left: None,
             steps_before_error: None,
@@ -176,6 +178,11 @@ impl MemoryMachine {
         self.state.lock().unreadable = part.map(String::from);
     }
 
+    /// The same for opening them.
+    pub fn fail_opens(&self, part: Option<&str>) {
+        self.state.lock().unopenable = part.map(String::from);
+    }
+
     /// Makes whoever creates or opens a file with this in its path panic, as a bug there would.
     pub fn panic_on(&self, part_of_path: &'static str) {
         self.state.lock().cursed = Some(part_of_path);
@@ -273,6 +280,9 @@ impl Disk for MemoryMachine {
 
     fn open(&self, path: &str) -> Result<Arc<dyn File>> {
         self.check_curse(path);
+        if self.alive()?.unopenable.as_ref().is_some_and(|part| path.contains(part)) {
+            return Err(std::io::Error::other("the file cannot be opened"));
+        }
         let inode = self.alive()?.volume.open(path)?;
         Ok(self.handle(path, inode))
     }
