@@ -3,10 +3,13 @@
 //! A store [proves](crate::proof) what it can by itself. But only other replicas can contradict a batch
 //! that an erasure had trimmed before it came here.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
-use tallyfold_model::{Result, Shard, Snapshot, Span};
+use tallyfold_model::{Attempt, Entry, Result, Shard, Snapshot, Span};
 
 use crate::{Store, Unpacker, Wanted, folder::Folder, segment::Segment, source::Source};
 
@@ -33,6 +36,24 @@ impl Store {
 }
 
 impl Audit {
+    /// Those of its batches that have no seq, since format 3 has listed them.
+    pub async fn without_seqs(&self) -> Result<BTreeSet<(Snapshot, Attempt)>> {
+        let (folder, segment) = (self.folder.clone(), self.segment.clone());
+        let read = move || {
+            let source = Source::open(&folder, &segment)?;
+            let old = source.contents()?.listing.batches.iter().filter(|batch| !batch.has_seq());
+            Ok(old.map(|batch| batch.id.position()).collect())
+        };
+        self.folder.around.host.io(read).await
+    }
+
+    /// Has the segment written anew with the seqs of these entries, so that a lost manifest can be
+    /// made again from its listing.
+    pub fn learn_seqs<'a>(&self, entries: impl Iterator<Item = &'a Entry>) {
+        let seqs = entries.map(|it| ((it.snapshot, it.attempt), (it.batch.seq, it.rows)));
+        self.segment.learnt_seqs.lock().extend(seqs);
+    }
+
     /// The copies of the next unit. It is `None` after the last, or at damage, which is reported.
     pub async fn next_copies(&mut self) -> Option<Vec<(Wanted, Bytes)>> {
         let (folder, segment, unit) = (self.folder.clone(), self.segment.clone(), self.next_unit);
@@ -41,10 +62,9 @@ impl Audit {
             let source = Source::open(&folder, &segment)?;
             let units = source.units()?;
             // A segment without hashes is written anew, so that later lives need not decode it.
-            if unit == units.len()
-                && folder.proves_rows()
-                && units.iter().any(|it| it.unit.hash.is_none())
-            {
+            let lacks_hashes =
+                folder.proves_rows() && units.iter().any(|it| it.unit.hash.is_none());
+            if unit == units.len() && (lacks_hashes || !segment.learnt_seqs.lock().is_empty()) {
                 folder.holdings.lock().wear(&segment, []);
                 folder.may_need_upkeep.notify_one();
             }

@@ -83,7 +83,7 @@ impl Batch {
 
     /// Its entry, and whether that has its seq. Erasure may have narrowed its keys.
     pub fn entry(&self) -> (Entry, bool) {
-        let has_seq = self.saved_rows != NOT_KEPT;
+        let has_seq = self.has_seq();
         let entry = Entry {
             batch: BatchId { producer: self.producer.to_string(), seq: self.seq },
             snapshot: self.id.snapshot,
@@ -98,6 +98,10 @@ impl Batch {
     /// Its rows before any erasure, unless it was listed in format 3.
     pub fn rows_when_saved(&self) -> Option<u32> {
         Some(self.saved_rows).filter(|&rows| rows != NOT_KEPT)
+    }
+
+    pub fn has_seq(&self) -> bool {
+        self.saved_rows != NOT_KEPT
     }
 
     /// The same as format 3 has it.

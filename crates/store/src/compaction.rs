@@ -142,6 +142,13 @@ impl Compaction {
             members.push((batch, weight, Origin::Log(place)));
         }
         members.sort_unstable_by_key(|(batch, ..)| batch.id.position());
+        for segment in &segments {
+            for (position, learnt) in segment.learnt_seqs.lock().iter() {
+                if let Ok(at) = members.binary_search_by_key(position, |it| it.0.id.position()) {
+                    (members[at].0.seq, members[at].0.saved_rows) = *learnt;
+                }
+            }
+        }
         let mut trimmed = BTreeMap::new();
         for (batch, weight, origin) in &mut members {
             let position = batch.id.position();

@@ -1,13 +1,13 @@
 # ledger/old-manifest-gone-unlistable
 
-**Open.** The rest of ledger/give-up-destroys-surviving-rows. With the manifests gone, the seqs are on no disk: the identity filter has only hashes and sets of offsets, which do not say which batch had which. It could be forestalled by writing the seqs into old segments while their manifests are there, which has not been built.
-
-**Showed.** A folder of format 3 loses every copy of a manifest. Its rows are still served and cannot be given up, but the table cannot be listed, verified or backed up, retries of those batches get a 503, and the cluster is not `healthy` until they expire.
+**Showed.** A folder of format 3 lost every copy of a manifest. Its rows were still served and could not be given up, but the table could not be listed, verified or backed up, retries of those batches got a 503, and the cluster was not `healthy` until they expired.
 
 **Cause.** A manifest is made again from the stores' listings, and those of format 3 have no seqs.
 
-**Fix.** None for copies that are gone. Copies that are only damaged mend each other.
+**Fix.** There are two. While the manifests are there, the audit of a segment takes its batches' seqs and saved rows from them, and has the segment written anew.
+If they are gone before that, the leader guesses: it gives each producer's newest batch the highest seq that the identity filter has, and so on backwards. It takes the guess only if the entries then have the epoch's first digest, so a wrong one changes nothing.
+[What neither covers](old-manifest-unguessable.md) is still open.
 
-**Test.** The case `ledger/old-manifest-gone-unlistable`, which is expected to fail.
+**Test.** The case, and in `end_to_end` `upgrade::a_segment_of_format_3_learns_its_seqs_while_the_manifests_are_there` and the test before it.
 
-**Cost.** None.
+**Cost.** None in most cases, since the audit writes each segment of format 3 anew once anyway. One whose batches were in no closed epoch yet is written once more after a later start.

@@ -4,13 +4,15 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyfold_model::{Result, Shard};
 use tallyfold_store::Audit;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, SCRUB_REST, repair::Sweep};
 use crate::copies::Fetch;
 
 /// The rest after each unit is so many times as long as the work on it.
 const IDLE_FACTOR: u32 = 20;
+/// A manifest may turn out to be damaged on every holder, and would then be waited for in vain.
+const MANIFESTS_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Replica {
     pub(super) async fn keep_auditing(self: Arc<Self>) {
@@ -26,7 +28,25 @@ impl Replica {
         }
     }
 
+    /// Gives the batches that format 3 has listed their seqs, as far as their manifests are here.
+    async fn learn_seqs(&self, shard: Shard, audit: &Audit) -> Result<()> {
+        let mut unknown = audit.without_seqs().await?;
+        while let Some(&(first, _)) = unknown.first()
+            && first <= self.follower.manifested(shard)
+        {
+            let (span, entries) = self.follower.replay(shard, first.previous()).await?;
+            audit.learn_seqs(
+                entries.iter().filter(|it| unknown.contains(&(it.snapshot, it.attempt))),
+            );
+            unknown.retain(|&(snapshot, _)| span.through < snapshot);
+        }
+        Ok(())
+    }
+
     async fn audit(&self, shard: Shard, mut audit: Audit) -> Result<()> {
+        if let Ok(learnt) = timeout(MANIFESTS_TIMEOUT, self.learn_seqs(shard, &audit)).await {
+            learnt?;
+        }
         let mut rest = Duration::ZERO;
         loop {
             sleep(rest).await;

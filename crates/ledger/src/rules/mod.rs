@@ -47,7 +47,7 @@ pub use batches::{Clause, Commit, Outcome, ShardStatus};
 pub(crate) use batches::{Record, Records};
 pub(crate) use clock::{Anchor, Clock, TOLERANCE_MICROS};
 pub use epochs::Epoch;
-pub(crate) use epochs::{Closing, Resealing, TableSeals};
+pub(crate) use epochs::{Closing, Resealing, Seals, TableSeals};
 pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark};
 pub use expiry::too_old;
 pub(crate) use expiry::{Cohorts, Split, Tally};

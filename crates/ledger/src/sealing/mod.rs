@@ -16,6 +16,7 @@
 
 mod archive;
 mod given_up;
+mod guess;
 mod lookup;
 mod losses;
 mod manifest;

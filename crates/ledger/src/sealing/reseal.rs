@@ -13,6 +13,7 @@ use tallyfold_model::{Digest, Entry, NodeId, PartitionId, Result, Shard, Snapsho
 
 use super::{
     Inventory,
+    guess::{self, Guess},
     losses::{Inventories, Listing},
     manifest,
     messages::{ReadManifest, ReadManifestFile, TIMEOUT},
@@ -20,7 +21,7 @@ use super::{
 use crate::{
     Epoch,
     node::Node,
-    rules::{Command, Resealing},
+    rules::{Command, Resealing, Seals},
     storage::{Mark, frame},
 };
 
@@ -40,6 +41,7 @@ impl Node {
         let heard =
             Inventories::of(&holders, |it| take_inventory(it, Span::default(), false)).await;
         let mut rest = Span { after: heard.manifested(), through: sealed };
+        let mut guess = None;
         while !rest.is_empty() {
             let (view, span, epoch) = self.read_view(sealed, |it| it.next_stretch(shard, rest))?;
             rest.after = span.through;
@@ -57,11 +59,23 @@ impl Node {
             let mut entries = self.outvote_damage(shard, &epoch, &holders).await;
             if entries.is_none() && !shard.table.is_of_tombstones() {
                 let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
-                let named = heard.entries().into_iter().filter(|(_, has_seq)| *has_seq);
+                let known = heard.entries();
+                let lacks_seqs = known.iter().any(|(_, has_seq)| !has_seq);
+                let named = known.into_iter().filter(|(_, has_seq)| *has_seq);
                 let mut listed = Vec::from_iter(named.map(|(entry, _)| entry));
                 listed.retain(|entry| table.counts(shard.partition, entry));
                 let marks = view.timeline(shard, &epoch)?.marks;
                 entries = are_all(&listed, &marks, table, shard.partition, span).then_some(listed);
+                let Seals { sealed, closed_batches, .. } = view.head.state.seals(shard);
+                if entries.is_none() && lacks_seqs && closed_batches <= guess::MOST_BATCHES {
+                    if guess.is_none() {
+                        let list = |it| take_inventory(it, Span::through(sealed), true);
+                        let listed = Inventories::of(&holders, list).await.entries();
+                        let view = view.clone();
+                        guess = Some(self.host.io(move || Guess::of(&view, shard, listed)).await?);
+                    }
+                    entries = guess.as_ref().and_then(|guess| guess.proven(&epoch, &marks));
+                }
             }
             if let Some(entries) = entries {
                 let epoch = Epoch { digest: manifest::digest(&entries), ..epoch };

@@ -22,7 +22,7 @@ mod open;
 mod writer;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
@@ -37,7 +37,10 @@ pub use self::{
     writer::{CodedUnit, SegmentWriter},
 };
 
-use crate::{batch::Batch, parity::Page};
+use crate::{
+    batch::{Batch, Position},
+    parity::Page,
+};
 
 pub const SUFFIX: &str = ".segment";
 
@@ -55,14 +58,25 @@ pub struct Segment {
     pub proven_units: Mutex<BTreeSet<usize>>,
     /// The batches that were found to be wrong, although their checksums hold.
     pub refuted: Mutex<Vec<Batch>>,
+    /// The seqs and saved rows that an audit has learnt of its batches of format 3.
+    pub learnt_seqs: Mutex<BTreeMap<Position, (u64, u32)>>,
     /// The pages that its parity could not mend at the last try, until they are sought elsewhere.
     pub bad_pages: Mutex<Vec<Page>>,
 }
 
 impl Segment {
     pub fn new(path: String, outline: Outline) -> Self {
-        let (counted, kept_open, is_audited, proven_units, refuted, bad_pages) = Default::default();
-        Self { path, outline, counted, kept_open, is_audited, proven_units, refuted, bad_pages }
+        Self {
+            path,
+            outline,
+            counted: Default::default(),
+            kept_open: Default::default(),
+            is_audited: Default::default(),
+            proven_units: Default::default(),
+            refuted: Default::default(),
+            bad_pages: Default::default(),
+            learnt_seqs: Default::default(),
+        }
     }
 
     pub fn path(folder: &str, span: Span) -> String {

@@ -1,6 +1,11 @@
 //! A folder whose ledger is in format 3 gives the replies that the version which wrote it gave.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
 
 use serde_json::{Value, json};
 
@@ -56,16 +61,50 @@ async fn a_folder_of_format_3_gives_the_same_answers_listings_and_replies_to_ret
     }
 }
 
-/// The folder has the batches 0 to 7, of which all but the first were retracted, erased and sealed.
-#[tokio::test]
-async fn retractions_that_format_3_has_sealed_outlast_their_manifests() {
+/// A node that is stopped, and has a copy of one of the small folders.
+fn stopped_on(folder: &str) -> (Cluster, PathBuf) {
     let cluster = Cluster::with_settings(1, &["epoch_batches=2"]);
     let data = cluster.node(0).data_dir;
     cluster.local.command(&["down"]).unwrap();
     fs::remove_dir_all(&data).unwrap();
-    let copied =
-        Command::new("cp").arg("-r").arg(format!("{GOLDEN}/tombstones")).arg(&data).status();
+    let copied = Command::new("cp").arg("-r").arg(format!("{GOLDEN}/{folder}")).arg(&data).status();
     assert!(copied.unwrap().success());
+    (cluster, data)
+}
+
+/// Starts the node without the manifests of its batches, and gives the seqs that it then lists.
+async fn seqs_without_manifests(cluster: &Cluster, data: &Path) -> Vec<u64> {
+    let manifests = data.join("manifests/0-0");
+    fs::remove_dir_all(&manifests).unwrap();
+    cluster.local.up().unwrap();
+    eventually("they are back", || ["7", "9", "11"].iter().all(|it| manifests.join(it).exists()));
+    cluster.client(0).all_batches("t").await.unwrap().iter().map(|it| it.seq).collect()
+}
+
+#[tokio::test]
+async fn a_manifest_that_was_gone_before_the_upgrade_is_made_again_if_its_seqs_counted_upwards() {
+    let (cluster, data) = stopped_on("tombstones");
+    assert_eq!(seqs_without_manifests(&cluster, &data).await, [0]);
+}
+
+/// The folder has eight batches with these seqs, of which the second has lost a row to an erasure.
+#[tokio::test]
+async fn a_segment_of_format_3_learns_its_seqs_while_the_manifests_are_there() {
+    let (cluster, data) = stopped_on("shuffled");
+    let segment = || fs::read(data.join("shards/0-0-1/0-13.segment")).unwrap();
+    let old = segment();
+    cluster.local.up().unwrap();
+    // That is when the audit begins.
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    eventually("it is written anew", || segment() != old);
+    cluster.local.command(&["down"]).unwrap();
+    assert_eq!(seqs_without_manifests(&cluster, &data).await, [1 << 40, 7, 3, 1 << 50, 5, 4, 9, 8]);
+}
+
+/// The folder has the batches 0 to 7, of which all but the first were retracted, erased and sealed.
+#[tokio::test]
+async fn retractions_that_format_3_has_sealed_outlast_their_manifests() {
+    let (cluster, data) = stopped_on("tombstones");
     let manifests = data.join("manifests/1073741824-0");
     let count = || {
         fs::read_dir(&manifests)

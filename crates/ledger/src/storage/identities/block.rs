@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// A block has the seqs of one producer that differ only in so many low bits.
 const OFFSET_BITS: u32 = 10;
-const OFFSETS: u32 = 1 << OFFSET_BITS;
+pub const OFFSETS: u32 = 1 << OFFSET_BITS;
 /// Among three billion counted batches, about four pairs of blocks share a fingerprint.
 const FINGERPRINT_BITS: u32 = 40;
 pub const LAST_FINGERPRINT: u64 = (1 << FINGERPRINT_BITS) - 1;

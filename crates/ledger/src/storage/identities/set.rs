@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::BatchId;
 
-use super::block::place_of;
+use super::block::{OFFSETS, place_of};
 
 /// Some identities, as runs of offsets by the fingerprints of their blocks. It never misses one, and
 /// has another only for a clash of hashes. Backups store it, so the hash must not change.
@@ -34,6 +34,19 @@ impl IdentitySet {
         let (fingerprint, offset) = place_of(batch);
         let mut runs = self.0.get(&fingerprint).into_iter().flatten();
         runs.any(|&(start, end)| (start..end).contains(&offset))
+    }
+
+    /// Those of a producer's seqs that lie below some bound, in order.
+    pub(crate) fn seqs_of(&self, producer: &str, below: u64) -> Vec<u64> {
+        let mut first = BatchId { producer: producer.into(), seq: 0 };
+        let mut seqs = Vec::new();
+        while first.seq < below {
+            for &(start, end) in self.0.get(&place_of(&first).0).into_iter().flatten() {
+                seqs.extend((start..end).map(|offset| first.seq + u64::from(offset)));
+            }
+            first.seq += u64::from(OFFSETS);
+        }
+        seqs
     }
 
     pub(crate) fn include(&mut self, other: &Self) {
