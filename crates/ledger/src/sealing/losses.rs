@@ -8,8 +8,8 @@ use std::{
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Amount, Attempt, Code, Entry, Error, Extent, Loss, NodeId, Result, Shard, Snapshot, Span,
-    Table, Tombstone,
+    Amount, Attempt, Entry, Error, Extent, Loss, NodeId, Result, Shard, Snapshot, Span, Table,
+    Tombstone,
 };
 
 use super::{
@@ -22,7 +22,7 @@ use crate::{
     storage::{Mark, View},
 };
 
-/// A loss is a part of the catalog, which every node hears of whenever it changes.
+/// A loss is one command, and a part of the catalog, so about so many are given up at a time.
 const MOST_SINGLES: usize = 50_000;
 /// A listing is held in memory.
 const MOST_LISTED: usize = 100_000;
@@ -101,6 +101,8 @@ pub struct Lost {
     pub unlisted: Vec<Epoch>,
     /// How many files the holders have set aside, which may yet give some of the batches.
     pub files_set_aside: u64,
+    /// Whether the search has ended early, since so many batches are lost among others that are not.
+    pub may_be_more: bool,
     /// The table's last `TRUNCATE`.
     truncated: Snapshot,
 }
@@ -131,6 +133,11 @@ impl Node {
         let mut first_survivor = Snapshot(u64::MAX);
         let mut rest = Span::through(end);
         while !rest.is_empty() {
+            if lost.loss.singles.len() >= MOST_SINGLES {
+                lost.may_be_more = true;
+                first_survivor = first_survivor.min(rest.after);
+                break;
+            }
             let (view, span, epoch) = self.read_view(end, |view| view.next_stretch(shard, rest))?;
             let holders = self.cluster.holders(&view.head.state.layout, shard);
             let heard = Inventories::of(&holders, |it| take_inventory(it, span, false)).await;
@@ -164,6 +171,10 @@ impl Node {
             }
             let whole = epoch.map(|epoch| epoch.span).filter(|_| all > 0 && entries.len() == all);
             lost.loss.spans.extend(whole);
+            if whole.is_none() && entries.len() > MOST_SINGLES {
+                entries.truncate(MOST_SINGLES);
+                rest.after = span.after;
+            }
             for entry in entries {
                 lost.add(table, &entry, whole.is_none());
                 lost.name(entry);
@@ -188,10 +199,6 @@ impl Node {
                 "partition {} is on the move",
                 shard.partition
             )));
-        }
-        if lost.loss.singles.len() > MOST_SINGLES {
-            let message = format!("over {MOST_SINGLES} batches are lost among others that are not");
-            return Err(Error::new(Code::TooLarge, message));
         }
         if !lost.unlisted.is_empty() {
             let keys = first.head.state.status(shard).map(|status| status.extent.keys.clone());

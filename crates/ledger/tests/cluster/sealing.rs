@@ -359,6 +359,26 @@ async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn very_many_scattered_batches_are_given_up_in_parts() {
+    let cluster = Cluster::new(1, 1, 1, |config| config.epoch_batches = 1 << 20).await;
+    let ledger = cluster.ledger(0);
+    let writer = Writer::open(ledger.clone()).await;
+    let commits = Vec::from_iter((0..50_010).map(|seq| writer.request(seq)));
+    let Commit { shard, attempt: held, .. } = commits[5];
+    let staged = Staged { commits, ..Staged::default() };
+    soon(ledger.transact_with(Transaction::default(), staged)).await.unwrap();
+    let holds_one =
+        async |_, _, _| Ok(Inventory { attempts: [held].into(), ..Inventory::default() });
+    for expected in [(50_000, true), (9, false)] {
+        let table = ledger.catalog().tables[&shard.table].clone();
+        let lost = ledger.find_lost(&table, shard.partition, holds_one).await.unwrap();
+        assert_eq!((lost.loss.amount(Floor::NONE).batches, lost.may_be_more), expected);
+        soon(ledger.give_up(&table, vec![lost.loss])).await.unwrap();
+    }
+    assert_eq!(ledger.shards(shard.table, ledger.applied()).unwrap()[0].batches, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_of_a_manifest_that_are_all_damaged_mend_each_other() {
     let mut story = Story::new(None).await;
     story.save(0..20, |_| 0).await;

@@ -231,7 +231,8 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
 }
 
 /// The batches of a partition that could be given up.
-pub fn lost(table: &Table, Lost { loss, entries, unlisted, files_set_aside, .. }: &Lost) -> Value {
+pub fn lost(table: &Table, lost: &Lost) -> Value {
+    let Lost { loss, entries, unlisted, files_set_aside, may_be_more, .. } = lost;
     let batch = |Entry { batch, rows, snapshot, .. }: &Entry| json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot});
     let epoch = |Epoch { span, batches, .. }: &Epoch| json!({"after": span.after, "through": span.through, "batches": batches});
     let mut described =
@@ -239,6 +240,7 @@ pub fn lost(table: &Table, Lost { loss, entries, unlisted, files_set_aside, .. }
     described["listed"] = entries.iter().map(batch).collect();
     described["unlisted"] = unlisted.iter().map(epoch).collect();
     described["files_set_aside"] = json!(files_set_aside);
+    described["may_be_more"] = json!(may_be_more);
     described
 }
 

@@ -40,6 +40,7 @@ struct Lost {
     listed: Vec<Batch>,
     unlisted: Vec<Epoch>,
     files_set_aside: u64,
+    may_be_more: bool,
 }
 
 #[derive(Deserialize)]
@@ -86,13 +87,16 @@ pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
     Ok(())
 }
 
-fn print(Lost { partition, batches, rows, listed, unlisted, files_set_aside }: &Lost) {
+fn print(Lost { partition, batches, rows, listed, unlisted, files_set_aside, may_be_more }: &Lost) {
     println!("partition {partition} has lost {batches} batches with {rows} rows:");
     for Batch { producer, seq, rows, snapshot } in listed {
         println!("  {}/{seq}: {rows} rows, snapshot {snapshot}", producer.escape_debug());
     }
     for Epoch { after, through, batches } in unlisted {
         println!("  {batches} batches of snapshots ({after}, {through}], whose names are lost too");
+    }
+    if *may_be_more {
+        println!("  It may have lost more, which are listed once these are given up.");
     }
     if *files_set_aside > 0 {
         println!(

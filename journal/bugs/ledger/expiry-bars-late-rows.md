@@ -1,0 +1,14 @@
+# ledger/expiry-bars-late-rows
+
+**Open.** What is left of [longer-retention-refuses-late-rows](longer-retention-refuses-late-rows.md), whose second limit is what was tried. The refusal is a clear 410, and nothing that was confirmed is lost. No further fix was built.
+Two things are needed, and each is large. The ledger must tell a late batch from the retry of one that has expired, which must stay gone (P33), so it would have to keep every identity for ever, whereas it now frees them.
+And a floor would have to be a time for each span of snapshots, whereas stores, epochs, rollups, dictionaries and caches all take a batch below the one floor for expired.
+To lower the floor without both would bring expired batches back on some replicas, which is worse than the refusal.
+
+**Showed.** A batch expired under a retention of 5 seconds, which was then set to 10 years. A new producer's row that was 47 hours late got a 410.
+
+**Cause.** The floor lies just past the newest batch that has expired, and never falls. A batch is refused if all its rows are below it.
+
+**Way out.** A batch that has one row above the floor is taken whole. Or copy the table into a new one with the longer retention.
+
+**Test.** The case, which CI expects to fail.

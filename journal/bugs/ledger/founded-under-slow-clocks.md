@@ -1,0 +1,11 @@
+# ledger/founded-under-slow-clocks
+
+**Open.** No fix is possible that keeps the first half of P33, that no clock makes a batch go early. Take two runs. In one, the clocks are two days slow at the founding and are then put right.
+In the other, they are right at the founding and then jump two days ahead, as do those of the producers. Every clock, uptime and row that a node sees is the same in both, so it must act alike.
+To expire on time in the first is to expire two days early in the second, in which a batch from before the jump is lost. Only a word from outside tells them apart, and `tallyfold cluster set-time` is that word.
+
+**Showed.** A cluster was founded under clocks that were two days slow, which were then put right. A batch outlasted a retention of 5 s, and would by two days. `/v1/cluster` showed the difference as `clock_gap_s`.
+
+**Cause.** The ledger's time begins at that of the wall clocks, and then advances only with uptime. It follows them backwards, which can only delay an expiry, and never forwards.
+
+**Test.** The case, which CI expects to fail. With `CONTROL=1` it sets the time, and holds.
