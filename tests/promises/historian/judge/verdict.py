@@ -16,7 +16,7 @@ PROMISES = {
     41: "UNDROP brings everything back", 42: "faults never cost a right answer", 43: "nor does an old, empty or damaged disk",
     44: "the cluster recovers by itself", 45: "no exit, panic or internal error", 46: "the loss of a node or site is survived",
     47: "wrong clocks change no answer", 48: "nodes come and go without loss", 49: "given-up batches are named, and the rest is exact",
-    50: "healthy means that the next disk may go",
+    50: "healthy means that the next disk may go", 53: "a backup is one snapshot, and stays whole", 54: "a restore gives the same answers and identities",
 }
 
 

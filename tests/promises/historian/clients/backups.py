@@ -1,0 +1,90 @@
+"""A client that backs the cluster up again and again, and in the end restores it elsewhere.
+
+What a backup's files hold, and what the restored tables answer, become answers `as_of` the backup's snapshot, and are judged like any other.
+"""
+import json
+import subprocess
+
+import pyarrow as pa
+import pyarrow.parquet as parquet
+from lab import BINARY, Cluster
+
+from ..queries import EVERY_COLUMN, census, sql_of
+from ..rows import TABLES, TABLES_WITH_REMOVALS, body_of, first_names
+from .client import Client, as_in_json
+
+COMMAND_S = 180
+REPLAYS_OF_EACH_TABLE = 100
+COMPARED_TABLES = [table for table in TABLES if table not in ("altered", "fleeting")]  # The names of one are in flux, and the other expires.
+
+
+class Archivist(Client):
+    pause_s = 10
+
+    def __init__(self, shared, name):
+        super().__init__(shared, name)
+        self.folder = self.stage.folder / "backup"
+
+    def run_command(self, *words):
+        """What it said if it failed, and else None."""
+        try:
+            done = subprocess.run([BINARY, *map(str, words)], capture_output=True, text=True, timeout=COMMAND_S)
+        except subprocess.TimeoutExpired:
+            return f"it did not end in {COMMAND_S} s"
+        return f"{done.returncode}: {done.stderr.strip()[-600:]}" if done.returncode else None
+
+    def demand(self, promises, what, *words):
+        with self.record.timed("command", promises=promises, what=what) as event:
+            event["state"] = self.run_command(*words)
+            event["ok"] = not event["state"]
+        return event["ok"]
+
+    def backup_words(self):
+        return "backup", "--to", self.folder, "--url", f"http://{self.stage.nodes[self.gateway()]['http']}"
+
+    def step(self):
+        """A fault may make a backup fail, but the earlier one must then still be whole."""
+        with self.record.timed("backup") as event:
+            event["failure"] = self.run_command(*self.backup_words())
+        if (self.folder / "manifest.json").exists():
+            if self.demand([53], "to leave a backup that can be restored", "restore", "--check", "--from", self.folder) and not event["failure"]:
+                self.read_files(event["start"])
+
+    def manifest(self):
+        return json.loads((self.folder / "manifest.json").read_text())["backup"]
+
+    def add_answer(self, query, snapshot, rows, promise, **fields):
+        self.record.add("answer", table=query["table"], query=query, node="backup", version=0, status=200, complete=True, missing=[],
+                        snapshot=snapshot, rows=rows, also_tests=promise, **fields)
+
+    def read_files(self, began):
+        """The backup is of the present, so it must also have every write that was confirmed before it began."""
+        manifest = self.manifest()
+        for table in manifest["tables"]:
+            if (name := table["spec"]["name"]) in COMPARED_TABLES:
+                files = [parquet.read_table(self.folder / "tables" / name / part["file"], columns=["b", "kwh"]) for part in table["parts"]]
+                lines = pa.concat_tables(files).group_by("b").aggregate([([], "count_all"), ("kwh", "sum")]).to_pylist() if files else []
+                rows = [[line["b"], line["count_all"], as_in_json(line["kwh_sum"])] for line in lines]
+                self.add_answer(census(name), manifest["snapshot"], rows, 53, start=began)
+
+    def restore_elsewhere(self):
+        if not self.demand([53], "to finish a backup while it was healthy", *self.backup_words()):
+            return
+        with Cluster(3, "--base-port", "9000") as other:
+            if not self.demand([54], "to be restored from its backup", "restore", "--from", self.folder, "--url", f"http://{other.nodes['n0']['http']}"):
+                return
+            snapshot = self.manifest()["snapshot"]
+            for table in COMPARED_TABLES:
+                query = census(table, measures=EVERY_COLUMN)
+                answer = other.insist("POST", "/v1/query", {"sql": sql_of(query, first_names(table))})
+                self.add_answer(query, snapshot, answer["rows"], 54, as_of=snapshot, given_up=answer.get("given_up", []))
+            for table in set(COMPARED_TABLES) & {"readings", *TABLES_WITH_REMOVALS}:
+                saved = self.shared.saved[table]
+                for old in self.chance.sample(saved, min(len(saved), REPLAYS_OF_EACH_TABLE)):
+                    self.replay(other, table, old)
+
+    def replay(self, other, table, old):
+        path = self.batch_path(table, old.producer, old.seq, **old.options)
+        status, reply = other.call("PUT", path, body_of(old.batch, old.names, old.format), content_type=old.format)
+        self.record.add("replay", table=table, producer=old.producer, seq=old.seq, tag=old.batch["tag"], outcome=status,
+                        is_duplicate=status == 200 and reply["duplicate"], message=str(reply), **old.options)
