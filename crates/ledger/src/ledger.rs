@@ -64,6 +64,9 @@ impl Ledger {
         retention::start(&node);
         sealing::start(&node);
         node.serve(|node, _, Join { member, seen, has_moved }| async move {
+            if has_moved {
+                node.hear_moved_witness(member.id, seen);
+            }
             node.hear_witness(member.id, seen).await?;
             Self(node).admit(member, has_moved).await
         });
@@ -134,6 +137,11 @@ impl Ledger {
             && self.0.check_memory().is_ok()
     }
 
+    /// Why the ledger answers nothing, if it has forgotten entries or cannot tell whether it has.
+    pub fn why_stopped(&self) -> Option<Error> {
+        self.0.check_memory().err()
+    }
+
     /// Returns only if this node can never take part, with the reason.
     pub async fn refused(&self) -> Error {
         self.0.cluster.refusal.wait().await.clone()
@@ -146,6 +154,7 @@ impl Ledger {
 
     /// Has a ledger go on that has stopped because it has forgotten entries. They are then lost for good,
     /// and each node that saw any of them is [refused](Self::refused) until its data has been set aside.
+    /// A ledger that only waits for members goes on without their word.
     /// On a replica whose log has a hole that nobody can fill, it only gives up the rest of that log.
     pub async fn accept_loss(&self) -> Result<()> {
         self.0.accept_loss().await
@@ -230,7 +239,8 @@ impl Ledger {
     /// How many elections the cluster has held, as far as this replica knows. This is Raft's term, so
     /// it includes hand-overs and elections that nobody won.
     pub fn elections(&self) -> u64 {
-        self.0.life().map_or(0, |life| life.raft.metrics().borrow_watched().current_term)
+        let term = self.0.life().map(|life| life.raft.metrics().borrow_watched().current_term);
+        term.unwrap_or(0) % (1 << consensus::ELECTION_BITS)
     }
 
     /// If this node leads, has another take over, so that no request is lost and sent again when this
@@ -682,11 +692,12 @@ pub(crate) fn check_producer(producer: &str) -> Result<()> {
 }
 
 /// Joins once, and again whenever the leader falls silent, which may mean that this node was removed.
+/// A replica that has entries which the leader lacks testifies in this way.
 async fn stay_a_member(node: Arc<Node>) {
     node.cluster.find().await;
     let mut joined = false;
     while !node.cluster.refusal.initialized() {
-        if !joined || node.life().is_ok_and(|life| !life.is_in_touch()) {
+        if !joined || node.has_dissented() || node.life().is_ok_and(|life| !life.is_in_touch()) {
             let outcome = node.cluster.join().await;
             joined = outcome.is_ok();
             if joined

@@ -17,7 +17,7 @@ use tokio::sync::{SetOnce, watch};
 use crate::{
     Config, LedgerHead, Outdated, Storage,
     cluster::{Cluster, Message},
-    consensus::{Life, Rivals, lease},
+    consensus::{Hearsay, Life, LogId, Rivals, lease},
     feed::Bells,
     rules::{Finding, State},
     storage::{Salvage, View},
@@ -32,6 +32,7 @@ pub(crate) struct Node {
     pub ticks: Ticks,
     pub bells: Bells,
     pub rivals: Rivals,
+    pub hearsay: Hearsay,
     /// That of the running life, or of the next.
     pub lease: Mutex<Duration>,
     pub leader: watch::Sender<Option<NodeId>>,
@@ -41,8 +42,10 @@ pub(crate) struct Node {
     current: Mutex<Result<(Arc<Life>, Arc<View>)>>,
     /// The newest state that any life has reached, so that the catalog and layout never go back.
     furthest: Mutex<(Snapshot, State)>,
-    /// Whether this process has founded the cluster and has yet to lead it, so that nobody knows more.
+    /// Whether this process has founded the cluster and has yet to see a leader, so that nobody knows more.
     pub has_just_founded: AtomicBool,
+    /// Where the log ended in the last life, if that had forgotten nothing.
+    pub left_off: Mutex<Option<LogId>>,
     /// Why this replica follows no leader.
     dissent: SetOnce<Error>,
     /// Why the running life must end.
@@ -75,6 +78,8 @@ impl Node {
             ticks,
             bells: Bells::default(),
             rivals: Rivals::default(),
+            hearsay: Hearsay::default(),
+            left_off: Mutex::default(),
             leader: watch::Sender::default(),
             applied: watch::Sender::default(),
             current: Mutex::new(Err(Error::unavailable("the ledger has not started on this node"))),
@@ -200,10 +205,15 @@ impl Node {
         error
     }
 
+    pub fn has_dissented(&self) -> bool {
+        self.dissent.initialized()
+    }
+
     /// Fails if this replica knows that the ledger must not answer.
     pub fn check_memory(&self) -> Result<()> {
         self.dissent.get().cloned().map_or(Ok(()), Err)?;
-        self.state(|state| state.eras.check())
+        self.state(|state| state.eras.check())?;
+        self.check_inquiries()
     }
 
     /// Keeps room on the disk for the ledger, without which nothing could free any.

@@ -34,7 +34,7 @@ use crate::{
     consensus::{Answers, Commands, Life, unavailable},
     metronome::Metronome,
     node::Node,
-    rules::Command,
+    rules::{Command, Finding, Landmark},
     storage::encoded_bytes,
 };
 
@@ -62,6 +62,8 @@ struct Submit {
     /// The same each time that a tick with commands is sent.
     nonce: Option<u32>,
     commands: Vec<Command>,
+    /// To a replica with another history, the leader's snapshots and ids would mean something else.
+    seen: Landmark,
 }
 message!(Submit => Submitted, 6, Ledger);
 
@@ -246,9 +248,12 @@ impl Node {
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
-    node.serve(|node, sender, Submit { urgency, nonce, commands }| async move {
+    node.serve(|node, sender, Submit { urgency, nonce, commands, seen }| async move {
         if *node.leader.borrow() != Some(node.config.me.id) {
             return Err(unavailable("not the leader"));
+        }
+        if node.state(|state| state.eras.find(seen)) != Finding::Held {
+            node.hear_witness(sender, seen).await.map_err(unavailable)?;
         }
         if let Urgency::Hasty = urgency {
             node.ticks.join_in();
@@ -368,7 +373,7 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
         if is_remote {
             return hand_in(node, leader, lane, nonce, commands.to_vec()).await;
         }
-        life.inquired().await;
+        drop(life.service.read().await);
         node.check_memory()?;
         if commands.is_empty() {
             let read = life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
@@ -432,7 +437,7 @@ async fn hand_in(
         Lane::Regular if metronome.lock().is_hasty(sent) => Urgency::Hasty,
         Lane::Regular => Urgency::OnTheBeat,
     };
-    let submit = Submit { urgency, nonce, commands };
+    let submit = Submit { urgency, nonce, commands, seen: node.cluster.witness.seen() };
     let Submitted { waited_ms, is_hasty, reply } =
         node.cluster.call(leader, submit, MOST_PATIENCE).await?;
     if is_hasty {

@@ -1,8 +1,8 @@
 //! What a node has seen of the ledger, kept apart from the ledger itself.
 //!
 //! Every replica and every worker remembers the newest [`Landmark`] that it has seen, and obeys no ledger
-//! that lacks it. It shows that landmark when it joins and with every poll of the feed, and to a leader
-//! that [asks](crate::consensus).
+//! that lacks it. It shows that landmark when it joins, with every poll of the feed and every tick, and to
+//! a voter that [asks](crate::consensus).
 //!
 //! The file has two slots, of which one is overwritten while the other is safe. A write that fails stops
 //! nothing, or a full disk could never be freed, and a damaged file counts as none.
@@ -28,10 +28,10 @@ const SLOT_BYTES: usize = 512;
 const WRITE_PAUSE: Duration = Duration::from_millis(10);
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 
-/// Asks a replica for its landmark, and whether a ledger in service has admitted it since it started.
+/// Asks a replica for the newest landmark that its node has seen.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskReplica;
-message!(AskReplica => (Landmark, bool), 27, Upkeep);
+message!(AskReplica => Landmark, 27, Upkeep);
 
 /// Asks a worker for its landmark.
 #[derive(Serialize, Deserialize)]
@@ -74,10 +74,7 @@ impl Witness {
     /// Reads the file with this name, and keeps it up to date from now on.
     pub async fn open(host: &Host, name: &str) -> Self {
         let path = format!("{WITNESS_FOLDER}/{name}");
-        let (disk, file) = (host.clone(), path.clone());
-        let bytes = host.io(move || disk.read(&file)).await.unwrap_or_default();
-        let in_slot = |slot: usize| frame::first_value(bytes.get(slot * SLOT_BYTES..)?).ok()?;
-        let slots: [Option<Landmark>; 2] = [in_slot(0), in_slot(1)];
+        let slots = read_slots(host, name).await;
         let (seen, changes) = watch::channel(slots[0].max(slots[1]).unwrap_or_default());
         let slot = usize::from(slots[0] > slots[1]);
         host.spawn(Slots { host: host.clone(), path, file: None, slot }.keep(changes));
@@ -92,6 +89,13 @@ impl Witness {
     pub fn see(&self, landmark: Landmark) {
         self.seen.send_if_modified(|seen| std::mem::replace(seen, landmark.max(*seen)) < landmark);
     }
+}
+
+/// What the file with this name has in its two slots.
+pub(crate) async fn read_slots(host: &Host, name: &str) -> [Option<Landmark>; 2] {
+    let (disk, path) = (host.clone(), format!("{WITNESS_FOLDER}/{name}"));
+    let bytes = host.io(move || disk.read(&path)).await.unwrap_or_default();
+    [0, 1].map(|slot| frame::first_value(bytes.get(slot * SLOT_BYTES..)?).ok()?)
 }
 
 struct Slots {

@@ -1,18 +1,21 @@
 # ledger/late-witness-is-overruled
 
-**Open.** The voters' disks are those of a sound cluster that has lost power and whose other nodes are down, and nothing that answers tells the two
-apart. Only a wait without limit would be safe. That would keep a sound cluster from ever starting while some workers are gone, and so from replacing
-them or giving their batches up. An operator's word could end such a wait; that has not been built.
+**Showed.** Two voters were put back from older copies while the third lagged, and every node that saw the later batches was paused. After some seconds
+the ledger listed 5 of 20 confirmed batches.
 
-**Showed.** Two voters are put back from older copies while the third lagged, and every node that saw the later batches is paused. After some seconds
-the ledger lists 5 of 20 confirmed batches.
+**Cause.** A leader that could not vouch for the ledger waited 3 s for all members, and 10 s for most replicas of each partition. Then it answered. The
+voters counted among those replicas, though their own disks were the ones in doubt.
 
-**Cause.** A leader that cannot vouch for the ledger waits 3 s for all members, and 10 s for most replicas of each partition. Then it answers.
+**Fix.** Voters that nobody vouches for wait without limit, until most replicas of each partition have answered, and most members that do not vote.
+From the second condition only the loss of one node, or of one site among three, is excused. The log, the status and every refusal name the nodes that are
+awaited, and `accept-loss` ends the wait. A node answers with the newer of its two witnesses, and one that has a new address is heard when it asks to join.
 
-**Fix.** None for the time in between. As soon as one witness is back the ledger stops, nothing of that witness is deleted, and the steps of
-ledger/two-voters-forget-unnoticed apply.
+What is excused [stays open](only-witnesses-share-an-absent-site.md).
 
-**Test.** The case of this name. `a_witness_that_comes_late_obeys_no_ledger_that_has_reused_its_snapshots`, in the ledger's suite `cluster`, tests
-what happens when the witness returns.
+**Test.** The case of this name. In `forgetting`, in the ledger's suite `cluster`: `voters_that_may_have_forgotten_wait_for_their_witnesses_without_limit` and the
+three after it, of which two show that a sound cluster does not wait. `a_leader_that_waits_for_absent_workers_is_not_replaced_for_that` demanded service with six of
+nine workers dead after a restart of all voters, which is this bug. `waiting_for_absent_workers_costs_no_election` has taken its place.
 
-**Cost.** None.
+**Cost.** Availability. If most voters restart together while two replicas of one partition are down, or most other members in more than one site, nothing is
+answered until enough return or an operator runs `accept-loss`. Before, the other partitions were served after 10 s. Voters that restart one at a time, and
+lives that end and begin within one process, wait for nobody.

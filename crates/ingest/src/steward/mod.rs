@@ -105,6 +105,8 @@ impl Steward {
         let survey = Survey::take(&self.net, &self.ledger).await;
         let mut status =
             ClusterStatus::of(&survey, &self.ledger.catalog(), leader, &self.ledger.voters());
+        status.problems.extend(self.ledger.why_stopped().map(|why| why.message));
+        status.healthy = status.problems.is_empty();
         status.clock_gap_s =
             Some(self.ledger.clock_gap_micros() / 1_000_000).filter(|it| it.abs() > 60);
         last.insert((begun, status)).1.clone()

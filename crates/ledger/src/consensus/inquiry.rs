@@ -1,72 +1,149 @@
-//! A new leader makes sure that the ledger has forgotten nothing, before it answers anybody.
+//! A voter that has restarted makes sure that the ledger has forgotten nothing, before it takes part.
 //!
-//! If most voters have been running since a ledger in service admitted them, they have all that it
-//! committed, and so has the leader. That is any ordinary failover, and costs no time. Otherwise the
-//! leader asks every member what it has [seen](crate::witness). It waits a little for all of them, and
-//! longer for most replicas of each partition. One that comes later still is heard when it comes.
+//! If enough voters have kept running, they [vouch](super::returning::is_vouched_for) for its floor. That
+//! is any ordinary restart, and costs no time. Otherwise several disks may be old, so it asks every member
+//! what it has [seen](crate::witness), and stays suspect until [enough](are_enough) have answered and
+//! the floor has all that they saw. Old disks thus elect nobody and write nothing, and the ledger goes on
+//! by itself when a voter with the true log returns. Only an operator can end the wait otherwise.
+//!
+//! A witness that comes later is heard when it comes, and stops the ledger by an entry of the log.
 
-use std::{collections::BTreeSet, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
-use futures::{FutureExt, StreamExt, TryFutureExt, future::join_all, stream::FuturesUnordered};
-use openraft::{ReadPolicy, async_runtime::WatchReceiver};
+use futures::future::join_all;
+use openraft::{LogIdOptionExt, RaftLogReader, ReadPolicy};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Layout, NodeId, Result};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Commands, Life, is_quorum, unavailable};
+use super::{Ballot, Commands, Life, LogId, returning::Report, unavailable};
 use crate::{
     cluster::message,
     node::Node,
-    rules::{Appeal, Command, Era, Finding, Landmark},
+    rules::{Appeal, Command, Era, Eras, Finding, Landmark, forgotten},
     ticks::Lane,
-    witness::{AskReplica, AskWorker, LossAccepted, given_up},
+    witness::{AskReplica, AskWorker, LossAccepted, given_up, read_slots},
 };
 
 const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
-const WAIT_FOR_MOST: Duration = Duration::from_secs(10);
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(320);
+/// Requests wait this long for members that may be starting too, and are then told who is awaited.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The news that members are awaited is repeated for as long as it is true, and lapses after this long.
+const NEWS_LASTS: Duration = Duration::from_secs(5);
 const APPEAL_TIMEOUT: Duration = Duration::from_secs(8);
+const PAUSE: Duration = Duration::from_millis(50);
+/// The bits of a term that count elections. Those above them are zero until a [`leap`].
+pub(crate) const ELECTION_BITS: u32 = 24;
+
+/// A node, and a landmark that it has seen.
+type Testimony = (NodeId, Landmark);
+
+/// Asks a replica what the state would be, if all its log were committed.
+#[derive(Serialize, Deserialize)]
+struct Foresee;
+message!(Foresee => Prospect, 17, Upkeep);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Prospect {
+    last: Option<LogId>,
+    layout: Arc<Layout>,
+    eras: Eras,
+}
+
+/// What one replica tells all others, while there may be no leader.
+#[derive(Clone, Serialize, Deserialize)]
+enum News {
+    /// What a member has seen that cannot be asked, since the ledger has yet to record its new address.
+    Heard(Testimony),
+    /// The best log lacks this, and these members have not answered.
+    Held(Option<Testimony>, Vec<NodeId>),
+    /// An operator has ended the wait.
+    GoOn,
+}
+message!(News => (), 18, Upkeep);
 
 /// Tells the leader of a landmark that the ledger lacks.
 #[derive(Serialize, Deserialize)]
 struct Testify(NodeId, Landmark);
 message!(Testify => (), 29, Upkeep);
 
-/// Tells the leader to go on without what the ledger has forgotten.
+/// Tells the leader to go on without what the ledger has forgotten, of which it may not know yet.
 #[derive(Serialize, Deserialize)]
-struct AcceptLoss;
+struct AcceptLoss(Option<Testimony>);
 message!(AcceptLoss => (), 30, Upkeep);
+
+/// What a replica has been told of its own inquiry and of those of others.
+#[derive(Default)]
+pub(crate) struct Hearsay(Mutex<Told>);
+
+#[derive(Default)]
+struct Told {
+    moved: BTreeMap<NodeId, Landmark>,
+    missing: Option<Testimony>,
+    awaited: Option<(Instant, Vec<NodeId>)>,
+}
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, AskReplica| async move {
-        Ok((node.cluster.witness.seen(), node.cluster.has_joined()))
+        // The worker may have seen more, and may take long to open its store.
+        let [one, other] = read_slots(&node.host, "worker").await;
+        Ok(node.cluster.witness.seen().max(one.max(other).unwrap_or_default()))
+    });
+    node.serve(|node, _, Foresee| async move { foresee(&node).await });
+    node.serve(|node, _, news: News| async move {
+        let mut told = node.hearsay.0.lock();
+        match news {
+            News::Heard((member, seen)) => {
+                let newest = told.moved.entry(member).or_default();
+                *newest = seen.max(*newest);
+            }
+            News::Held(missing, awaited) => {
+                told.missing = missing.or(told.missing);
+                told.awaited = Some((Instant::now(), awaited));
+            }
+            News::GoOn => node.life()?.may_go_on.store(true, Relaxed),
+        }
+        Ok(())
     });
     node.serve(|node, _, Testify(witness, seen)| async move {
         testify(&*node.life()?, witness, seen).await
     });
-    node.serve(|node, _, AcceptLoss| async move {
+    node.serve(|node, _, AcceptLoss(missing)| async move {
         let life = node.life()?;
-        timeout(WAIT_FOR_MOST, life.inquired()).await.map_err(unavailable)?;
-        let eras = node.view()?.head.state.eras.clone();
-        if eras.check().is_ok() {
-            // The reply to an earlier try may have been lost.
-            let nothing =
-                Error::new(Code::BadRequest, "the ledger is not known to have forgotten anything");
-            return eras.has_accepted_a_loss().then_some(()).ok_or(nothing);
-        }
-        tracing::warn!("going on without what the ledger has forgotten");
-        let next = Era::drawn(node.host.random());
         // Nobody is answered while workers that know the forgotten entries may still speak for them.
-        let ballot = life.inquired_under.send_replace(None);
-        let accepted = appeal(&life, Appeal::AcceptLoss { at: eras.newest(), next }).await;
+        let _closed = life.service.write().await;
+        let accepted = timeout(APPEAL_TIMEOUT, accept(&node, &life, missing)).await;
         let state = node.state(Clone::clone);
-        let workers = state.layout.members.values().filter(|member| member.roles.worker);
-        let tell = |id| node.cluster.call(id, LossAccepted(state.eras.clone()), WAIT_FOR_ALL);
-        join_all(workers.map(|worker| tell(worker.id))).await;
-        life.inquired_under.send_modify(|newer| *newer = ballot.max(*newer));
-        accepted
+        if state.eras.has_accepted_a_loss() {
+            let workers = state.layout.members.values().filter(|member| member.roles.worker);
+            let tell = |id| node.cluster.call(id, LossAccepted(state.eras.clone()), WAIT_FOR_ALL);
+            join_all(workers.map(|worker| tell(worker.id))).await;
+        }
+        accepted.map_err(unavailable)?
     });
+}
+
+async fn accept(node: &Node, life: &Life, missing: Option<Testimony>) -> Result<()> {
+    life.get_in_touch().await;
+    life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(unavailable)?;
+    if let Some((witness, seen)) = missing {
+        appeal(life, Appeal::Testify { witness, seen }).await?;
+    }
+    let eras = node.view()?.head.state.eras.clone();
+    if eras.check().is_ok() {
+        // The reply to an earlier try may have been lost.
+        let nothing =
+            Error::new(Code::BadRequest, "the ledger is not known to have forgotten anything");
+        return eras.has_accepted_a_loss().then_some(()).ok_or(nothing);
+    }
+    tracing::warn!("going on without what the ledger has forgotten");
+    let next = Era::drawn(node.host.random());
+    appeal(life, Appeal::AcceptLoss { at: eras.newest(), next }).await
 }
 
 async fn testify(life: &Life, witness: NodeId, seen: Landmark) -> Result<()> {
@@ -77,6 +154,24 @@ async fn testify(life: &Life, witness: NodeId, seen: Landmark) -> Result<()> {
 async fn appeal(life: &Life, appeal: Appeal) -> Result<()> {
     let written = life.raft.client_write(Commands::of(&[Command::Appeal(appeal)])).await;
     written.map(drop).map_err(unavailable)
+}
+
+async fn foresee(node: &Node) -> Result<Prospect> {
+    let life = node.life()?;
+    let mut known = life.prospect.lock().await;
+    if let Some(prospect) = known.as_ref().filter(|known| known.last == life.log.last()) {
+        return Ok(prospect.clone());
+    }
+    let view = node.view()?;
+    let next = view.head.applied.next_index();
+    let entries = life.log.clone().try_get_log_entries(next..).await?;
+    if entries.first().is_some_and(|entry| entry.log_id.index != next) {
+        return Err(unavailable("the log has moved on"));
+    }
+    let head = node.suspect_index(node.host.io(move || view.foresee(entries)).await)?;
+    let prospect =
+        Prospect { last: head.applied, layout: head.state.layout, eras: head.state.eras };
+    Ok(known.insert(prospect).clone())
 }
 
 impl Node {
@@ -95,6 +190,32 @@ impl Node {
         }
     }
 
+    /// Passes on what a member has seen that is at a new address, where no voter would ask it.
+    pub fn hear_moved_witness(&self, witness: NodeId, seen: Landmark) {
+        self.host.spawn(self.tell_replicas(News::Heard((witness, seen))));
+    }
+
+    /// Fails, with the reason, while an inquiry holds the ledger up.
+    pub fn check_inquiries(&self) -> Result<()> {
+        let awaited = self.awaited();
+        match self.missing() {
+            None if awaited.is_empty() => Ok(()),
+            missing => Err(why_held(missing, &awaited)),
+        }
+    }
+
+    /// What an inquiry has missed, until this replica has it after all or its loss is accepted.
+    fn missing(&self) -> Option<Testimony> {
+        let missing = self.hearsay.0.lock().missing;
+        missing.filter(|&(_, seen)| self.state(|state| state.eras.find(seen)) == Finding::Lacking)
+    }
+
+    fn awaited(&self) -> Vec<NodeId> {
+        let news = self.hearsay.0.lock().awaited.clone();
+        let fresh = news.filter(|(at, _)| at.elapsed() < NEWS_LASTS && !self.has_a_leader());
+        fresh.map(|(_, awaited)| awaited).unwrap_or_default()
+    }
+
     /// See [`crate::Ledger::accept_loss`].
     pub async fn accept_loss(&self) -> Result<()> {
         if let Some(log) = self.damaged_log.lock().clone() {
@@ -107,7 +228,33 @@ impl Node {
             self.is_damage_accepted.store(true, Relaxed);
             return Ok(());
         }
-        self.cluster.call(self.known_leader()?, AcceptLoss, APPEAL_TIMEOUT).await
+        let missing = self.missing();
+        if missing.is_some() || !self.awaited().is_empty() {
+            self.tell_replicas(News::GoOn).await;
+            let elected = async {
+                while !self.has_a_leader() {
+                    sleep(PAUSE).await;
+                }
+            };
+            timeout(PATIENCE, elected).await.map_err(|_| unavailable("there is no leader"))?;
+            // Whatever a witness may have shown since then, the operator has yet to hear of it.
+            if missing.is_none() {
+                return Ok(());
+            }
+        }
+        self.cluster.call(self.known_leader()?, AcceptLoss(missing), APPEAL_TIMEOUT).await
+    }
+
+    fn tell_replicas(&self, news: News) -> impl Future<Output = ()> + use<> {
+        let (cluster, limit) = (self.cluster.clone(), 2 * *self.lease.lock());
+        async move {
+            let tell = |replica: Member| cluster.call(replica.id, news.clone(), limit);
+            join_all(cluster.replicas().into_iter().map(tell)).await;
+        }
+    }
+
+    fn has_a_leader(&self) -> bool {
+        self.known_leader().is_ok() && self.life().is_ok_and(|life| life.is_in_touch())
     }
 
     fn known_leader(&self) -> Result<NodeId> {
@@ -115,112 +262,135 @@ impl Node {
     }
 }
 
-impl Life {
-    pub(super) fn has_inquired(&self) -> bool {
-        *self.inquired_under.borrow() == self.log.ballot()
-    }
-
-    /// Waits until this replica, which leads, has made its inquiry.
-    pub async fn inquired(&self) {
-        let mut inquiries = self.inquired_under.subscribe();
-        let _ = inquiries.wait_for(|ballot| *ballot == self.log.ballot()).await;
+fn why_held(missing: Option<Testimony>, awaited: &[NodeId]) -> Error {
+    let names = Vec::from_iter(awaited.iter().map(NodeId::to_string)).join(", ");
+    match missing {
+        Some((witness, seen)) if awaited.is_empty() => forgotten(witness, seen),
+        Some((witness, seen)) => Error::unavailable(format!(
+            "{}; but first start {names}, which may have what it lacks",
+            forgotten(witness, seen).message
+        )),
+        None => Error::unavailable(format!(
+            "the ledger waits for {names}, since its voters have restarted and cannot tell whether \
+             their disks are old: start those nodes, or run `tallyfold cluster accept-loss` to go on \
+             without what only they may have seen"
+        )),
     }
 }
 
-/// Inquires whenever this replica has become the leader, until Raft stops.
-pub(super) async fn inquire_when_elected(node: &Node, life: &Life) {
-    let mut metrics = life.raft.server_metrics();
-    loop {
-        let vote = metrics.borrow_watched().vote;
-        let inquiry = async {
-            while inquire(node, life).await.is_err() {
-                sleep(FIRST_PAUSE).await;
+/// One life's questions to the members.
+#[derive(Default)]
+pub(super) struct Inquiry {
+    began: Option<Instant>,
+    seen: BTreeMap<NodeId, Landmark>,
+    /// The reason that was last logged.
+    logged: Option<Error>,
+    /// The term that it has leapt to.
+    leap: Option<u64>,
+}
+
+impl Inquiry {
+    /// Takes a poll's verdict, and gives the ballot and the floor with which this voter may return.
+    pub async fn clear(
+        &mut self,
+        node: &Node,
+        life: &Life,
+        reports: &BTreeMap<NodeId, Report>,
+        ballot: Ballot,
+        floor: Option<LogId>,
+    ) -> Option<(Ballot, Option<LogId>)> {
+        let me = node.config.me.id;
+        let began = *self.began.get_or_insert_with(Instant::now);
+        let holders = reports.iter().filter(|(_, report)| report.last == floor);
+        let (&holder, report) = holders.max_by_key(|&(&holder, _)| holder == me)?;
+        let prospect = node.cluster.call(holder, Foresee, APPEAL_TIMEOUT).await.ok();
+        let Prospect { last, layout, eras } = prospect.filter(|it| it.last >= floor)?;
+        node.cluster.learn(&layout);
+
+        // Only what was seen before the poll must be in the floor. The ledger may be in service.
+        let missing = self.lacking_in(&eras);
+        self.ask(node, life, &layout, &eras).await;
+        let lacks = self.lacking_in(&eras).is_some();
+        if lacks != missing.is_some() {
+            return None;
+        }
+        let mut silent = Vec::from_iter(layout.members.keys().copied());
+        silent.retain(|member| !self.seen.contains_key(member));
+        if !silent.is_empty() && !lacks && began.elapsed() < WAIT_FOR_ALL {
+            return None;
+        }
+        let voters = report.voters.iter().flatten().copied().collect();
+        if lacks || !are_enough(&layout, &voters, &silent) {
+            if lacks || began.elapsed() >= PATIENCE {
+                let why = why_held(missing, &silent);
+                if self.logged.replace(why.clone()).as_ref() != Some(&why) {
+                    tracing::error!("{}", why.message);
+                }
+                node.tell_replicas(News::Held(missing, silent.clone())).await;
             }
-            life.inquired_under.send_replace(Some(vote.leader_id));
-            std::future::pending().await
-        };
-        let leads = vote.committed && vote.leader_id.node_id == node.config.me.id;
-        let changed = tokio::select! {
-            biased;
-            changed = metrics.wait_until(|metrics| metrics.vote != vote) => changed,
-            never = inquiry, if leads => never,
-        };
-        if changed.is_err() {
-            return;
+            if !life.may_go_on.load(Relaxed) {
+                return None;
+            }
         }
+        if self.logged.take().is_some() {
+            tracing::info!("this voter waits no longer");
+            node.host.spawn(node.tell_replicas(News::Held(None, Vec::new())));
+        }
+
+        if lacks || silent.iter().any(|id| layout.members[id].roles.keeps_ledger()) {
+            let term = *self.leap.get_or_insert(leap(ballot.term, node.host.wall_clock_micros()));
+            return Some((ballot.max(Ballot { term, node_id: me }), last));
+        }
+        Some((ballot, last))
+    }
+
+    fn lacking_in(&self, eras: &Eras) -> Option<Testimony> {
+        let seen = self.seen.iter().map(|(&member, &seen)| (member, seen));
+        seen.filter(|&(_, seen)| eras.find(seen) == Finding::Lacking).max_by_key(|&(_, seen)| seen)
+    }
+
+    /// Asks once more all members but those whose answers the ledger holds.
+    async fn ask(&mut self, node: &Node, life: &Life, layout: &Layout, eras: &Eras) {
+        let ask = |&Member { id, roles, .. }| async move {
+            let answer = match roles.keeps_ledger() {
+                true => node.cluster.call(id, AskReplica, 2 * life.lease).await,
+                false => node.cluster.call(id, AskWorker, 2 * life.lease).await,
+            };
+            Some((id, answer.ok()?))
+        };
+        let is_open = |member: &&Member| {
+            self.seen.get(&member.id).is_none_or(|&seen| eras.find(seen) == Finding::Lacking)
+        };
+        let asked = Vec::from_iter(layout.members.values().filter(is_open).map(ask));
+        let answers = join_all(asked).await;
+        self.seen.extend(&node.hearsay.0.lock().moved);
+        self.seen.extend(answers.into_iter().flatten());
     }
 }
 
-async fn inquire(node: &Node, life: &Life) -> Result<()> {
-    if node.has_just_founded.swap(false, Relaxed) || most_voters_remember(node, life).await {
-        return Ok(());
-    }
-    life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(unavailable)?;
-    let state = node.view()?.head.state.clone();
-    if state.eras.check().is_err() {
-        return Ok(());
-    }
-    let members = || state.layout.members.values();
-    let replicas = members().filter(|it| it.roles.keeps_ledger()).map(|it| (it.id, false));
-    let workers = members().filter(|it| it.roles.worker).map(|it| (it.id, true));
-    let ask = |(member, as_worker)| async move {
-        (member, as_worker, ask(node, life, member, as_worker).await)
+/// Whether the ledger may go on without the word of these members.
+///
+/// A confirmed batch is on most replicas of its partition, so most of each must answer. Those may be the
+/// voters themselves, whose disks are in doubt, so most other members must answer too. Only the loss that
+/// every cluster must bear is excused from that: of one node, or of one site among three.
+pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[NodeId]) -> bool {
+    let have_most_answered = |nodes: &[NodeId]| {
+        2 * nodes.iter().filter(|node| !silent.contains(node)).count() > nodes.len()
     };
-    let mut answers: FuturesUnordered<_> = replicas.chain(workers).map(ask).collect();
-
-    let start = Instant::now();
-    let mut heard_workers = BTreeSet::new();
-    loop {
-        let wait = if are_most_replicas(&state.layout, &heard_workers) {
-            WAIT_FOR_ALL
-        } else {
-            WAIT_FOR_MOST
-        };
-        let Ok(Some((member, as_worker, seen))) = timeout_at(start + wait, answers.next()).await
-        else {
-            return Ok(());
-        };
-        if node.state(|state| state.eras.find(seen)) == Finding::Lacking {
-            return testify(life, member, seen).await;
-        }
-        heard_workers.extend(as_worker.then_some(member));
-    }
+    let others = Vec::from_iter(layout.members.keys().copied().filter(|it| !voters.contains(it)));
+    let sites = BTreeSet::from_iter(layout.members.values().map(|member| &member.site));
+    let silent_sites = BTreeSet::from_iter(silent.iter().map(|&node| layout.site(node)));
+    let is_bearable = silent.len() <= 1 || silent_sites.len() == 1 && sites.len() >= 3;
+    layout.partitions.values().all(|partition| have_most_answered(&partition.replicas))
+        && (is_bearable || have_most_answered(&others))
 }
 
-async fn most_voters_remember(node: &Node, life: &Life) -> bool {
-    let membership = life.raft.metrics().borrow_watched().membership_config.clone();
-    let ask =
-        |voter| node.cluster.call(voter, AskReplica, 2 * life.lease).map(move |it| (voter, it));
-    let mut answers: FuturesUnordered<_> = membership.voter_ids().map(ask).collect();
-    let mut remembering = BTreeSet::new();
-    while let Some((voter, answer)) = answers.next().await {
-        remembering.extend(matches!(answer, Ok((_, true))).then_some(voter));
-        if is_quorum(&membership, &remembering) {
-            return true;
-        }
-    }
-    false
-}
-
-/// Asks a member what it has seen, until it answers.
-async fn ask(node: &Node, life: &Life, member: NodeId, as_worker: bool) -> Landmark {
-    let mut pause = FIRST_PAUSE;
-    loop {
-        let answer = match as_worker {
-            true => node.cluster.call(member, AskWorker, 2 * life.lease).await,
-            false => node.cluster.call(member, AskReplica, 2 * life.lease).map_ok(|it| it.0).await,
-        };
-        if let Ok(seen) = answer {
-            return seen;
-        }
-        sleep(pause).await;
-        pause = LONGEST_PAUSE.min(2 * pause);
-    }
-}
-
-fn are_most_replicas(layout: &Layout, workers: &BTreeSet<NodeId>) -> bool {
-    layout.partitions.values().all(|partition| {
-        let heard = partition.replicas.iter().filter(|replica| workers.contains(replica));
-        heard.count() > partition.replicas.len() / 2
-    })
+/// A term beyond any that a replica which was left out is likely to hold. If its log is another one,
+/// it then wins no election when it returns, leads nobody, and has no entry with the id of a new one.
+///
+/// The wall clock only tells this leap from earlier ones that the voters have forgotten.
+fn leap(term: u64, wall_micros: i64) -> u64 {
+    let seconds = (wall_micros / 1_000_000).clamp(0, 1 << 38) as u64;
+    let elections = term % (1 << ELECTION_BITS);
+    (seconds.max((term >> ELECTION_BITS) + 1) << ELECTION_BITS) + elections
 }

@@ -18,7 +18,7 @@ use openraft::{
 use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Layout, NodeId, Result, Snapshot};
 use tokio::{
-    sync::{oneshot, watch},
+    sync::{Mutex as AsyncMutex, RwLock, oneshot},
     time::{sleep, timeout},
 };
 
@@ -27,7 +27,7 @@ use super::{
     damage::{read_disk, scrub},
     failover::{FailureDetector, watch_over_leaders},
     incarnation::Incarnations,
-    inquiry::inquire_when_elected,
+    inquiry::Prospect,
     lease::outgrown,
     machine::Machine,
     peers::Peers,
@@ -56,8 +56,16 @@ pub(crate) struct Life {
     pub lease: Duration,
     /// What it puts before its commands, if it comes to lead.
     pub era: Era,
-    /// The last ballot under which it has led and made its inquiry.
-    pub(super) inquired_under: watch::Sender<Option<Ballot>>,
+    /// Held for writing while it leads and must answer nobody.
+    pub service: RwLock<()>,
+    /// Whether it began with all that this process had in its last life.
+    is_unbroken: bool,
+    /// Where its log was last found to lead.
+    pub(super) prospect: AsyncMutex<Option<Prospect>>,
+    /// Whether an operator has ended its inquiry.
+    pub(super) may_go_on: AtomicBool,
+    /// The ballot of the last leader that lacked entries which this replica has.
+    pub(super) refused: Mutex<Option<Ballot>>,
     pub(super) incarnations: Incarnations,
     /// An entry of its log that an earlier life has seen committed, and that it may not have applied yet.
     pub(super) witnessed: Option<(LogId, Landmark)>,
@@ -87,6 +95,11 @@ impl Life {
     /// The last entry that this replica knows to be committed, and the newest landmark through it.
     pub(super) fn last_committed(&self, head: &Head) -> Option<(LogId, Landmark)> {
         head.applied.map(|id| (id, head.state.eras.newest())).max(self.witnessed)
+    }
+
+    /// Whether it is known to have forgotten nothing, or to have made up for that.
+    pub(super) fn remembers(&self) -> bool {
+        self.is_unbroken || self.is_sound()
     }
 
     /// Whether its disk answers, and holds what was written.
@@ -201,6 +214,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
     let (peers, config) =
         (Peers::new(node.clone(), log.clone()), raft_config(&node.config, lease)?);
     let raft = Raft::build(node.config.me.id, config, peers, log.clone(), machine).await;
+    let is_unbroken = node.left_off.lock().is_some_and(|end| log.last() >= Some(end));
     let life = Arc::new(Life {
         raft: raft.map_err(unavailable)?,
         log,
@@ -212,7 +226,11 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
         is_rotten: AtomicBool::new(false),
         has_missed_seeds: AtomicBool::new(false),
         era: Era::drawn(node.host.random()),
-        inquired_under: watch::Sender::default(),
+        service: RwLock::default(),
+        is_unbroken,
+        prospect: AsyncMutex::default(),
+        may_go_on: AtomicBool::new(false),
+        refused: Mutex::default(),
         incarnations,
         witnessed,
     });
@@ -221,7 +239,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
 
     let take_part = async {
         come_back(node, &life).await?;
-        tokio::join!(biased; inquire_when_elected(node, &life), voters::tend(node, &life), watch_over_leaders(node, &life));
+        tokio::join!(biased; voters::tend(node, &life), watch_over_leaders(node, &life));
         Ok(())
     };
     let ended = tokio::select! {
@@ -237,6 +255,7 @@ async fn one_life(node: &Arc<Node>, folder: &str, replica: Arc<Replica>) -> Resu
     };
     drop(living);
     let _ = life.raft.shutdown().await;
+    *node.left_off.lock() = life.log.last_synced().filter(|_| life.remembers());
     Err(ended.err().unwrap_or_else(|| unavailable("stopped")))
 }
 
@@ -248,6 +267,7 @@ async fn watch_leader(node: &Node, life: &Life) -> Result<()> {
         if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader)
             && let Some(leader) = leader
         {
+            node.has_just_founded.store(false, Relaxed);
             // The requests that waited for this leader need not wait for a beat as well.
             node.ticks.join_in();
             tracing::info!(%leader, "the ledger has a leader");

@@ -4,7 +4,7 @@
 //! `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to the network
 //! and to storage; `voters` changes who votes, and `succession` who leads; `failover` replaces a
 //! leader that is lost, and `lease` says how soon; `damage` finds and mends rot; `incarnation` tells a replica from its twin; and
-//! `inquiry` has a new leader ask whether the ledger has forgotten anything.
+//! `inquiry` has voters that restart together ask whether the ledger has forgotten anything.
 
 mod damage;
 mod failover;
@@ -28,6 +28,7 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Member, NodeId, Result};
 
+pub(crate) use inquiry::{ELECTION_BITS, Hearsay};
 pub(crate) use life::{Life, found, live};
 pub(crate) use standing::reaches_quorum;
 pub(crate) use succession::{Rivals, stay_within_reach};

@@ -90,11 +90,15 @@ pub(super) fn serve(node: &Arc<Node>) {
         // Each entry of a leader that has all that was committed lies on the same side of a committed
         // one by its id as by its place.
         if let Some((committed, _)) = life.last_committed(&node.view()?.head) {
-            let mut ids =
-                request.prev_log_id.iter().chain(request.entries.iter().map(|it| &it.log_id));
+            let entries = request.entries.iter().map(|it| &it.log_id);
+            let mut ids = request.prev_log_id.iter().chain(entries).chain(&request.leader_commit);
             if ids.any(|id| id.cmp(&committed) != id.index.cmp(&committed.index)) {
-                return Err(node.dissent_from(leader));
+                *life.refused.lock() = Some(request.vote.leader_id);
             }
+        }
+        // Not even its heartbeats are acknowledged, since those let it give snapshots.
+        if *life.refused.lock() == Some(request.vote.leader_id) {
+            return Err(node.dissent_from(leader));
         }
         life.detector.hear();
         if request.prev_log_id > life.log.last() {

@@ -17,7 +17,8 @@
 //! the old ones always include one who names the new. Only a voter that was the sole one has no such
 //! witness: it hears out whoever answers, and if its disk is old and none does, it is misled.
 //!
-//! Otherwise this holds while one voter at a time has lost anything. The model in the tests checks it.
+//! Otherwise this holds while one voter at a time has lost anything, or while those that have lost nothing
+//! [vouch](is_vouched_for) for the floor. If they do not, an `inquiry` follows. The model in the tests checks it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +37,8 @@ pub(super) struct Report {
     /// The voters by that log's last membership, committed or not: two sets if it is a joint one.
     /// Earlier voters are not needed, and may be gone for good.
     pub voters: Vec<BTreeSet<NodeId>>,
+    /// Whether it has kept running, or has caught up since it started.
+    pub remembers: bool,
 }
 
 impl Report {
@@ -102,6 +105,21 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
         Verdict::Wait => weigh(me, reports),
         verdict => verdict,
     }
+}
+
+/// Whether a return under this ballot is safe however many others have forgotten: voters that remember
+/// are enough by themselves, or this replica has nothing to make up for.
+pub(super) fn is_vouched_for(
+    me: NodeId,
+    reports: &BTreeMap<NodeId, Report>,
+    ballot: Ballot,
+) -> bool {
+    let Some(best) = best(reports) else { return false };
+    let vouches =
+        |voter| reports.get(&voter).is_some_and(|it| it.remembers && it.ballot == Some(ballot));
+    !best.seats(me)
+        || reports.get(&me).is_some_and(|own| own.remembers)
+        || !is_alone(me, reports) && best.is_met_by(me, vouches)
 }
 
 /// Steps 1 to 3, on just these reports.

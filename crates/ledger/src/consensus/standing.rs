@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{
     Ballot, Life, LogId, Vote,
     incarnation::{Incarnation, Known},
-    returning::{Report, Verdict, is_alone, judge},
+    inquiry::Inquiry,
+    returning::{Report, Verdict, is_alone, is_vouched_for, judge},
     unavailable,
 };
 use crate::{
@@ -80,7 +81,18 @@ impl Life {
         Ok(())
     }
 
-    async fn report(&self) -> Result<Polled> {
+    /// Takes a ballot and a floor, and says whether it soon reaches that.
+    async fn catch_up(&self, ballot: Ballot, floor: Option<LogId>) -> Result<bool> {
+        self.raise(ballot).await?;
+        if self.log.ballot() < Some(ballot) {
+            return Ok(false);
+        }
+        *self.standing.lock() = Standing::Behind(floor);
+        Ok(timeout(REPOLL_AFTER, self.log.synced(floor)).await.is_ok())
+    }
+
+    async fn report(&self, node: &Node) -> Result<Polled> {
+        let remembers = self.remembers();
         let ballot = self.log.ballot();
         // In one step, so that the voters are those of this very log.
         let read = self.raft.with_raft_state(|state| {
@@ -90,7 +102,8 @@ impl Life {
         let voters = membership.get_joint_config().clone();
         let replicas = membership.nodes().map(|(_, member)| member.clone());
         Ok(Polled {
-            report: Report { ballot, last, voters },
+            report: Report { ballot, last, voters, remembers },
+            has_just_founded: node.has_just_founded.load(Relaxed),
             replicas: replicas.collect(),
             incarnation: self.incarnations.own(),
             known: self.incarnations.known(),
@@ -108,6 +121,7 @@ message!(Poll => Polled, 5, Ledger);
 #[derive(Serialize, Deserialize)]
 struct Polled {
     report: Report,
+    has_just_founded: bool,
     replicas: Vec<Member>,
     incarnation: Incarnation,
     known: Known,
@@ -137,7 +151,7 @@ pub(super) fn serve(node: &Arc<Node>) {
         if let Some(ballot) = raise {
             life.raise(ballot).await?;
         }
-        life.report().await
+        life.report(&node).await
     });
 }
 
@@ -159,11 +173,11 @@ pub(super) async fn reports_of_others(node: &Node) -> BTreeMap<NodeId, Report> {
 /// Takes a replica from suspect to sound.
 pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     let me = node.config.me.id;
-    if is_alone(me, &[(me, life.report().await?.report)].into()) {
+    if is_alone(me, &[(me, life.report(node).await?.report)].into()) {
         node.cluster.ask_seeds().await;
     }
     // A copy of a running node's folder must not poll, since its claim would supersede that node.
-    let replicas = life.report().await?.replicas;
+    let replicas = life.report(node).await?.replicas;
     if let Some(known) = replicas.iter().find(|it| it.id == me && it.peer != node.config.me.peer) {
         let is_told = node.config.has_moved || replicas.len() == 1;
         let mut has_warned = false;
@@ -183,12 +197,14 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
         }
     }
     let mut raise = None;
+    let mut inquiry = Inquiry::default();
     loop {
         let asked = raise.take();
         if life.incarnations.is_superseded() && life.may_follow().is_err() {
             life.incarnations.claim_next();
         }
-        match poll(node, life, asked).await {
+        let (verdict, unvouched) = poll(node, life, asked).await;
+        match verdict {
             Verdict::Wait => node.cluster.ask_seeds().await,
             Verdict::Raise(ballot) => {
                 raise = Some(ballot);
@@ -199,12 +215,14 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
             Verdict::Return { floor, .. }
                 if floor <= life.log.last() && !has_heard_seeds_if_alone(node, life).await? => {}
             Verdict::Return { ballot, floor } => {
-                life.raise(ballot).await?;
-                if life.log.ballot() >= Some(ballot) {
-                    *life.standing.lock() = Standing::Behind(floor);
-                    if timeout(REPOLL_AFTER, life.log.synced(floor)).await.is_ok() {
-                        break;
-                    }
+                let cleared = match unvouched {
+                    Some(reports) => inquiry.clear(node, life, &reports, ballot, floor).await,
+                    None => Some((ballot, floor)),
+                };
+                if let Some((ballot, floor)) = cleared
+                    && life.catch_up(ballot, floor).await?
+                {
+                    break;
                 }
             }
         }
@@ -229,7 +247,7 @@ async fn is_known_to_have_moved(node: &Node) -> bool {
 /// A sole voter's disk may be from before others joined, and only its seeds can tell it so. It waits
 /// for each, however long: whatever that disk says of an address, a later voter may have it now.
 async fn has_heard_seeds_if_alone(node: &Node, life: &Life) -> Result<bool> {
-    let own = life.report().await?.report;
+    let own = life.report(node).await?.report;
     let alone = [[node.config.me.id].into()];
     if own.voters != alone || node.has_just_founded.load(Relaxed) {
         return Ok(true);
@@ -274,7 +292,12 @@ pub(super) async fn give_way_to_twin(node: &Node, life: &Life) -> Error {
     }
 }
 
-async fn poll(node: &Node, life: &Life, raise: Option<Ballot>) -> Verdict {
+/// Gives the verdict, and the reports that it rests on unless it is vouched for.
+async fn poll(
+    node: &Node,
+    life: &Life,
+    raise: Option<Ballot>,
+) -> (Verdict, Option<BTreeMap<NodeId, Report>>) {
     let me = &node.config.me;
     let mut replicas = node.cluster.other_replicas();
     replicas.push(me.id);
@@ -292,8 +315,12 @@ async fn poll(node: &Node, life: &Life, raise: Option<Ballot>) -> Verdict {
 
     let (mut reports, mut verdict) = (BTreeMap::new(), Verdict::Wait);
     let mut deadline = Instant::now() + poll_timeout(node);
+    // A cluster that has yet to have a leader has nothing to forget.
+    let mut is_new = false;
     while let Ok(Some((from, answer))) = timeout_at(deadline, answers.next()).await {
-        let Ok(Polled { report, replicas, incarnation, known }) = answer else { continue };
+        let Ok(Polled { report, has_just_founded, replicas, incarnation, known }) = answer else {
+            continue;
+        };
         node.cluster.hear_of(&replicas);
         // To whoever knows this id at another address, we are not that node, unless we have moved.
         if let Some(known) = replicas.iter().find(|known| known.id == me.id && from != me.id)
@@ -303,12 +330,13 @@ async fn poll(node: &Node, life: &Life, raise: Option<Ballot>) -> Verdict {
         }
         life.incarnations.learn(known);
         if life.incarnations.is_superseded() {
-            return Verdict::Wait;
+            return (Verdict::Wait, None);
         }
         if incarnation < life.incarnations.newest_of(from) {
             continue;
         }
         reports.insert(from, report);
+        is_new |= has_just_founded;
         verdict = if reports.contains_key(&me.id) { judge(me.id, &reports) } else { Verdict::Wait };
         match verdict {
             Verdict::Wait => {}
@@ -316,8 +344,13 @@ async fn poll(node: &Node, life: &Life, raise: Option<Ballot>) -> Verdict {
             Verdict::Raise(_) => deadline = deadline.min(Instant::now() + life.lease / 5),
             // Any of the rest may know that it is alone no longer.
             Verdict::Return { .. } if is_alone(me.id, &reports) => {}
-            Verdict::Return { .. } => break,
+            Verdict::Return { ballot, .. } if is_new || is_vouched_for(me.id, &reports, ballot) => {
+                break;
+            }
+            // Any of the rest may have what these have all forgotten.
+            Verdict::Return { .. } => {}
         }
     }
-    verdict
+    let is_vouched = matches!(verdict, Verdict::Return { ballot, .. } if is_vouched_for(me.id, &reports, ballot));
+    (verdict, (!is_new && !is_vouched).then_some(reports))
 }

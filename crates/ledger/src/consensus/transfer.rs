@@ -127,6 +127,7 @@ pub(super) fn serve(node: &Arc<Node>) {
             && head.applied > Some(committed)
             && head.state.eras.find(landmark) != Finding::Held
         {
+            *life.refused.lock() = Some(vote.leader_id);
             return Err(node.dissent_from(leader));
         }
         let mut view = incoming.view.clone();

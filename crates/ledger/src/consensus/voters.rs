@@ -51,8 +51,8 @@ pub(super) async fn tend(node: &Node, life: &Life) {
                 // If it fails, the next look finds it still to do.
                 let _ = timeout(CHANGE_TIMEOUT, make(life, &metrics, change)).await;
             }
-            // Gateways wait for the inquiry and so seem cut off, and a successor would only begin it again.
-            if !life.has_inquired() {
+            // Gateways wait while a loss is accepted, and so seem cut off.
+            if life.service.try_read().is_err() {
                 serving_since = Instant::now();
             }
             // The library lets a leader without a seat go on, but a returning voter does not heed it.

@@ -51,6 +51,15 @@ pub(crate) enum Finding {
     GivenUp,
 }
 
+/// What clients are told by a ledger that lacks a landmark.
+pub(crate) fn forgotten(witness: NodeId, seen: Landmark) -> Error {
+    Error::unavailable(format!(
+        "the ledger has forgotten what {witness} saw at snapshot {}, and has stopped: \
+         put back a newer ledger, or run `tallyfold cluster accept-loss`",
+        seen.snapshot
+    ))
+}
+
 /// The commands that a ledger takes even when it has stopped.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Appeal {
@@ -102,12 +111,7 @@ impl Eras {
 
     /// Fails if the ledger is known to have forgotten something.
     pub fn check(&self) -> Result<()> {
-        let Some((witness, seen)) = self.testimony else { return Ok(()) };
-        Err(Error::unavailable(format!(
-            "the ledger has forgotten what {witness} saw at snapshot {}, and has stopped: \
-             put back a newer ledger, or run `tallyfold cluster accept-loss`",
-            seen.snapshot
-        )))
+        self.testimony.map_or(Ok(()), |(witness, seen)| Err(forgotten(witness, seen)))
     }
 
     /// Notes that the entry `at` has a command, which may begin an era.

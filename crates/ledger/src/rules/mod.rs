@@ -48,7 +48,7 @@ pub(crate) use batches::{Record, Records};
 pub(crate) use clock::{Anchor, Clock, TOLERANCE_MICROS};
 pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, Resealing, Seals, TableSeals};
-pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark};
+pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark, forgotten};
 pub use expiry::too_old;
 pub(crate) use expiry::{Cohorts, Split, Tally};
 pub use fences::Fences;

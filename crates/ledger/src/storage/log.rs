@@ -140,6 +140,11 @@ impl Log {
         self.memory.lock().entries.last()
     }
 
+    /// The last entry that may have been acknowledged.
+    pub fn last_synced(&self) -> Option<LogId> {
+        self.memory.lock().entries.purged.max(*self.synced.borrow())
+    }
+
     /// The index of the newest entry whose commands, with those of all later ones, take more than this.
     pub fn last_beyond(&self, bytes: u64) -> Option<u64> {
         let mut total = 0;

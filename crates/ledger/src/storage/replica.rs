@@ -65,7 +65,23 @@ impl View {
         &self,
         entries: Vec<LogEntry>,
     ) -> Result<(Self, Vec<Answers>, BTreeSet<PartitionId>)> {
-        let (mut head, mut additions) = (self.head.clone(), Additions::to(self));
+        let mut additions = Additions::to(self);
+        let (view, answers) = self.after(entries, &mut additions)?;
+        self.index.write(additions.writes())?;
+        Ok((view, answers, additions.partitions()))
+    }
+
+    /// Where entries would lead that may never be committed. Nothing is written.
+    pub fn foresee(&self, entries: Vec<LogEntry>) -> Result<Head> {
+        Ok(self.after(entries, &mut Additions::to(self))?.0.head)
+    }
+
+    fn after(
+        &self,
+        entries: Vec<LogEntry>,
+        additions: &mut Additions,
+    ) -> Result<(Self, Vec<Answers>)> {
+        let mut head = self.head.clone();
         let mut answers = Vec::new();
         let mut applied_bytes = self.applied_bytes;
         for LogEntry { log_id, payload } in entries {
@@ -81,16 +97,11 @@ impl View {
                     Vec::new()
                 }
             };
-            answers.push(head.state.apply_entry(
-                Snapshot(log_id.index),
-                commands,
-                &mut additions,
-            )?);
+            answers.push(head.state.apply_entry(Snapshot(log_id.index), commands, additions)?);
         }
-        self.index.write(additions.writes())?;
         let view =
             Self { head, index: self.index.clone(), generation: self.generation, applied_bytes };
-        Ok((view, answers, additions.partitions()))
+        Ok((view, answers))
     }
 }
 

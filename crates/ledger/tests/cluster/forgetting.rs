@@ -338,7 +338,7 @@ async fn fork(seed: u64, is_worker_away: bool) -> Cluster {
     cluster
 }
 
-/// The four commit that the ledger has forgotten, and only then do the two return.
+/// The four find that the ledger has forgotten, and only then do the two return.
 async fn stopped_fork(seed: u64) -> Cluster {
     let cluster = fork(seed, false).await;
     has_stopped(cluster.ledger(1)).await;
@@ -348,19 +348,13 @@ async fn stopped_fork(seed: u64) -> Cluster {
     cluster
 }
 
-/// Shows an open bug: journal/bugs/ledger/two-forks-stop-accept-loss.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the ledger neither goes on nor accepts the loss")]
-async fn a_ledger_that_has_forked_goes_on_or_accepts_the_loss() {
-    let cluster = stopped_fork(0).await;
-    for gateway in (0..3).cycle().take(12) {
-        let ledger = cluster.ledger(gateway);
-        let writes = matches!(timeout(ms(5000), ledger.open_writer()).await, Ok(Ok(_)));
-        if writes || ledger.accept_loss().await.is_ok() {
-            return;
-        }
-    }
-    panic!("the ledger neither goes on nor accepts the loss");
+#[test]
+fn old_disks_write_nothing_and_the_ledger_goes_on_when_the_true_log_returns() {
+    for_seeds(async |seed| {
+        let mut cluster = stopped_fork(seed).await;
+        cluster.check(0..6).await;
+        cluster.save(1, 20..25).await;
+    });
 }
 
 #[tokio::test(start_paused = true)]
@@ -376,22 +370,153 @@ async fn a_ledger_that_has_forked_loses_nothing_if_only_the_true_one_is_kept() {
     cluster.save(1, 20..25).await;
 }
 
-/// Shows an open bug: journal/bugs/ledger/two-forks-stop-accept-loss.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "gave a snapshot without a confirmed batch")]
-async fn a_leader_that_most_voters_will_not_follow_gives_no_snapshot() {
-    let mut cluster = fork(1, true).await;
+/// Checks that a replica gives no snapshot for a minute, and says whom it waits for.
+async fn waits_for(ledger: Ledger, names: &str) {
+    let refusal = soon(ledger.newest()).await.unwrap_err();
+    assert!(refusal.message.contains(&format!("waits for {names},")), "{refusal}");
+    sleep(ms(60_000)).await;
+    assert_eq!(soon(ledger.newest()).await, Err(refusal));
+}
+
+#[test]
+fn old_disks_wait_for_the_true_log_if_every_witness_is_away_with_it() {
+    for_seeds(async |seed| {
+        let mut cluster = fork(seed, true).await;
+        waits_for(cluster.ledger(1), "n0, n4, n6").await;
+        cluster.network.heal();
+        cluster.settle().await;
+        cluster.check(0..6).await;
+        cluster.save(1, 20..25).await;
+    });
+}
+
+/// An operator has the four go on, with or without the witness, and they confirm other batches.
+async fn chosen_fork(seed: u64, is_worker_away: bool) -> Cluster {
+    let mut cluster = fork(seed, is_worker_away).await;
+    soon(cluster.ledger(1).newest()).await.unwrap_err();
+    cluster.ledger(1).accept_loss().await.unwrap();
+    cluster.acknowledged.retain(|&seq, _| seq < 5);
+    until(|| cluster.ledger(1).is_caught_up()).await;
     cluster.save(1, 100..105).await;
-    cluster.network.heal();
-    sleep(ms(10_000)).await;
-    for i in 0..6 {
-        let ledger = cluster.ledger(i);
-        if let Ok(Ok(_)) = timeout(ms(5000), ledger.newest()).await {
-            let table = ledger.catalog().table("t").unwrap().id;
-            for &seq in cluster.acknowledged.keys() {
-                let found = ledger.find(table, &batch(seq)).await.unwrap();
-                assert!(found.is_some(), "n{i} gave a snapshot without a confirmed batch");
+    cluster
+}
+
+#[test]
+fn a_leader_that_most_voters_will_not_follow_gives_no_snapshot() {
+    for_seeds(async |seed| {
+        let cluster = chosen_fork(seed, seed % 2 == 1).await;
+        cluster.network.heal();
+        for i in (0..6).cycle().take(120) {
+            let ledger = cluster.ledger(i);
+            if let Ok(Ok(_)) = timeout(ms(500), ledger.newest()).await {
+                let table = ledger.catalog().table("t").unwrap().id;
+                for &seq in cluster.acknowledged.keys() {
+                    let found = ledger.find(table, &batch(seq)).await.unwrap();
+                    assert!(found.is_some(), "n{i} gave a snapshot without a confirmed batch");
+                }
             }
         }
+    });
+}
+
+#[test]
+fn a_ledger_that_has_forked_stops_and_accepts_the_loss() {
+    for_seeds(async |seed| {
+        let mut cluster = chosen_fork(seed, true).await;
+        let applied = [0, 4].map(|i| cluster.ledger(i).applied());
+        cluster.network.heal();
+        sleep(ms(10_000)).await;
+        for i in 0..6 {
+            has_stopped(cluster.ledger(i)).await;
+        }
+        assert_eq!([0, 4].map(|i| cluster.ledger(i).applied()), applied);
+
+        cluster.ledger(1).accept_loss().await.unwrap();
+        for i in [0, 4] {
+            soon(cluster.ledger(i).refused()).await;
+            assert_eq!(cluster.ledger(i).outdated(), Some(Outdated::RowsAndLedger));
+            cluster.restart_from(i, DiskImage::default()).await;
+        }
+        cluster.save(1, 105..110).await;
+        cluster.check(0..6).await;
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_may_have_forgotten_wait_for_their_witnesses_without_limit() {
+    let mut cluster = Cluster::new(11, 5, 3, |_| {}).await;
+    cluster.network.isolate(NodeId(4));
+    forget(&mut cluster, true).await;
+    for i in 0..3 {
+        waits_for(cluster.ledger(i), "n3, n4").await;
+    }
+    cluster.network.heal();
+    sleep(ms(3000)).await;
+    has_stopped(cluster.ledger(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operator_can_end_the_wait_for_witnesses_that_are_gone() {
+    let mut cluster = Cluster::new(12, 5, 3, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    (0..5).for_each(|i| cluster.kill(i));
+    for i in 0..3 {
+        cluster.restart(i).await;
+    }
+    waits_for(cluster.ledger(2), "n3, n4").await;
+    cluster.ledger(2).accept_loss().await.unwrap();
+    cluster.save(2, 5..10).await;
+    cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_cluster_returns_from_a_power_loss_without_one_node_or_one_site() {
+    for (nodes, voters, gone) in
+        [(4, 3, &[3][..]), (9, 6, &[0, 3, 6]), (12, 6, &[2, 5, 8, 11]), (12, 3, &[3, 6, 9])]
+    {
+        let mut cluster = Cluster::new(13, nodes, voters, |_| {}).await;
+        cluster.enrol_workers().await;
+        cluster.save(0, 0..5).await;
+        (0..nodes).for_each(|i| cluster.kill(i));
+        for i in (0..nodes).filter(|i| !gone.contains(i)) {
+            cluster.restart(i).await;
+        }
+        cluster.save(1, 5..10).await;
+        for &i in gone {
+            cluster.restart(i).await;
+        }
+        cluster.check(0..voters).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_that_keep_running_wait_for_no_witness() {
+    let mut cluster = Cluster::new(14, 9, 3, |_| {}).await;
+    (3..9).for_each(|worker| cluster.kill(worker));
+    for i in 0..3 {
+        cluster.restart(i).await;
+        cluster.save(i, 0..5).await;
+        cluster.settle().await;
+    }
+
+    // Their lives end all at once, but each next one finds all that the last had.
+    let writer = Writer::open(cluster.ledger(0)).await;
+    (0..3).for_each(|i| cluster.nodes[&i].machine.fail_syncs(true));
+    let _ = timeout(ms(3000), writer.save(5)).await;
+    sleep(ms(3000)).await;
+    (0..3).for_each(|i| cluster.nodes[&i].machine.fail_syncs(false));
+    cluster.settle().await;
+    cluster.save(0, 5..10).await;
+    cluster.check(0..3).await;
+}
+
+/// Shows an open bug: journal/bugs/ledger/only-witnesses-share-an-absent-site.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "batch 5")]
+async fn no_snapshot_lacks_a_batch_whose_only_witness_is_away() {
+    let mut cluster = Cluster::new(16, 4, 3, |_| {}).await;
+    forget(&mut cluster, true).await;
+    if let Ok(Ok(_)) = timeout(ms(30_000), cluster.ledger(0).newest()).await {
+        cluster.check([0]).await;
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
-use tallyfold_ledger::{Commit, Config, Follower, Ledger, Outcome, Step, Storage};
+use tallyfold_ledger::{Commit, Config, Cursor, Follower, Ledger, Outcome, Step, Storage};
 use tallyfold_model::*;
 use tallyfold_net::{MemoryNetwork, Weather};
 use tokio::time::{sleep, timeout};
@@ -249,6 +249,13 @@ impl Cluster {
 
     pub async fn settle(&self) {
         until(|| self.ledgers().all(Ledger::is_caught_up)).await;
+    }
+
+    /// Has every worker learn which cluster it belongs to, as one that runs does at once.
+    pub async fn enrol_workers(&self) {
+        for node in self.nodes.values() {
+            soon(node.follower.next(&Cursor::new())).await.unwrap();
+        }
     }
 
     /// The leader as node `i` knows it, once that is in service.

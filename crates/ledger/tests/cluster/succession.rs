@@ -110,11 +110,19 @@ async fn a_leader_with_a_slow_disk_makes_way_unless_all_are_as_slow() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_leader_that_waits_for_absent_workers_is_not_replaced_for_that() {
+async fn waiting_for_absent_workers_costs_no_election() {
     let mut cluster = Cluster::new(1, 9, 3, |_| {}).await;
+    cluster.enrol_workers().await;
     (3..9).for_each(|worker| cluster.kill(worker));
     for i in 0..3 {
         cluster.restart(i).await;
+    }
+    sleep(ms(2000)).await;
+    let elections = cluster.ledger(0).elections();
+    sleep(ms(20_000)).await;
+    assert_eq!(cluster.ledger(0).elections(), elections);
+    for worker in 3..9 {
+        cluster.restart(worker).await;
     }
     until(|| cluster.ledger(0).leader().is_some()).await;
     let leader = cluster.ledger(0).leader().unwrap();
