@@ -18,7 +18,8 @@
 //! witness: it hears out whoever answers, and if its disk is old and none does, it is misled.
 //!
 //! Otherwise this holds while one voter at a time has lost anything, or while those that have lost nothing
-//! [vouch](is_vouched_for) for the floor. If they do not, an `inquiry` follows. The model in the tests checks it.
+//! [vouch](is_vouched_for) for the floor. If they do not, an `inquiry` follows. Two models in the tests
+//! check it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -152,6 +153,8 @@ fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
     }
 }
 
+#[cfg(test)]
+mod amnesia;
 #[cfg(test)]
 mod model;
 #[cfg(test)]

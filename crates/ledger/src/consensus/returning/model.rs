@@ -219,6 +219,7 @@ impl Raft {
                 ballot: Some(ballot(disk.ballot)),
                 last: has_log.then(|| LogId::new(ballot(rank), phase as u64)),
                 voters: phase.outsiders().iter().filter(|_| has_log).map(all_but).collect(),
+                remembers: id != self.forgetful,
             };
             Some((NodeId(id as u32), report))
         };

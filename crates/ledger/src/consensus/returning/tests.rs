@@ -21,7 +21,7 @@ enum Depth {
     Interleaved,
 }
 
-fn is_thorough() -> bool {
+pub(super) fn is_thorough() -> bool {
     std::env::var_os("LEDGER_THOROUGH").is_some()
 }
 
@@ -124,7 +124,8 @@ fn those_heard_meet_every_quorum_and_a_site_of_six_may_be_down() {
     for count in 1..=7 {
         let voters: BTreeSet<_> = (0..count).map(NodeId).collect();
         let ballot = Ballot { term: 1, node_id: NodeId(0) };
-        let report = Report { ballot: Some(ballot), last: None, voters: vec![voters] };
+        let report =
+            Report { ballot: Some(ballot), last: None, voters: vec![voters], remembers: true };
         let with_me = || (0..1_u32 << count).filter(|set| set & 1 == 1);
         for heard in with_me() {
             let ids = (0..count).filter(|id| heard >> id & 1 == 1);
@@ -144,6 +145,7 @@ fn after_a_leader_left(voters: &[u32], ballot: Ballot) -> BTreeMap<NodeId, Repor
         ballot: Some(ballot),
         last: Some(LogId::new(former, index)),
         voters: vec![voters.iter().copied().map(NodeId).collect()],
+        remembers: true,
     };
     let seated = voters.iter().map(|&voter| (NodeId(voter), report(ballot, 7)));
     seated.chain([(NodeId(9), report(former, 8))]).collect()
