@@ -43,9 +43,10 @@ pub(super) async fn tend(node: &Node, life: &Life) {
             let fresh = node.view().ok().filter(|view| {
                 view.head.applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
             });
-            let health = |replica| health(node, &metrics, replica, since);
-            let change =
-                fresh.and_then(|view| next_change(&view.head.state.layout, &metrics, health));
+            let change = fresh.and_then(|view| {
+                let layout = &view.head.state.layout;
+                next_change(layout, &metrics, |it| health(node, layout, &metrics, it, since))
+            });
             if let Some(change) = change {
                 tracing::info!(%change, "changing the ledger's replicas");
                 // If it fails, the next look finds it still to do.
@@ -113,20 +114,28 @@ pub(super) fn last_heard(
     metrics.heartbeat.as_ref()?.get(&replica)?.map(|at| *at)
 }
 
+/// The index of the last entry that a replica has acknowledged.
+fn matched(metrics: &RaftMetrics<Types>, replica: NodeId) -> Option<u64> {
+    metrics.replication.as_ref()?.get(&replica)?.map(|id| id.index)
+}
+
 fn is_current(metrics: &RaftMetrics<Types>, replica: NodeId) -> bool {
-    let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&replica)?);
-    matched.map(|id| id.index + CURRENT_LAG_ENTRIES) >= metrics.last_log_index
+    matched(metrics, replica).map(|index| index + CURRENT_LAG_ENTRIES) >= metrics.last_log_index
         && last_heard(metrics, replica).is_some_and(|at| at.elapsed() < CURRENT_SILENCE)
 }
 
 fn health(
     node: &Node,
+    layout: &Layout,
     metrics: &RaftMetrics<Types>,
     replica: NodeId,
     leading_since: Instant,
 ) -> Health {
     let silence = last_heard(metrics, replica).map_or(leading_since.elapsed(), |at| at.elapsed());
-    if replica == metrics.id || is_current(metrics, replica) {
+    // A spare that has acknowledged the layout was alive when that freed a seat.
+    let may_sit = metrics.membership_config.voter_ids().any(|voter| voter == replica)
+        || matched(metrics, replica) >= Some(layout.version.0);
+    if replica == metrics.id || is_current(metrics, replica) && may_sit {
         Health::Current
     } else if silence < node.config.replace_voter_after {
         Health::Lagging

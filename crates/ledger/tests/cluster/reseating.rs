@@ -107,3 +107,17 @@ async fn a_leader_without_a_seat_makes_way_and_keeps_no_voter_from_returning() {
     cluster.settle().await;
     assert_ne!(cluster.leader(1).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_has_just_died_takes_no_seat() {
+    let mut cluster = Cluster::new(6, 3, 3, |_| {}).await;
+    cluster.add(3, gateway(3), |_| {}).await;
+    cluster.settle().await;
+    sleep(ms(1000)).await;
+    cluster.kill(3);
+    cluster.ledger(0).retire(NodeId(2)).await.unwrap();
+    sleep(ms(5000)).await;
+    assert_eq!(cluster.ledger(0).voters(), ids([0, 1, 2]));
+    cluster.restart(3).await;
+    until(|| cluster.ledger(0).voters() == ids([0, 1, 3])).await;
+}
