@@ -68,6 +68,19 @@ entry committed under a lower ballot, and so does whoever could win a further el
 A second loss, a second change, more than two campaigns, and the transfer of a whole state are outside the model, and it says nothing of whether service returns.
 For those there are [stories](../crates/ledger/tests/cluster/reseating.rs) and [the simulation](fault-tests.md#changes-of-voters).
 
+## When several forget together
+
+The rule alone is not enough then. So a voter returns at once only if voters that have kept running meet every quorum by themselves. Otherwise it first
+[asks the witnesses](bugs/ledger/two-forks-stop-accept-loss.md). [A second model](../crates/ledger/src/consensus/returning/amnesia.rs) calls the real functions for both.
+It has one committed entry and no ballots. Any voters lose the entry, together and as often as they like, and any members are silent in any poll.
+
+| who still knows of the entry | voters | rule | result |
+| --- | --- | --- | --- |
+| any two replicas of a partition | 3 of 3, 4 or 6 nodes; with `LEDGER_THOROUGH=1`, 3 of 9, 5 of 6 and 6 of 7 | whole | holds |
+| the two other members, in two sites | 3 of 5 | whole | holds |
+| the same | 3 of 5 | any voter vouches, or the wait has a limit | loses it |
+| the only other member | 3 of 4 | whole | [loses it](bugs/ledger/late-witness-is-overruled.md), if that one is silent |
+
 ## A livelock that only the real code showed
 
 The storm test (lost, doubled and late messages, power cuts, isolation and lost disks, under load) hung within a hundred seeds in each of its first four runs. A
@@ -77,7 +90,7 @@ told the leader. Now a voter takes a new ballot only after enough others have, a
 
 ## What it costs
 
-- It holds while **one voter at a time** has lost anything, until that voter has reached its floor.
+- By itself it holds while **one voter at a time** has lost anything, until that voter has reached its floor.
 - A former voter that comes back with an empty disk counts as such a one: a voter that has forgotten the change may ask it.
 - With three voters and one down, a voter that restarts waits for the one that is down, and the ledger with it, even if its disk is
   good. With two, each needs the other anyway.
