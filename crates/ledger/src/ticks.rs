@@ -252,6 +252,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
         if *node.leader.borrow() != Some(node.config.me.id) {
             return Err(unavailable("not the leader"));
         }
+        let _ = timeout(READ_PATIENCE, node.reached(seen.snapshot)).await;
         if node.state(|state| state.eras.find(seen)) != Finding::Held {
             node.hear_witness(sender, seen).await.map_err(unavailable)?;
         }
