@@ -116,6 +116,7 @@ pub(crate) struct Stamped<M>(pub ClusterId, pub M);
 impl<M: Message> Request for Stamped<M> {
     type Reply = M::Reply;
     const METHOD: Method = M::METHOD;
+    const SPANS_LOSSES: bool = true;
 
     fn linger(&self) -> Linger {
         self.1.linger()
@@ -142,6 +143,7 @@ pub(crate) struct Hello(pub Option<Card>);
 impl Request for Hello {
     type Reply = Option<Card>;
     const METHOD: Method = Method { id: 1, purpose: Purpose::Upkeep, cancellable: false };
+    const SPANS_LOSSES: bool = true;
 }
 
 /// Asks a replica to make the sender a member, if it is not one, and shows what the sender has seen.
@@ -186,7 +188,12 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     /// `part` names what uses it: a node may have both a replica and a worker.
-    pub async fn open(config: &Config, part: &str, host: Host, net: Net) -> Result<Arc<Self>> {
+    pub async fn open(
+        config: &Config,
+        part: &'static str,
+        host: Host,
+        net: Net,
+    ) -> Result<Arc<Self>> {
         let disk = host.clone();
         let id = host.io(move || ClusterId::load(&disk)).await?;
         id.inspect(|id| net.belong_to(id.0));
@@ -194,7 +201,7 @@ impl Cluster {
         seeds.retain(|seed| *seed != me.peer);
         let own = me.roles.keeps_ledger().then(|| (me.id, me.clone()));
         Ok(Arc::new(Self {
-            witness: Witness::open(&host, part).await,
+            witness: Witness::open(&host, net.clone(), part).await,
             host,
             net,
             me,

@@ -118,8 +118,10 @@ impl Follower {
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
         let cluster = Cluster::open(&config, "worker", host, net).await?;
         cluster.serve(&cluster, |cluster, _, LossAccepted(eras)| async move {
-            if eras.find(cluster.witness.seen()) == Finding::GivenUp {
-                cluster.stop_as(Outdated::Rows);
+            match eras.find(cluster.witness.seen()) {
+                Finding::Held => cluster.witness.see(eras.newest()),
+                Finding::Lacking => {}
+                Finding::GivenUp => cluster.stop_as(Outdated::Rows),
             }
             Ok(())
         });

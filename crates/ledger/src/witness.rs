@@ -12,6 +12,7 @@ use std::{io, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Code, Error, NodeId};
+use tallyfold_net::Net;
 use tokio::{
     sync::{SetOnce, watch},
     time::{Instant, sleep, timeout_at},
@@ -66,19 +67,22 @@ pub(crate) fn rows_are_ahead() -> Error {
 }
 
 pub(crate) struct Witness {
+    name: &'static str,
+    net: Net,
     seen: watch::Sender<Landmark>,
     pub outdated: SetOnce<Outdated>,
 }
 
 impl Witness {
     /// Reads the file with this name, and keeps it up to date from now on.
-    pub async fn open(host: &Host, name: &str) -> Self {
+    pub async fn open(host: &Host, net: Net, name: &'static str) -> Self {
         let path = format!("{WITNESS_FOLDER}/{name}");
         let slots = read_slots(host, name).await;
         let (seen, changes) = watch::channel(slots[0].max(slots[1]).unwrap_or_default());
         let slot = usize::from(slots[0] > slots[1]);
         host.spawn(Slots { host: host.clone(), path, file: None, slot }.keep(changes));
-        Self { seen, outdated: SetOnce::new() }
+        net.note_losses(name, seen.borrow().losses);
+        Self { name, net, seen, outdated: SetOnce::new() }
     }
 
     pub fn seen(&self) -> Landmark {
@@ -87,7 +91,12 @@ impl Witness {
 
     /// Moves on to the landmark of a ledger that holds the present one.
     pub fn see(&self, landmark: Landmark) {
-        self.seen.send_if_modified(|seen| std::mem::replace(seen, landmark.max(*seen)) < landmark);
+        self.seen.send_if_modified(|seen| {
+            if seen.losses < landmark.losses {
+                self.net.note_losses(self.name, landmark.losses);
+            }
+            std::mem::replace(seen, landmark.max(*seen)) < landmark
+        });
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod endpoint;
 mod lobby;
+mod losses;
 mod memory;
 mod meter;
 mod net;

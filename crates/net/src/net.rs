@@ -11,6 +11,7 @@ use tokio::{sync::oneshot, time::Instant};
 use crate::{
     Method, Purpose, Request, Traffic,
     endpoint::{Destination, Endpoint, Transport},
+    losses::Losses,
     request::{Letter, decode, encode, refusal},
 };
 
@@ -25,11 +26,18 @@ pub struct Net {
     transport: Arc<dyn Transport>,
     last_failures: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     last_queried: Arc<Mutex<Option<Instant>>>,
+    losses: Losses,
 }
 
 impl Net {
     pub(crate) fn new(endpoint: Arc<Endpoint>, transport: Arc<dyn Transport>) -> Self {
-        Self { endpoint, transport, last_failures: Arc::default(), last_queried: Arc::default() }
+        Self {
+            endpoint,
+            transport,
+            last_failures: Arc::default(),
+            last_queried: Arc::default(),
+            losses: Losses::default(),
+        }
     }
 
     /// This node.
@@ -48,6 +56,12 @@ impl Net {
         let _ = self.endpoint.before_belonging.set(prepare);
     }
 
+    /// Notes how many losses the ledger had accepted, as far as one part of this node has followed it.
+    /// Only nodes that agree on this exchange calls, since each loss gives snapshots and ids out again.
+    pub fn note_losses(&self, part: &'static str, losses: u32) {
+        self.losses.note(part, losses);
+    }
+
     /// Notes where a node is to be found.
     pub fn learn(&self, member: &Member) {
         self.endpoint.addresses.write().insert(member.id, member.peer.as_str().into());
@@ -63,14 +77,16 @@ impl Net {
         F: Future<Output = Result<R::Reply>> + Send + 'static,
     {
         let last_queried = self.last_queried.clone();
+        let losses = self.losses.clone();
         self.endpoint.register(
             R::METHOD,
             Arc::new(move |from, body| {
                 if R::METHOD.purpose == Purpose::Query {
                     *last_queried.lock() = Some(Instant::now());
                 }
-                let work =
-                    decode(&body).map(|request: R| (request.linger(), handler(from, request)));
+                let work = losses
+                    .decode(&body)
+                    .map(|request: R| (request.linger(), handler(from, request)));
                 Box::pin(async move {
                     let reply = async {
                         let (linger, work) = work?;
@@ -109,7 +125,8 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body, linger) = (self.clone(), encode(request), request.linger().request);
+        let (net, body, linger) =
+            (self.clone(), self.losses.encode(request), request.linger().request);
         async move {
             let body = body?;
             if to == net.me() {
@@ -137,7 +154,8 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body, address) = (self.clone(), encode(request), Arc::<str>::from(address));
+        let (net, body, address) =
+            (self.clone(), self.losses.encode(request), Arc::<str>::from(address));
         async move {
             let to = Destination { address: address.clone(), node: None };
             let request = Letter { body: body?, linger: Duration::ZERO };

@@ -75,6 +75,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// How it travels.
     const METHOD: Method;
+    /// Whether it may pass between nodes that know of different [losses](crate::Net::note_losses).
+    const SPANS_LOSSES: bool = false;
 
     /// How long this call may wait for company.
     fn linger(&self) -> Linger {

@@ -11,7 +11,7 @@ them when it joins and polls, and is fed only by a state that contains them. Vot
 lets no leader cut entries that it has seen committed. After `cluster accept-loss` the witnesses stop, set their data aside at their next start, and take
 back the batches that the ledger lists. An entry that no surviving node saw cannot be missed, and a witness that is
 [not waited for](late-witness-is-overruled.md) stops the ledger only when it returns. Answers [name an accepted loss](accepted-loss-unnamed.md).
-The leader stops the witnesses of an accepted loss before it answers again; one that is frozen then stops at its next poll.
+The leader stops the witnesses of an accepted loss before it answers again; one that is [frozen then](frozen-through-accept-loss.md) stops at its next poll.
 A worker whose witness is missing or old testifies by its rows, if they are ahead of the ledger when it starts.
 
 **Test.** All of `forgetting`, in the ledger's suite `cluster`.

@@ -29,7 +29,7 @@ impl Era {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Landmark {
     /// How many losses had been accepted by then.
-    losses: u32,
+    pub losses: u32,
     pub snapshot: Snapshot,
     pub era: Era,
 }

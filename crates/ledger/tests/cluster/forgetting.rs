@@ -1,9 +1,11 @@
 //! Ledgers that have forgotten what they confirmed, and the nodes that remember it.
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
 use tallyfold_host::DiskImage;
 use tallyfold_ledger::{Config, Cursor, Ledger, Outdated};
 use tallyfold_model::{Code, NodeId, PartitionId};
+use tallyfold_net::{Method, Purpose, Request};
 use tokio::time::{sleep, timeout};
 
 use crate::{damage::log_of, faults::short_log, feed::step, harness::*};
@@ -200,6 +202,34 @@ async fn once_a_loss_is_accepted_its_witnesses_give_way() {
     cluster.check(0..3).await;
     let table = cluster.ledger(2).catalog().table("t").unwrap().clone();
     assert!(matches!(&table.losses[..], [loss] if loss.is_of_unknown_size()));
+}
+
+/// Stands for any call that names snapshots or tables.
+#[derive(Serialize, Deserialize)]
+struct Question;
+
+impl Request for Question {
+    type Reply = ();
+    const METHOD: Method = Method { id: 64, purpose: Purpose::Query, cancellable: true };
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_witness_that_has_slept_through_an_accepted_loss_is_asked_nothing() {
+    let mut cluster = Cluster::new(15, 4, 3, |_| {}).await;
+    forget(&mut cluster, false).await;
+    has_stopped(cluster.ledger(1)).await;
+    cluster.network.isolate(NodeId(3));
+    cluster.ledger(1).accept_loss().await.unwrap();
+    sleep(ms(10_000)).await;
+    cluster.network.heal();
+
+    cluster.nodes.values().for_each(|node| node.net.serve(|_, Question| async { Ok(()) }));
+    let ask = |from, to| cluster.nodes[&from].net.call(NodeId(to), &Question, ms(1000));
+    assert_eq!(cluster.nodes[&3].follower.outdated(), None);
+    for (from, to) in [(0, 3), (3, 0)] {
+        assert_eq!(ask(from, to).await.unwrap_err().code, Code::Unavailable);
+    }
+    ask(0, 1).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
 use tallyfold_ledger::{Commit, Config, Cursor, Follower, Ledger, Outcome, Step, Storage};
 use tallyfold_model::*;
-use tallyfold_net::{MemoryNetwork, Weather};
+use tallyfold_net::{MemoryNetwork, Net, Weather};
 use tokio::time::{sleep, timeout};
 
 /// The slot of a second process that runs as some node, and has taken its address.
@@ -152,6 +152,7 @@ pub struct Node {
     host: Host,
     ledger: Option<Ledger>,
     pub follower: Follower,
+    pub net: Net,
 }
 
 pub struct Cluster {
@@ -219,8 +220,8 @@ impl Cluster {
             let started = Ledger::start(config.clone(), host.clone(), net.clone(), Storage::Plain);
             ledger = Some(started.await.unwrap());
         }
-        let follower = Follower::start(config.clone(), host.clone(), net).await.unwrap();
-        self.nodes.insert(slot, Node { config, machine, host, ledger, follower });
+        let follower = Follower::start(config.clone(), host.clone(), net.clone()).await.unwrap();
+        self.nodes.insert(slot, Node { config, machine, host, ledger, follower, net });
     }
 
     pub fn kill(&self, i: u32) {
