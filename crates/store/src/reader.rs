@@ -83,6 +83,12 @@ impl ShardReader {
         is_newest.then_some(()).ok_or_else(|| self.folder.overtaken())
     }
 
+    /// Fails if rows of its snapshot are being erased by now.
+    pub fn check_unerased(&self) -> Result<()> {
+        let erasing = self.folder.holdings.lock().removals.erasing();
+        (erasing <= self.through).then_some(()).ok_or_else(|| self.folder.overtaken())
+    }
+
     /// A reader at the same snapshot, of the batches that have not expired since.
     pub fn under_newest_floor(&self) -> Self {
         Self { floor: self.folder.holdings.lock().floor(), ..self.clone() }

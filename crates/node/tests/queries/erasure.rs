@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::FutureExt;
+use tallyfold_ledger::ErasureStep;
+use tallyfold_model::Code;
 use tallyfold_query::Question;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Story, cluster::Cluster, two_homes::TwoHomes};
 
@@ -13,6 +15,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_dictionary_forgets_under_any_retention", || dictionary().boxed_local()),
     ("a_rollup_forgets_rows_that_expired_meanwhile", || expired_cells().boxed_local()),
     ("a_directory_forgets", || directory().boxed_local()),
+    ("a_look_back_trusts_no_census_from_after_an_erasure", || overtaken_look_back().boxed_local()),
 ];
 
 const SECRET: &str = "Zq7-private-Xk2";
@@ -104,6 +107,36 @@ async fn directory() -> Result<()> {
         ensure!(by_meter().await?.rows.len() == before - 1);
         sleep(IDLE).await;
         expect_erased(cluster, "directories", &STORED).await?;
+    }
+    Ok(())
+}
+
+/// The erasure begins at each step of the query in turn, and takes one of the two rows of a stray.
+async fn overtaken_look_back() -> Result<()> {
+    let homes = TwoHomes::start().await?;
+    let cluster = &homes.cluster;
+    for head_start_ms in 0.. {
+        let name = format!("t{head_start_ms}");
+        let producers = homes.table(&format!("{name} (meter INT, v INT)"), "meter,v\n1,0").await?;
+        cluster.save(&name, &producers.near, 1, "meter,v\n7,0").await?;
+        let question = Question::new(format!("SELECT count(DISTINCT meter) FROM {name}"));
+        cluster.put_at(0, question.clone()).await?;
+        let as_of = cluster.save(&name, &producers.far, 1, "meter,v\n7,1").await?.snapshot;
+        let deleted = cluster.ask(&format!("DELETE FROM {name} WHERE v = 1"), None).await?.snapshot;
+        let removals = cluster.ledger.removals(cluster.ledger.catalog().table(&name)?.id);
+        removals.erase(ErasureStep::Schedule(cluster.ledger.steady_micros().await)).await?;
+
+        let mut asking = Box::pin(cluster.put_at(0, Question { as_of: Some(as_of), ..question }));
+        if let Ok(reply) = timeout(Duration::from_millis(head_start_ms), &mut asking).await {
+            ensure!(reply?.rows == [[2]]);
+            break;
+        }
+        removals.erase(ErasureStep::Begin(deleted)).await?;
+        sleep(Duration::from_millis(50)).await;
+        match asking.await {
+            Ok(reply) => ensure!(reply.rows == [[2]], "{name} has {:?}", reply.rows),
+            Err(error) => ensure!(error.code == Code::Expired, "{name}: {error}"),
+        }
     }
     Ok(())
 }

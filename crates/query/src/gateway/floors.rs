@@ -74,6 +74,13 @@ impl Shared {
         self.check_floor(table).map(|()| shards)
     }
 
+    /// Follows each reading of the key directories. A census from after an erasure lacks keys of the
+    /// snapshots before it, and a worker that has yet to hear of that erasure would still answer.
+    pub(super) fn check_readable(&self, table: &Table, at: Snapshot) -> Result<()> {
+        self.check_floor(table)?;
+        self.check_unerased(table, at)
+    }
+
     pub(super) fn check_floor(&self, table: &Table) -> Result<()> {
         match self.ledger.catalog().tables.get(&table.id) {
             Some(now) if now.floor != table.floor || now.losses.len() != table.losses.len() => {

@@ -327,7 +327,7 @@ impl Gathering {
             pieces = scope.pieces(&self.held);
         }
         let pieces = self.pass_over_idle(gateway, pieces, !extensions.is_empty())?;
-        gateway.check_floor(&self.plan.table)?;
+        gateway.check_readable(&self.plan.table, fanout.snapshot)?;
         if pieces.is_empty() {
             return Ok(Vec::new());
         }

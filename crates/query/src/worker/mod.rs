@@ -326,9 +326,11 @@ impl Worker {
     ) -> Result<Option<Values>> {
         let _running = self.admit()?;
         let reader = self.reader(shard, span.through, batches).await?;
-        if span.through < reader.erasing_since() {
-            return Err(Error::unavailable(format!("the keys of {shard} have been erased since")));
-        }
+        let check_unerased = || match span.through < reader.erasing_since() {
+            true => Err(Error::unavailable(format!("the keys of {shard} have been erased since"))),
+            false => Ok(()),
+        };
+        check_unerased()?;
         let table = self.table_in(&self.follower.catalog(), shard.table)?;
         let summaries = self.summaries(shard, &reader).await?;
         let Some(keys) = summaries.dictionaries.keys(&table, column, &reader).await? else {
@@ -339,6 +341,7 @@ impl Worker {
         if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {
             values.through = span.through;
         }
-        reader.check_floor().map(|()| values)
+        // Others may have taken the dictionary on to a later erasure or floor meanwhile.
+        check_unerased().and(reader.check_floor()).map(|()| values)
     }
 }

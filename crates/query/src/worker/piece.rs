@@ -139,8 +139,9 @@ impl Folding<'_> {
         let known = self.learn(task, groups).await?;
         let (mut folder, salt) =
             (self.folder(groups, &known).await?, self.worker.tree.host.random());
-        // Others grow the dictionaries too, and under a higher floor they hold other values.
+        // Others grow the dictionaries too, and after an expiry or an erasure they hold other values.
         self.reader.check_floor()?;
+        self.reader.check_unerased()?;
         // A later refresh may send what replaces, and nobody has the rows that that was made of.
         // Nor has a merger the small sides, with which rows would have to be joined.
         if self.piece.span.after == Snapshot::EMPTY

@@ -87,7 +87,7 @@ impl Run<'_> {
             mergers: Mutex::default(),
             mending: Default::default(),
         };
-        gateway.check_floor(&plan.table)?;
+        gateway.check_readable(&plan.table, self.snapshot)?;
         let (mut samples, mut lacking) = (Vec::new(), shuffle.partitions());
         while !lacking.is_empty() {
             let unreached = shuffle.park(&lacking, &mut samples).await;

@@ -91,7 +91,7 @@ async fn open_sources(
         deadline: run.deadline,
         stats: run.stats.clone(),
     });
-    gateway.check_floor(&plan.table)?;
+    gateway.check_readable(&plan.table, run.snapshot)?;
     let sources = shares.into_iter().map(|(piece, share)| Source::new(&terms, piece, share));
     let mut sources = sources.collect::<Result<Vec<_>>>()?;
     loop {

@@ -154,8 +154,7 @@ impl Source {
                 outcome => return outcome,
             };
             let Terms { gateway, plan, snapshot, on_unreachable, .. } = &*self.terms;
-            let table = &plan.table;
-            if gateway.check_floor(table).and(gateway.check_unerased(table, *snapshot)).is_err() {
+            if gateway.check_readable(&plan.table, *snapshot).is_err() {
                 return Err(Error::unavailable(
                     "rows expired or were erased before they had been sent",
                 ));
