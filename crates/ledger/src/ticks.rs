@@ -10,6 +10,7 @@
 //! queue, the *express* lane, whose ticks follow each other as fast as they are answered.
 
 use std::{
+    cell::Cell,
     collections::BTreeMap,
     pin::pin,
     sync::{
@@ -190,9 +191,15 @@ impl Ticks {
     }
 }
 
+tokio::task_local! {
+    /// Whether the request that [`Node::unless_resent`] runs has submitted any command.
+    static HAS_SUBMITTED: Cell<bool>;
+}
+
 impl Node {
     /// Has the leader carry out commands, trying again through elections for as long as it takes.
     pub async fn submit(&self, commands: Vec<Command>) -> Result<Reply> {
+        HAS_SUBMITTED.try_with(|it| it.set(true)).ok();
         self.submit_in(Lane::Regular, commands).await
     }
 
@@ -200,10 +207,11 @@ impl Node {
     /// refused though the first took effect. A refusal then proves nothing, and the outcome is unknown.
     pub async fn unless_resent<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         let before = self.ticks.resends.load(SeqCst);
-        let outcome = request.await;
-        match self.ticks.resends.load(SeqCst) == before {
-            true => outcome,
-            false => outcome.map_err(Error::after_lost_answer),
+        let noting = async { (request.await, HAS_SUBMITTED.with(Cell::get)) };
+        let (outcome, has_submitted) = HAS_SUBMITTED.scope(Cell::new(false), noting).await;
+        match has_submitted && self.ticks.resends.load(SeqCst) != before {
+            true => outcome.map_err(Error::after_lost_answer),
+            false => outcome,
         }
     }
 

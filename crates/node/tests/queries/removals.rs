@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tallyfold_model::{BatchId, Code, Snapshot};
 use tallyfold_node::{Caller, Writes};
 use tallyfold_query::{OnUnreachable, Question};
-use tokio::time::{Duration, sleep};
+use tokio::time::{Duration, sleep, timeout};
 
 use crate::{
     Story,
@@ -25,6 +25,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("an_insert_takes_no_identity_that_is_taken", || identities().boxed_local()),
     ("too_many_deletions_are_refused_for_certain", || too_many().boxed_local()),
     ("a_fetch_after_a_delete_does_not_write_out_added_columns", || added_columns().boxed_local()),
+    ("a_refusal_is_certain_while_other_requests_are_resent", || beside_resends().boxed_local()),
 ];
 
 const SMALL: Setup = Setup {
@@ -287,4 +288,22 @@ async fn added_columns() -> Result<()> {
     // It is still a part of the NULLs that were never touched, and so take no memory.
     ensure!(rows.num_rows() == 3 && rows.column(1).get_buffer_memory_size() >= 8000);
     Ok(())
+}
+
+async fn beside_resends() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    cluster.machines.iter().for_each(|machine| machine.slow_disk(Duration::from_secs(3)));
+    let unknown = BatchId { producer: "p".into(), seq: 9 };
+    let is_always_refused = async {
+        loop {
+            let refusal = cluster.intake(0).retract("t", &unknown).await.err();
+            ensure!(refusal.as_ref().is_some_and(|it| !it.code.is_retryable()), "{refusal:?}");
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        failure = is_always_refused => failure,
+        _ = timeout(Duration::from_secs(3), cluster.put_at(0, Question::new("TRUNCATE t"))) => Ok(()),
+    }
 }
