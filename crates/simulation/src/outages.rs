@@ -78,7 +78,7 @@ async fn strike(world: &World, outage: Outage) -> Result<()> {
             up_to(12_000).await;
         }
         Outage::RestartBesideDead => {
-            let voters = scene::ledger(world)?.voters();
+            let voters = scene::voters(world).await?;
             for _ in 0..2 {
                 let voter = world.pick(&voters).context("nobody votes")?;
                 world.crash(voter, MemoryMachine::power_loss);

@@ -46,7 +46,7 @@ pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
 /// Gives the leader a reason to change the voters, and returns about when it will. Names the node
 /// that is to retire, if one is.
 async fn begin_change(world: &World) -> Result<Option<NodeId>> {
-    let voters = scene::ledger(world)?.voters();
+    let voters = scene::voters(world).await?;
     let leaver = world.pick(&world.all(|it| voters.contains(&it.id) && !it.roles.gateway));
     match (world.draw(4), leaver) {
         (0 | 1, Some(leaver)) => {

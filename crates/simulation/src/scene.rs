@@ -109,6 +109,16 @@ pub async fn see_off(world: &World, node: NodeId) -> Result<()> {
     Ok(())
 }
 
+/// As the first gateway knows them. It knows none while its replica restarts with another lease.
+pub async fn voters(world: &World) -> Result<Vec<NodeId>> {
+    let knows_some = async || {
+        ensure!(!ledger(world)?.voters().is_empty(), "nobody votes");
+        Ok(())
+    };
+    eventually(knows_some).await?;
+    Ok(ledger(world)?.voters())
+}
+
 /// The first gateway's replica.
 pub fn ledger(world: &World) -> Result<Ledger> {
     Ok(world.node(NodeId(0)).context("a gateway has stopped")?.ledger()?.clone())
