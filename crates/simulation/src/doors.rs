@@ -26,7 +26,8 @@ impl World {
         self.visit_node(gateway, async move |node: Node| request(node.front()?.clone()).await).await
     }
 
-    async fn visit_node<T>(
+    /// The same of any node.
+    pub async fn visit_node<T>(
         &self,
         node: usize,
         request: impl AsyncFnOnce(Node) -> Result<T, Error>,

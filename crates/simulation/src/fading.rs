@@ -2,7 +2,8 @@
 //!
 //! Its floor rises every second, so expiries land in the midst of questions, repairs and elections.
 //! Each answer must be the fold of the batches that were saved by its snapshot and lay above the
-//! floor then. A look back may be refused instead; nothing else may fail for good.
+//! floor then. A look back may be refused instead; nothing else may fail for good. And
+//! whatever the clocks say, the floor must never rise before its time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,11 +19,12 @@ use tallyfold_workload::{
     client::{Failure, OnUnreachable, Question},
     faults::Gateways,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::world::{SITES, World};
 
 const SECOND: i64 = 1_000_000;
+pub const RETENTION_MICROS: i64 = 3 * SECOND;
 const SCHEMA: [&str; 2] = [
     "CREATE TABLE fading (meter INT, v BIGINT, ts TIMESTAMP) \
      WITH (time_column = 'ts', retention = '3 seconds')",
@@ -66,8 +68,9 @@ struct Answered {
 }
 
 /// What the table's clients saw.
-#[derive(Default)]
 pub struct Fading {
+    /// With the time then, when the clocks were still right.
+    began: (Instant, i64),
     batches: Mutex<Vec<Batch>>,
     answers: Mutex<Vec<Answered>>,
     /// What gateways had in their catalogs, by the versions of those.
@@ -90,7 +93,9 @@ impl Fading {
         for sql in SCHEMA {
             world.ask(0, Question::new(sql)).await?;
         }
-        let fading = Self::default();
+        let (batches, answers, floors) = Default::default();
+        let began = (Instant::now(), world.machine(NodeId(0)).wall_clock_micros());
+        let fading = Self { began, batches, answers, floors };
         fading.note_floors(world);
         tokio::select! {
             biased;
@@ -159,6 +164,8 @@ impl Fading {
         loop {
             sleep(REST).await;
             let (key, floor) = (KEYS[world.draw(3) as usize], self.note_floors(world));
+            let due = self.began.1 + self.began.0.elapsed().as_micros() as i64 - RETENTION_MICROS;
+            ensure!(floor <= due, "retention is {} µs early", floor - due);
             let since = (world.draw(3) == 0).then(|| floor + world.draw(4) as i64 * SECOND / 2);
             let window = since.map(|since| format!("WHERE ts >= '{}'", timestamp(since)));
             let mut question = Question::new(format!(

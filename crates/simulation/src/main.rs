@@ -11,6 +11,9 @@
 //! - [`mixing`] follows the storm from seed 2,000,000 on: summaries are lost, damaged and swapped.
 //! - [`sealing`] takes the place of all these from seed 3,000,000 on: crashes at each step of sealing.
 //! - [`outages`] takes their place from seed 4,000,000 on: troubles of the ledger that last long.
+//! - [`tailing`] adds, from seed 5,000,000 on, offsets, `TRUNCATE` and streamed rows to any of those
+//!   troubles, or to wrong [`clocks`].
+//! - [`forgetting`] is the trouble from seed 6,000,000 on: most voters go back to older disks at once.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -18,9 +21,11 @@
 //! judges by what comes out.
 
 mod audit;
+mod clocks;
 mod connections;
 mod doors;
 mod fading;
+mod forgetting;
 mod mixing;
 mod outages;
 mod reseating;
@@ -28,6 +33,7 @@ mod scene;
 mod sealing;
 mod storm;
 mod story;
+mod tailing;
 mod world;
 
 use std::{
@@ -161,7 +167,7 @@ mod tests {
         let seeds = (0..6).chain(reseating::FIRST_SEED..reseating::FIRST_SEED + 2);
         let seeds = seeds.chain(mixing::FIRST_SEED..mixing::FIRST_SEED + 2);
         let seeds = seeds.chain(sealing::FIRST_SEED..sealing::FIRST_SEED + 2);
-        let seeds = seeds.chain([outages::FIRST_SEED]);
+        let seeds = seeds.chain([outages::FIRST_SEED, tailing::FIRST_SEED]);
         std::thread::scope(|scope| seeds.for_each(|seed| drop(scope.spawn(move || passes(seed)))));
     }
 

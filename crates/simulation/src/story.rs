@@ -8,7 +8,11 @@ use tallyfold_workload::faults::{Expect, History, Load, Pace};
 use tokio::time::sleep;
 
 use crate::{
-    audit, fading::Fading, mixing, outages, reseating, scene, sealing, storm, world::World,
+    audit, clocks,
+    fading::Fading,
+    forgetting, mixing, outages, reseating, scene, sealing, storm,
+    tailing::{self, Tailing},
+    world::World,
 };
 
 const PACE: Pace = Pace {
@@ -20,31 +24,70 @@ const PACE: Pace = Pace {
     timeout: Duration::from_secs(10),
 };
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Plot {
+    Storm,
+    Reseating,
+    Mixing,
+    Sealing,
+    Outages,
+    Clocks,
+    Forgetting,
+    AcceptedLoss,
+}
+
 /// What the clients saw, and whether the cluster came out of it whole.
 pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
+    use Plot::*;
     let world = World::found(seed).await?;
     audit::healthy(&world).await?;
     let load = Load::start(world.clone(), seed, PACE).await?.with_transactions().await?;
-    let trouble = match seed % 2 {
-        _ if (reseating::FIRST_SEED..mixing::FIRST_SEED).contains(&seed) => {
-            reseating::play(&world, &load).await
+    let plot = match seed {
+        forgetting::FIRST_SEED.. => [Forgetting, AcceptedLoss][world.draw(2) as usize],
+        tailing::FIRST_SEED.. => [Storm, Storm, Storm, Reseating, Mixing, Sealing, Outages, Clocks]
+            [world.draw(8) as usize],
+        outages::FIRST_SEED.. => Outages,
+        sealing::FIRST_SEED.. => Sealing,
+        mixing::FIRST_SEED.. => Mixing,
+        reseating::FIRST_SEED.. => Reseating,
+        _ => Storm,
+    };
+    tracing::info!("the plot: {plot:?}");
+    if plot == AcceptedLoss {
+        // The load's checker knows of no snapshot that is given out twice.
+        sleep(Duration::from_secs(4)).await;
+        let history = load.finish().await;
+        return Ok((history, end(&world, forgetting::accept_loss(&world).await).await));
+    }
+    let trouble = Box::pin(async {
+        match plot {
+            Reseating => reseating::play(&world, &load).await,
+            _ if seed.is_multiple_of(2) && plot != Clocks => trouble(&world, &load, plot).await,
+            _ => Fading::during(&world, trouble(&world, &load, plot)).await,
         }
-        0 => trouble(&world, &load, seed).await,
-        _ => Fading::during(&world, trouble(&world, &load, seed)).await,
+    });
+    let trouble = match seed {
+        tailing::FIRST_SEED.. => Tailing::during(&world, trouble).await,
+        _ => trouble.await,
     };
     let history = load.finish().await;
-    let ending = trouble.and(audit::erased(&world).await).and(audit::replicated(&world).await);
-    world.end();
-    Ok((history, ending))
+    Ok((history, end(&world, trouble).await))
 }
 
-async fn trouble(world: &World, load: &Load<World>, seed: u64) -> Result<()> {
+async fn end(world: &World, trouble: Result<()>) -> Result<()> {
+    let ending = trouble.and(audit::erased(world).await).and(audit::replicated(world).await);
+    world.end();
+    ending
+}
+
+async fn trouble(world: &World, load: &Load<World>, plot: Plot) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
-    if seed >= outages::FIRST_SEED {
-        return outages::play(world, load).await;
-    }
-    if seed >= sealing::FIRST_SEED {
-        return sealing::play(world, load).await;
+    match plot {
+        Plot::Clocks => return clocks::play(world, load).await,
+        Plot::Forgetting => return forgetting::play(world, load).await,
+        Plot::Outages => return outages::play(world, load).await,
+        Plot::Sealing => return sealing::play(world, load).await,
+        _ => {}
     }
     scene::play(world, load).await?;
 
@@ -59,7 +102,7 @@ async fn trouble(world: &World, load: &Load<World>, seed: u64) -> Result<()> {
     if rollup.is_err() {
         load.add_rollup().await?;
     }
-    if seed >= mixing::FIRST_SEED {
+    if plot == Plot::Mixing {
         mixing::play(world).await?;
     }
     load.fault_healed();

@@ -5,13 +5,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
-use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_ledger::Storage;
+use tallyfold_host::{DiskImage, Host, MemoryMachine};
+use tallyfold_ledger::{Outdated, Storage};
 use tallyfold_model::{Member, NodeId, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tallyfold_node::{Config, Node};
 use tallyfold_query::{RoundsConfig, ScanConfig, SummaryConfig};
 use tokio::time::sleep;
+
+use crate::tailing;
 
 /// As many as there are gateways: node `i` lies in site `i % SITES`, and the first of each is one.
 pub const SITES: u32 = 3;
@@ -51,6 +53,8 @@ struct Slot {
     host: Option<Host>,
     /// What the process holds once it has opened its disk.
     node: Option<Node>,
+    /// The folders with rows that it has set aside, and the hosts on which the process reads them.
+    set_aside: Vec<(MemoryMachine, Option<Host>)>,
 }
 
 impl World {
@@ -64,7 +68,8 @@ impl World {
         network.set_weather(fair_weather.clone());
         let voters = nodes.min(if nodes < 6 { 3 } else { 6 } + u32::from(chance.random_bool(0.3)));
         let is_cramped = chance.random_bool(0.7);
-        let is_sliced = seed.is_multiple_of(3);
+        // Streamed rows come in many pages only if slices are small.
+        let is_sliced = seed.is_multiple_of(3) != (seed >= tailing::FIRST_SEED);
         tracing::info!(nodes, voters, ?slowest, is_cramped, is_sliced, "founding");
         let state = Arc::new(Mutex::new(State {
             chance,
@@ -108,7 +113,9 @@ impl World {
         let (id, site) = (NodeId(number), format!("s{}", number % SITES));
         let member = Member { id, site, peer: id.to_string(), roles, retiring: false };
         let machine = MemoryMachine::new(state.chance.random());
-        state.slots.insert(id, Slot { member: member.clone(), machine, host: None, node: None });
+        let slot =
+            Slot { member: member.clone(), machine, host: None, node: None, set_aside: Vec::new() };
+        state.slots.insert(id, slot);
         drop(state);
         self.start(id);
         member
@@ -157,10 +164,13 @@ impl World {
         if state.is_sliced {
             (config.query.gather_bytes, config.query.slice_bytes) = (4000, 8000);
         }
+        for (folder, host) in &mut slot.set_aside {
+            config.set_aside.push(host.insert(Host::new(folder.clone())).clone());
+        }
         let host = slot.host.insert(Host::new(slot.machine.clone())).clone();
         let (world, net) = (self.clone(), self.network.attach(&slot.member, host.clone()));
         host.clone().spawn(async move {
-            let why = match Node::start(config, host, net).await {
+            let (why, outdated) = match Node::start(config, host, net).await {
                 Ok(node) => {
                     world
                         .state
@@ -168,13 +178,34 @@ impl World {
                         .slots
                         .entry(id)
                         .and_modify(|it| it.node = Some(node.clone()));
-                    node.refused().await
+                    (node.refused().await, node.outdated())
                 }
-                Err(error) => error,
+                Err(error) => (error, None),
             };
             tracing::info!("{id} exits: {why}");
             world.crash(id, MemoryMachine::restart);
+            outdated.inspect(|&outdated| world.set_aside(id, outdated));
         });
+    }
+
+    /// Does what the binary does with the folder of a node that has seen entries whose loss was accepted.
+    fn set_aside(&self, id: NodeId, outdated: Outdated) {
+        let mut folders = vec!["shards", "directories", "delta-bases", "witness"];
+        folders.extend((outdated == Outdated::RowsAndLedger).then_some("ledger"));
+        let is_outdated = |(path, _): &(String, _)| folders.iter().any(|it| path.starts_with(it));
+        let (aside, files) = self.machine(id).image().files.into_iter().partition(is_outdated);
+        self.crash(id, |machine| machine.restart_from(DiskImage { files }));
+        let folder =
+            MemoryMachine::new(self.draw(u64::MAX)).restart_from(DiskImage { files: aside });
+        self.state.lock().slots.entry(id).and_modify(|slot| slot.set_aside.push((folder, None)));
+    }
+
+    /// Stops a node that has set anything aside, and deletes that.
+    pub fn delete_set_aside(&self, id: NodeId) {
+        if !self.state.lock().slots[&id].set_aside.is_empty() {
+            self.crash(id, MemoryMachine::restart);
+            self.state.lock().slots.entry(id).and_modify(|slot| slot.set_aside.clear());
+        }
     }
 
     /// Starts every node that is not running.
@@ -188,6 +219,10 @@ impl World {
         let Some(slot) = state.slots.get_mut(&id) else { return };
         slot.host.take().inspect(|host| host.stop());
         slot.node = None;
+        for (folder, host) in &mut slot.set_aside {
+            host.take().inspect(|host| host.stop());
+            *folder = folder.restart();
+        }
         slot.machine = next_life(&slot.machine);
     }
 

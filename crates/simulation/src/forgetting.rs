@@ -1,0 +1,220 @@
+//! Most voters go back to older disks at once, and the troubles that look like that but are not.
+//!
+//! While a replica with the whole log survives, the cluster must come back unaided and with everything,
+//! however long that replica is away. Otherwise it must answer nothing until an operator accepts the loss,
+//! and then have all that the older disks knew of.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tallyfold_host::{DiskImage, MemoryMachine};
+use tallyfold_model::NodeId;
+use tallyfold_workload::{
+    client::Question,
+    faults::{Expect, Gateways, Load},
+};
+use tokio::time::sleep;
+
+use crate::{
+    audit::{self, eventually},
+    scene,
+    tailing::Tailing,
+    world::{SITES, World},
+};
+
+/// Seeds from here on tell these stories.
+pub const FIRST_SEED: u64 = 6_000_000;
+const ROUNDS: usize = 2;
+
+#[derive(Clone, Copy, Debug)]
+enum Trouble {
+    /// The replicas of two sites go back, and the third site may be out of reach for a while.
+    Relapse,
+    /// The power fails everywhere, and a site or a worker stays down. The others must serve.
+    Blackout,
+    RestartsInPairs,
+    /// Most voters cannot sync, while all replicas of a partition are down.
+    FailingDisks,
+}
+
+/// Returns once the cluster has recovered from the last round.
+pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
+    use Trouble::*;
+    for _ in 0..ROUNDS {
+        let troubles = [Relapse, Relapse, Relapse, Blackout, RestartsInPairs, FailingDisks];
+        let trouble = world.pick(&troubles).context("there are no troubles")?;
+        tracing::info!("forgetting: {trouble:?}");
+        load.fault_begins(format!("{trouble:?}"), Vec::new(), Expect::Outage);
+        match trouble {
+            Relapse => relapse(world).await?,
+            Blackout => blackout(world).await?,
+            RestartsInPairs => restart_in_pairs(world).await?,
+            FailingDisks => fail_disks(world).await?,
+        }
+        tracing::info!("the trouble ends");
+        world.mend();
+        load.fault_lasts(Duration::ZERO).await;
+        audit::healthy(world).await?;
+        load.fault_healed();
+        sleep(Duration::from_secs(1)).await;
+    }
+    Ok(())
+}
+
+async fn up_to(world: &World, millis: u64) {
+    sleep(Duration::from_millis(world.draw(millis))).await;
+}
+
+fn in_site(world: &World, site: u32) -> Vec<NodeId> {
+    world.all(|member| member.id.0 % SITES == site % SITES)
+}
+
+/// The disks of some sites' replicas of the ledger, as they are now.
+fn back_up(world: &World, is_in: impl Fn(u32) -> bool) -> Vec<(NodeId, DiskImage)> {
+    let replicas = world.all(|it| it.roles.keeps_ledger() && is_in(it.id.0 % SITES));
+    replicas.into_iter().map(|node| (node, world.machine(node).image())).collect()
+}
+
+/// Puts back only what a voter would have on a machine of its own, and leaves the worker's files.
+fn put_back_ledger(world: &World, node: NodeId, backup: DiskImage) {
+    let is_voters = |path: &str| path.starts_with("ledger") || path == "witness/replica";
+    world.crash(node, |machine| {
+        let rest = machine.image().files.into_iter().filter(|(path, _)| !is_voters(path));
+        let old = backup.files.into_iter().filter(|(path, _)| is_voters(path));
+        machine.restart_from(DiskImage { files: rest.chain(old).collect() })
+    });
+}
+
+async fn relapse(world: &World) -> Result<()> {
+    let spared = world.draw(SITES.into()) as u32;
+    let backups = back_up(world, |site| site != spared);
+    up_to(world, 5000).await;
+    // With one site down first, nothing is committed or acknowledged without the spared one.
+    let first = backups.iter().filter(|(node, _)| node.0 % SITES == (spared + 1) % SITES);
+    first.for_each(|(node, _)| world.crash(*node, MemoryMachine::restart));
+    eventually(|| answers(world, spared)).await?;
+    sleep(Duration::from_secs(1)).await;
+
+    let are_whole = world.draw(2) == 0;
+    // If no node that saw more is within reach, this is only a power loss that a site has not survived.
+    let has_witness = !are_whole
+        || !world.all(|it| !it.roles.keeps_ledger() && it.id.0 % SITES != spared).is_empty();
+    let is_cut_off = has_witness && world.draw(4) > 0;
+    tracing::info!(spared, are_whole, is_cut_off, "the other sites' replicas go back");
+    for (node, backup) in backups {
+        let backup = if world.draw(6) == 0 { DiskImage::default() } else { backup };
+        match are_whole {
+            true => world.crash(node, |machine| machine.restart_from(backup)),
+            false => put_back_ledger(world, node, backup),
+        }
+    }
+    world.cut_off(&in_site(world, spared), is_cut_off, is_cut_off);
+    if world.draw(3) == 0 {
+        in_site(world, spared).into_iter().for_each(|it| world.crash(it, MemoryMachine::restart));
+    }
+    world.start_all();
+    up_to(world, if is_cut_off { 30_000 } else { 1000 }).await;
+    Ok(())
+}
+
+async fn answers(world: &World, gateway: u32) -> Result<()> {
+    let question = Question::new("SELECT count(*) FROM records");
+    Ok(world.ask(gateway as usize, question).await.map(drop)?)
+}
+
+async fn blackout(world: &World) -> Result<()> {
+    let (voters, site) = (scene::voters(world).await?, world.draw(SITES.into()) as u32);
+    // One of three voters that has restarted must hear from both others.
+    let absent = match voters.len() >= 6 {
+        true => in_site(world, site),
+        false => Vec::from_iter(world.pick(&world.all(|it| !it.roles.keeps_ledger()))),
+    };
+    tracing::info!("{absent:?} stay down");
+    world.all(|_| true).into_iter().for_each(|node| world.crash(node, MemoryMachine::power_loss));
+    for node in world.all(|member| !absent.contains(&member.id)) {
+        up_to(world, 500).await;
+        world.start(node);
+    }
+    eventually(|| answers(world, (site + 1) % SITES)).await.context("the rest do not serve")
+}
+
+async fn restart_in_pairs(world: &World) -> Result<()> {
+    let voters = scene::voters(world).await?;
+    for _ in 0..4 {
+        let pair = [world.pick(&voters), world.pick(&voters)].into_iter().flatten();
+        pair.for_each(|voter| world.crash(voter, MemoryMachine::power_loss));
+        up_to(world, 500).await;
+        world.start_all();
+        up_to(world, 2000).await;
+    }
+    Ok(())
+}
+
+async fn fail_disks(world: &World) -> Result<()> {
+    let layout = scene::ledger(world)?.layout();
+    let partition = world.pick(&Vec::from_iter(layout.partitions.values().cloned()));
+    let voters = scene::voters(world).await?;
+    for replica in partition.context("there is no partition")?.replicas {
+        world.crash(replica, MemoryMachine::power_loss);
+    }
+    let failing = voters.into_iter().filter(|_| world.draw(5) > 0);
+    failing.for_each(|voter| world.machine(voter).fail_syncs(true));
+    up_to(world, 8000).await;
+    Ok(())
+}
+
+/// Every replica goes back, but for those of a site that is cut off until the loss has been accepted.
+pub async fn accept_loss(world: &World) -> Result<()> {
+    let tailing = Tailing::start(world).await?;
+    work_while(&tailing, sleep(Duration::from_secs(2))).await?;
+    tailing.audit().await?;
+    sleep(Duration::from_secs(1)).await;
+    tailing.audit().await?;
+    sleep(Duration::from_secs(1)).await;
+    let away = Some(world.draw(SITES.into()) as u32).filter(|_| world.draw(3) > 0);
+    let (backups, afterwards) = (back_up(world, |site| Some(site) != away), tailing.fork());
+    work_while(&tailing, sleep(Duration::from_millis(2000 + world.draw(4000)))).await?;
+    tailing.audit().await?;
+
+    tracing::info!(away, "the other sites' replicas go back");
+    away.inspect(|&site| world.cut_off(&in_site(world, site), true, true));
+    backups.into_iter().for_each(|(node, backup)| put_back_ledger(world, node, backup));
+    world.start_all();
+    work_while(&tailing, up_to(world, 15_000)).await?;
+
+    let gateway = away.map_or(0, |site| (site + 1) % SITES);
+    let is_accepted = async || {
+        world.start_all();
+        let node = world.node(NodeId(gateway)).context("the gateway has stopped")?;
+        Ok(node.ledger()?.accept_loss().await?)
+    };
+    eventually(is_accepted).await.context("the loss cannot be accepted")?;
+    tracing::info!("the loss is accepted");
+    let recovery = async {
+        if world.draw(2) == 0 {
+            let serves = || {
+                world.start_all();
+                answers(world, gateway)
+            };
+            eventually(serves).await.context("nothing is served after the loss")?;
+            up_to(world, 5000).await;
+        }
+        tracing::info!("the trouble ends");
+        world.mend();
+        for node in world.all(|_| true) {
+            audit::healthy(world).await?;
+            world.delete_set_aside(node);
+        }
+        audit::healthy(world).await
+    };
+    work_while(&afterwards, recovery).await??;
+    afterwards.audit().await
+}
+
+async fn work_while<T>(tailing: &Tailing, meanwhile: impl Future<Output = T>) -> Result<T> {
+    tokio::select! {
+        biased;
+        outcome = meanwhile => Ok(outcome),
+        broken = tailing.work() => Err(broken.expect_err("the clients stop only at a broken promise")),
+    }
+}
