@@ -34,6 +34,7 @@ misses it waits for the next. That is three rounds a day by default. A round beg
 - **The bases of deltas**, which are dictionaries of a producer's series. They are forgotten, and so are the chains that could bring them back.
 - **Key dictionaries.** A key that is listed and has no rows is harmless to answers, so they keep it until the erasure, and then read the touched slots again.
 - **The ledger's own log**, which has each `DELETE`. It is purged and rewritten, and `done` waits for that too.
+- **The ledger's records**, which had each batch's `cluster_by` values. They now have [only hashes](bugs/store/erasure-keeps-cluster-key.md).
 - Spill files go with their query.
 
 ## What went wrong

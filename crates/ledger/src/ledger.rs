@@ -337,7 +337,12 @@ impl Ledger {
 
     /// A snapshot through which this replica's disk has no entry of the log any more.
     pub fn log_erased_through(&self) -> Snapshot {
-        self.0.life().map_or(Snapshot::EMPTY, |life| life.log_erased_through())
+        match (self.0.life(), self.0.view()) {
+            (Ok(life), Ok(view)) if !life.replica.may_hold_erased_keys(&view) => {
+                life.log_erased_through()
+            }
+            _ => Snapshot::EMPTY,
+        }
     }
 
     /// What has been removed from a table, and the means to remove more.

@@ -102,7 +102,7 @@ async fn sweep(node: Arc<Node>) {
         let (Ok(life), Ok(view)) = (node.life(), node.view()) else { continue };
         node.reserve_room().await;
         life.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
-        if let Some(through) = view.head.state.last_forgotten_predicate() {
+        if let Some(through) = view.head.state.log_erasing() {
             life.erase_log(through).await;
         }
         let replica = life.replica.clone();

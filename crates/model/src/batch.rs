@@ -8,6 +8,7 @@ use arrow::{
     datatypes::{TimeUnit, TimestampMicrosecondType},
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Digest, Snapshot, TableSpec, WriterId};
 
@@ -51,6 +52,14 @@ pub struct Entry {
     pub rows: u32,
     /// What the rows span.
     pub extent: Extent,
+}
+
+impl Entry {
+    /// The same with [concealed](ClusterKey::Concealed) keys.
+    pub fn concealed(mut self) -> Self {
+        self.extent.keys = self.extent.keys.concealed();
+        self
+    }
 }
 
 /// An outline of some rows: enough to know that a question does not concern them.
@@ -149,9 +158,26 @@ pub enum ClusterKey {
     Number(i128),
     /// Text.
     Text(String),
+    /// Any value with this hash. A batch's record outlasts the erasure of its rows, so it has only these.
+    Concealed([u8; 4]),
 }
 
 impl ClusterKey {
+    /// Whether it spells out a value.
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Self::Number(_) | Self::Text(_))
+    }
+
+    /// Ledgers and stores keep this hash, so it must never change.
+    fn concealed(&self) -> Self {
+        let hash = match self {
+            Self::Null | Self::Concealed(_) => return self.clone(),
+            Self::Number(number) => xxh3_64(&number.to_le_bytes()),
+            Self::Text(text) => xxh3_64(text.as_bytes()),
+        };
+        Self::Concealed(((hash >> u32::BITS) as u32).to_le_bytes())
+    }
+
     /// The value in one row of a column, or `None` if the column's type cannot be clustered by.
     pub fn at(column: &dyn Array, row: usize) -> Option<Self> {
         if column.is_null(row) {
@@ -175,7 +201,7 @@ impl ClusterKey {
 /// Some `cluster_by` values: listed while they are few and short, or else unknown.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeySet {
-    /// Exactly these.
+    /// No others than these.
     Only(BTreeSet<ClusterKey>),
     /// Too many to list.
     Any,
@@ -235,8 +261,92 @@ impl KeySet {
     /// Whether some value may lie in both.
     pub fn overlaps(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Only(ours), Self::Only(theirs)) => !ours.is_disjoint(theirs),
+            (Self::Only(ours), Self::Only(theirs)) => {
+                !ours.is_disjoint(theirs)
+                    || conceals_any(ours, theirs)
+                    || conceals_any(theirs, ours)
+            }
             _ => true,
         }
+    }
+
+    /// Whether it spells out any value.
+    pub fn has_plain(&self) -> bool {
+        matches!(self, Self::Only(keys) if keys.iter().any(ClusterKey::is_plain))
+    }
+
+    /// A set that takes in the same values, and spells out none.
+    pub fn concealed(&self) -> Self {
+        self.concealing(&Self::Any)
+    }
+
+    /// A set that takes in the same values, and spells out none that may lie in another.
+    pub fn concealing(&self, secret: &Self) -> Self {
+        let Self::Only(keys) = self else { return Self::Any };
+        let hashes = match secret {
+            Self::Only(secret) => {
+                Some(BTreeSet::from_iter(secret.iter().map(ClusterKey::concealed)))
+            }
+            Self::Any => None,
+        };
+        let conceal = |key: &ClusterKey| match key.concealed() {
+            hash if hashes.as_ref().is_none_or(|hashes| hashes.contains(&hash)) => hash,
+            _ => key.clone(),
+        };
+        Self::Only(keys.iter().map(conceal).collect())
+    }
+
+    /// Spells out those of its concealed values that another set has.
+    pub fn reveal_by(&mut self, known: &Self) {
+        if let (Self::Only(ours), Self::Only(known)) = (self, known) {
+            let named = Vec::from_iter(known.iter().filter(|key| ours.contains(&key.concealed())));
+            ours.extend(named.into_iter().cloned());
+        }
+    }
+
+    /// Its values, unless they are too many or it does not spell out one that it conceals.
+    pub fn values(&self) -> Option<Vec<&ClusterKey>> {
+        let Self::Only(keys) = self else { return None };
+        let values = Vec::from_iter(keys.range(..FIRST_CONCEALED));
+        let hashes = BTreeSet::from_iter(values.iter().map(|key| key.concealed()));
+        keys.range(FIRST_CONCEALED..).all(|hash| hashes.contains(hash)).then_some(values)
+    }
+}
+
+const FIRST_CONCEALED: ClusterKey = ClusterKey::Concealed([0; 4]);
+
+/// Whether one set has the hash of a value that another spells out.
+fn conceals_any(hashes: &BTreeSet<ClusterKey>, values: &BTreeSet<ClusterKey>) -> bool {
+    hashes.last().is_some_and(|last| *last >= FIRST_CONCEALED)
+        && values.range(..FIRST_CONCEALED).any(|key| hashes.contains(&key.concealed()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set(names: &[&str]) -> KeySet {
+        KeySet::Only(names.iter().map(|&name| ClusterKey::Text(name.into())).collect())
+    }
+
+    #[test]
+    fn a_concealed_value_overlaps_itself_and_is_named_only_once_it_is_spelled_out_again() {
+        let mut keys = set(&["ann", "bob"]).concealing(&set(&["ann"]).concealed());
+        assert!(keys.has_plain() && !keys.concealed().has_plain());
+        for (name, overlaps) in [("ann", true), ("bob", true), ("cy", false)] {
+            for other in [set(&[name]), set(&[name]).concealed()] {
+                assert_eq!((keys.overlaps(&other), other.overlaps(&keys)), (overlaps, overlaps));
+            }
+        }
+        assert_eq!(keys.values(), None);
+        keys.reveal_by(&set(&["ann", "cy"]));
+        assert_eq!(keys.values(), set(&["ann", "bob"]).values());
+    }
+
+    #[test]
+    fn the_hashes_are_those_that_ledgers_have() {
+        let hashes =
+            [ClusterKey::Number(7), ClusterKey::Text("ann".into())].map(|it| it.concealed());
+        assert_eq!(hashes, [[153, 17, 211, 71], [72, 137, 44, 72]].map(ClusterKey::Concealed));
     }
 }

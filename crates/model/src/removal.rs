@@ -148,10 +148,12 @@ pub struct Removals {
     pub erasing_since: Snapshot,
     /// Every worker has erased the rows of all removals through this snapshot.
     pub erased: Snapshot,
-    /// The snapshot at which a predicate was last forgotten. Every replica of the ledger erases its
-    /// log and checkpoint through there, since they have the predicate too.
+    /// The snapshot at which a predicate was last forgotten.
     pub forgotten_at: Option<Snapshot>,
-    /// Until all have done so, the last removal before the predicates that they may still have.
+    /// The same of a predicate or a `cluster_by` value. Every replica of the ledger erases its log
+    /// and checkpoint through there, since they have those too.
+    pub log_erasing: Option<Snapshot>,
+    /// Until all have done so, the last removal before those whose values they may still have.
     pub lingering_after: Option<Snapshot>,
 }
 

@@ -41,7 +41,7 @@ impl Region {
         let rows = self.times.map_or(shard.rows as f64, |times| shard.rows_during(times));
         let share = match (&self.keys, &shard.extent.keys) {
             (KeySet::Only(ours), KeySet::Only(all)) => {
-                ours.intersection(all).count() as f64 / all.len() as f64
+                ours.intersection(all).count().max(1) as f64 / all.len() as f64
             }
             _ => 1.0,
         };

@@ -162,6 +162,7 @@ impl Compaction {
                 Some(&rows) => {
                     trimmed.insert(position, batch.clone());
                     batch.rows = rows;
+                    batch.keys = batch.keys.concealed().into();
                 }
             }
         }

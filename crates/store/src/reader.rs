@@ -204,7 +204,8 @@ impl ShardReader {
         let Scan { span, times, keys, columns } = scan;
         let mut selection = Selection {
             times,
-            keys,
+            // Batches list concealed keys, and this spares hashing ours for each of them.
+            keys: keys.concealed(),
             as_of: Some(self.as_of),
             ..Selection::everything(span, self.floor)
         };

@@ -145,7 +145,7 @@ async fn tend(
     }
     if state.lingering_after.is_some() {
         let through = survey_ledgers(net, &ledger.layout()).await.into_values().min();
-        if let Some(through) = through.filter(|_| state.forgotten_at <= through) {
+        if let Some(through) = through.filter(|_| state.log_erasing <= through) {
             removals.erase(ErasureStep::Confirm(through)).await?;
         }
     }
@@ -169,7 +169,7 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
     }
     if state.lingering_after.is_some() {
         let ledgers = survey_ledgers(net, &ledger.layout()).await.into_iter();
-        behind.extend(ledgers.filter(|(_, erased)| Some(*erased) < state.forgotten_at));
+        behind.extend(ledgers.filter(|(_, erased)| Some(*erased) < state.log_erasing));
     }
     Some(ErasureStatus {
         table_name: table.spec.name.clone(),

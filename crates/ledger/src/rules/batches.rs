@@ -218,7 +218,7 @@ impl State {
         status.enrol(table.last_floor_of(&entry), &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
-        Record { entry, batches, rows }
+        Record { entry: if self.is_upgraded { entry.concealed() } else { entry }, batches, rows }
     }
 
     /// The shards of one partition that have a commit after a snapshot.

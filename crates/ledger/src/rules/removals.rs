@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Deletion, Entry, Error, PartitionId, Predicate, Removals, Result, Shard, Snapshot, Span,
-    TableId, Tombstone,
+    Code, Deletion, Entry, Error, KeySet, PartitionId, Predicate, Removals, Result, Shard,
+    Snapshot, Span, Table, TableId, Tombstone,
 };
 
 use super::{Commit, Done, Outcome, Records, State};
@@ -84,9 +84,14 @@ impl State {
         self.removals.values().map(|removals| removals.version).max().unwrap_or_default()
     }
 
-    /// The last snapshot at which the predicate of any table's deletion was forgotten.
-    pub fn last_forgotten_predicate(&self) -> Option<Snapshot> {
-        self.removals.values().filter_map(|removals| removals.forgotten_at).max()
+    /// The last [`Removals::log_erasing`] of any table.
+    pub fn log_erasing(&self) -> Option<Snapshot> {
+        self.removals.values().filter_map(|removals| removals.log_erasing).max()
+    }
+
+    /// Whether a table's erasures must also take its `cluster_by` values out of the ledger.
+    pub fn erases_keys(&self, table: TableId) -> bool {
+        self.is_upgraded && self.table(table).is_some_and(|it| it.spec.cluster_by.is_some())
     }
 
     /// The sender learns the outcome by looking the batch up again.
@@ -185,11 +190,18 @@ impl State {
                     && layout == self.layout.version =>
             {
                 self.remember_truncations(table, through);
+                let erases_keys = self.erases_keys(table);
+                if erases_keys {
+                    self.conceal_keys(at, table, through);
+                }
                 let has_later_tombstones = through < self.last_tombstone(table);
                 let removals = self.removals_mut(at, table);
                 if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
-                    removals.lingering_after.get_or_insert(removals.erased);
                     removals.forgotten_at = Some(at);
+                }
+                if erases_keys || removals.forgotten_at == Some(at) {
+                    removals.lingering_after.get_or_insert(removals.erased);
+                    removals.log_erasing = Some(at);
                 }
                 removals.truncated = removals.last_truncation(through);
                 removals.deletions.retain(|deletion| through < deletion.snapshot);
@@ -199,11 +211,38 @@ impl State {
                 self.last_discard = at;
             }
             ErasureStep::Confirm(through)
-                if removals.lingering_after.is_some() && removals.forgotten_at <= Some(through) =>
+                if removals.lingering_after.is_some() && removals.log_erasing <= Some(through) =>
             {
                 self.removals_mut(at, table).lingering_after = None;
             }
             _ => {}
+        }
+    }
+
+    /// Conceals each value in a table's outlines that the removals through a snapshot may have taken
+    /// the last row of. The next batch that has it spells it out again.
+    fn conceal_keys(&mut self, at: Snapshot, id: TableId, through: Snapshot) {
+        let removals = &self.removals[&id];
+        let deleted = removals.deletions_in(Span::through(through)).map(|it| it.extent().keys);
+        let tombstones = self.shards.get(&id.tombstones()).into_iter().flat_map(|it| it.values());
+        let tombstones = tombstones.filter(|status| removals.erased < status.changed);
+        let mut secret = KeySet::default();
+        for keys in deleted.chain(tombstones.map(|status| status.extent.keys.clone())) {
+            secret.include(&keys);
+        }
+
+        let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
+        for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
+            let extent = Arc::make_mut(&mut status.extent);
+            extent.keys = extent.keys.concealing(&secret);
+        }
+        let mut table = Table::clone(&self.catalog.tables[&id]);
+        for loss in &mut table.losses {
+            let extent = &mut Arc::make_mut(loss).extent;
+            extent.keys = extent.keys.concealing(&secret);
+        }
+        if table.losses != self.catalog.tables[&id].losses {
+            self.catalog_mut(at).tables.insert(id, Arc::new(table));
         }
     }
 

@@ -56,6 +56,6 @@ impl Guess {
                 entry.rows = mark.rows;
             }
         }
-        (manifest::digest(&entries) == epoch.digest).then_some(entries)
+        manifest::with_digest(entries, epoch.digest)
     }
 }

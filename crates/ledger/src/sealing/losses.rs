@@ -200,9 +200,11 @@ impl Node {
                 shard.partition
             )));
         }
-        if !lost.unlisted.is_empty() {
-            let keys = first.head.state.status(shard).map(|status| status.extent.keys.clone());
-            lost.loss.extent.keys.include(&keys.unwrap_or_default());
+        if let Some(status) = first.head.state.status(shard) {
+            match lost.unlisted.is_empty() {
+                true => lost.loss.extent.keys.reveal_by(&status.extent.keys),
+                false => lost.loss.extent.keys.include(&status.extent.keys),
+            }
         }
         Ok(lost)
     }

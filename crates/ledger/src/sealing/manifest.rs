@@ -1,4 +1,7 @@
 //! An epoch's manifest: the entries of all its batches, in order, column by column.
+//!
+//! A manifest spells out no `cluster_by` value. Format 3 did, and took its epochs' digests over those
+//! values. So the manifest of such an epoch ends with what concealing them has taken from its digest.
 
 use std::collections::BTreeMap;
 
@@ -17,11 +20,26 @@ use crate::{
 
 /// The sum of the entries' hashes. An entry can be added to it, or taken from it, by itself.
 pub fn digest<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Digest {
-    let hashes = entries.into_iter().map(|entry| xxh3_128(&encode(entry)));
-    Digest(hashes.fold(0, u128::wrapping_add).to_le_bytes())
+    Digest(sum(entries).to_le_bytes())
 }
 
-pub fn write(entries: &[Entry]) -> Bytes {
+/// The form of some entries that has a digest, if any has. Entries of format 3 have plain keys, which
+/// their epoch's digest takes in only if format 3 has closed it too.
+pub fn with_digest(entries: Vec<Entry>, wanted: Digest) -> Option<Vec<Entry>> {
+    if digest(&entries) == wanted {
+        return Some(entries);
+    }
+    Some(Vec::from_iter(entries.into_iter().map(Entry::concealed)))
+        .filter(|it| digest(it) == wanted)
+}
+
+fn sum<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u128 {
+    entries.into_iter().map(|entry| xxh3_128(&encode(entry))).fold(0, u128::wrapping_add)
+}
+
+/// The manifest of the epoch that has the [`digest`] of these entries.
+pub fn write(plain: &[Entry]) -> Bytes {
+    let entries = &Vec::from_iter(plain.iter().cloned().map(Entry::concealed));
     let mut out = Writer::new();
     out.varint(entries.len() as u64);
     // The identities come first, so that a search seldom reads further.
@@ -41,14 +59,25 @@ pub fn write(entries: &[Entry]) -> Bytes {
     }
     write_dictionary(&mut out, entries.iter().map(|entry| &entry.extent.keys));
     entries.iter().for_each(|entry| out.raw(&entry.digest.0));
+    if entries != plain {
+        out.raw(&sum(plain).wrapping_sub(sum(entries)).to_le_bytes());
+    }
     out.into_bytes().into()
+}
+
+/// What must take the place of a manifest, if it is one of format 3 that spells out a value.
+pub fn concealed(manifest: &[u8]) -> Option<Bytes> {
+    let entries = read(&mut Reader::new(manifest), None).ok()?;
+    entries.iter().any(|entry| entry.extent.keys.has_plain()).then(|| write(&entries))
 }
 
 /// The entries of a manifest, if they are those that the epoch's digest names.
 pub fn prove(epoch: &Epoch, manifest: &[u8]) -> Result<Vec<Entry>> {
-    let entries = read(manifest, None)?;
+    let mut input = Reader::new(manifest);
+    let entries = read(&mut input, None)?;
+    let taken = input.raw(input.remaining())?.try_into().map_or(0, u128::from_le_bytes);
     let is_in_order = entries.is_sorted_by_key(|entry| entry.snapshot);
-    if !is_in_order || digest(&entries) != epoch.digest {
+    if !is_in_order || sum(&entries).wrapping_add(taken).to_le_bytes() != epoch.digest.0 {
         return Err(Error::corrupt(format!("this is not the manifest of epoch {}", epoch.span)));
     }
     Ok(entries)
@@ -56,19 +85,18 @@ pub fn prove(epoch: &Epoch, manifest: &[u8]) -> Result<Vec<Entry>> {
 
 /// The entries with one identity. There are several only if all but the last have stopped counting.
 pub fn search(manifest: &[u8], batch: &BatchId) -> Result<Vec<Entry>> {
-    read(manifest, Some(batch))
+    read(&mut Reader::new(manifest), Some(batch))
 }
 
-fn read(manifest: &[u8], only: Option<&BatchId>) -> Result<Vec<Entry>> {
-    let mut input = Reader::new(manifest);
+fn read(input: &mut Reader, only: Option<&BatchId>) -> Result<Vec<Entry>> {
     let count = input.count()?;
-    if count > manifest.len() / size_of::<Digest>() {
+    if count > input.remaining() / size_of::<Digest>() {
         return Err(Error::corrupt("a manifest is cut short"));
     }
     if count == 0 {
         return Ok(Vec::new());
     }
-    let producers = Dictionary::<String>::read(&mut input, count)?;
+    let producers = Dictionary::<String>::read(input, count)?;
     let seqs = input.ints(count)?;
     let is_wanted = |&at: &usize| {
         only.is_none_or(|it| it.seq == seqs[at] as u64 && it.producer == *producers.at(at))
@@ -84,7 +112,7 @@ fn read(manifest: &[u8], only: Option<&BatchId>) -> Result<Vec<Entry>> {
     let has_times = input.ints(count)?;
     let firsts = input.ints(count)?;
     let lengths = input.ints(count)?;
-    let keys = Dictionary::<KeySet>::read(&mut input, count)?;
+    let keys = Dictionary::<KeySet>::read(input, count)?;
     let digests = input.raw(count * size_of::<Digest>())?.as_chunks().0;
     let entry = |at: usize| {
         let times = TimeSpan { first: firsts[at], last: firsts[at].wrapping_add(lengths[at]) };
@@ -156,9 +184,14 @@ mod tests {
 
     #[test]
     fn a_manifest_comes_back_and_no_change_to_a_byte_passes_for_it() {
-        let entries = Vec::from_iter((1..9).map(entry));
-        let epoch = Epoch { digest: digest(entries.iter().rev()), ..Epoch::default() };
-        let sound = write(&entries);
+        let plain = Vec::from_iter((1..9).map(entry));
+        let entries = Vec::from_iter(plain.iter().cloned().map(Entry::concealed));
+        [&plain, &entries].into_iter().for_each(|recorded| comes_back(recorded, &entries));
+    }
+
+    fn comes_back(recorded: &[Entry], entries: &[Entry]) {
+        let epoch = Epoch { digest: digest(recorded.iter().rev()), ..Epoch::default() };
+        let sound = write(recorded);
         assert_eq!(prove(&epoch, &sound).unwrap(), entries);
         assert_eq!(search(&sound, &entries[4].batch).unwrap(), entries[4..5]);
         assert_eq!(search(&sound, &entry(9).batch).unwrap(), []);

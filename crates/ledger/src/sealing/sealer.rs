@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
-use tallyfold_model::{Extent, NodeId, Partition, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Entry, Extent, NodeId, Partition, Result, Shard, Snapshot, Span};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -220,7 +220,7 @@ impl View {
         let records = self.records(shard, epoch.span).map(|record| Ok(record?.entry));
         let mut entries: Vec<_> = records.collect::<Result<_>>()?;
         entries.retain(|entry| !epoch.floor.is_above(entry.extent.times));
-        Ok((manifest::digest(&entries) == epoch.digest).then(|| manifest::write(&entries)))
+        Ok(manifest::with_digest(entries, epoch.digest).map(|entries| manifest::write(&entries)))
     }
 }
 
@@ -243,7 +243,7 @@ pub(crate) fn closing(
         floor: table.floor,
         batches: records.len() as u64,
         rows: entries().map(|entry| u64::from(entry.rows)).sum(),
-        digest: manifest::digest(entries()),
+        digest: manifest::digest(&Vec::from_iter(entries().cloned().map(Entry::concealed))),
         times: extent.times,
         first_expiry: marks.iter().map(|mark| mark.outlasts).min()?,
         last_expiry: marks.iter().map(|mark| mark.outlasts).max()?,

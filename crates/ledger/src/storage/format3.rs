@@ -178,6 +178,7 @@ impl From<Removals> for model::Removals {
             erasing_since: old.erasing_since,
             erased: old.erased,
             forgotten_at: old.forgotten_at,
+            log_erasing: old.forgotten_at,
             lingering_after: old.lingering_after,
         }
     }

@@ -24,6 +24,8 @@ pub(crate) trait Index: Send + Sync {
     fn size_bytes(&self) -> u64;
     /// Makes all earlier writes durable.
     fn sync(&self) -> Result<()>;
+    /// Syncs, and leaves no file with a value that has been deleted or written over.
+    fn purge(&self) -> Result<()>;
     /// Reads all its files, and fails unless they are as they were written.
     fn check(&self) -> Result<()>;
 }

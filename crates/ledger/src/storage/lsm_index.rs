@@ -191,6 +191,13 @@ impl Index for LsmIndex {
         self.flush(&mut self.flushing.lock())
     }
 
+    fn purge(&self) -> Result<()> {
+        let failure = &mut *self.flushing.lock();
+        self.flush(failure)?;
+        *failure = self.tree.major_compact(TABLE_BYTES, self.watermark()).map_err(blame).err();
+        self.flush(failure)
+    }
+
     fn check(&self) -> Result<()> {
         let flushing = self.flushing.lock();
         check_list_of_tables(&self.folder)?;

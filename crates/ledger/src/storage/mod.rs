@@ -10,6 +10,7 @@
 //! and still cannot be read is no damage: it is left alone, and the replica does not start.
 
 mod cohorts;
+mod conceal;
 mod epochs;
 mod format3;
 pub(crate) mod frame;

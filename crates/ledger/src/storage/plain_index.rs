@@ -56,6 +56,10 @@ impl Index for PlainIndex {
         body.map(drop).ok_or_else(|| Error::corrupt("the ledger's index is damaged"))
     }
 
+    fn purge(&self) -> Result<()> {
+        self.sync()
+    }
+
     fn sync(&self) -> Result<()> {
         Ok(self.host.replace(&self.path, &frame::seal(&*self.pairs.lock()))?)
     }

@@ -5,7 +5,7 @@
 //! A record never changes, and every replica writes the same ones. So the index need not agree with
 //! the head about where the log stands: it may be ahead after a crash, readers ignore what lies
 //! beyond their snapshot or below their floor, and applying the log again writes the same bytes again.
-//! The same holds for epochs.
+//! The same holds for epochs. Only [`conceal`](super::conceal) changes a record, behind every replay.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -114,6 +114,8 @@ pub(crate) struct Replica {
     saved: Mutex<(Snapshot, Sweeper)>,
     /// The snapshot through which all that was discarded has been deleted.
     swept: Mutex<Snapshot>,
+    /// The generation of the index, if it is known to spell out no `cluster_by` value.
+    concealed: Mutex<Option<u64>>,
     /// The `applied_bytes` of the view on disk.
     saved_bytes: AtomicU64,
 }
@@ -126,6 +128,7 @@ impl Replica {
             folder,
             saved: Mutex::default(),
             swept: Mutex::default(),
+            concealed: Mutex::default(),
             saved_bytes: AtomicU64::new(0),
         }
     }
@@ -195,6 +198,9 @@ impl Replica {
         }
         view.index.begin_sweep(view.head.snapshot())?;
         let is_done = sweeper.sweep(view)?;
+        if self.may_hold_erased_keys(view) && view.conceal_records()? {
+            *self.concealed.lock() = Some(view.generation);
+        }
         view.index.sync()?;
         if is_done {
             *self.swept.lock() = view.head.snapshot();
@@ -222,7 +228,12 @@ impl Replica {
 
     /// Whether a sweep of this view would delete records.
     fn may_hold_garbage(&self, view: &View) -> bool {
-        *self.swept.lock() < view.head.state.last_discard
+        *self.swept.lock() < view.head.state.last_discard || self.may_hold_erased_keys(view)
+    }
+
+    /// Whether an erasure must wait for a sweep to [conceal](super::conceal) the keys of old records.
+    pub fn may_hold_erased_keys(&self, view: &View) -> bool {
+        *self.concealed.lock() != Some(view.generation) && view.must_conceal_records()
     }
 
     /// Deletes every index but this view's.

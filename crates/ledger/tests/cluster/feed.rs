@@ -67,10 +67,10 @@ async fn a_worker_that_expects_a_snapshot_leaves_a_silent_replica() {
 async fn a_backlog_comes_in_pages_and_fences_only_with_the_last() {
     let cluster = Cluster::new(3, 3, 3, |_| {}).await;
     let writer = Writer::open(cluster.ledger(0)).await;
-    soon(futures::future::try_join_all((0..6000).map(|seq| writer.save(seq)))).await.unwrap();
+    soon(futures::future::try_join_all((0..8000).map(|seq| writer.save(seq)))).await.unwrap();
     let (follower, mut cursor) = (&cluster.nodes[&1].follower, Cursor::new());
     let (first, last) = (step(follower, &mut cursor).await, step(follower, &mut cursor).await);
-    assert_eq!([seqs(&first), seqs(&last)].concat(), Vec::from_iter(0..6000));
+    assert_eq!([seqs(&first), seqs(&last)].concat(), Vec::from_iter(0..8000));
     assert!(first.fences.is_none() && last.fences.is_some());
 }
 

@@ -19,8 +19,7 @@ use serde_json::{Value, json};
 use tallyfold_host::aside;
 use tallyfold_ledger::{Epoch, Lost};
 use tallyfold_model::{
-    Amount, ClusterKey, ColumnType, Entry, Extent, KeySet, Loss, PartitionId, Result, Snapshot,
-    Table,
+    Amount, ClusterKey, ColumnType, Entry, Extent, Loss, PartitionId, Result, Snapshot, Table,
 };
 use tallyfold_query::{Answer, CachedRows, Edge, Missing, Stats};
 use tallyfold_sql::{Accuracy, Caveat, OutputColumn, batch_bytes};
@@ -244,11 +243,11 @@ pub fn lost(table: &Table, lost: &Lost) -> Value {
     described
 }
 
-/// `cluster_by` is null if the values are too many to list, and `times` if there are none.
+/// `cluster_by` is null if the values are too many to list or an erasure has concealed one, and `times` if there are none.
 fn outline(table: &Table, partition: PartitionId, amount: Amount, extent: &Extent) -> Value {
     let spec = &table.spec;
-    let keys = match (&extent.keys, spec.cluster_by) {
-        (KeySet::Only(keys), Some(at)) => {
+    let keys = match (extent.keys.values(), spec.cluster_by) {
+        (Some(keys), Some(at)) => {
             keys.iter().map(|key| value::key(key, spec.columns[at].column_type)).collect()
         }
         _ => Value::Null,

@@ -218,7 +218,7 @@ impl Checked {
         // Erasure leaves a batch fewer rows and keys, and replicas do not erase in step.
         let comparable = |batch: &Batch| match self.erasure.may_have_trimmed(batch.id.snapshot) {
             true => Batch { rows: 0, keys: Arc::default(), ..batch.without_seq() },
-            false => batch.without_seq(),
+            false => Batch { keys: batch.keys.concealed().into(), ..batch.without_seq() },
         };
         Ok(shipped.filter(counts).map(comparable).eq(known.iter().filter(counts).map(comparable)))
     }

@@ -18,7 +18,7 @@ use tallyfold_model::{KeySet, Span};
 use tallyfold_store::{Scan, Store, StoreConfig};
 use tallyfold_workload::client::{Failure, Format, Question};
 
-use crate::harness::{Cluster, eventually, refusal, signal, text};
+use crate::harness::{Cluster, eventually, is_listening, refusal, signal, text};
 
 const TOTALS: &str = "SELECT count(*), min(n), max(n), approx_count_distinct(who) FROM t";
 
@@ -140,8 +140,9 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
 }
 
 /// The files that have a text, as it is or within a compressed frame. All our formats keep texts so.
-fn files_with(wanted: &str, folder: &Path) -> Vec<PathBuf> {
-    let has = |bytes: &[u8]| bytes.windows(wanted.len()).any(|it| it == wanted.as_bytes());
+pub fn files_with(wanted: impl AsRef<[u8]>, folder: &Path) -> Vec<PathBuf> {
+    let wanted = wanted.as_ref();
+    let has = |bytes: &[u8]| bytes.windows(wanted.len()).any(|it| it == wanted);
     let has_in_frame = |bytes: &[u8]| {
         let size = zstd::zstd_safe::find_frame_compressed_size(bytes);
         size.is_ok_and(|size| zstd::decode_all(&bytes[..size]).is_ok_and(|plain| has(&plain)))
@@ -282,4 +283,134 @@ async fn erased_values_are_in_no_file_even_of_a_replica_that_was_away_or_has_an_
     folders[..2].iter().for_each(|folder| fs::remove_dir_all(folder.join("shards")).unwrap());
     cluster.local.up().unwrap();
     assert_eq!(cluster.rows(TOTALS).await, json!([[1_200_003, 0, 1_199_999, 500]]));
+}
+
+/// A row's values in `n`, `who` and `home`. Each way of removing rows gets one of its own.
+type Secret = (u64, &'static str, &'static str);
+const SECRETS: [Secret; 5] = [
+    (0x5a17_c3e9_7b41, "Wq4zR8tYv2Lm", "Jc7hB3nX9sKd"),
+    (0x6b28_d4fa_1c52, "Tn6pG1xUa5Ef", "Md2wQ8kZ4rVy"),
+    (0x7c39_e50b_2d63, "Ys9cH4jOi7Nb", "Fk5gL0uP6eXt"),
+    (0x4d4a_f61c_3e74, "Bv3mD7qSw1Ah", "Rz8yC2oT5iGn"),
+    (0x3e5b_072d_4f85, "Xe0kJ6fMp3Ud", "Lo1aV9bW7hSc"),
+];
+
+fn secret_csv(seq: u64, secrets: &[Secret]) -> String {
+    // Numbers that do not compress soon fill a segment.
+    let noise = |n: u64| (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).pow(2) >> 1;
+    let others = (seq * 4000..(seq + 1) * 4000)
+        .map(|n| format!("{},customer {},2027-01-01 00:00:00,north\n", noise(n), n % 500));
+    let own =
+        secrets.iter().map(|(n, who, home)| format!("{n},{who},2027-01-01 01:00:00,{home}\n"));
+    format!("n,who,ts,home\n{}", String::from_iter(others.chain(own)))
+}
+
+/// The files with any of a row's values. A number is sought as it is in memory and in the ledger.
+fn files_with_secret((n, who, home): Secret, folder: &Path) -> Vec<PathBuf> {
+    let varint = Vec::from_iter(
+        (0..7).map(|nth| (n * 2 >> (7 * nth)) as u8 & 0x7f | u8::from(nth < 6) << 7),
+    );
+    let forms = [&n.to_le_bytes()[..6], &varint, who.as_bytes(), home.as_bytes()];
+    forms.into_iter().flat_map(|form| files_with(form, folder)).collect()
+}
+
+#[tokio::test]
+async fn once_an_erasure_is_done_no_folder_has_a_removed_value_of_any_column() {
+    let cluster = Cluster::with_settings(3, &["erase_within_ms=1500", "epoch_batches=2"]);
+    let folders = [0, 1, 2].map(|node| cluster.node(node).data_dir);
+    let [by_name, by_number, retracted, replaced, truncated] = SECRETS;
+    for (table, key) in [("t", "home"), ("u", "n")] {
+        let columns = "n BIGINT, who TEXT, ts TIMESTAMP, home TEXT";
+        cluster
+            .ask(&format!(
+                "CREATE TABLE {table} ({columns}) WITH (time_column = 'ts', cluster_by = '{key}')"
+            ))
+            .await;
+        for (view, select) in [
+            ("by_name", "who, home, count(*), max(n)"),
+            ("by_hour", "date_trunc('hour', ts), home, count(DISTINCT who), count(DISTINCT n)"),
+        ] {
+            cluster.ask(&format!("CREATE MATERIALIZED VIEW {table}_{view} AS SELECT {select} FROM {table} GROUP BY 1, 2")).await;
+        }
+    }
+    let (n, who, home) = truncated;
+    let lone = format!("n,who,ts,home\n{n},{who},2027-01-01 01:00:00,{home}\n");
+    let batches = Vec::from_iter((0..14).map(|seq| match seq {
+        0 | 5 | 13 => ("t", seq, secret_csv(seq, &[by_name, by_number])),
+        1 => ("t", seq, secret_csv(seq, &[retracted])),
+        2 => ("t", seq, secret_csv(seq, &[replaced])),
+        6..=9 => ("u", seq, lone.clone()),
+        _ => ("t", seq, secret_csv(seq, &[])),
+    }));
+    let send = async |node: usize, (table, seq, csv): &(&str, u64, String)| {
+        cluster.client(node).put(table, "p", *seq, Format::Csv, csv.clone().into()).await.unwrap()
+    };
+    let ask_all = async || {
+        for (table, column) in [("t", "n"), ("t", "who"), ("t", "home"), ("u", "n")] {
+            for sql in [
+                format!(
+                    "SELECT {column}, count(*) FROM {table} GROUP BY 1 ORDER BY 2 DESC LIMIT 3"
+                ),
+                format!("SELECT count(DISTINCT {column}) FROM {table}"),
+            ] {
+                for node in 0..3 {
+                    cluster.client(node).ask(&Question::new(&sql)).await.unwrap();
+                }
+            }
+        }
+    };
+    let restart = async |node: usize| {
+        signal(cluster.node(node).pid, Signal::SIGKILL);
+        eventually("it is dead", || !is_listening(cluster.node(node).http));
+        cluster.local.start_node(&format!("n{node}")).unwrap();
+        cluster.local.up().unwrap();
+    };
+
+    for (nth, batch) in batches.iter().enumerate() {
+        send(nth % 3, batch).await;
+        if nth == 7 {
+            ask_all().await;
+            restart(1).await;
+        }
+    }
+    ask_all().await;
+    for kind in ["summaries", ".segment", "ledger"] {
+        let is_of_kind = |path: &PathBuf| path.to_string_lossy().contains(kind);
+        eventually(kind, || files_with(by_name.2, &folders[2]).iter().any(is_of_kind));
+    }
+    assert!(SECRETS.iter().all(|&secret| !files_with_secret(secret, &folders[0]).is_empty()));
+    // A segment that cannot be read is set aside with its values.
+    signal(cluster.node(2).pid, Signal::SIGSTOP);
+    for path in files_in(&folders[2].join("shards")) {
+        match path.extension().and_then(|it| it.to_str()) {
+            Some("segment") => {
+                fs::write(&path, [&[0; 3], &fs::read(&path).unwrap()[..]].concat()).unwrap()
+            }
+            Some("parity") => fs::remove_file(path).unwrap(),
+            _ => {}
+        }
+    }
+    restart(2).await;
+
+    cluster.ask(&format!("DELETE FROM t WHERE who = '{}'", by_name.1)).await;
+    cluster.client(1).retract("t", "p", 1).await.unwrap();
+    restart(0).await;
+    cluster.ask(&format!("DELETE FROM t WHERE n = {}", by_number.0)).await;
+    replace(&cluster, 2, (20, 2), secret_csv(2, &[])).await.unwrap();
+    cluster.ask("TRUNCATE u").await;
+    for _ in ["during the erasure", "after it"] {
+        for (nth, batch) in batches.iter().enumerate() {
+            assert!(send((nth + 1) % 3, batch).await.duplicate);
+        }
+        ask_all().await;
+        wait_for_erasure(&cluster, json!([[true, []], [true, []]])).await;
+        for (secret, folder) in
+            SECRETS.iter().flat_map(|&it| folders.iter().map(move |folder| (it, folder)))
+        {
+            assert_eq!(files_with_secret(secret, folder), [] as [PathBuf; 0], "{secret:?}");
+        }
+        restart(1).await;
+    }
+    let rest = "SELECT count(*), count(DISTINCT home) FROM t WHERE home = 'north'";
+    assert_eq!(cluster.rows(rest).await, json!([[36_000, 1]]));
 }

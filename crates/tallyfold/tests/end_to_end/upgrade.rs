@@ -4,12 +4,15 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, eventually, raw_text};
+use crate::{
+    harness::{Cluster, eventually, raw_text},
+    removals::files_with,
+};
 
 /// `write.py` there says what the folder holds.
 const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/golden-3");
@@ -121,4 +124,38 @@ async fn retractions_that_format_3_has_sealed_outlast_their_manifests() {
     cluster.local.up().unwrap();
     eventually("they are back", || count() == sealed);
     assert_eq!(cluster.client(0).all_batches("t").await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn an_erasure_takes_a_cluster_by_value_out_of_all_that_format_3_has_written() {
+    let cluster = Cluster::with_settings(1, &["epoch_batches=4", "erase_within_ms=600"]);
+    let data = cluster.node(0).data_dir;
+    cluster.local.command(&["down"]).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    let copied = Command::new("cp").arg("-r").arg(format!("{GOLDEN}/data")).arg(&data).status();
+    assert!(copied.unwrap().success());
+    // This is how a list of keys has the text "all".
+    let places = || files_with(b"\x02\x03all", &data);
+    for kind in ["manifests", "index-", "head", "shards"] {
+        assert!(places().iter().any(|path| path.to_string_lossy().contains(kind)), "{kind}");
+    }
+
+    cluster.local.up().unwrap();
+    let rest = "SELECT k, count(*) FROM t1 WHERE k IN ('k0', 'k1', 'k2') GROUP BY 1 ORDER BY 1";
+    let before = cluster.rows(rest).await;
+    let listed = cluster.client(0).all_batches("t1").await.unwrap().len();
+    for table in ["t1", "t2"] {
+        cluster.ask(&format!("DELETE FROM {table} WHERE k = 'all'")).await;
+    }
+    let deadline = Instant::now() + Duration::from_secs(90);
+    while cluster.rows("SELECT bool_and(done) FROM system.erasures").await != json!([[true]]) {
+        assert!(Instant::now() < deadline, "the erasure does not end");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(places(), [] as [PathBuf; 0]);
+
+    cluster.local.command(&["down"]).unwrap();
+    cluster.local.up().unwrap();
+    assert_eq!(cluster.rows(rest).await, before);
+    assert_eq!(cluster.client(0).all_batches("t1").await.unwrap().len(), listed);
 }

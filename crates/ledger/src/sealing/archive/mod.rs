@@ -55,6 +55,8 @@ struct Known {
     shelves: BTreeMap<Shard, Shelf>,
     /// Whether some files may no longer be needed.
     is_untidy: bool,
+    /// Whether no file spells out a `cluster_by` value.
+    is_concealed: bool,
 }
 
 /// The epochs of one shard.
@@ -122,6 +124,11 @@ impl Archive {
     /// How far the epochs of each shard are known, for the next poll of the feed.
     pub fn listed(&self) -> BTreeMap<Shard, Snapshot> {
         self.known.lock().shelves.iter().map(|(&shard, shelf)| (shard, shelf.listed)).collect()
+    }
+
+    /// See [`crate::Follower::are_manifests_concealed`].
+    pub fn is_concealed(&self) -> bool {
+        self.known.lock().is_concealed
     }
 
     /// Takes in a page of the feed.

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
-use tallyfold_model::{NodeId, PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{Digest, NodeId, PartitionId, Result, Shard, Snapshot, TableId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Archive, ROOT, folder, path};
@@ -32,6 +32,10 @@ impl Archive {
     pub(super) async fn keep_complete(self: Arc<Self>) {
         let mut pause = FIRST_PAUSE;
         loop {
+            if !self.is_concealed() {
+                let concealed = self.on_disk(Self::conceal).await;
+                self.known.lock().is_concealed = concealed.is_ok();
+            }
             if std::mem::take(&mut self.known.lock().is_untidy)
                 && let Err(error) = self.on_disk(Self::tidy).await
             {
@@ -39,7 +43,8 @@ impl Archive {
             }
             let shards = Vec::from_iter(self.known.lock().shelves.keys().copied());
             let gained = join_all(shards.into_iter().map(|shard| self.complete(shard))).await;
-            if self.known.lock().shelves.values().all(|shelf| shelf.lacking.is_empty()) {
+            let is_whole = self.known.lock().shelves.values().all(|it| it.lacking.is_empty());
+            if is_whole && self.is_concealed() {
                 pause = FIRST_PAUSE;
                 self.has_work.notified().await;
             } else if !gained.contains(&true) {
@@ -90,8 +95,11 @@ impl Archive {
                 Ok(manifest) => (epoch, manifest),
                 Err(error) => self.fetch_resealed(shard, epoch).await.ok_or(error)?,
             };
-            let file = frame::seal(&(epoch.digest, manifest));
-            let write = move |it: &Self| it.cluster.host.replace(&path(shard, through), &file);
+            let write = move |it: &Self| {
+                let manifest = manifest::concealed(&manifest).unwrap_or(manifest);
+                let file = frame::seal(&(epoch.digest, manifest));
+                it.cluster.host.replace(&path(shard, through), &file)
+            };
             // A write that fails may leave its draft behind.
             self.on_disk(write).await.inspect_err(|_| self.known.lock().is_untidy = true)?;
         }
@@ -138,6 +146,23 @@ impl Archive {
         let mut ledgers = self.cluster.nearest_first(&layout, keepers.map(|it| it.id).collect());
         ledgers.truncate(LEDGERS_ASKED);
         ledgers
+    }
+
+    /// Writes those manifests anew that spell out `cluster_by` values, which no erasure would reach.
+    fn conceal(&self) -> Result<()> {
+        let host = &self.cluster.host;
+        for shard in host.list(ROOT)?.iter().filter_map(|name| parse_folder(name)) {
+            for through in host.list(&folder(shard))?.iter().filter_map(|name| name.parse().ok()) {
+                let path = path(shard, Snapshot(through));
+                // One that cannot be read is lacking, and is written over once it has been fetched.
+                if let Ok(Some((digest, plain))) = frame::load::<(Digest, Bytes)>(host, &path)
+                    && let Some(manifest) = manifest::concealed(&plain)
+                {
+                    host.replace(&path, &frame::seal(&(digest, manifest)))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the files of shards that are not held, and of epochs that need no manifest any more.

@@ -199,14 +199,15 @@ impl Directory {
         tree.host.compute(note).await
     }
 
-    /// The ledger knows the `cluster_by` values of each shard, while they are few.
+    /// The ledger knows the `cluster_by` values of each shard, while they are few and none is concealed.
     fn read_ledger(&self, shards: &[ShardStatus]) {
         let mut register = self.register.lock();
         for ShardStatus { partition, changed, extent, .. } in shards {
             if let KeySet::Only(keys) = &extent.keys
                 && register.registered(*partition) < *changed
+                && let Some(fingerprints) = keys.iter().map(fingerprint::of_key).collect()
             {
-                register.note(*partition, *changed, keys.iter().map(fingerprint::of_key).collect());
+                register.note(*partition, *changed, fingerprints);
             }
         }
     }
