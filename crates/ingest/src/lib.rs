@@ -72,6 +72,8 @@ pub struct Config {
     /// A shard that lacks this many batches learns of no more until it has fetched some. Each takes
     /// about 300 bytes of memory. A segment with more batches than this cannot be shipped.
     pub most_lacking_batches: usize,
+    /// Whether the node has set data aside when a loss of the ledger was accepted.
+    pub has_set_aside: bool,
 }
 
 impl Default for Config {
@@ -87,6 +89,7 @@ impl Default for Config {
             scrub_bytes_per_second: 1 << 20,
             repair_bytes_per_second: 64 << 20,
             most_lacking_batches: 160_000,
+            has_set_aside: false,
         }
     }
 }

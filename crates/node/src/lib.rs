@@ -30,7 +30,7 @@ use tallyfold_ingest::{
     DeltaBases, Fetcher, Intake, PredicateCompiler, ProbeKeyErasure, Relay, Replica, Steward,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
-use tallyfold_model::{Code, Error, Member, Result, Rights, TokenHash};
+use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
 use tallyfold_net::Net;
 use tallyfold_query::{Gateway, Memory, QueryConfig, Worker, compile_predicate};
 use tallyfold_sql::Planner;
@@ -96,8 +96,16 @@ pub struct Node {
 impl Node {
     /// Opens the disk and starts every role, without waiting for any other node.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
-        let Config { ledger: mut ledger_config, storage, store, ingest, query, planner, set_aside } =
-            config;
+        let Config {
+            ledger: mut ledger_config,
+            storage,
+            store,
+            mut ingest,
+            query,
+            planner,
+            set_aside,
+        } = config;
+        ingest.has_set_aside = !set_aside.is_empty();
         let disk = host.clone();
         ledger_config.has_rows = host.io(move || tallyfold_store::has_shards(&disk)).await?;
         let me = ledger_config.me.clone();
@@ -158,10 +166,14 @@ impl Node {
                     system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
                 }
             });
-            if let Some(gateway) = node.front.as_ref().map(|front| front.gateway.clone()) {
+            if let Some(Front { gateway, steward, .. }) = node.front.clone() {
                 net.serve(move |_, ProbeKeyErasure(table)| {
-                    let gateway = gateway.clone();
-                    async move { gateway.erase_keys(table).await }
+                    let (gateway, may_linger) =
+                        (gateway.clone(), steward.may_have_set_aside(table));
+                    async move {
+                        let erased = gateway.erase_keys(table).await?;
+                        Ok(if may_linger { Snapshot::EMPTY } else { erased })
+                    }
                 });
             }
             node.intake = node.front.as_ref().map(|front| front.intake.clone());

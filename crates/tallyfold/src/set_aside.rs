@@ -24,7 +24,7 @@ pub fn leave_note(host: &Host, outdated: Outdated) -> Result<()> {
     Ok(host.replace(NOTE, names.as_bytes())?)
 }
 
-/// Does what a note asks, if there is one. Gives all the folders that have been set aside with rows.
+/// Does what a note asks, if there is one. Gives all the folders in which anything has been set aside.
 pub fn carry_out(host: &Host, data_dir: &Path) -> Result<Vec<PathBuf>> {
     if data_dir.join(NOTE).try_exists()? {
         let note = String::from_utf8(host.read(NOTE)?.into())?;
@@ -44,10 +44,11 @@ pub fn carry_out(host: &Host, data_dir: &Path) -> Result<Vec<PathBuf>> {
         host.sync_folder(ROOT)?;
     }
     let folders = host.list(ROOT)?.into_iter().map(|name| data_dir.join(ROOT).join(name));
-    let folders = Vec::from_iter(folders.filter(|folder| folder.join("shards").is_dir()));
+    let has_files = |folder: &PathBuf| folder.read_dir().is_ok_and(|mut it| it.next().is_some());
+    let folders = Vec::from_iter(folders.filter(has_files));
     for folder in &folders {
         tracing::warn!(
-            "{} has rows that were set aside, and that no erasure reaches",
+            "{} has data that was set aside, and that no erasure reaches",
             folder.display()
         );
     }

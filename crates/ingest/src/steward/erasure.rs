@@ -72,9 +72,10 @@ impl Request for ProbeKeyErasure {
     const METHOD: Method = Method { id: 79, purpose: Purpose::Upkeep, cancellable: true };
 }
 
-/// Asks a node that keeps the ledger through which snapshot its disk has no entry of the log.
+/// Asks a node that keeps the ledger through which snapshot its disk has no entry of the log
+/// that is about a table.
 #[derive(Serialize, Deserialize)]
-pub struct ProbeLogErasure;
+pub struct ProbeLogErasure(pub TableId);
 
 impl Request for ProbeLogErasure {
     type Reply = Snapshot;
@@ -144,7 +145,7 @@ async fn tend(
         }
     }
     if state.lingering_after.is_some() {
-        let through = survey_ledgers(net, &ledger.layout()).await.into_values().min();
+        let through = survey_ledgers(net, &ledger.layout(), table).await.into_values().min();
         if let Some(through) = through.filter(|_| state.log_erasing <= through) {
             removals.erase(ErasureStep::Confirm(through)).await?;
         }
@@ -168,7 +169,7 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
         behind.retain(|_, erased| *erased < state.erasing);
     }
     if state.lingering_after.is_some() {
-        let ledgers = survey_ledgers(net, &ledger.layout()).await.into_iter();
+        let ledgers = survey_ledgers(net, &ledger.layout(), table.id).await.into_iter();
         behind.extend(ledgers.filter(|(_, erased)| Some(*erased) < state.log_erasing));
     }
     Some(ErasureStatus {
@@ -194,8 +195,8 @@ async fn survey_workers(net: &Net, layout: &Layout, table: TableId) -> BTreeMap<
     erased
 }
 
-async fn survey_ledgers(net: &Net, layout: &Layout) -> BTreeMap<NodeId, Snapshot> {
-    survey(net, layout, |roles| roles.keeps_ledger(), &ProbeLogErasure).await
+async fn survey_ledgers(net: &Net, layout: &Layout, table: TableId) -> BTreeMap<NodeId, Snapshot> {
+    survey(net, layout, |roles| roles.keeps_ledger(), &ProbeLogErasure(table)).await
 }
 
 /// A node that does not answer has erased nothing.

@@ -20,7 +20,7 @@ use std::{
 use futures::future::join_all;
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Layout, NodeId, Shard};
+use tallyfold_model::{Layout, Loss, NodeId, Shard, Snapshot, TableId};
 use tallyfold_net::Net;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -50,6 +50,7 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Steward {
     net: Net,
     ledger: Ledger,
+    has_set_aside: bool,
     /// The last status, and when work on it began.
     last_status: Arc<tokio::sync::Mutex<Option<(Instant, ClusterStatus)>>>,
 }
@@ -59,9 +60,6 @@ impl Steward {
     pub fn start(config: &Config, host: Host, net: Net, ledger: Ledger) -> Self {
         let probed = ledger.clone();
         net.serve(move |_, ProbeLedger| std::future::ready(Ok(probed.is_caught_up())));
-        net.serve_with(ledger.clone(), |ledger, _, erasure::ProbeLogErasure| {
-            std::future::ready(Ok(ledger.log_erased_through()))
-        });
         net.serve_with(ledger.clone(), |ledger, worker, restart::AnnounceStart| {
             restart::renew_epochs(ledger, worker)
         });
@@ -70,7 +68,14 @@ impl Steward {
             hold.renew();
             Ok(())
         });
-        let steward = Self { net, ledger, last_status: Arc::default() };
+        let has_set_aside = config.has_set_aside;
+        let steward = Self { net, ledger, has_set_aside, last_status: Arc::default() };
+        steward.net.serve_with(steward.clone(), |steward, _, erasure::ProbeLogErasure(table)| {
+            std::future::ready(Ok(match steward.may_have_set_aside(table) {
+                true => Snapshot::EMPTY,
+                false => steward.ledger.log_erased_through(),
+            }))
+        });
         let (incomplete, to_mend) = watch::channel(BTreeSet::new());
         host.spawn(steward.clone().keep_watch(config.replace_after, incomplete));
         host.spawn(steward.clone().keep_mending(to_mend));
@@ -81,6 +86,14 @@ impl Steward {
             config.erase_within,
         ));
         steward
+    }
+
+    /// Whether this node may have set aside a ledger or key directories with values of a table, which
+    /// no erasure reaches. A table that was made after the last accepted loss is in none.
+    pub fn may_have_set_aside(&self, table: TableId) -> bool {
+        let catalog = self.ledger.catalog();
+        let table = catalog.tables.get(&table).filter(|_| self.has_set_aside);
+        table.is_some_and(|table| table.losses_in(Loss::FORGOTTEN).next().is_some())
     }
 
     /// Keeps new rounds of erasure from beginning for the next five seconds, as far as it can.

@@ -1,12 +1,20 @@
 //! What clients see when they, or nodes, go away in the middle.
 
-use std::{fs, io::Write, net::TcpStream, process::Stdio};
+use std::{
+    fs,
+    io::Write,
+    net::TcpStream,
+    process::{Child, Stdio},
+};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_workload::client::{OnUnreachable, Question};
 
-use crate::harness::{Cluster, eventually, is_listening, raw, refusal, signal};
+use crate::{
+    harness::{Cluster, eventually, is_listening, raw, refusal, signal},
+    removals::wait_for_erasure,
+};
 
 fn query(timeout_ms: u64) -> String {
     let body = json!({"sql": "SELECT 1", "timeout_ms": timeout_ms}).to_string();
@@ -91,9 +99,13 @@ async fn a_partial_answer_says_what_it_lacks() {
     }
 }
 
-#[tokio::test]
-async fn a_node_whose_ledger_has_forgotten_stops_and_keeps_the_rest_once_that_is_accepted() {
-    let cluster = Cluster::start(1);
+fn start_by_hand(cluster: &Cluster) -> Child {
+    let mut node = cluster.command(&["node", "--config", "n0/node.toml"]);
+    node.stderr(Stdio::null()).spawn().unwrap()
+}
+
+/// Has a lone node forget all batches of a new table but the first, and accepts that. Gives its process.
+async fn forget_and_accept(cluster: &Cluster) -> Child {
     let data = cluster.local.dir().join("n0/data");
     let log = || {
         let folders = fs::read_dir(data.join("ledger")).unwrap();
@@ -110,12 +122,8 @@ async fn a_node_whose_ledger_has_forgotten_stops_and_keeps_the_rest_once_that_is
     cluster.printed_by("down");
     fs::write(log(), older).unwrap();
 
-    let start = || {
-        let mut node = cluster.command(&["node", "--config", "n0/node.toml"]);
-        node.stderr(Stdio::null()).spawn().unwrap()
-    };
     let http = cluster.node(0).http;
-    let mut stopped = start();
+    let mut stopped = start_by_hand(cluster);
     eventually("it says that it has forgotten", || {
         is_listening(http) && raw(http, &query(1000), false).1.to_string().contains("has forgotten")
     });
@@ -124,9 +132,16 @@ async fn a_node_whose_ledger_has_forgotten_stops_and_keeps_the_rest_once_that_is
         cluster.command(&["cluster", "accept-loss", "--url", &http.to_string()]).spawn().unwrap();
     assert!(!stopped.wait().unwrap().success());
 
-    let mut restarted = start();
+    let restarted = start_by_hand(cluster);
     eventually("it answers", || is_listening(http) && raw(http, &query(1000), false).0 == 200);
     assert!(accepting.wait().unwrap().success());
+    restarted
+}
+
+#[tokio::test]
+async fn a_node_whose_ledger_has_forgotten_stops_and_keeps_the_rest_once_that_is_accepted() {
+    let cluster = Cluster::start(1);
+    let mut restarted = forget_and_accept(&cluster).await;
     assert!(!cluster.put(0, 1, "n\n100\n").await.unwrap().duplicate);
     assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[101]]));
     let named = cluster.ask("SELECT sum(n) FROM t").await.given_up;
@@ -134,4 +149,32 @@ async fn a_node_whose_ledger_has_forgotten_stops_and_keeps_the_rest_once_that_is
     cluster.ask("CREATE TABLE later (n INT)").await;
     assert!(cluster.ask("SELECT sum(n) FROM later").await.given_up.is_empty());
     restarted.kill().and_then(|()| restarted.wait()).unwrap();
+}
+
+#[tokio::test]
+async fn an_erasure_waits_for_a_ledger_that_was_set_aside() {
+    let cluster = Cluster::with_settings(1, &["erase_within_ms=300"]);
+    let mut node = forget_and_accept(&cluster).await;
+    assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[1]]));
+    let aside = cluster.local.dir().join("n0/data/set-aside");
+    let mut restart_with = |left: &str| {
+        node.kill().and_then(|()| node.wait()).unwrap();
+        fs::remove_dir_all(&aside).unwrap();
+        fs::create_dir_all(aside.join(left)).unwrap();
+        node = start_by_hand(&cluster);
+        let http = cluster.node(0).http;
+        eventually("it answers", || is_listening(http) && raw(http, &query(1000), false).0 == 200);
+    };
+
+    // This is what a node without rows sets aside.
+    restart_with("0/ledger");
+    cluster.ask("CREATE TABLE later (n INT)").await;
+    cluster.ask("INSERT INTO later VALUES (1)").await;
+    for table in ["t", "later"] {
+        cluster.ask(&format!("DELETE FROM {table} WHERE n = 1")).await;
+    }
+    wait_for_erasure(&cluster, json!([[true, []], [false, ["n0"]]])).await;
+    restart_with("");
+    wait_for_erasure(&cluster, json!([[true, []], [true, []]])).await;
+    node.kill().and_then(|()| node.wait()).unwrap();
 }

@@ -178,10 +178,11 @@ async fn numbers_in(folder: &Path) -> Vec<i64> {
     numbers
 }
 
-async fn wait_for_erasure(cluster: &Cluster, expected: Value) {
+pub async fn wait_for_erasure(cluster: &Cluster, expected: Value) {
     let deadline = Instant::now() + Duration::from_secs(90);
     loop {
-        let found = cluster.rows("SELECT done, waiting_for FROM system.erasures").await;
+        let found =
+            cluster.rows("SELECT done, waiting_for FROM system.erasures ORDER BY table_name").await;
         if found == expected {
             return;
         }
