@@ -10,7 +10,7 @@ Every place in `store` and in a worker's part of `ingest` that removes, cuts or 
 | --- | --- | --- |
 | a shard's folders | `upkeep::serve` | The ledger has purged the table, or released this node from the partition, which it does once the new replica is whole. |
 | a shard's former folder | `recovery::delete_if_spent` | It has no log and no segment. Its summaries go at once, since they can be recomputed. **Mended:** it went unread, for its lower generation. |
-| a segment that was merged, rewritten or covered by a shipped one | `Holdings::settle`, then `empty_trash`; or the rename over it | Its successor has every batch of its span that counts, and is synced, name and all. A shipped one has also been read and hashed. |
+| a segment that was merged, rewritten or covered by a shipped one | `Holdings::settle`, then `empty_trash`; or the rename over it | Its successor has every batch of its span that counts, and is synced, name and all. Its rows have been [proven](bugs/store/wrong-value-before-audit.md) against their digests. |
 | a segment that has expired, or whose batches are all given up | `drop_expired_segments` | The ledger's floor, or its record of the loss. |
 | a segment that is unreadable, damaged, overlapped or older than an erasure | `review` | Every batch of its span is held in files that have just been read, or no longer counts. **Mended:** it went on the doubt alone. |
 | a new segment whose writing failed | `abandon` | The files that it was made from are still in use. A file of that name that is set aside stays. |
@@ -28,7 +28,7 @@ Every place in `store` and in a worker's part of `ingest` that removes, cuts or 
 | an older mark | `mark_erased` | Both twins of the newer one are durable. A mark's list is only added to. |
 | a file that is being shipped | `shipping`, `mark_erased` | It does not count yet, and its holder has it. |
 | the format's marker | `format::mark` | It is written at each start, and has no row. |
-| summaries, bases of deltas, the trial of a disk | `Blobs`, `bases`, `replica` | They can be recomputed. |
+| summaries, bases of deltas, the trial of a disk | `Blobs`, `discard_summaries`, `bases`, `replica` | They can be recomputed. |
 
 One doubt is left. A bad sector of a log may hold a copy that was acknowledged and is committed more than ten minutes later. That replica then lacks the batch, and fetches it.
 It is lost only if the same befell every replica.
@@ -41,3 +41,7 @@ The suspicions that were tried:
 - A segment with both outlines damaged was deleted at a start. It is set aside, and mended from its parity if that can be done.
 - A sync of a folder fails when descriptors run out. That is now [harmless](bugs/store/failed-sync-deletes-segment.md).
 - The scrubber reads through the page cache, and so does not see rot under cached pages. That is still so. Those pages serve rightly, and the rot is found once they are evicted.
+- An old blob of a checkpoint that could not be removed was ignored. It now fails the checkpoint, so the erasure does not end.
+- Of two folders of one shard, the older was deleted unread. Both count now.
+- The scrubber passed over a segment that it could not open. It is [set aside](bugs/store/unopenable-segment-counts.md).
+- If every replica is put back from before an erasure, they refuse and delete nothing. The case `store/old-folders-readmitted` follows the operator's steps on three nodes, and gets every row of the copies back.

@@ -309,7 +309,7 @@ fn secret_csv(seq: u64, secrets: &[Secret]) -> String {
 /// The files with any of a row's values. A number is sought as it is in memory and in the ledger.
 fn files_with_secret((n, who, home): Secret, folder: &Path) -> Vec<PathBuf> {
     let varint = Vec::from_iter(
-        (0..7).map(|nth| (n * 2 >> (7 * nth)) as u8 & 0x7f | u8::from(nth < 6) << 7),
+        (0..7).map(|nth| ((2 * n) >> (7 * nth)) as u8 & 0x7f | u8::from(nth < 6) << 7),
     );
     let forms = [&n.to_le_bytes()[..6], &varint, who.as_bytes(), home.as_bytes()];
     forms.into_iter().flat_map(|form| files_with(form, folder)).collect()
