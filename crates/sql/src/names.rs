@@ -51,7 +51,7 @@ use crate::{
 
 /// DataFusion's functions whose meaning is PostgreSQL's, or harmless beside it.
 const BORROWED: &str = "array_element array_slice ascii atan atan2 bit_length btrim cbrt \
-    character_length coalesce concat concat_ws contains cosh ends_with gcd get_field greatest \
+    character_length concat concat_ws contains cosh ends_with gcd get_field greatest \
     isnan lcm least left lpad ltrim make_array md5 nullif overlay pi radians repeat \
     replace reverse right rpad rtrim sha224 sha256 sha384 sha512 sinh split_part starts_with \
     string_to_array strpos struct substr tanh translate";
@@ -81,7 +81,8 @@ pub(crate) static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
     let mut scalars = BTreeMap::new();
     let mut borrowed = SessionStateDefaults::default_scalar_functions();
     borrowed.retain(|function| BORROWED.split(' ').any(|name| name == function.name()));
-    for function in borrowed.iter().chain(scalar::builtins()) {
+    for function in borrowed.iter().chain(scalar::builtins()).chain([&scalar::untyped("coalesce")])
+    {
         for name in function.aliases().iter().map(String::as_str).chain([function.name()]) {
             scalars.insert(name.to_owned(), function.clone());
         }
@@ -282,7 +283,8 @@ impl ContextProvider for Names<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        FUNCTIONS.scalars.get(name).cloned()
+        let label = || (name == syntax::LABEL).then(|| scalar::untyped(syntax::LABEL));
+        FUNCTIONS.scalars.get(name).cloned().or_else(label)
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {

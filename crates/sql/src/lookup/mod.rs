@@ -31,10 +31,7 @@ use arrow::{
     error::ArrowError,
 };
 use datafusion::{
-    common::{
-        internal_err,
-        tree_node::{TreeNode, TreeNodeRecursion},
-    },
+    common::tree_node::{TreeNode, TreeNodeRecursion},
     error::Result,
     logical_expr::{
         ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -198,7 +195,10 @@ impl ScalarUDFImpl for Lookup {
     }
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        internal_err!("only a program that has the small side can look something up")
+        // Only a program has the small side. A lookup that reads no column may end up at the gateway.
+        Err(crate::error::unsupported(
+            "this subquery within a subquery's test is not supported; use a join",
+        ))
     }
 }
 

@@ -17,6 +17,7 @@ mod regex;
 mod sort_key;
 mod string;
 mod time;
+mod untyped;
 
 use std::{
     hash::{Hash, Hasher},
@@ -46,6 +47,7 @@ pub use time::text::parse_instant;
 pub(crate) use time::{
     calendar::shift, interval::plain as plain_interval, unit::named as unit_named,
 };
+pub(crate) use untyped::untyped;
 
 use crate::{
     error::{bad_sql, bad_value},

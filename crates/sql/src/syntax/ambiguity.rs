@@ -81,7 +81,7 @@ fn outputs_called<'a>(name: &str, select: &'a Select) -> Vec<&'a Expr> {
     select.projection.iter().filter_map(called).collect()
 }
 
-fn may_be_same(one: &Expr, other: &Expr) -> bool {
+pub(super) fn may_be_same(one: &Expr, other: &Expr) -> bool {
     match (reference(one), reference(other)) {
         (Some(one), Some(other)) => {
             one.1 == other.1 && one.0.zip(other.0).is_none_or(|(a, b)| a == b)

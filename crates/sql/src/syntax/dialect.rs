@@ -29,10 +29,10 @@ const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofda
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<()> {
     super::clauses::check(query)?;
-    query
-        .visit(&mut Dialect { scope: Scope::new(tables), inner_depth: 0 })
-        .break_value()
-        .map_or(Ok(()), Err)
+    let mut dialect = Dialect { scope: Scope::new(tables), inner_depth: 0 };
+    query.visit(&mut dialect).break_value().map_or(Ok(()), Err)?;
+    super::labels::add(query);
+    Ok(())
 }
 
 struct Dialect<'a> {

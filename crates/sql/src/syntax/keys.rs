@@ -8,7 +8,7 @@ use datafusion::{
     },
 };
 
-use super::columns::is_star;
+use super::{ambiguity::may_be_same, columns::is_star, name_of};
 use crate::error::{bad_sql, unsupported};
 
 pub(super) fn spell_out(select: &mut Select) -> Result<()> {
@@ -30,6 +30,9 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
         other => vec![other],
     });
     *keys = listed.collect();
+    if keys.iter().any(|key| matches!(key, Expr::GroupingSets(_))) {
+        keys.iter().try_for_each(|key| check_is_no_repeat(key, items))?;
+    }
     for key in keys {
         if let Expr::GroupingSets(sets) = key {
             for key in sets.iter_mut().flatten() {
@@ -40,6 +43,33 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// In PostgreSQL, two output columns with one value can be two keys, of which a set leaves out one.
+fn check_is_no_repeat(key: &Expr, items: &[SelectItem]) -> Result<()> {
+    let is_called = |item: &SelectItem, name| matches!(item, SelectItem::ExprWithAlias { alias, .. } if name_of(alias) == name_of(name));
+    let at = match key {
+        Expr::GroupingSets(sets) => {
+            return sets.iter().flatten().try_for_each(|key| check_is_no_repeat(key, items));
+        }
+        Expr::Nested(key) => return check_is_no_repeat(key, items),
+        Expr::Identifier(name) => items.iter().position(|item| is_called(item, name)),
+        Expr::Value(number) => {
+            number.to_string().parse().ok().and_then(|at: usize| at.checked_sub(1))
+        }
+        _ => None,
+    };
+    let values = at.and_then(|at| items.get(..=at)).unwrap_or_default().iter();
+    let mut values = values.rev().filter_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    });
+    match values.next().is_some_and(|named| values.any(|earlier| may_be_same(earlier, named))) {
+        true => {
+            Err(unsupported("a key of grouping sets names an output that repeats an earlier one"))
+        }
+        false => Ok(()),
+    }
 }
 
 /// If a key is a position: the expression of that output column, and the name that it was given.

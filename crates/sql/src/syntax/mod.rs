@@ -9,6 +9,7 @@ mod grouping_sets;
 mod intervals;
 mod joins;
 mod keys;
+mod labels;
 mod limits;
 mod precedence;
 mod print;
@@ -32,6 +33,7 @@ use datafusion::{
     },
 };
 pub(crate) use dialect::{call, number, spell_out};
+pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};
 pub use print::sql_of;
 use tallyfold_model::Error;

@@ -6,13 +6,16 @@ use std::{collections::BTreeMap, ops::ControlFlow};
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        Expr, Function, Ident, NamedWindowDefinition, NamedWindowExpr, OrderBy, Select, WindowSpec,
-        WindowType, visit_expressions_mut,
+        Expr, Function, GroupByExpr, Ident, NamedWindowDefinition, NamedWindowExpr, OrderBy,
+        Select, Visit, WindowSpec, WindowType, visit_expressions, visit_expressions_mut,
     },
 };
 
-use super::{flow, name_of};
-use crate::error::bad_sql;
+use super::{flow, name_of, parts_of};
+use crate::{
+    error::{bad_sql, unsupported},
+    names::FUNCTIONS,
+};
 
 /// Copies into each call what it takes from a named window. Subqueries must have had their turn.
 pub(super) fn write_out(select: &mut Select, order: &mut Option<OrderBy>) -> Result<()> {
@@ -38,7 +41,32 @@ pub(super) fn write_out(select: &mut Select, order: &mut Option<OrderBy>) -> Res
     };
     let failure = visit_expressions_mut(select, &mut visit).break_value();
     let failure = failure.or_else(|| visit_expressions_mut(order, &mut visit).break_value());
-    failure.map_or(Ok(()), Err)
+    failure.map_or(Ok(()), Err)?;
+    // Even in a window that is never used, an aggregate makes one group of the rows.
+    let is_ungrouped =
+        matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    if is_ungrouped
+        && named.values().any(has_aggregate)
+        && !has_aggregate(select)
+        && !has_aggregate(order)
+    {
+        return Err(unsupported(
+            "a window that is not used cannot have the query's only aggregate",
+        ));
+    }
+    Ok(())
+}
+
+fn has_aggregate(tree: &impl Visit) -> bool {
+    let search = visit_expressions(tree, |expr| match expr {
+        Expr::Function(call @ Function { over: None, .. })
+            if FUNCTIONS.aggregates.contains_key(&parts_of(&call.name).join(".")) =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
 }
 
 fn find<'a>(name: &Ident, named: &'a BTreeMap<String, WindowSpec>) -> Result<&'a WindowSpec> {

@@ -31,6 +31,7 @@ use crate::{
     error::{bad_sql, carry, unsupported},
     parameters, scalar,
     size::{constant_bytes, total_bytes},
+    syntax::LABEL,
     template::condition_name,
     types::{
         MOST_DIGITS, TIMESTAMP, canonical, common, decimal, digits, holds, type_name, wall_clock,
@@ -273,6 +274,7 @@ impl<'a> Typer<'a> {
             Expr::Placeholder(parameter) => parameters::example(&parameter.id)
                 .ok_or_else(|| bad_sql(format!("the parameter \"{}\" has no value", parameter.id))),
             Expr::Alias(alias) => Ok(*alias.expr),
+            Expr::ScalarFunction(mut call) if call.name() == LABEL => Ok(call.args.swap_remove(0)),
             Expr::Cast(cast) => self.convert(*cast.expr, cast.field.data_type()),
             Expr::Negative(value) => self.call(scalar::call("*", vec![*value, lit(-1)])),
             Expr::Not(value) => Ok(!self.condition(*value)?),
@@ -372,7 +374,7 @@ impl<'a> Typer<'a> {
     pub(super) fn call(&self, call: Expr) -> Result<Expr> {
         let Expr::ScalarFunction(ScalarFunction { func, mut args }) = call else { return Ok(call) };
         let name = func.name();
-        if ["+", "-", "*", "/", "%"].contains(&name) {
+        if ["+", "-", "*", "/", "%", "nullif"].contains(&name) {
             self.read_decimals(&mut args);
         }
         let given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
@@ -391,7 +393,10 @@ impl<'a> Typer<'a> {
             ("coalesce", [only]) => return Ok(only.clone()),
             ("nullif", [value, other]) => {
                 let branch = (other.clone().into(), lit(ScalarValue::Null).into());
-                let promoted = compared_as(&given[0], &given[1]);
+                let promoted = match is_quoted(value) {
+                    true => self.shared_type(&args)?,
+                    false => compared_as(&given[0], &given[1]),
+                };
                 let value = Some(Box::new(self.convert(value.clone(), &promoted)?));
                 return self.case(Case::new(value.clone(), vec![branch], value));
             }

@@ -21,7 +21,7 @@ use datafusion::{
     },
 };
 
-use crate::{error::unsupported, scalar, subquery::lateral, types};
+use crate::{error::unsupported, scalar, subquery::lateral, syntax::LABEL, types};
 
 /// The kind of number that a value is, or that an array holds. An operator gives the greatest kind among its operands.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -207,7 +207,7 @@ impl<'a> Inputs<'a> {
             | ("first_value" | "last_value" | "nth_value", _) => self.greatest(arguments),
             ("percentile_disc" | "mode" | "approx_quantile" | "approx_median", _)
             | ("arg_min" | "arg_max" | "min_by" | "max_by", _)
-            | ("array_agg" | "array_element" | "array_slice", _) => first(),
+            | ("array_agg" | "array_element" | "array_slice" | LABEL, _) => first(),
             _ => return None,
         })
     }
