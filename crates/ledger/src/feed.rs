@@ -168,6 +168,7 @@ pub(crate) fn held(
 
 pub(crate) fn serve(node: &Arc<Node>) {
     node.serve(|node, worker, follow: Follow| async move {
+        node.note_witness(worker, follow.landmark);
         let deadline = Instant::now() + if follow.hold { HOLD } else { Duration::ZERO };
         // A worker must never be told an older layout than it has acted on, even in its last life.
         let seen = match follow.seen {

@@ -64,6 +64,7 @@ impl Ledger {
         retention::start(&node);
         sealing::start(&node);
         node.serve(|node, _, Join { member, seen, has_moved }| async move {
+            node.note_witness(member.id, seen);
             if has_moved {
                 node.hear_moved_witness(member.id, seen);
             }

@@ -9,6 +9,7 @@ voters counted among those replicas, though their own disks were the ones in dou
 **Fix.** Voters that nobody vouches for wait without limit, until most replicas of each partition have answered, and most members that do not vote.
 From the second condition only the loss of one node, or of one site among three, is excused. The log, the status and every refusal name the nodes that are
 awaited, and `accept-loss` ends the wait. A node answers with the newer of its two witnesses, and one that has a new address is heard when it asks to join.
+So is one that joined after the old disks were copied, if it calls while the voters gather.
 
 What is excused [stays open](only-witnesses-share-an-absent-site.md).
 

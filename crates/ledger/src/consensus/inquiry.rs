@@ -84,6 +84,8 @@ pub(crate) struct Hearsay(Mutex<Told>);
 #[derive(Default)]
 struct Told {
     moved: BTreeMap<NodeId, Landmark>,
+    /// What nodes have shown with their own calls, while this replica had yet to catch up.
+    callers: BTreeMap<NodeId, Landmark>,
     missing: Option<Testimony>,
     awaited: Option<(Instant, Vec<NodeId>)>,
 }
@@ -187,6 +189,14 @@ impl Node {
                     .await?;
                 Err(unavailable(format!("it has forgotten what {witness} saw")))
             }
+        }
+    }
+
+    /// Keeps for the inquiry what a caller has seen, since old disks may not know that it is a member.
+    pub fn note_witness(&self, witness: NodeId, seen: Landmark) {
+        if !self.life().is_ok_and(|life| life.remembers()) {
+            let callers = &mut self.hearsay.0.lock().callers;
+            callers.entry(witness).and_modify(|it| *it = seen.max(*it)).or_insert(seen);
         }
     }
 
@@ -309,7 +319,7 @@ impl Inquiry {
 
         // Only what was seen before the poll must be in the floor. The ledger may be in service.
         let missing = self.lacking_in(&eras);
-        self.ask(node, life, &layout, &eras).await;
+        self.ask(node, life, &layout).await;
         let lacks = self.lacking_in(&eras).is_some();
         if lacks != missing.is_some() {
             return None;
@@ -349,8 +359,8 @@ impl Inquiry {
         seen.filter(|&(_, seen)| eras.find(seen) == Finding::Lacking).max_by_key(|&(_, seen)| seen)
     }
 
-    /// Asks once more all members but those whose answers the ledger holds.
-    async fn ask(&mut self, node: &Node, life: &Life, layout: &Layout, eras: &Eras) {
+    /// Asks the members that have yet to answer, and takes the word of those that cannot be asked.
+    async fn ask(&mut self, node: &Node, life: &Life, layout: &Layout) {
         let ask = |&Member { id, roles, .. }| async move {
             let answer = match roles.keeps_ledger() {
                 true => node.cluster.call(id, AskReplica, 2 * life.lease).await,
@@ -358,13 +368,14 @@ impl Inquiry {
             };
             Some((id, answer.ok()?))
         };
-        let is_open = |member: &&Member| {
-            self.seen.get(&member.id).is_none_or(|&seen| eras.find(seen) == Finding::Lacking)
-        };
-        let asked = Vec::from_iter(layout.members.values().filter(is_open).map(ask));
-        let answers = join_all(asked).await;
-        self.seen.extend(&node.hearsay.0.lock().moved);
+        let open = layout.members.values().filter(|member| !self.seen.contains_key(&member.id));
+        let answers = join_all(Vec::from_iter(open.map(ask))).await;
         self.seen.extend(answers.into_iter().flatten());
+        let told = node.hearsay.0.lock();
+        let strangers = told.callers.iter().filter(|(id, _)| !layout.members.contains_key(id));
+        for (&witness, &seen) in strangers.chain(&told.moved) {
+            self.seen.entry(witness).or_insert(seen);
+        }
     }
 }
 

@@ -550,3 +550,54 @@ async fn no_snapshot_lacks_a_batch_whose_only_witness_is_away() {
         cluster.check([0]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_old_disks_do_not_know_of_is_heard_while_they_wait() {
+    let mut cluster = Cluster::new(17, 3, 3, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    sleep(ms(1000)).await;
+    let old = [0, 1, 2].map(|i| cluster.nodes[&i].machine.image());
+    cluster.add(3, member(3, 3), |_| {}).await;
+    cluster.save(0, 5..20).await;
+    let cursor = follow(&cluster, 3).await;
+
+    (0..3).for_each(|i| cluster.kill(i));
+    let [first, second, third] = old;
+    cluster.restart_from(0, first).await;
+    cluster.restart_from(1, second).await;
+    never(cluster.nodes[&3].follower.next(&cursor)).await;
+    cluster.restart_from(2, third).await;
+    has_stopped(cluster.ledger(0)).await;
+}
+
+#[test]
+fn one_voter_with_the_true_log_is_enough_for_the_ledger_to_go_on() {
+    for_seeds(async |seed| {
+        let mut cluster = fork(seed, false).await;
+        has_stopped(cluster.ledger(1)).await;
+        cluster.kill(4);
+        cluster.network.heal();
+        until(|| [0, 1, 2, 3, 5].into_iter().all(|i| cluster.ledger(i).is_caught_up())).await;
+        cluster.save(1, 20..25).await;
+        cluster.check([0, 1, 2, 3, 5]).await;
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn witnesses_that_have_moved_during_a_power_loss_are_heard_at_their_new_addresses() {
+    let mut cluster = Cluster::new(18, 5, 3, |_| {}).await;
+    cluster.enrol_workers().await;
+    cluster.save(0, 0..5).await;
+    (0..5).for_each(|i| cluster.kill(i));
+    for i in 3..5 {
+        let config = &mut cluster.nodes.get_mut(&i).unwrap().config;
+        (config.me.peer, config.has_moved) = (format!("moved{i}:1"), true);
+    }
+    for i in 0..5 {
+        cluster.restart(i).await;
+    }
+    let cursor = Cursor::new();
+    let [one, other] = [3, 4].map(|i| cluster.nodes[&i].follower.next(&cursor));
+    soon(futures::future::try_join(one, other)).await.unwrap();
+    cluster.check(0..3).await;
+}
