@@ -9,6 +9,19 @@ use tallyfold_model::{
 
 use super::{State, transaction::conflict};
 
+/// Each worker and each sandbox is sent the whole catalog, in one message.
+const MOST_DECLARED_BYTES: usize = 64 << 20;
+
+/// About how long the declarations of all tables and views are, with those that `UNDROP` would bring back.
+fn declared_bytes(catalog: &Catalog) -> usize {
+    let tables = || catalog.tables.values();
+    let dropped_views = tables().filter_map(|table| table.dropped_views()).flatten();
+    let views = catalog.views.values().chain(dropped_views).map(|view| view.select.len());
+    let plain_views = catalog.plain_views.values().map(|view| view.select.len());
+    let columns = tables().flat_map(|table| &table.spec.columns).map(|it| it.name.len() + 4);
+    views.chain(plain_views).chain(columns).sum()
+}
+
 pub(super) fn dropped(table: TableId) -> Error {
     Error::new(Code::UnknownTable, format!("table {table} has been dropped"))
 }
@@ -117,6 +130,22 @@ impl State {
         let catalog = self.catalog_mut(at);
         catalog.last_ddl = at;
         catalog.names = names.unwrap_or_default().into();
+    }
+
+    /// Fails if the catalog is too large, unless it was no smaller before.
+    pub(super) fn require_room(&self, before: &Arc<Catalog>) -> Result<()> {
+        if !self.is_upgraded || Arc::ptr_eq(before, &self.catalog) {
+            return Ok(());
+        }
+        let bytes = declared_bytes(&self.catalog);
+        if bytes <= MOST_DECLARED_BYTES || bytes <= declared_bytes(before) {
+            return Ok(());
+        }
+        let message = format!(
+            "the declarations of all tables and views may take {} MiB; drop some, with PURGE if they are tables",
+            MOST_DECLARED_BYTES >> 20
+        );
+        Err(Error::new(Code::TooLarge, message))
     }
 
     pub(super) fn require_same_names(

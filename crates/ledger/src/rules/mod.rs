@@ -403,7 +403,11 @@ impl State {
                 self.transact(at, &steps, staged, now_micros, records)?;
             }
             Change::ReserveTable { spec, now_micros } => {
-                return Ok(Done::Reserved(self.reserve_table(at, spec, now_micros)));
+                let mut draft = self.clone();
+                let id = draft.reserve_table(at, spec, now_micros);
+                draft.require_room(&self.catalog)?;
+                *self = draft;
+                return Ok(Done::Reserved(id));
             }
             Change::CorrectTime { correction_micros } => self.correct_time(at, correction_micros),
             Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,

@@ -484,3 +484,29 @@ fn a_name_that_may_have_passed_before_an_upgrade_is_not_taken_for_a_fresh_one() 
     assert_eq!(passed_after(&[drop_table(TableId(0)), rename(3, "t")]), ["t"]);
     assert_eq!(passed_after(&[view("v")]), ["v"]);
 }
+
+#[test]
+fn the_catalog_grows_only_as_far_as_it_can_be_sent() {
+    let mut story = Story::new();
+    let mut create = |name: &str, mebibytes: usize| {
+        let (name, select) = (name.into(), "x".repeat(mebibytes << 20));
+        let step = Step::CreatePlainView { name, select, or_replace: true };
+        story.change(transact(&[step])).err().map(|error| error.code)
+    };
+    assert_eq!(create("a", 40), None);
+    assert_eq!(create("b", 40), Some(Code::TooLarge));
+    assert_eq!(create("a", 1), None);
+    assert_eq!(create("b", 40), None);
+}
+
+#[test]
+fn a_transaction_that_never_commits_leaves_its_table_for_a_day() {
+    let mut story = Story::new();
+    let reserved = story.change(Change::ReserveTable { spec: spec("u"), now_micros: 0 });
+    let Ok(Done::Reserved(id)) = reserved else { panic!("{reserved:?}") };
+    for (now, is_kept) in [(TimeSpan::MICROS_PER_DAY - 1, true), (TimeSpan::MICROS_PER_DAY, false)] {
+        story.apply(Command::Purge(id, now)).unwrap();
+        assert_eq!(story.state.table(id).is_some(), is_kept);
+        assert!(!story.state.catalog.has_name("u"));
+    }
+}

@@ -323,6 +323,7 @@ impl State {
         steps.iter().try_for_each(|step| self.check_removal(at, step))?;
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
+        draft.require_room(&self.catalog)?;
         draft.note_ddl(at, &self.catalog);
         for (shard, record) in draft.count_staged(at, staged.commits)? {
             records.add(shard, record);

@@ -55,6 +55,33 @@ async fn voters_that_all_lose_power_do_not_wait_for_one_that_they_have_replaced(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_former_voter_with_an_empty_disk_does_not_help_an_old_disk_to_forget() {
+    let impatient = |config: &mut Config| config.replace_voter_after = ms(3000);
+    let mut cluster = Cluster::new(2, 3, 3, impatient).await;
+    cluster.add(3, gateway(3), impatient).await;
+    cluster.settle().await;
+    let old = cluster.nodes[&1].machine.image();
+    cluster.kill(0);
+    until(|| cluster.ledger(1).voters() == ids([1, 2, 3])).await;
+    cluster.network.isolate(NodeId(2));
+    cluster.save(1, 0..5).await;
+
+    // Of those who have the batches, one is cut off and the other goes back to when n0 had a vote.
+    cluster.network.heal();
+    cluster.network.isolate(NodeId(3));
+    cluster.restart_from(1, old).await;
+    cluster.restart_from(0, DiskImage::default()).await;
+    for node in 0..3 {
+        let newest = timeout(ms(20_000), cluster.ledger(node).newest()).await;
+        if matches!(newest, Ok(Ok(_))) {
+            cluster.check([node]).await;
+        }
+    }
+    cluster.network.heal();
+    cluster.check(0..4).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_voter_restored_to_when_it_was_alone_finds_the_others_by_its_seeds() {
     let mut cluster = Cluster::new(3, 1, 1, |_| {}).await;
     cluster.save(0, 0..5).await;

@@ -359,6 +359,26 @@ async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn manifests_that_cannot_be_read_make_no_batch_lost_that_a_store_holds() {
+    let mut story = Story::new(None).await;
+    story.save(0..20, |_| 0).await;
+    sleep(ms(5000)).await;
+    for holder in &story.holders {
+        story.cluster.nodes[holder].machine.fail_reads(Some("manifests/"));
+    }
+    let ledger = story.cluster.ledger(0);
+    assert!(ledger.find(story.shard.table, &story.saved[0].batch).await.is_err());
+    let holds_all_but_one = async |_, _, _| {
+        let attempts = story.saved[1..].iter().map(|entry| entry.attempt).collect();
+        let entries = story.saved.iter().map(|entry| (entry.clone(), true)).collect();
+        Ok(Inventory { attempts, entries, ..Inventory::default() })
+    };
+    let table = ledger.catalog().tables[&story.shard.table].clone();
+    let lost = ledger.find_lost(&table, story.shard.partition, holds_all_but_one).await.unwrap();
+    assert_eq!(lost.loss.amount(table.floor).batches, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn very_many_scattered_batches_are_given_up_in_parts() {
     let cluster = Cluster::new(1, 1, 1, |config| config.epoch_batches = 1 << 20).await;
     let ledger = cluster.ledger(0);
