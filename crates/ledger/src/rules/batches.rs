@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Extent, PartitionId, Result, Shard, Snapshot, Table, TableId,
+    Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, Table, TableId,
     TimeSpan, Tombstone,
 };
 
@@ -215,7 +215,9 @@ impl State {
         if let Some(times) = extent.times {
             Arc::make_mut(&mut status.histogram).add(times, rows);
         }
-        status.enrol(table.last_floor_of(&entry), &entry);
+        // The floor may have stopped between two steps, in front of a cohort that was split off.
+        let least = if self.is_upgraded { table.floor } else { Floor::NONE };
+        status.enrol(table.last_floor_of(&entry).max(least), &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
         Record { entry: if self.is_upgraded { entry.concealed() } else { entry }, batches, rows }

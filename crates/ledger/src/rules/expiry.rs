@@ -175,8 +175,13 @@ impl State {
     /// Does nothing unless all that has happened to the cohorts since they were counted is that
     /// batches have joined them. Losses go by cohorts too, so a new one counts as a change.
     pub(super) fn split(&mut self, at: Snapshot, Split { table, basis, shards }: Split) {
-        let is_unchanged = |(shard, ..): &(Shard, _, _)| {
-            self.status(*shard).is_some_and(|status| status.ages.last_expiry <= basis)
+        let is_unchanged = |(shard, wide, _): &(Shard, Cohorts, _)| {
+            let Some(ShardStatus { ages, .. }) = self.status(*shard) else { return false };
+            let is_there = |(floor, then): (_, &Tally)| {
+                let now = ages.cohorts.get(floor).copied().unwrap_or_default();
+                then.batches <= now.batches && then.rows <= now.rows
+            };
+            ages.last_expiry <= basis && wide.iter().all(is_there)
         };
         if basis < self.last_split.max(self.last_loss(table)) || !shards.iter().all(is_unchanged) {
             return;

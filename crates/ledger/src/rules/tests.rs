@@ -510,3 +510,23 @@ fn a_transaction_that_never_commits_leaves_its_table_for_a_day() {
         assert!(!story.state.catalog.has_name("u"));
     }
 }
+
+/// A split can leave a cohort between two steps of a later retention, and the floor stops in front of it.
+#[test]
+fn no_cohort_begins_below_the_floor_and_no_split_takes_what_is_not_there() {
+    let mut story = Story::new();
+    let floor = Floor(7_000_000);
+    let table = story.state.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
+    Arc::make_mut(table).floor = floor;
+    let times = Some(TimeSpan { first: 0, last: 9_000_000 });
+    let commit = Commit { extent: Extent { times, ..Extent::default() }, ..commit(1, 1, 1) };
+    let shard = commit.shard;
+    story.apply(Command::Commit(commit)).unwrap();
+    let status = story.state.status(shard).unwrap().clone();
+    assert_eq!(status.cohort_around(Floor(9_000_000)), floor);
+
+    let forgotten = Cohorts::from([(floor, Tally::of_batch(story.at, 2, 9_000_000))]);
+    let shards = vec![(shard, forgotten, Cohorts::new())];
+    story.apply(Command::Split(Split { table: shard.table, basis: story.at, shards })).unwrap();
+    assert_eq!(story.state.status(shard), Some(&status));
+}
