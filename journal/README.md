@@ -68,6 +68,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [store.md](store.md): The store, and the bytes in it
 - [streamed-rows.md](streamed-rows.md): Streamed rows, first rows and windows
 - [summaries-on-disk.md](summaries-on-disk.md): Summaries on disk
+- [suspicions-ledger.md](suspicions-ledger.md): Suspicions about the ledger
 - [suspicions-tools.md](suspicions-tools.md): Suspicions about the tools, saving and drivers
 - [testing-sql.md](testing-sql.md): Testing SQL from end to end
 - [tiles.md](tiles.md): Series tiles

@@ -20,7 +20,7 @@ A reading of commit `516628f` left these doubts without a case. This is what cam
 | `INSERT … SELECT` plans twice, and may meet two catalogs. | True, and [mended](bugs/txn/insert-meets-two-catalogs.md). |
 | A lone write is run again after its count has been sent. | Mended. Only a try with the same count may commit. That is by reading. |
 | Too many deletions are reported as an unknown outcome. | [Mended](bugs/ledger/too-many-deletions-in-doubt.md). |
-| A transaction that creates a table and rolls back leaves a hidden one for a day. | Not tried. It costs room in the catalog, and no row or answer. |
+| A transaction that creates a table and rolls back leaves a hidden one for a day. | [True, and left](suspicions-ledger.md). It costs room in the catalog, and no row or answer. |
 | `SERIALIZABLE` forgets a query that failed. | [Mended](bugs/txn/serializable-forgets-failed-read.md). |
 | A cursor outlives `ROLLBACK TO`. | [Mended](bugs/txn/cursor-outlives-rollback.md). |
 | `BEGIN; INSERT …; COMMIT; selec 1` in one message commits. | True, and left. Each statement is parsed when its turn comes, and the client is told of the `COMMIT` before the error. |

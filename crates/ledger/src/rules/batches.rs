@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, Table, TableId,
-    TimeSpan, Tombstone,
+    Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, Table,
+    TableId, TimeSpan, Tombstone,
 };
 
 use super::{

@@ -504,7 +504,8 @@ fn a_transaction_that_never_commits_leaves_its_table_for_a_day() {
     let mut story = Story::new();
     let reserved = story.change(Change::ReserveTable { spec: spec("u"), now_micros: 0 });
     let Ok(Done::Reserved(id)) = reserved else { panic!("{reserved:?}") };
-    for (now, is_kept) in [(TimeSpan::MICROS_PER_DAY - 1, true), (TimeSpan::MICROS_PER_DAY, false)] {
+    for (now, is_kept) in [(TimeSpan::MICROS_PER_DAY - 1, true), (TimeSpan::MICROS_PER_DAY, false)]
+    {
         story.apply(Command::Purge(id, now)).unwrap();
         assert_eq!(story.state.table(id).is_some(), is_kept);
         assert!(!story.state.catalog.has_name("u"));
