@@ -162,8 +162,12 @@ impl Compaction {
                 Some(&rows) => {
                     trimmed.insert(position, batch.clone());
                     batch.rows = rows;
-                    batch.keys = batch.keys.concealed().into();
                 }
+            }
+            // A batch of format 3 spells out its keys, of which some may have no rows left.
+            let was_trimmed = segments.iter().any(|it| it.trimmed.lock().contains(&position));
+            if was_trimmed || trimmed.contains_key(&position) {
+                batch.keys = batch.keys.concealed().into();
             }
         }
 

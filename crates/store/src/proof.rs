@@ -183,9 +183,12 @@ impl Source {
         };
         let mut wrong = Vec::new();
         for (&(_, batch), (_, copy)) in members.iter().zip(copies) {
-            let verdict = self.folder.judge(batch, &copy)?;
-            if verdict == Verdict::Wrong || is_altered && verdict != Verdict::Right {
-                wrong.push(batch.clone());
+            match self.folder.judge(batch, &copy)? {
+                Verdict::Right => {}
+                Verdict::Trimmed(_) if !is_altered => {
+                    self.segment.trimmed.lock().insert(batch.id.position());
+                }
+                Verdict::Trimmed(_) | Verdict::Wrong => wrong.push(batch.clone()),
             }
         }
         Ok(wrong)

@@ -117,6 +117,7 @@ impl State {
             if names != NameHistory::default() {
                 self.catalog_mut(at).names = names.into();
             }
+            self.conceal_erased_keys(at);
         }
     }
 

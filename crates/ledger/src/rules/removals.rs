@@ -192,7 +192,7 @@ impl State {
                 self.remember_truncations(table, through);
                 let erases_keys = self.erases_keys(table);
                 if erases_keys {
-                    self.conceal_keys(at, table, through);
+                    self.conceal_keys(at, table, &self.keys_removed(table, through));
                 }
                 let has_later_tombstones = through < self.last_tombstone(table);
                 let removals = self.removals_mut(at, table);
@@ -219,9 +219,8 @@ impl State {
         }
     }
 
-    /// Conceals each value in a table's outlines that the removals through a snapshot may have taken
-    /// the last row of. The next batch that has it spells it out again.
-    fn conceal_keys(&mut self, at: Snapshot, id: TableId, through: Snapshot) {
+    /// The `cluster_by` values of which the unerased removals through a snapshot may take the last row.
+    fn keys_removed(&self, id: TableId, through: Snapshot) -> KeySet {
         let removals = &self.removals[&id];
         let deleted = removals.deletions_in(Span::through(through)).map(|it| it.extent().keys);
         let tombstones = self.shards.get(&id.tombstones()).into_iter().flat_map(|it| it.values());
@@ -230,16 +229,30 @@ impl State {
         for keys in deleted.chain(tombstones.map(|status| status.extent.keys.clone())) {
             secret.include(&keys);
         }
+        secret
+    }
 
+    /// The erasures of format 3 left those values alone, and nothing says any more which they were.
+    pub(super) fn conceal_erased_keys(&mut self, at: Snapshot) {
+        let erased = self.removals.iter().filter(|(_, it)| it.erased > Snapshot::EMPTY);
+        let tables = erased.map(|(&table, _)| table).filter(|&table| self.erases_keys(table));
+        for table in Vec::from_iter(tables) {
+            self.conceal_keys(at, table, &KeySet::Any);
+            self.removals_mut(at, table).log_erasing = Some(at);
+        }
+    }
+
+    /// Conceals some values in a table's outlines. The next batch that has one spells it out again.
+    fn conceal_keys(&mut self, at: Snapshot, id: TableId, secret: &KeySet) {
         let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
         for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
             let extent = Arc::make_mut(&mut status.extent);
-            extent.keys = extent.keys.concealing(&secret);
+            extent.keys = extent.keys.concealing(secret);
         }
         let mut table = Table::clone(&self.catalog.tables[&id]);
         for loss in &mut table.losses {
             let extent = &mut Arc::make_mut(loss).extent;
-            extent.keys = extent.keys.concealing(&secret);
+            extent.keys = extent.keys.concealing(secret);
         }
         if table.losses != self.catalog.tables[&id].losses {
             self.catalog_mut(at).tables.insert(id, Arc::new(table));

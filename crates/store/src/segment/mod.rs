@@ -56,6 +56,8 @@ pub struct Segment {
     pub is_audited: AtomicBool,
     /// The units that have been [proven](crate::proof) in this life.
     pub proven_units: Mutex<BTreeSet<usize>>,
+    /// The batches that their proof has shown to be trimmed, which format 3 did not list.
+    pub trimmed: Mutex<BTreeSet<Position>>,
     /// The batches that were found to be wrong, although their checksums hold.
     pub refuted: Mutex<Vec<Batch>>,
     /// The seqs and saved rows that an audit has learnt of its batches of format 3.
@@ -73,6 +75,7 @@ impl Segment {
             kept_open: Default::default(),
             is_audited: Default::default(),
             proven_units: Default::default(),
+            trimmed: Default::default(),
             refuted: Default::default(),
             bad_pages: Default::default(),
             learnt_seqs: Default::default(),

@@ -159,3 +159,17 @@ async fn an_erasure_takes_a_cluster_by_value_out_of_all_that_format_3_has_writte
     assert_eq!(cluster.rows(rest).await, before);
     assert_eq!(cluster.client(0).all_batches("t1").await.unwrap().len(), listed);
 }
+
+/// The folder has six batches, each of which has lost the row of one name to an erasure that is done.
+#[tokio::test]
+async fn a_cluster_by_value_whose_rows_format_3_has_erased_goes_after_the_upgrade() {
+    let (cluster, data) = stopped_on("erased");
+    let places = || files_with("Zq7-private-Xk2", &data);
+    assert!(!places().is_empty());
+    cluster.local.up().unwrap();
+    // That is when the audit begins.
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    eventually("it is in no file", || places().is_empty());
+    assert_eq!(cluster.rows("SELECT count(*) FROM t WHERE name = 'public'").await, json!([[6]]));
+    assert_eq!(cluster.client(0).all_batches("t").await.unwrap().len(), 6);
+}
