@@ -232,7 +232,9 @@ impl Follower {
                 return Err(refusal.clone());
             }
             if let Some(source) = self.source().filter(|_| cluster.id.initialized()) {
-                match self.poll(source, cursor, hold).await {
+                // If all have failed in turn, they may only be far away.
+                let reply_timeout = REPLY_TIMEOUT + 4 * (pause - FIRST_PAUSE);
+                match self.poll(source, cursor, hold, reply_timeout).await {
                     Ok(Some(update)) => {
                         // A replica that had nothing to tell was right to be silent.
                         if update.partitions.iter().all(|progress| progress.entries.is_empty()) {
@@ -292,7 +294,13 @@ impl Follower {
     }
 
     /// Gives nothing if a snapshot that is expected does not come.
-    async fn poll(&self, source: NodeId, cursor: &Cursor, hold: bool) -> Result<Option<Update>> {
+    async fn poll(
+        &self,
+        source: NodeId,
+        cursor: &Cursor,
+        hold: bool,
+        reply_timeout: Duration,
+    ) -> Result<Option<Update>> {
         let cluster = &self.0.cluster;
         let seen = self.0.known.lock().seen;
         if !self.layout().members.contains_key(&cluster.me.id) {
@@ -305,7 +313,7 @@ impl Follower {
         let follow = Follow { seen, landmark, cursor: cursor.clone(), listed, hold, may_linger };
         let mut was_hurried = false;
         // The first poll waits for a read of the newest snapshot.
-        let limit = REPLY_TIMEOUT + if hold || seen.is_none() { HOLD } else { Duration::ZERO };
+        let limit = reply_timeout + if hold || seen.is_none() { HOLD } else { Duration::ZERO };
         let overdue = async {
             let _ = self.0.expected.subscribe().wait_for(|&expected| Some(expected) > seen).await;
             if may_linger {

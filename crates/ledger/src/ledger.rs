@@ -191,6 +191,11 @@ impl Ledger {
         }
     }
 
+    /// A timeout that was meant for near nodes, with some round trips added if the voters are far apart.
+    pub fn stretched(&self, timeout: Duration) -> Duration {
+        self.0.stretched(timeout)
+    }
+
     /// How far this replica has come.
     pub fn applied(&self) -> Snapshot {
         *self.0.applied.borrow()
@@ -638,7 +643,8 @@ impl Ledger {
     pub async fn introduce_to(&self, worker: NodeId) -> Result<()> {
         let layout = self.layout();
         let replicas = layout.members.values().filter(|member| member.roles.keeps_ledger());
-        self.0.cluster.call(worker, Introduce(replicas.cloned().collect()), INTRODUCE_TIMEOUT).await
+        let introduce = Introduce(replicas.cloned().collect());
+        self.0.cluster.call(worker, introduce, self.stretched(INTRODUCE_TIMEOUT)).await
     }
 
     /// This replica must be up to date.

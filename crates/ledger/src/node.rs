@@ -117,6 +117,11 @@ impl Node {
         }
     }
 
+    /// See [`crate::Ledger::stretched`].
+    pub fn stretched(&self, timeout: Duration) -> Duration {
+        timeout + self.lease.lock().saturating_sub(lease::least(&self.config))
+    }
+
     pub fn life(&self) -> Result<Arc<Life>> {
         self.current.lock().as_ref().map(|(life, _)| life.clone()).map_err(Error::clone)
     }

@@ -129,7 +129,7 @@ fn voters(node: &Node) -> Result<Vec<NodeId>> {
 async fn poll(node: &Node) -> Result<(Anchor, Time)> {
     let voters = voters(node)?;
     let ask = |&voter| async move {
-        Some((voter, node.cluster.call(voter, AskClock, CLOCK_TIMEOUT).await.ok()?))
+        Some((voter, node.cluster.call(voter, AskClock, node.stretched(CLOCK_TIMEOUT)).await.ok()?))
     };
     let asked: FuturesUnordered<_> = voters.iter().map(ask).collect();
     let mut replies = asked.filter_map(std::future::ready);
@@ -139,7 +139,7 @@ async fn poll(node: &Node) -> Result<(Anchor, Time)> {
             answers.push(answer);
         }
     };
-    let _ = timeout(STRAGGLERS_TIMEOUT, stragglers).await;
+    let _ = timeout(node.stretched(STRAGGLERS_TIMEOUT), stragglers).await;
     let clock = node.state(|state| state.clock.clone());
     agree(clock.as_deref(), &answers, voters.len())
         .ok_or_else(|| Error::unavailable("too few voters tell the time"))

@@ -141,8 +141,9 @@ impl Writer {
     /// Ends the leases under which no attempt is under way.
     async fn recall_leases(&self) {
         let leases = self.serials.lock().leases.clone();
+        let limit = self.ledger.stretched(RECALL_TIMEOUT);
         let recall = async |(first, worker)| {
-            if self.net.call(worker, &RecallLease(first), RECALL_TIMEOUT).await == Ok(true) {
+            if self.net.call(worker, &RecallLease(first), limit).await == Ok(true) {
                 self.end_lease(first);
             }
         };

@@ -110,7 +110,7 @@ pub async fn keep_erasing(net: Net, ledger: Ledger, hold: ErasureHold, within: D
         let tables = Vec::from_iter(ledger.catalog().tables.keys().copied());
         let steps = tables.into_iter().map(|table| tend(&net, &ledger, &hold, table, wait_micros));
         // Whatever fails or is late is found still to do at the next look.
-        drop(timeout(STEP_TIMEOUT, join_all(steps)).await);
+        drop(timeout(ledger.stretched(STEP_TIMEOUT), join_all(steps)).await);
     }
 }
 
@@ -138,14 +138,17 @@ async fn tend(
     }
     if state.erased < state.erasing {
         let layout = ledger.layout();
-        let through =
-            survey_workers(net, &layout, table).await.into_values().min().unwrap_or_default();
+        let through = survey_workers(net, ledger, &layout, table)
+            .await
+            .into_values()
+            .min()
+            .unwrap_or_default();
         if state.erased < through {
             removals.erase(ErasureStep::Finish { through, layout: layout.version }).await?;
         }
     }
     if state.lingering_after.is_some() {
-        let through = survey_ledgers(net, &ledger.layout(), table).await.into_values().min();
+        let through = survey_ledgers(net, ledger, table).await.into_values().min();
         if let Some(through) = through.filter(|_| state.log_erasing <= through) {
             removals.erase(ErasureStep::Confirm(through)).await?;
         }
@@ -165,11 +168,11 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
     let last_removal = removals.last();
     let mut behind = BTreeMap::new();
     if state.erased < state.erasing {
-        behind = survey_workers(net, &ledger.layout(), table.id).await;
+        behind = survey_workers(net, ledger, &ledger.layout(), table.id).await;
         behind.retain(|_, erased| *erased < state.erasing);
     }
     if state.lingering_after.is_some() {
-        let ledgers = survey_ledgers(net, &ledger.layout(), table.id).await.into_iter();
+        let ledgers = survey_ledgers(net, ledger, table.id).await.into_iter();
         behind.extend(ledgers.filter(|(_, erased)| Some(*erased) < state.log_erasing));
     }
     Some(ErasureStatus {
@@ -184,31 +187,38 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
 
 /// What each worker and gateway says. One that holds no partition any more is asked too, since it may
 /// have been away and still have its files.
-async fn survey_workers(net: &Net, layout: &Layout, table: TableId) -> BTreeMap<NodeId, Snapshot> {
+async fn survey_workers(
+    net: &Net,
+    ledger: &Ledger,
+    layout: &Layout,
+    table: TableId,
+) -> BTreeMap<NodeId, Snapshot> {
     let (of_rows, of_keys) = (ProbeErasure(table), ProbeKeyErasure(table));
-    let workers = survey(net, layout, |roles| roles.worker, &of_rows);
+    let workers = survey(net, ledger, layout, |roles| roles.worker, &of_rows);
     let (mut erased, gateways) =
-        join(workers, survey(net, layout, |it| it.gateway, &of_keys)).await;
+        join(workers, survey(net, ledger, layout, |it| it.gateway, &of_keys)).await;
     for (node, through) in gateways {
         erased.entry(node).and_modify(|rows| *rows = through.min(*rows)).or_insert(through);
     }
     erased
 }
 
-async fn survey_ledgers(net: &Net, layout: &Layout, table: TableId) -> BTreeMap<NodeId, Snapshot> {
-    survey(net, layout, |roles| roles.keeps_ledger(), &ProbeLogErasure(table)).await
+async fn survey_ledgers(net: &Net, ledger: &Ledger, table: TableId) -> BTreeMap<NodeId, Snapshot> {
+    survey(net, ledger, &ledger.layout(), |roles| roles.keeps_ledger(), &ProbeLogErasure(table))
+        .await
 }
 
 /// A node that does not answer has erased nothing.
 async fn survey(
     net: &Net,
+    ledger: &Ledger,
     layout: &Layout,
     is_asked: fn(Roles) -> bool,
     probe: &(impl Request<Reply = Snapshot> + Sync),
 ) -> BTreeMap<NodeId, Snapshot> {
     let asked = layout.members.values().filter(|member| is_asked(member.roles));
     let asked = Vec::from_iter(asked.map(|member| member.id));
-    let replies =
-        join_all(Vec::from_iter(asked.iter().map(|&node| net.call(node, probe, PROBE_TIMEOUT))));
+    let limit = ledger.stretched(PROBE_TIMEOUT);
+    let replies = join_all(Vec::from_iter(asked.iter().map(|&node| net.call(node, probe, limit))));
     asked.into_iter().zip(replies.await.into_iter().map(Result::unwrap_or_default)).collect()
 }

@@ -7,6 +7,7 @@
 pub(crate) mod erasure;
 pub(crate) mod losses;
 mod plan;
+mod report;
 pub(crate) mod restart;
 mod status;
 pub(crate) mod survey;
@@ -77,7 +78,9 @@ impl Steward {
             }))
         });
         let (incomplete, to_mend) = watch::channel(BTreeSet::new());
-        host.spawn(steward.clone().keep_watch(config.replace_after, incomplete));
+        let (is_amiss, to_report) = watch::channel(false);
+        host.spawn(steward.clone().keep_watch(config.replace_after, incomplete, is_amiss));
+        host.spawn(steward.clone().keep_reporting(to_report));
         host.spawn(steward.clone().keep_mending(to_mend));
         host.spawn(erasure::keep_erasing(
             steward.net.clone(),
@@ -126,11 +129,16 @@ impl Steward {
     }
 
     async fn confirmed_leader(&self) -> Option<NodeId> {
-        timeout(LEDGER_TIMEOUT, self.ledger.newest()).await.ok()?.ok()?;
+        timeout(self.ledger.stretched(LEDGER_TIMEOUT), self.ledger.newest()).await.ok()?.ok()?;
         self.ledger.leader()
     }
 
-    async fn keep_watch(self, replace_after: Duration, incomplete: watch::Sender<BTreeSet<Shard>>) {
+    async fn keep_watch(
+        self,
+        replace_after: Duration,
+        incomplete: watch::Sender<BTreeSet<Shard>>,
+        is_amiss: watch::Sender<bool>,
+    ) {
         let idle_pause = (replace_after / SURVEYS_TO_DIE).clamp(BUSY_PAUSE, LONGEST_PAUSE);
         let me = Some(self.net.me());
         let mut streaks = Streaks { replace_after, idle_pause, of: BTreeMap::new() };
@@ -141,10 +149,19 @@ impl Steward {
             let is_busy = version != Some(layout.version) || is_on_the_move(&layout);
             if self.ledger.leader() != me {
                 streaks.of.clear();
+                is_amiss.send_replace(false);
             } else if is_busy || surveyed.elapsed() >= idle_pause {
                 let survey = Survey::take(&self.net, &self.ledger).await;
                 // To a leader that is cut off, everybody else looks dead.
-                if self.confirmed_leader().await == me {
+                let leader = self.confirmed_leader().await;
+                let status = ClusterStatus::of(
+                    &survey,
+                    &self.ledger.catalog(),
+                    leader,
+                    &self.ledger.voters(),
+                );
+                is_amiss.send_replace(!status.healthy);
+                if leader == me {
                     incomplete.send_replace(survey.incomplete_everywhere());
                     self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;
                 } else {
@@ -172,7 +189,7 @@ impl Steward {
         let adrift = Vec::from_iter(adrift.map(|(&worker, _)| self.ledger.introduce_to(worker)));
         let all = futures::future::join3(join_all(orphans), join_all(changes), join_all(adrift));
         // Whatever fails or is late is planned again after the next survey.
-        drop(timeout(LEDGER_TIMEOUT, all).await);
+        drop(timeout(self.ledger.stretched(LEDGER_TIMEOUT), all).await);
     }
 
     fn facts(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) -> Facts {

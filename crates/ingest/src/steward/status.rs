@@ -1,6 +1,6 @@
 //! The cluster as an operator sees it. What could not be found out counts as bad news.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tallyfold_model::{Catalog, Member, NodeId, Partition, PartitionId, Shard};
@@ -116,7 +116,16 @@ impl ClusterStatus {
             (copies > 0 && !takes_batches, "no partition has enough disks that take batches"),
         ];
         let problems = problems.into_iter().filter(|&(is_so, _)| is_so);
-        let problems = Vec::from_iter(problems.map(|(_, problem)| problem.to_owned()));
+        let mut problems = Vec::from_iter(problems.map(|(_, problem)| problem.to_owned()));
+        let stuck = survey.layout.partitions.keys().flat_map(|&id| survey.without_successor(id));
+        problems.extend(naming("no worker can take over from the retiring", stuck));
+        // A spare node that is down is no problem, but any may be the cause of one.
+        if !problems.is_empty() {
+            let members = survey.layout.members.keys().copied();
+            let silent = members.filter(|id| !survey.answers.contains_key(id));
+            problems.extend(naming("there is no answer from", silent));
+            problems.extend(naming("the disk is full or hangs at", failing.into_iter()));
+        }
         let ledger_leader = leader.map(|node| node.to_string());
         Self {
             ledger_leader,
@@ -127,6 +136,17 @@ impl ClusterStatus {
             clock_gap_s: None,
         }
     }
+}
+
+/// A problem with the first few of its nodes, if it has any.
+fn naming(problem: &str, nodes: impl Iterator<Item = NodeId>) -> Option<String> {
+    const MOST_NAMED: usize = 8;
+    let nodes = BTreeSet::from_iter(nodes);
+    let mut names = Vec::from_iter(nodes.iter().take(MOST_NAMED).map(NodeId::to_string));
+    names.extend(
+        (nodes.len() > MOST_NAMED).then(|| format!("and {} more", nodes.len() - MOST_NAMED)),
+    );
+    (!nodes.is_empty()).then(|| format!("{problem} {}", names.join(", ")))
 }
 
 impl NodeStatus {

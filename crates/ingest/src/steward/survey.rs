@@ -108,10 +108,11 @@ impl Survey {
                 duties.entry(node).or_default().push((id, through));
             }
         }
+        let limit = ledger.stretched(TIMEOUT);
         let calls = FuturesUnordered::new();
         for (&node, member) in &layout.members {
             let probe = Probe(duties.remove(&node).unwrap_or_default());
-            calls.push(ask(net, member, probe).map(move |answer| (node, answer)));
+            calls.push(ask(net, member, probe, limit).map(move |answer| (node, answer)));
         }
         let answers: Vec<_> = calls.collect().await;
         let answers: BTreeMap<_, _> =
@@ -165,6 +166,24 @@ impl Survey {
         sites.len() < replicas.len() && self.layout.members.values().any(could_take)
     }
 
+    /// The retiring replicas of a partition, if no worker that answers could take it over.
+    pub fn without_successor(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
+        let it = &self.layout.partitions[&partition];
+        let could_take = move |member: &Member| {
+            let has_room = |room| room >= self.size_kib(partition);
+            member.roles.worker
+                && !member.retiring
+                && !it.replicas.contains(&member.id)
+                && self.answers.get(&member.id).is_some_and(|it| !it.is_disk_failing)
+                && (it.leaving.contains(&member.id)
+                    || self.room_kib(member.id).is_none_or(has_room))
+        };
+        let members = &self.layout.members;
+        let retiring =
+            it.replicas.iter().filter(|id| members.get(id).is_some_and(|it| it.retiring));
+        retiring.copied().filter(move |_| !members.values().any(could_take))
+    }
+
     /// About how much room a partition takes on a replica that has all of it.
     pub fn size_kib(&self, partition: PartitionId) -> u64 {
         let replicas = self.layout.partitions[&partition].replicas.iter();
@@ -181,11 +200,11 @@ impl Survey {
     }
 }
 
-async fn ask(net: &Net, member: &Member, probe: Probe) -> Option<Answer> {
+async fn ask(net: &Net, member: &Member, probe: Probe, limit: Duration) -> Option<Answer> {
     let Member { id, roles, .. } = *member;
-    let worker = OptionFuture::from(roles.worker.then(|| net.call(id, &probe, TIMEOUT)));
+    let worker = OptionFuture::from(roles.worker.then(|| net.call(id, &probe, limit)));
     let keeper =
-        OptionFuture::from(roles.keeps_ledger().then(|| net.call(id, &ProbeLedger, TIMEOUT)));
+        OptionFuture::from(roles.keeps_ledger().then(|| net.call(id, &ProbeLedger, limit)));
     let (report, has_recovered) = futures::future::join(worker, keeper).await;
     let (report, has_recovered) = (report.transpose().ok()?, has_recovered.transpose().ok()?);
     let lacking = |at: usize| *report.as_ref()?.lacking.get(at)?;

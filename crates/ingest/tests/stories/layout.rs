@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::NodeId;
-use tallyfold_net::Purpose;
+use tallyfold_net::{Purpose, Weather};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::*;
@@ -209,4 +209,43 @@ async fn a_worker_whose_seeds_have_all_gone_is_told_where_the_ledger_is() {
     }
     cluster.heal().await;
     cluster.assert_holds(5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn round_trips_of_a_second_stop_no_upkeep() {
+    let mut cluster = Cluster::of(6).await;
+    cluster.save(0..4).await;
+    let one_way = Duration::from_millis(520);
+    cluster.wires.set_weather(Weather { delay: one_way..=one_way, ..Weather::default() });
+    seconds(30).await;
+    assert_eq!(cluster.status(0).await.problems, [""; 0]);
+    timeout(Duration::from_secs(20), cluster.ledger(0).steady_micros()).await.expect("the time");
+
+    cluster.kill(4);
+    seconds(2 * LONG_ENOUGH).await;
+    assert!(cluster.status(0).await.healthy);
+    cluster.assert_holds(4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retirement_that_cannot_finish_is_a_problem() {
+    let mut cluster = Cluster::of(4).await;
+    cluster.save(0..4).await;
+    seconds(20).await;
+    let replicas = cluster.replicas(0);
+    let spare = (3..7).find(|worker| !replicas.contains(worker)).unwrap();
+    let machine = cluster.kill(spare);
+    seconds(10).await;
+    cluster.ledger(0).retire(NodeId(replicas[0])).await.unwrap();
+    seconds(LONG_ENOUGH).await;
+    let problems = cluster.status(0).await.problems;
+    let stuck = format!("no worker can take over from the retiring n{}", replicas[0]);
+    assert!(
+        problems.ends_with(&[stuck, format!("there is no answer from n{spare}")]),
+        "{problems:?}"
+    );
+
+    cluster.start(spare, machine).await;
+    seconds(30).await;
+    assert!(cluster.status(0).await.healthy);
 }

@@ -334,7 +334,7 @@ impl RaftNetworkV2<Types> for Peer {
         synced.map_err(unavailable).map_err(unreachable)?;
         Ok(node
             .cluster
-            .call(self.to, Abdicate(request), CALL_TIMEOUT)
+            .call(self.to, Abdicate(request), node.stretched(CALL_TIMEOUT))
             .await
             .map_err(unreachable)?)
     }

@@ -102,7 +102,9 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Stranded(out_of_reach)| async move {
         let leader = node.leader.borrow().filter(|leader| out_of_reach.contains(leader));
         match leader.filter(|_| node.life().is_ok_and(|life| life.is_sound())) {
-            Some(leader) => node.cluster.call(leader, Volunteer, CALL_TIMEOUT).await,
+            Some(leader) => {
+                node.cluster.call(leader, Volunteer, node.stretched(CALL_TIMEOUT)).await
+            }
             None => Ok(()),
         }
     });
@@ -121,7 +123,7 @@ pub(super) async fn hand_over(node: &Node, life: &Life, to: NodeId) -> Result<()
     life.log.synced(life.log.last()).await;
     let (me, mut leaders) = (node.config.me.id, node.leader.subscribe());
     let succeeded = leaders.wait_for(|leader| leader.is_some_and(|leader| leader != me));
-    let _ = timeout(TAKE_OVER_TIMEOUT, succeeded).await;
+    let _ = timeout(node.stretched(TAKE_OVER_TIMEOUT), succeeded).await;
     life.raft.runtime_config().elect(true);
     Ok(())
 }
@@ -138,8 +140,9 @@ pub(crate) async fn stay_within_reach(node: Arc<Node>) {
         }
         let voters = life.raft.metrics().borrow_watched().membership_config.clone();
         drop(life);
+        let limit = node.stretched(CALL_TIMEOUT);
         let reach = |voter| async move {
-            (voter, cluster.net.call(voter, &Hello(None), CALL_TIMEOUT).await.is_ok())
+            (voter, cluster.net.call(voter, &Hello(None), limit).await.is_ok())
         };
         let answers =
             join_all(voters.voter_ids().filter(|&it| it != cluster.me.id).map(reach)).await;
@@ -147,7 +150,7 @@ pub(crate) async fn stay_within_reach(node: Arc<Node>) {
         let (near, far): (Vec<_>, Vec<_>) = (those(true).collect(), those(false).collect());
         if !near.is_empty() && !far.is_empty() {
             let voter = near[node.host.random() as usize % near.len()];
-            let _ = cluster.call(voter, Stranded(far), 2 * CALL_TIMEOUT).await;
+            let _ = cluster.call(voter, Stranded(far), 2 * limit).await;
         }
     }
 }

@@ -14,6 +14,8 @@ use tallyfold_model::{Code, Error, Member};
 
 use super::{Reply, Shared, TIMEOUT, within};
 
+const READY_WITHIN: Duration = Duration::from_secs(1);
+
 /// Who is answering.
 #[derive(Serialize, Deserialize)]
 pub struct Identity {
@@ -29,10 +31,11 @@ pub async fn health(State(app): Shared) -> Json<Identity> {
 /// Succeeds only if the node has its place in a cluster, so that it is worth sending requests to.
 pub async fn readiness(app: Shared) -> Reply<Json<Identity>> {
     let otherwise = "this node has not heard from a majority of the ledger";
-    within(Duration::from_secs(1), otherwise, app.node.ready()).await?;
+    let limit = app.node.ledger().map_or(READY_WITHIN, |ledger| ledger.stretched(READY_WITHIN));
+    within(limit, otherwise, app.node.ready()).await?;
     if let Ok(front) = app.node.front() {
         let otherwise = "this gateway is still learning which partition holds which values";
-        within(Duration::from_secs(1), otherwise, front.gateway.warm().map(Ok)).await?;
+        within(READY_WITHIN, otherwise, front.gateway.warm().map(Ok)).await?;
     }
     Ok(health(app).await)
 }

@@ -103,6 +103,17 @@ async fn metrics_show_a_replica_that_falls_behind() {
     assert!(metrics.total("tallyfold_store_disk_bytes") > 0.0);
 }
 
+#[test]
+fn a_cluster_that_is_stuck_says_why_in_its_log() {
+    let cluster = Cluster::start(3);
+    (1..3).for_each(|position| signal(cluster.node(position).pid, Signal::SIGKILL));
+    let tells_why = |event: &Value| {
+        let problems = event["problems"].as_str().unwrap_or_default();
+        problems.contains("the ledger has no leader") && problems.contains("no answer from n1, n2")
+    };
+    eventually("it is logged", || events(&cluster, "n0").iter().any(tells_why));
+}
+
 fn events(cluster: &Cluster, id: &str) -> Vec<Value> {
     let log = fs::read_to_string(cluster.local.dir().join(id).join("node.log")).unwrap();
     let whole = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
