@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Code, Error, NodeId, Result};
 use tallyfold_net::{Net, Request};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::steward::survey::ProbeLedger;
 
@@ -18,6 +18,8 @@ use crate::steward::survey::ProbeLedger;
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 /// A gateway waits for the ledger through an election, and so must its caller.
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a refusal waits for the other gateways that were asked.
+const OTHERS_WAIT: Duration = Duration::from_secs(3);
 /// How long a request waits for a worker that has just started to hear from the ledger.
 const LAYOUT_WAIT: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
@@ -40,32 +42,42 @@ impl Relay {
     ///
     /// Each gateway is asked once, when those before it have failed or been slow.
     pub async fn call<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
-        self.call_any(&mut self.known_gateways().await.into_iter(), request).await
+        self.call_any(request).await.0
     }
 
     /// The same for a request that changes something. One gateway may refuse it because another has
-    /// carried it out, so a refusal is final only if no other was asked.
+    /// carried it out, so a refusal is final only if all that were asked have refused.
     pub(crate) async fn change<R: Request + Sync>(&self, request: &R) -> Result<R::Reply> {
-        let mut unasked = self.known_gateways().await.into_iter();
-        let all = unasked.len();
-        let reply = self.call_any(&mut unasked, request).await;
-        if all - unasked.len() > 1 { reply.map_err(Error::after_lost_answer) } else { reply }
+        let (reply, mut others, mut is_any_lost) = self.call_any(request).await;
+        let Err(refusal) = reply else { return reply };
+        let deadline = Instant::now() + OTHERS_WAIT;
+        while let Ok(Some(other)) = timeout_at(deadline, others.next()).await {
+            match other {
+                Ok(reply) => return Ok(reply),
+                Err(error) => is_any_lost |= is_out_of_reach(&error),
+            }
+        }
+        Err(if is_any_lost || !others.is_empty() { refusal.after_lost_answer() } else { refusal })
     }
 
+    /// Also gives the calls that are still under way, and whether any has ended without an answer.
     async fn call_any<R: Request + Sync>(
         &self,
-        unasked: &mut impl Iterator<Item = NodeId>,
         request: &R,
-    ) -> Result<R::Reply> {
+    ) -> (Result<R::Reply>, FuturesUnordered<impl Future<Output = Result<R::Reply>>>, bool) {
+        let mut unasked = self.known_gateways().await.into_iter();
         let mut calls = FuturesUnordered::new();
         let mut patience = FIRST_PATIENCE;
-        let mut failure = Error::unavailable("this worker has not heard of any gateway");
+        let mut failure = None;
         loop {
             calls.extend(unasked.next().map(|to| self.net.call(to, request, CALL_TIMEOUT)));
             match timeout(patience, calls.next()).await {
-                Ok(Some(Err(error))) if is_out_of_reach(&error) => failure = error,
-                Ok(Some(reply)) => return reply,
-                Ok(None) => return Err(failure),
+                Ok(Some(Err(error))) if is_out_of_reach(&error) => failure = Some(error),
+                Ok(Some(reply)) => return (reply, calls, failure.is_some()),
+                Ok(None) => {
+                    let none = || Error::unavailable("this worker has not heard of any gateway");
+                    return (Err(failure.unwrap_or_else(none)), calls, true);
+                }
                 Err(_) => patience = CALL_TIMEOUT.min(2 * patience),
             }
         }
