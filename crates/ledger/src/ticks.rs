@@ -62,6 +62,8 @@ struct Submit {
     urgency: Urgency,
     /// The same each time that a tick with commands is sent.
     nonce: Option<u32>,
+    /// See [`Job::last_revocation`].
+    last_revocation: Snapshot,
     commands: Vec<Command>,
     /// To a replica with another history, the leader's snapshots and ids would mean something else.
     seen: Landmark,
@@ -94,6 +96,8 @@ struct Submitted {
 }
 
 pub(crate) struct Job {
+    /// The last one that its sender knew of. After a later one, it may be the work of a revoked token.
+    last_revocation: Snapshot,
     commands: Vec<Command>,
     reply: oneshot::Sender<Result<Reply>>,
 }
@@ -170,17 +174,30 @@ impl Ticks {
 
     /// The same for a tick of another replica's. One that comes again while it is in hand adds no entry,
     /// for which a slow disk would only make all wait longer.
-    async fn once_for(&self, tick: (NodeId, u32), commands: Vec<Command>) -> Result<Reply> {
+    async fn once_for(
+        &self,
+        tick: (NodeId, u32),
+        last_revocation: Snapshot,
+        commands: Vec<Command>,
+    ) -> Result<Reply> {
         let answered = self.awaited.lock().entry(tick).or_default().clone();
-        let reply = answered.get_or_init(|| self.once(Lane::Regular, commands)).await.clone();
+        let reply = answered
+            .get_or_init(|| self.once(Lane::Regular, last_revocation, commands))
+            .await
+            .clone();
         self.awaited.lock().remove(&tick);
         reply
     }
 
-    async fn once(&self, lane: Lane, commands: Vec<Command>) -> Result<Reply> {
+    async fn once(
+        &self,
+        lane: Lane,
+        last_revocation: Snapshot,
+        commands: Vec<Command>,
+    ) -> Result<Reply> {
         let (reply, replied) = oneshot::channel();
         let queue = if lane == Lane::Express { &self.express } else { &self.queue };
-        queue.try_send(Job { commands, reply }).map_err(|full| match full {
+        queue.try_send(Job { last_revocation, commands, reply }).map_err(|full| match full {
             mpsc::error::TrySendError::Full(_) => overloaded(),
             mpsc::error::TrySendError::Closed(_) => unavailable("stopped"),
         })?;
@@ -238,7 +255,8 @@ impl Node {
                 return Err(stopped);
             }
             let tried = *self.leader.borrow();
-            match self.ticks.once(lane, commands.clone()).await {
+            let last_revocation = self.state(|state| state.last_revocation);
+            match self.ticks.once(lane, last_revocation, commands.clone()).await {
                 Err(Error { code: Code::Unavailable | Code::Timeout, .. })
                     if !self.ticks.queue.is_closed() =>
                 {
@@ -256,34 +274,40 @@ impl Node {
 }
 
 pub(crate) fn serve(node: &Arc<Node>) {
-    node.serve(|node, sender, Submit { urgency, nonce, commands, seen }| async move {
-        if *node.leader.borrow() != Some(node.config.me.id) {
-            return Err(unavailable("not the leader"));
-        }
-        let _ = timeout(READ_PATIENCE, node.reached(seen.snapshot)).await;
-        if node.state(|state| state.eras.find(seen)) != Finding::Held {
-            node.hear_witness(sender, seen).await.map_err(unavailable)?;
-        }
-        if let Urgency::Hasty = urgency {
-            node.ticks.join_in();
-        }
-        let (lane, wait) = match urgency {
-            Urgency::Express if commands.is_empty() => (Lane::Express, None),
-            _ => (Lane::Regular, node.ticks.metronome.lock().wait(Instant::now())),
-        };
-        let reply = match nonce {
-            Some(nonce) => node.ticks.once_for((sender, nonce), commands).await,
-            None => node.ticks.once(lane, commands).await,
-        };
-        // What ails this node need not end the sender's tries.
-        let reply = reply.map_err(|error| match error.code {
-            Code::Overloaded => error,
-            _ => unavailable(error),
-        })?;
-        let (metronome, now) = (node.ticks.metronome.lock(), Instant::now());
-        let is_hasty = metronome.is_hasty(now) || metronome.has_joined_in(now);
-        Ok(Submitted { waited_ms: wait.map(|wait| wait.as_millis() as u32), is_hasty, reply })
-    });
+    node.serve(
+        |node, sender, Submit { urgency, nonce, last_revocation, commands, seen }| async move {
+            if *node.leader.borrow() != Some(node.config.me.id) {
+                return Err(unavailable("not the leader"));
+            }
+            let _ = timeout(READ_PATIENCE, node.reached(seen.snapshot)).await;
+            if node.state(|state| state.eras.find(seen)) != Finding::Held {
+                node.hear_witness(sender, seen).await.map_err(unavailable)?;
+            }
+            // Here too, so that a gateway which lags fails no tick of others.
+            check_revocations(&node, last_revocation, &commands)?;
+            if let Urgency::Hasty = urgency {
+                node.ticks.join_in();
+            }
+            let (lane, wait) = match urgency {
+                Urgency::Express if commands.is_empty() => (Lane::Express, None),
+                _ => (Lane::Regular, node.ticks.metronome.lock().wait(Instant::now())),
+            };
+            let reply = match nonce {
+                Some(nonce) => {
+                    node.ticks.once_for((sender, nonce), last_revocation, commands).await
+                }
+                None => node.ticks.once(lane, last_revocation, commands).await,
+            };
+            // What ails this node need not end the sender's tries.
+            let reply = reply.map_err(|error| match error.code {
+                Code::Overloaded => error,
+                _ => unavailable(error),
+            })?;
+            let (metronome, now) = (node.ticks.metronome.lock(), Instant::now());
+            let is_hasty = metronome.is_hasty(now) || metronome.has_joined_in(now);
+            Ok(Submitted { waited_ms: wait.map(|wait| wait.as_millis() as u32), is_hasty, reply })
+        },
+    );
 }
 
 pub(crate) async fn run(node: Arc<Node>, queues: Queues) {
@@ -303,7 +327,7 @@ async fn run_express(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
         let (ending, ended) = oneshot::channel::<()>();
         let sender = node.clone();
         node.host.spawn(async move {
-            answer(jobs, send(&sender, Lane::Express, &[]).await);
+            answer(jobs, send(&sender, Lane::Express, Snapshot::EMPTY, &[]).await);
             drop((ending, permit));
         });
         let _ = timeout(node.config.tick / 2, ended).await;
@@ -355,10 +379,11 @@ async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
     let commands: Vec<_> = jobs.iter().flat_map(|job| job.commands.clone()).collect();
     let is_read = |job: &Job| job.commands.is_empty();
     let is_mixed = !commands.is_empty() && jobs.iter().any(is_read);
-    let mut whole = pin!(send(node, Lane::Regular, &commands));
+    let known = jobs.iter().filter(|job| !is_read(job)).map(|job| job.last_revocation).min();
+    let mut whole = pin!(send(node, Lane::Regular, known.unwrap_or_default(), &commands));
     let reads_alone = async {
         sleep(READ_PATIENCE).await;
-        send(node, Lane::Regular, &[]).await
+        send(node, Lane::Regular, Snapshot::EMPTY, &[]).await
     };
     let reply = tokio::select! {
         biased;
@@ -372,7 +397,12 @@ async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
     answer(jobs, reply);
 }
 
-async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
+async fn send(
+    node: &Node,
+    lane: Lane,
+    last_revocation: Snapshot,
+    commands: &[Command],
+) -> Result<Reply> {
     let life = node.life()?;
     let mut leaders = node.leader.subscribe();
     let leader = leaders.borrow_and_update().ok_or_else(|| unavailable("there is no leader"))?;
@@ -380,7 +410,7 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
     let nonce = (is_remote && !commands.is_empty()).then(|| node.host.random() as u32);
     let attempt = || async {
         if is_remote {
-            return hand_in(node, leader, lane, nonce, commands.to_vec()).await;
+            return hand_in(node, leader, lane, nonce, last_revocation, commands.to_vec()).await;
         }
         drop(life.service.read().await);
         node.check_memory()?;
@@ -391,6 +421,7 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
         } else {
             // Raft refuses writes until a quorum has answered a new leader, just as they all come back.
             life.get_in_touch().await;
+            check_revocations(node, last_revocation, commands)?;
             let preamble = preamble(node, &life);
             let entry = Commands::of(&[&preamble, commands].concat());
             let mut written = life.raft.client_write(entry).await.map_err(unavailable)?;
@@ -425,6 +456,13 @@ async fn send(node: &Node, lane: Lane, commands: &[Command]) -> Result<Reply> {
     Ok((snapshot, answers))
 }
 
+/// Turns away commands that were on their way while a token was revoked. Those whose requests are still
+/// honoured are sent again.
+fn check_revocations(node: &Node, known: Snapshot, commands: &[Command]) -> Result<()> {
+    let is_stale = !commands.is_empty() && known < node.state(|state| state.last_revocation);
+    if is_stale { Err(unavailable("a token has been revoked meanwhile")) } else { Ok(()) }
+}
+
 /// What the leader puts before the commands of an entry, until it has seen that take effect.
 fn preamble(node: &Node, life: &Life) -> Vec<Command> {
     node.state(|state| {
@@ -438,6 +476,7 @@ async fn hand_in(
     leader: NodeId,
     lane: Lane,
     nonce: Option<u32>,
+    last_revocation: Snapshot,
     commands: Vec<Command>,
 ) -> Result<Reply> {
     let (metronome, sent) = (&node.ticks.metronome, Instant::now());
@@ -446,7 +485,8 @@ async fn hand_in(
         Lane::Regular if metronome.lock().is_hasty(sent) => Urgency::Hasty,
         Lane::Regular => Urgency::OnTheBeat,
     };
-    let submit = Submit { urgency, nonce, commands, seen: node.cluster.witness.seen() };
+    let submit =
+        Submit { urgency, nonce, last_revocation, commands, seen: node.cluster.witness.seen() };
     let Submitted { waited_ms, is_hasty, reply } =
         node.cluster.call(leader, submit, MOST_PATIENCE).await?;
     if is_hasty {

@@ -4,7 +4,7 @@
 
 **Cause.** A token was checked once, as its request began.
 
-**Fix.** A request, and the stream of its answer, makes progress only for 100 ms after its token was last checked (`Bearer::while_honoured`). `revoke` waits longer than that beyond the lease. A statement that is cut short is `in_doubt` unless it is a query. What remains: a commit that was already on its way to the ledger is not called back.
+**Fix.** A request, and the stream of its answer, makes progress only for 100 ms after its token was last checked (`Bearer::while_honoured`). `revoke` waits longer than that beyond the lease. A statement that is cut short is `in_doubt` unless it is a query. For a commit that was already on its way, see safety/held-up-change-outlasts-revoke.
 
 **Test.** `postgres::limits::no_request_outlasts_its_token` in `end_to_end`.
 

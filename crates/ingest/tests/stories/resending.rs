@@ -1,8 +1,12 @@
 //! Requests that take effect, and whose answers are lost.
 
+use std::time::Duration;
+
 use futures::future::join;
 use tallyfold_ledger::{Advance, AlterTable, Ledger, Step};
-use tallyfold_model::{Code, Column, NodeId};
+use tallyfold_model::{Code, Column, NodeId, Rights, Token};
+use tallyfold_net::Weather;
+use tokio::time::timeout;
 
 use crate::cluster::*;
 
@@ -70,4 +74,46 @@ async fn a_replay_is_not_too_large_for_the_columns_that_were_added_since() {
     assert!(cluster.save_csv(3, 0, &csv).await.unwrap().duplicate);
     assert_eq!(cluster.save_csv(3, 0, &csv.repeat(2)).await.unwrap_err().code, Code::Conflict);
     assert_eq!(cluster.save_csv(3, 1, &csv).await.unwrap_err().code, Code::TooLarge);
+}
+
+fn delay_all(cluster: &Cluster, millis: u64) {
+    let delay = Duration::from_millis(millis);
+    cluster.wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_is_final_if_all_the_gateways_that_a_worker_has_asked_refuse() {
+    let cluster = Cluster::of(3).await;
+    delay_all(&cluster, 150);
+    seconds(20).await;
+    for worker in 3..6 {
+        let refusal = cluster.intake(worker).retract("t", &batch(7)).await.unwrap_err();
+        assert_eq!(refusal.code, Code::UnknownBatch, "{refusal}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_a_revocation_overtakes_takes_effect_only_if_it_is_still_wanted() {
+    for is_dropped in [true, false] {
+        let cluster = Cluster::of(3).await;
+        seconds(5).await;
+        let leader = cluster.ledger(0).leader().unwrap().0;
+        let (sender, leader) = (cluster.ledger((leader + 1) % 3), cluster.ledger(leader));
+        let token = Token { name: "stolen".into(), rights: Rights::ALL };
+        leader.add_token([7; 32], token).await.unwrap();
+        seconds(1).await;
+        let table = sender.catalog().table("t").unwrap().id;
+        let advance = sender.advance(Advance { table, producer: "p".into(), from: 0, to: 9 });
+        delay_all(&cluster, 3000);
+        let revoke = async {
+            tokio::time::sleep(Duration::from_millis(60)).await;
+            delay_all(&cluster, 1);
+            leader.revoke_token("stolen".into()).await.unwrap();
+        };
+        let patience = Duration::from_millis(if is_dropped { 100 } else { 30_000 });
+        let (reply, ()) = join(timeout(patience, advance), revoke).await;
+        seconds(10).await;
+        assert_eq!(reply.is_ok_and(|reply| reply.is_ok()), !is_dropped);
+        assert_eq!(leader.offsets(table).is_empty(), is_dropped);
+    }
 }

@@ -211,6 +211,8 @@ pub(crate) struct State {
     pub kept_taken: BTreeMap<TableId, Arc<IdentitySet>>,
     /// Whether [`Command::Upgrade`] has been applied.
     pub is_upgraded: bool,
+    /// When a token was last revoked since then.
+    pub last_revocation: Snapshot,
     /// Present from the first anchor on.
     pub clock: Option<Arc<Clock>>,
     pub eras: Eras,
@@ -378,7 +380,7 @@ impl State {
             }
             Change::DropView(view) => self.drop_view(at, view),
             Change::AddToken(hash, token) => self.add_token(hash, token)?,
-            Change::RevokeToken(name) => self.revoke_token(&name)?,
+            Change::RevokeToken(name) => self.revoke_token(at, &name)?,
             Change::OpenWriter(node) => {
                 return Ok(Done::Writer(Arc::make_mut(&mut self.fences).open(at, node)));
             }

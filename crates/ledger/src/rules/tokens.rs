@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Code, Error, Result, Token, TokenHash};
+use tallyfold_model::{Code, Error, Result, Snapshot, Token, TokenHash};
 
 use super::State;
 
@@ -39,11 +39,14 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn revoke_token(&mut self, name: &str) -> Result<()> {
+    pub(super) fn revoke_token(&mut self, at: Snapshot, name: &str) -> Result<()> {
         let found = self.tokens.iter().find(|(_, token)| token.name == name);
         let unknown = || Error::new(Code::BadRequest, format!("there is no token {name:?}"));
         let hash = *found.ok_or_else(unknown)?.0;
         Arc::make_mut(&mut self.tokens).remove(&hash);
+        if self.is_upgraded {
+            self.last_revocation = at;
+        }
         Ok(())
     }
 }
