@@ -368,14 +368,14 @@ impl Cluster {
 
     /// Asks each known replica in turn to make this node a member, until one has or has told it that what
     /// it has seen is [given up](given_up).
-    pub async fn join(&self) -> Result<()> {
+    pub async fn join(&self, slack: Duration) -> Result<()> {
         let mut replicas = self.replicas();
         // This node's own replica can help only if there is no other.
         replicas.sort_by_key(|r| {
             (r.id == self.me.id, self.net.is_suspect(r.id), r.site != self.me.site)
         });
         for replica in replicas {
-            match self.join_through(replica.id).await {
+            match self.join_through(replica.id, slack).await {
                 Err(error) if error != given_up(self.me.id) => {}
                 outcome => return outcome,
             }
@@ -384,10 +384,11 @@ impl Cluster {
         Err(Error::unavailable("no replica has answered"))
     }
 
-    pub async fn join_through(&self, replica: NodeId) -> Result<()> {
+    /// The replica asks the leader in turn, for which slow links need some `slack`.
+    pub async fn join_through(&self, replica: NodeId, slack: Duration) -> Result<()> {
         let join =
             Join { member: self.me.clone(), seen: self.witness.seen(), has_moved: self.has_moved };
-        let joined = self.call(replica, join, self.stretched(JOIN_TIMEOUT)).await;
+        let joined = self.call(replica, join, self.stretched(JOIN_TIMEOUT) + slack).await;
         if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
             self.refuse(error.clone());
         }

@@ -12,8 +12,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Catalog, Entry, Error, Layout, Member, NodeId, PartitionId, Removals, Result, Shard, Snapshot,
-    Span, TableId,
+    Catalog, Code, Entry, Error, Layout, Member, NodeId, PartitionId, Removals, Result, Shard,
+    Snapshot, Span, TableId,
 };
 use tallyfold_net::Net;
 use tokio::{
@@ -31,6 +31,9 @@ use crate::{
 };
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Replicas that time out one after another may only be far away, so each gets this much longer.
+const SLACK_STEP: Duration = Duration::from_millis(500);
+const MOST_SLACK_STEPS: u32 = 6;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
@@ -227,14 +230,14 @@ impl Follower {
     pub async fn next(&self, cursor: &Cursor) -> Result<Update> {
         let cluster = &self.0.cluster;
         let (mut hold, mut pause, mut silent) = (true, FIRST_PAUSE, None);
+        let mut timeouts = 0u32;
         loop {
             if let Some(refusal) = cluster.refusal.get() {
                 return Err(refusal.clone());
             }
             if let Some(source) = self.source().filter(|_| cluster.id.initialized()) {
-                // If all have failed in turn, they may only be far away.
-                let reply_timeout = REPLY_TIMEOUT + 4 * (pause - FIRST_PAUSE);
-                match self.poll(source, cursor, hold, reply_timeout).await {
+                let slack = SLACK_STEP * timeouts.saturating_sub(1).min(MOST_SLACK_STEPS);
+                match self.poll(source, cursor, hold, slack).await {
                     Ok(Some(update)) => {
                         // A replica that had nothing to tell was right to be silent.
                         if update.partitions.iter().all(|progress| progress.entries.is_empty()) {
@@ -250,7 +253,10 @@ impl Follower {
                         let followed = cursor.values().copied().max().unwrap_or_default();
                         cluster.witness.see(cluster.witness.seen().extended_to(followed));
                     }
-                    Err(error) => tracing::debug!(%source, %error, "a poll of the ledger failed"),
+                    Err(error) => {
+                        timeouts += u32::from(error.code == Code::Timeout);
+                        tracing::debug!(%source, %error, "a poll of the ledger failed");
+                    }
                 }
                 hold = false;
                 // One that had not failed lately may not have been the last such.
@@ -299,12 +305,12 @@ impl Follower {
         source: NodeId,
         cursor: &Cursor,
         hold: bool,
-        reply_timeout: Duration,
+        slack: Duration,
     ) -> Result<Option<Update>> {
         let cluster = &self.0.cluster;
         let seen = self.0.known.lock().seen;
         if !self.layout().members.contains_key(&cluster.me.id) {
-            cluster.join_through(source).await?;
+            cluster.join_through(source, slack).await?;
         }
         let is_level = cursor.values().all(|&followed| Some(followed) >= seen);
         let may_linger = hold && is_level && self.can_wait(source, seen);
@@ -313,7 +319,8 @@ impl Follower {
         let follow = Follow { seen, landmark, cursor: cursor.clone(), listed, hold, may_linger };
         let mut was_hurried = false;
         // The first poll waits for a read of the newest snapshot.
-        let limit = reply_timeout + if hold || seen.is_none() { HOLD } else { Duration::ZERO };
+        let limit =
+            REPLY_TIMEOUT + slack + if hold || seen.is_none() { HOLD } else { Duration::ZERO };
         let overdue = async {
             let _ = self.0.expected.subscribe().wait_for(|&expected| Some(expected) > seen).await;
             if may_linger {

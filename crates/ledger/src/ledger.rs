@@ -710,7 +710,7 @@ async fn stay_a_member(node: Arc<Node>) {
     let mut joined = false;
     while !node.cluster.refusal.initialized() {
         if !joined || node.has_dissented() || node.life().is_ok_and(|life| !life.is_in_touch()) {
-            let outcome = node.cluster.join().await;
+            let outcome = node.cluster.join(node.stretched(Duration::ZERO)).await;
             joined = outcome.is_ok();
             if joined
                 && node.config.seeds.is_empty()

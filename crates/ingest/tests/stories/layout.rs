@@ -221,6 +221,12 @@ async fn round_trips_of_a_second_stop_no_upkeep() {
     assert_eq!(cluster.status(0).await.problems, [""; 0]);
     timeout(Duration::from_secs(20), cluster.ledger(0).steady_micros()).await.expect("the time");
 
+    let machine = cluster.kill(5);
+    cluster.start(5, machine).await;
+    seconds(50).await;
+    assert_eq!(cluster.status(0).await.problems, [""; 0]);
+    assert!(cluster.count(5, held) > 0);
+
     cluster.kill(4);
     seconds(2 * LONG_ENOUGH).await;
     assert!(cluster.status(0).await.healthy);

@@ -183,6 +183,16 @@ impl Node {
         }
     }
 
+    /// Waits a little for a replica that is between two lives, as when its lease has changed.
+    async fn is_back_soon(&self) -> bool {
+        let back = async {
+            while self.read_view(self.furthest(), |_| Ok(())).is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        tokio::time::timeout(self.stretched(20 * RETRY_PAUSE), back).await.is_ok()
+    }
+
     /// One partition that has the batch settles the question. That none has it takes all of them.
     async fn search(
         &self,
@@ -228,7 +238,11 @@ impl Node {
                 let at = span.through.max(node.state(|state| state.catalog.version));
                 node.read_view(at, |view| Ok((view.clone(), view.page(shard, span, limit)?)))
             };
-            let (view, epoch) = match self.host.io(read).await? {
+            let read = self.host.io(read).await;
+            if read.is_err() && self.view().is_err() && self.is_back_soon().await {
+                continue;
+            }
+            let (view, epoch) = match read? {
                 (_, Page::Entries(entries)) => return Ok(entries),
                 (view, Page::Sealed(epoch)) => (view, epoch),
             };

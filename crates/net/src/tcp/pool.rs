@@ -23,7 +23,7 @@ use super::{
     frame::violation,
     hello::Hello,
     inbox::Inbox,
-    pulse::PATIENCE,
+    pulse::{PATIENCE, supersedes},
     session::Session,
     socket::{self, Gauge},
     tls::{End, PeerTls, Stream, socket_of},
@@ -283,7 +283,7 @@ impl Pool {
                 (session.pulse.stalled_since(now), owed || session.pulse.awaits_pong())
             });
             if let Some(since) = stalled_since {
-                if now - since > LONGEST_STALL || self.replace(connection.peer, now) {
+                if now - since > LONGEST_STALL || self.replace(connection.peer, since, now) {
                     return io::Error::new(io::ErrorKind::TimedOut, "the connection went silent");
                 }
             } else if !in_doubt
@@ -296,14 +296,13 @@ impl Pool {
         }
     }
 
-    /// Sees to a successor for a stalled connection, and says whether it has proved itself. A node
-    /// that wakes from a pause answers on both, so the old one is given a moment more.
-    fn replace(self: &Arc<Self>, peer: NodeId, now: Instant) -> bool {
+    /// Sees to a successor for a stalled connection, and says whether it has proved itself.
+    fn replace(self: &Arc<Self>, peer: NodeId, stalled: Instant, now: Instant) -> bool {
         let address = self.endpoint.addresses.read().get(&peer).cloned();
         if let Some(address) = address {
             self.connection(peer, address);
         }
-        let proved = |link: &Link| link.works(now) && now - link.since >= PATIENCE;
+        let proved = |link: &Link| link.works(now) && supersedes(link.since, stalled, now);
         self.links.lock().get(&peer).is_some_and(|links| links.iter().any(proved))
     }
 

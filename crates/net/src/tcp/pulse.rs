@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 /// The silence after which a ping is sent, and after which that ping counts as unanswered.
 pub const PATIENCE: Duration = Duration::from_millis(400);
+const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 pub struct Pulse {
     pub heard_at: Instant,
@@ -57,5 +58,31 @@ impl Pulse {
 
     pub fn stalled_since(&self, now: Instant) -> Option<Instant> {
         self.pinged_at.map(|at| at + PATIENCE).filter(|&since| since <= now)
+    }
+}
+
+/// Whether a working connection shows that a stalled one to the same node is at fault.
+///
+/// One that has opened since has made a round trip meanwhile. But a node that wakes from a pause answers
+/// on both, so the old one is given a moment more. One that was open before may only have been idle.
+pub fn supersedes(opened: Instant, stalled: Instant, now: Instant) -> bool {
+    match opened >= stalled {
+        true => now - opened >= PATIENCE,
+        false => now - stalled >= LONGEST_ROUND_TRIP,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_idle_connection_does_not_supersede_one_that_waits_for_a_distant_node() {
+        let start = Instant::now();
+        let at = |millis| start + Duration::from_millis(millis);
+        assert!(!supersedes(at(0), at(5000), at(5600)) && supersedes(at(0), at(5000), at(7000)));
+        assert!(
+            !supersedes(at(5100), at(5000), at(5200)) && supersedes(at(5100), at(5000), at(5500))
+        );
     }
 }
