@@ -3,7 +3,7 @@ import contextlib
 
 from .client import Client, in_doubt
 
-TABLE = "CREATE TABLE IF NOT EXISTS secrets (seq INT, is_secret BOOLEAN, name TEXT)"
+TABLE = "CREATE TABLE IF NOT EXISTS secrets (seq INT, is_secret BOOLEAN, name TEXT) WITH (cluster_by = 'name')"
 VIEW = "CREATE MATERIALIZED VIEW IF NOT EXISTS secrets_view AS SELECT seq % 3 AS third, count(DISTINCT name) AS names, max(name) AS last FROM secrets GROUP BY 1"
 
 
