@@ -37,6 +37,8 @@ pub struct Surroundings {
     pub config: StoreConfig,
     /// See [`crate::Store::prove_by`].
     pub tables: OnceLock<Tables>,
+    /// Held while a large batch is decoded for its proof.
+    pub proving: Mutex<()>,
     pub damage_found: Notify,
     pub uncommitted_copies_lost: AtomicU64,
     /// One segment is written at a time, which bounds the memory and the cores that it takes.

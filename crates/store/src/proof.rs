@@ -23,6 +23,9 @@ use crate::{
     source::Source,
 };
 
+/// Batches that take more memory than this are decoded one at a time, since no scan has room for them.
+const SMALL_BYTES: usize = 8 << 20;
+
 /// The newest declaration of a table, if the ledger has been heard and the table exists.
 pub type Tables = Box<dyn Fn(TableId) -> Option<Arc<Table>> + Send + Sync>;
 
@@ -52,7 +55,12 @@ impl Folder {
         let Some(tables) = self.around.tables.get() else { return Ok(Verdict::Right) };
         let unheard = || Error::unavailable("the ledger has yet to be heard");
         let table = tables(self.shard.table).ok_or_else(unheard)?;
-        let (rows, hash) = match rows_and_hash(&table, copy) {
+        let small = Reader::with_limit(copy, SMALL_BYTES / table.spec.columns.len().max(1));
+        let hashed = rows_and_hash(&table, small).or_else(|_| {
+            let _turn = self.around.proving.lock();
+            rows_and_hash(&table, Reader::new(copy))
+        });
+        let (rows, hash) = match hashed {
             Err(error) if error.code == Code::Corrupt => return Ok(Verdict::Wrong),
             hashed => hashed?,
         };
@@ -202,8 +210,7 @@ pub enum Bytewise {
     Altered,
 }
 
-fn rows_and_hash(table: &Table, copy: &[u8]) -> Result<(usize, Digest)> {
-    let mut copy = Reader::new(copy);
+fn rows_and_hash(table: &Table, mut copy: Reader) -> Result<(usize, Digest)> {
     let width = copy.clone().column_count()?.min(table.spec.columns.len());
     let stored = table.spec.arrow_schema().project(&Vec::from_iter(0..width));
     let rows = copy.rows(&stored.expect("the columns are the table's").into(), None)?;

@@ -140,6 +140,7 @@ impl Store {
             host,
             config,
             tables: Default::default(),
+            proving: Default::default(),
             damage_found: Default::default(),
             uncommitted_copies_lost: Default::default(),
             compacting: Default::default(),
