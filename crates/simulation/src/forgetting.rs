@@ -176,12 +176,19 @@ pub async fn accept_loss(world: &World) -> Result<()> {
     work_while(&tailing, sleep(Duration::from_millis(2000 + world.draw(4000)))).await?;
     tailing.audit().await?;
 
+    let voters = scene::voters(world).await?;
     tracing::info!(away, "the other sites' replicas go back");
     away.inspect(|&site| world.cut_off(&in_site(world, site), true, true));
     backups.into_iter().for_each(|(node, backup)| put_back_ledger(world, node, backup));
     world.start_all();
     work_while(&tailing, up_to(world, 15_000)).await?;
 
+    // Two of three voters that have restarted wait for the third, if only with an empty disk.
+    if let Some(site) = away.filter(|_| voters.len() < 6) {
+        let replicas = world.all(|it| it.roles.keeps_ledger() && it.id.0 % SITES == site);
+        replicas.into_iter().for_each(|node| put_back_ledger(world, node, DiskImage::default()));
+        world.network.heal();
+    }
     let gateway = away.map_or(0, |site| (site + 1) % SITES);
     let is_accepted = async || {
         world.start_all();
