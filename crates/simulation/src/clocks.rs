@@ -76,7 +76,7 @@ pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
 }
 
 /// Moves most clocks or all, alike or each in its own way, and says by how much.
-fn jump(world: &World) -> Vec<(NodeId, i64)> {
+pub fn jump(world: &World) -> Vec<(NodeId, i64)> {
     let draw = || [-9600, -48, -2, 0, 2, 48, 9600][world.draw(7) as usize] * HOUR_MICROS;
     let (common, are_alike, are_all) = (draw(), world.draw(3) > 0, world.draw(2) == 0);
     let nodes = world.all(|_| are_all || world.draw(3) > 0).into_iter();

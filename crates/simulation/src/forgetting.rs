@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tallyfold_host::{DiskImage, MemoryMachine};
 use tallyfold_model::NodeId;
+use tallyfold_net::Weather;
 use tallyfold_workload::{
     client::Question,
     faults::{Expect, Gateways, Load},
@@ -17,13 +18,15 @@ use tokio::time::sleep;
 
 use crate::{
     audit::{self, eventually},
-    scene,
+    clocks, scene,
     tailing::Tailing,
     world::{SITES, World},
 };
 
 /// Seeds from here on tell these stories.
 pub const FIRST_SEED: u64 = 6_000_000;
+/// From here on, clocks jump and workers join after the disks were copied, and a loss is accepted twice.
+pub const FIRST_UNRULY_SEED: u64 = 7_000_000;
 const ROUNDS: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
@@ -35,21 +38,25 @@ enum Trouble {
     RestartsInPairs,
     /// Most voters cannot sync, while all replicas of a partition are down.
     FailingDisks,
+    /// The voters restart for another lease, while all replicas of a partition are down.
+    SlowLinks,
 }
 
 /// Returns once the cluster has recovered from the last round.
-pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
+pub async fn play(world: &World, load: &Load<World>, is_unruly: bool) -> Result<()> {
     use Trouble::*;
     for _ in 0..ROUNDS {
-        let troubles = [Relapse, Relapse, Relapse, Blackout, RestartsInPairs, FailingDisks];
+        let mut troubles = vec![Relapse, Relapse, Relapse, Blackout, RestartsInPairs, FailingDisks];
+        troubles.extend(is_unruly.then_some(SlowLinks));
         let trouble = world.pick(&troubles).context("there are no troubles")?;
         tracing::info!("forgetting: {trouble:?}");
         load.fault_begins(format!("{trouble:?}"), Vec::new(), Expect::Outage);
         match trouble {
-            Relapse => relapse(world).await?,
+            Relapse => relapse(world, is_unruly).await?,
             Blackout => blackout(world).await?,
             RestartsInPairs => restart_in_pairs(world).await?,
             FailingDisks => fail_disks(world).await?,
+            SlowLinks => slow_links(world).await?,
         }
         tracing::info!("the trouble ends");
         world.mend();
@@ -85,9 +92,18 @@ fn put_back_ledger(world: &World, node: NodeId, backup: DiskImage) {
     });
 }
 
-async fn relapse(world: &World) -> Result<()> {
+fn stir(world: &World, is_unruly: bool) {
+    if is_unruly {
+        clocks::jump(world);
+        (0..world.draw(3)).for_each(|_| drop(world.add_node()));
+    }
+}
+
+async fn relapse(world: &World, is_unruly: bool) -> Result<()> {
     let spared = world.draw(SITES.into()) as u32;
     let backups = back_up(world, |site| site != spared);
+    let workers = world.all(|it| !it.roles.keeps_ledger() && it.id.0 % SITES != spared);
+    stir(world, is_unruly);
     up_to(world, 5000).await;
     // With one site down first, nothing is committed or acknowledged without the spared one.
     let first = backups.iter().filter(|(node, _)| node.0 % SITES == (spared + 1) % SITES);
@@ -96,9 +112,8 @@ async fn relapse(world: &World) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
 
     let are_whole = world.draw(2) == 0;
-    // If no node that saw more is within reach, this is only a power loss that a site has not survived.
-    let has_witness = !are_whole
-        || !world.all(|it| !it.roles.keeps_ledger() && it.id.0 % SITES != spared).is_empty();
+    // If the old disks know of no witness within reach, this is only a power loss that has cost a site.
+    let has_witness = !are_whole || !workers.is_empty();
     let is_cut_off = has_witness && world.draw(4) > 0;
     tracing::info!(spared, are_whole, is_cut_off, "the other sites' replicas go back");
     for (node, backup) in backups {
@@ -150,36 +165,82 @@ async fn restart_in_pairs(world: &World) -> Result<()> {
     Ok(())
 }
 
-async fn fail_disks(world: &World) -> Result<()> {
+fn darken_a_partition(world: &World) -> Result<()> {
     let layout = scene::ledger(world)?.layout();
     let partition = world.pick(&Vec::from_iter(layout.partitions.values().cloned()));
-    let voters = scene::voters(world).await?;
     for replica in partition.context("there is no partition")?.replicas {
         world.crash(replica, MemoryMachine::power_loss);
     }
+    Ok(())
+}
+
+async fn slow_links(world: &World) -> Result<()> {
+    darken_a_partition(world)?;
+    let delay = Duration::from_millis(150 + world.draw(200));
+    world.network.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
+    up_to(world, 12_000).await;
+    Ok(())
+}
+
+async fn fail_disks(world: &World) -> Result<()> {
+    let voters = scene::voters(world).await?;
+    darken_a_partition(world)?;
     let failing = voters.into_iter().filter(|_| world.draw(5) > 0);
     failing.for_each(|voter| world.machine(voter).fail_syncs(true));
     up_to(world, 8000).await;
     Ok(())
 }
 
-/// Every replica goes back, but for those of a site that is cut off until the loss has been accepted.
-pub async fn accept_loss(world: &World) -> Result<()> {
+/// A ledger as it was, and what its clients knew then.
+struct Past {
+    /// The site whose replicas do not go back, and are cut off instead.
+    away: Option<u32>,
+    backups: Vec<(NodeId, DiskImage)>,
+    tailing: Tailing,
+}
+
+impl Past {
+    async fn take(world: &World, tailing: &Tailing) -> Result<Self> {
+        // The clients must know the fate of all that they have sent, and every replica too.
+        for _ in 0..2 {
+            tailing.audit().await?;
+            sleep(Duration::from_secs(1)).await;
+        }
+        let away = Some(world.draw(SITES.into()) as u32).filter(|_| world.draw(3) > 0);
+        Ok(Self {
+            away,
+            backups: back_up(world, |site| Some(site) != away),
+            tailing: tailing.fork(),
+        })
+    }
+}
+
+/// The ledger goes back for good. If it does so twice, it may forget that it has accepted a loss.
+pub async fn accept_losses(world: &World, is_unruly: bool) -> Result<()> {
     let tailing = Tailing::start(world).await?;
     work_while(&tailing, sleep(Duration::from_secs(2))).await?;
-    tailing.audit().await?;
-    sleep(Duration::from_secs(1)).await;
-    tailing.audit().await?;
-    sleep(Duration::from_secs(1)).await;
-    let away = Some(world.draw(SITES.into()) as u32).filter(|_| world.draw(3) > 0);
-    let (backups, afterwards) = (back_up(world, |site| Some(site) != away), tailing.fork());
+    let mut past = Past::take(world, &tailing).await?;
+    let tailing = go_back(world, tailing, &past, is_unruly).await?;
+    if is_unruly {
+        if world.draw(2) == 0 {
+            past = Past::take(world, &tailing).await?;
+        }
+        go_back(world, tailing, &past, is_unruly).await?;
+    }
+    Ok(())
+}
+
+/// Gives the clients that go on from the past, once the cluster has recovered.
+async fn go_back(world: &World, tailing: Tailing, past: &Past, is_unruly: bool) -> Result<Tailing> {
+    let (away, afterwards) = (past.away, past.tailing.fork());
+    stir(world, is_unruly);
     work_while(&tailing, sleep(Duration::from_millis(2000 + world.draw(4000)))).await?;
     tailing.audit().await?;
 
     let voters = scene::voters(world).await?;
     tracing::info!(away, "the other sites' replicas go back");
     away.inspect(|&site| world.cut_off(&in_site(world, site), true, true));
-    backups.into_iter().for_each(|(node, backup)| put_back_ledger(world, node, backup));
+    past.backups.iter().for_each(|(node, backup)| put_back_ledger(world, *node, backup.clone()));
     world.start_all();
     work_while(&tailing, up_to(world, 15_000)).await?;
 
@@ -215,7 +276,7 @@ pub async fn accept_loss(world: &World) -> Result<()> {
         audit::healthy(world).await
     };
     work_while(&afterwards, recovery).await??;
-    afterwards.audit().await
+    afterwards.audit().await.map(|()| afterwards)
 }
 
 async fn work_while<T>(tailing: &Tailing, meanwhile: impl Future<Output = T>) -> Result<T> {

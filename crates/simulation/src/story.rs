@@ -53,17 +53,23 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
         _ => Storm,
     };
     tracing::info!("the plot: {plot:?}");
+    let is_unruly = seed >= forgetting::FIRST_UNRULY_SEED;
     if plot == AcceptedLoss {
         // The load's checker knows of no snapshot that is given out twice.
         sleep(Duration::from_secs(4)).await;
         let history = load.finish().await;
-        return Ok((history, end(&world, forgetting::accept_loss(&world).await).await));
+        return Ok((
+            history,
+            end(&world, forgetting::accept_losses(&world, is_unruly).await).await,
+        ));
     }
     let trouble = Box::pin(async {
         match plot {
             Reseating => reseating::play(&world, &load).await,
-            _ if seed.is_multiple_of(2) && plot != Clocks => trouble(&world, &load, plot).await,
-            _ => Fading::during(&world, trouble(&world, &load, plot)).await,
+            _ if seed.is_multiple_of(2) && plot != Clocks => {
+                trouble(&world, &load, plot, is_unruly).await
+            }
+            _ => Fading::during(&world, trouble(&world, &load, plot, is_unruly)).await,
         }
     });
     let trouble = match seed {
@@ -80,11 +86,11 @@ async fn end(world: &World, trouble: Result<()>) -> Result<()> {
     ending
 }
 
-async fn trouble(world: &World, load: &Load<World>, plot: Plot) -> Result<()> {
+async fn trouble(world: &World, load: &Load<World>, plot: Plot, is_unruly: bool) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
     match plot {
         Plot::Clocks => return clocks::play(world, load).await,
-        Plot::Forgetting => return forgetting::play(world, load).await,
+        Plot::Forgetting => return forgetting::play(world, load, is_unruly).await,
         Plot::Outages => return outages::play(world, load).await,
         Plot::Sealing => return sealing::play(world, load).await,
         _ => {}
