@@ -116,7 +116,9 @@ fn same_manifests(world: &World, shard: Shard, replicas: &[NodeId]) -> Result<()
     let manifests = |&replica: &NodeId| {
         let disk = world.machine(replica);
         let file = |name: String| Ok((disk.read(&format!("{folder}/{name}"))?, name));
-        disk.list(&folder)?.into_iter().map(file).collect::<Result<Vec<_>>>()
+        let mut files = disk.list(&folder)?.into_iter().map(file).collect::<Result<Vec<_>>>()?;
+        files.retain(|(bytes, name)| !world.is_forgotten(&format!("{folder}/{name}"), bytes));
+        Ok(files)
     };
     let all = replicas.iter().map(manifests).collect::<Result<Vec<_>>>()?;
     ensure!(all.windows(2).all(|pair| pair[0] == pair[1]), "{replicas:?} differ in {folder}");

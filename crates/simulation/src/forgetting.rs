@@ -20,7 +20,7 @@ use crate::{
     audit::{self, eventually},
     clocks, scene,
     tailing::Tailing,
-    world::{SITES, World},
+    world::{Files, SITES, World},
 };
 
 /// Seeds from here on tell these stories.
@@ -196,6 +196,7 @@ struct Past {
     /// The site whose replicas do not go back, and are cut off instead.
     away: Option<u32>,
     backups: Vec<(NodeId, DiskImage)>,
+    manifests: Files,
     tailing: Tailing,
 }
 
@@ -210,9 +211,15 @@ impl Past {
         Ok(Self {
             away,
             backups: back_up(world, |site| Some(site) != away),
+            manifests: manifests(world),
             tailing: tailing.fork(),
         })
     }
+}
+
+fn manifests(world: &World) -> Files {
+    let files = world.all(|_| true).into_iter().flat_map(|node| world.machine(node).image().files);
+    files.filter(|(path, _)| path.starts_with("manifests/")).collect()
 }
 
 /// The ledger goes back for good. If it does so twice, it may forget that it has accepted a loss.
@@ -250,6 +257,7 @@ async fn go_back(world: &World, tailing: Tailing, past: &Past, is_unruly: bool) 
         replicas.into_iter().for_each(|node| put_back_ledger(world, node, DiskImage::default()));
         world.network.heal();
     }
+    world.forget_manifests(&manifests(world) - &past.manifests);
     let gateway = away.map_or(0, |site| (site + 1) % SITES);
     let is_accepted = async || {
         world.start_all();

@@ -1,6 +1,10 @@
 //! The simulated machines, and the lives of the nodes on them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -19,6 +23,9 @@ use crate::tailing;
 pub const SITES: u32 = 3;
 /// Short, so that many faults outlast it and set partitions moving.
 pub const REPLACE_AFTER: Duration = Duration::from_secs(4);
+
+/// Paths, with their contents.
+pub type Files = BTreeSet<(String, Vec<u8>)>;
 
 /// One cluster. Cheap to clone.
 #[derive(Clone)]
@@ -43,6 +50,7 @@ struct State {
     slots: BTreeMap<NodeId, Slot>,
     /// How many nodes there have been: one that has retired takes its id with it.
     added: u32,
+    forgotten_manifests: Files,
 }
 
 struct Slot {
@@ -80,6 +88,7 @@ impl World {
             erase_within: Duration::from_secs([1, 3, 3, 6, 6, 12, 3600][(seed % 7) as usize]),
             slots: BTreeMap::new(),
             added: 0,
+            forgotten_manifests: Files::new(),
         }));
         let world = Self { network, fair_weather, state };
         let founders: Vec<_> = (0..nodes).map(|_| world.add_node()).collect();
@@ -206,6 +215,15 @@ impl World {
             self.crash(id, MemoryMachine::restart);
             self.state.lock().slots.entry(id).and_modify(|slot| slot.set_aside.clear());
         }
+    }
+
+    /// Notes the manifests of epochs that the ledger has forgotten. A worker may keep those.
+    pub fn forget_manifests(&self, manifests: Files) {
+        self.state.lock().forgotten_manifests.extend(manifests);
+    }
+
+    pub fn is_forgotten(&self, path: &str, manifest: &[u8]) -> bool {
+        self.state.lock().forgotten_manifests.contains(&(path.into(), manifest.into()))
     }
 
     /// Starts every node that is not running.
