@@ -13,7 +13,7 @@ So is one that joined after the old disks were copied, if it calls while the vot
 
 What is excused [stays open](only-witnesses-share-an-absent-site.md).
 
-**Test.** The case of this name. In `forgetting`, in the ledger's suite `cluster`: `voters_that_may_have_forgotten_wait_for_their_witnesses_without_limit` and the
+**Test.** The case of this name, and ledger/wait-for-witnesses-has-an-end for the operator's steps. In `forgetting`, in the ledger's suite `cluster`: `voters_that_may_have_forgotten_wait_for_their_witnesses_without_limit` and the
 three after it, of which two show that a sound cluster does not wait. `a_leader_that_waits_for_absent_workers_is_not_replaced_for_that` demanded service with six of
 nine workers dead after a restart of all voters, which is this bug. `waiting_for_absent_workers_costs_no_election` has taken its place.
 
