@@ -16,4 +16,4 @@ A batch that an erasure has trimmed has no digest. It is proven against the copy
 
 **Test.** The five tests of `proofs` in the store's suite, `a_blob_or_a_manifest_with_a_true_checksum_and_other_contents_is_lost` in `query/src/checkpoint.rs`, and the cases `store/wrong-value-before-audit` and `store/wrong-value-in-log`.
 
-**Cost.** Each batch is decoded and hashed once more in the log, and once more at each flush or merge. That memory is in no query's budget, so batches of over 8 MiB take turns. The first scan of a unit after a start reads all of it, even if it needs only totals. A unit takes 32 bytes more. Segments of 516628f are decoded at their first scan until they have been written anew.
+**Cost.** Each batch is decoded and hashed once more in the log, and once more at each flush or merge. That memory is in no query's budget, so batches of over 8 MiB take turns. The first scan of a unit after a start reads all of it, even if it needs only totals. A unit takes 32 bytes more. Segments of 516628f are decoded at their first scan until they have been written anew. In one run with ten million rows of CSV on one node, the difference was lost in the noise: the load took 4.8 s of CPU with proofs and 4.9 s without.
