@@ -4,6 +4,7 @@
 //! place, and each of those can be claimed once. An estimate must lie between the least and the
 //! greatest value that its bound allows, which two further runs give. A few may miss, but only
 //! narrowly, so after any miss the answer is judged again by bounds that no chance exceeds.
+//! Where only their estimates tell rows apart, each must have all those of one true row.
 //!
 //! Where ties or estimates leave a choice, an answer that differs is held against what no choice changes.
 
@@ -18,6 +19,7 @@ use crate::{
     cell::Cell,
     fetch::Rows,
     leeway::{Leeway, Picked, Values},
+    matching::unmatched,
     naive::{Reach, Side},
     recompute::{opened, run},
     ties::Ties,
@@ -104,6 +106,9 @@ async fn judge_within(
         if loose.verdict.mismatches.is_empty() {
             let excused = verdict.mismatches.iter().map(|mismatch| format!("{mismatch}, {why}"));
             loose.verdict.unchecked.extend(excused);
+            if !ties.is_empty() && verdict.missed_bounds.len() > loose.verdict.missed_bounds.len() {
+                loose.verdict.unchecked.push(format!("some estimates are out of place, {why}"));
+            }
         }
         if verdict.mismatches.is_empty() {
             loose.verdict.exact_values = verdict.exact_values;
@@ -181,7 +186,7 @@ fn shown(answer: &Answer, row: usize) -> String {
     format!("row {}, {}", row + 1, Value::from(&answer.rows[row][..]))
 }
 
-impl Check<'_> {
+impl<'a> Check<'a> {
     /// Checks all that no open choice changes. `runs` are of the plan as written, and `wider` of the leeway's.
     fn within(
         &mut self,
@@ -251,13 +256,12 @@ impl Check<'_> {
         first_place: Option<usize>,
         is_bounded: impl Fn(usize) -> bool,
     ) {
+        let mut bounded = Vec::new();
         for (at, column) in
             self.answer.columns.iter().enumerate().filter(|(_, column)| !column.exact)
         {
             match &column.bound {
-                Some(bound) if bound.epsilon.is_some() && is_bounded(at) => {
-                    self.estimates(at, runs, first_place);
-                }
+                Some(bound) if bound.epsilon.is_some() && is_bounded(at) => bounded.push(at),
                 Some(bound) if bound.epsilon.is_some() => {
                     self.verdict
                         .unchecked
@@ -267,6 +271,33 @@ impl Check<'_> {
                     .verdict
                     .unchecked
                     .push(format!("{}, which is derived from estimates", column.name)),
+            }
+        }
+        if bounded.is_empty() {
+            return;
+        }
+        let is_order_kept = runs.agree_on_keys(self.compared.len());
+        for alike in self.alike(runs, first_place) {
+            let misses_before = self.verdict.missed_bounds.len();
+            bounded.iter().for_each(|&column| self.estimates(column, &alike));
+            let misses = self.verdict.missed_bounds.len() - misses_before;
+            if alike.given.is_empty() || alike.least.len() < 2 {
+                continue;
+            }
+            let is_aligned = is_order_kept && alike.is_aligned(&bounded);
+            match is_aligned.then(|| alike.unmatched(&bounded)).flatten() {
+                // Each miss that has been counted may have left one row over.
+                Some(rows) => self.verdict.missed_bounds.extend(
+                    rows[misses.min(rows.len())..].iter().map(|&row| {
+                        format!(
+                            "{}, whose estimates are not those of one true row",
+                            shown(self.answer, row)
+                        )
+                    }),
+                ),
+                None => self.verdict.unchecked.push(
+                    "which estimates belong to one row; select what tells the rows apart".into(),
+                ),
             }
         }
     }
@@ -324,48 +355,102 @@ impl Check<'_> {
         }
     }
 
-    /// Rows that have the same exact columns and tie for their place cannot be told apart. Each of
-    /// their estimates, from the smallest up, claims the lowest of their ranges that it lies in.
-    fn estimates(&mut self, column: usize, runs: &Runs, first_place: Option<usize>) {
-        let columns = &self.answer.columns;
-        let mut alike: BTreeMap<_, [Vec<(&Cell, usize)>; 3]> = BTreeMap::new();
+    fn alike<'r>(&self, runs: &'r Runs, first_place: Option<usize>) -> Vec<Alike<'r>>
+    where
+        'a: 'r,
+    {
+        let mut alike: BTreeMap<_, [Vec<(usize, &Row)>; 4]> = BTreeMap::new();
         let from_the_top = first_place.and(Some(0));
         let sides = [
             (self.given, first_place),
             (&runs.least, from_the_top),
+            (&runs.truth, from_the_top),
             (&runs.greatest, from_the_top),
         ];
         for (side, (rows, first_place)) in sides.into_iter().enumerate() {
             for (at, row) in rows.iter().enumerate() {
-                let keys = sort_keys(&runs.truth, first_place.map(|it| it + at), columns.len());
+                let keys =
+                    sort_keys(&runs.truth, first_place.map(|it| it + at), self.compared.len());
                 let sides = alike.entry((keys, exact_part(&self.compared, row))).or_default();
-                sides[side].push((&row[column], at));
+                sides[side].push((at, row));
             }
         }
-        for mut sides in alike.into_values() {
-            sides.iter_mut().for_each(|side| side.sort());
-            let [given, least, greatest] = &sides;
-            let ranges = || least.iter().zip(greatest).map(|(low, high)| (low.0, high.0));
-            let mut unclaimed = ranges().peekable();
-            for &(estimate, row) in given {
-                let place = format!("{} in {}", columns[column].name, shown(self.answer, row));
-                if ranges().len() == 0 {
-                    self.verdict.unchecked.push(place);
-                    continue;
+        let alike = alike.into_values().map(|[given, runs @ ..]| {
+            let [least, truth, greatest] = runs.map(|run| run.iter().map(|it| it.1).collect());
+            Alike { given, least, truth, greatest }
+        });
+        alike.collect()
+    }
+
+    /// Each estimate, from the smallest up, claims the lowest of the ranges that it lies in.
+    fn estimates(&mut self, column: usize, alike: &Alike) {
+        let mut given = Vec::from_iter(alike.given.iter().map(|&(at, row)| (&row[column], at)));
+        given.sort();
+        let [least, greatest] = [&alike.least, &alike.greatest].map(|rows| {
+            let mut ends = Vec::from_iter(rows.iter().map(|row| &row[column]));
+            ends.sort();
+            ends
+        });
+        let ranges = || least.iter().copied().zip(greatest.iter().copied());
+        let mut unclaimed = ranges().peekable();
+        for (estimate, row) in given {
+            let name = &self.answer.columns[column].name;
+            let place = format!("{name} in {}", shown(self.answer, row));
+            if ranges().len() == 0 {
+                self.verdict.unchecked.push(place);
+                continue;
+            }
+            self.verdict.estimates += 1;
+            let keeps_bound = match estimate {
+                Cell::Many(_) => ranges().any(|(low, high)| is_within(estimate, low, high)),
+                _ => {
+                    while unclaimed.next_if(|&(_, high)| high < estimate).is_some() {}
+                    unclaimed.next_if(|&(low, _)| low <= estimate).is_some()
                 }
-                self.verdict.estimates += 1;
-                let keeps_bound = match estimate {
-                    Cell::Many(top) => {
-                        ranges().any(|(all, true_top)| is_fair_top(top, all, true_top))
-                    }
-                    _ => {
-                        while unclaimed.next_if(|&(_, high)| high < estimate).is_some() {}
-                        unclaimed.next_if(|&(low, _)| low <= estimate).is_some()
-                    }
-                };
-                self.verdict.missed_bounds.extend((!keeps_bound).then_some(place));
-            }
+            };
+            self.verdict.missed_bounds.extend((!keeps_bound).then_some(place));
         }
+    }
+}
+
+/// Rows that have the same exact columns and tie for their place, in the answer and in each run.
+struct Alike<'a> {
+    /// With their places in the answer.
+    given: Vec<(usize, &'a Row)>,
+    least: Vec<&'a Row>,
+    truth: Vec<&'a Row>,
+    greatest: Vec<&'a Row>,
+}
+
+impl Alike<'_> {
+    /// Whether the runs seem to give their rows in one order, as they do unless an estimate moves rows.
+    fn is_aligned(&self, columns: &[usize]) -> bool {
+        let count = self.truth.len();
+        self.least.len() == count
+            && self.greatest.len() == count
+            && (0..count).all(|at| self.fits(self.truth[at], at, columns))
+    }
+
+    fn fits(&self, row: &Row, at: usize, columns: &[usize]) -> bool {
+        let (low, high) = (self.least[at], self.greatest[at]);
+        columns.iter().all(|&column| is_within(&row[column], &low[column], &high[column]))
+    }
+
+    /// The places of the given rows that no true one is left for. See [`unmatched`].
+    fn unmatched(&self, columns: &[usize]) -> Option<Vec<usize>> {
+        let mut given = self.given.clone();
+        given.sort_by_key(|&(_, row)| row);
+        let mut places = Vec::from_iter(0..self.truth.len());
+        places.sort_by_key(|&at| self.greatest[at]);
+        let fits = |row: usize, at: usize| self.fits(given[row].1, places[at], columns);
+        Some(unmatched(given.len(), places.len(), fits)?.iter().map(|&row| given[row].0).collect())
+    }
+}
+
+fn is_within(estimate: &Cell, low: &Cell, high: &Cell) -> bool {
+    match estimate {
+        Cell::Many(top) => is_fair_top(top, low, high),
+        _ => (low..=high).contains(&estimate),
     }
 }
 

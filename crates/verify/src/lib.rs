@@ -13,6 +13,7 @@ mod compare;
 mod fetch;
 mod leeway;
 mod lists;
+mod matching;
 mod naive;
 mod recompute;
 mod regression;

@@ -234,6 +234,30 @@ async fn an_estimate_must_be_that_of_its_own_row() {
 }
 
 #[tokio::test]
+async fn the_estimates_of_a_row_must_all_be_those_of_one_true_row() {
+    let pairs = "SELECT approx_median(n), approx_median(-n) FROM t WHERE n < 1000 GROUP BY n / 500";
+    let right = [json!([[250, -250], [749, -750]]), json!([[752, -747], [248, -252]])];
+    accepts_only(pairs, &right, &[json!([[250, -750], [749, -250]])]).await;
+    let one = format!("{pairs} LIMIT 1");
+    accepts_only(&one, &[json!([[749, -750]])], &[json!([[250, -750]])]).await;
+
+    // The first row fits either true one, and must leave to the second the only one that it fits.
+    let close = "SELECT approx_median(n + k * 18), approx_median(n) FROM t WHERE k < 2 GROUP BY k";
+    accepts_only(close, &[json!([[510, 500], [492, 500]])], &[]).await;
+
+    let lists = "SELECT approx_top_k(k, 1) FROM t WHERE k <> 1 GROUP BY k";
+    let list = |k: i64| json!([[{"value": k, "count": 333}]]);
+    accepts_only(lists, &[json!([list(2), list(0)])], &[json!([list(0), list(0)])]).await;
+}
+
+#[tokio::test]
+async fn estimates_that_only_a_tie_could_excuse_are_not_called_verified() {
+    let sql = "SELECT m FROM (SELECT n / 250 AS g, approx_median(n) AS m FROM t WHERE n < 1000 \
+        GROUP BY 1 LIMIT 3) s ORDER BY g";
+    assert_eq!(verdict(sql, json!([[624], [374], [125]])).await, "VERIFIED IN PART");
+}
+
+#[tokio::test]
 async fn a_top_list_has_at_most_k_values_with_the_most_frequent_first() {
     let item = |&k: &i64| json!({"value": k, "count": 333 + k % 2});
     let list = |values: &[i64]| json!([[Value::from_iter(values.iter().map(item))]]);
