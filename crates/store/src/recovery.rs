@@ -127,7 +127,8 @@ impl Folder {
         let mut listings = Vec::new();
         let mut log_bytes = 0;
         for path in logs {
-            let salvage = self.log.lock().recover(host, path.clone())?;
+            let salvage =
+                self.log.lock().recover(host, path.clone()).map_err(|error| error.at(&path))?;
             let mut holdings = self.holdings.lock();
             salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
             listings.extend(salvage.listings);
@@ -155,6 +156,11 @@ impl Folder {
         let paths =
             Vec::from_iter(others.iter().filter_map(|it| Some((it, Segment::span_of(it)?))));
         for &(path, span) in &paths {
+            if let Err(error) = host.open(path) {
+                tracing::warn!(path, %error, "a segment cannot be opened, and is set aside");
+                holdings.aside.add(path.clone(), span);
+                continue;
+            }
             match OpenSegment::open(host, path)? {
                 Some(open) if vouchers.cover(&open.outline) => {
                     let twins = twins(&open, holdings.copies().keys());

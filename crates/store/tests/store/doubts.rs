@@ -60,6 +60,21 @@ fn a_segment_that_cannot_be_opened_is_lacking_until_it_can() {
 }
 
 #[test]
+fn a_segment_that_cannot_be_opened_keeps_no_store_from_starting() {
+    for_seeds(4, async |mut world| {
+        world.save(16).await;
+        rest().await;
+        world.machine.fail_opens(Some(".segment"));
+        world.begin_life(world.machine.restart()).await;
+        go_on_alone(&world).await;
+        assert!(!world.store.lacking(SHARD, None, usize::MAX).is_empty());
+        world.machine.fail_opens(None);
+        go_on_alone(&world).await;
+        assert_whole(&world).await;
+    });
+}
+
+#[test]
 fn a_copy_that_awaits_its_commit_outlasts_failed_reads() {
     for_seeds(4, async |mut world| {
         world.save(1).await;
