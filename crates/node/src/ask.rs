@@ -192,6 +192,12 @@ impl Front {
         before(deadline, self.sandboxed.parameter_types(&question.sql, &catalog)).await
     }
 
+    /// Fails if the question cannot be parsed.
+    pub async fn check_syntax(&self, question: Question) -> Result<()> {
+        let _charge = self.charge_text(&question)?;
+        before(question.deadline(), self.sandboxed.check_syntax(&question.sql)).await
+    }
+
     /// Runs a trivial query, so that the first client need not wait for a sandbox to start.
     pub async fn warm_up(self) {
         let catalog = self.ledger.catalog();

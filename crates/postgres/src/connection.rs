@@ -158,11 +158,19 @@ impl Connection {
     }
 
     /// Runs statements until one fails. Outside `BEGIN`, they are one transaction.
+    /// None runs unless all can be parsed.
     async fn simple(&mut self, text: &str) -> Result<()> {
         let statements = tallyfold_sql::statements(text);
         let statements = statements.map_err(|error| Report::located(error, text, text))?;
         if statements.is_empty() {
             self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
+        }
+        // The first is parsed as it runs, which is soon enough.
+        for bytes in statements.iter().skip(1) {
+            self.session.cancel.or(&mut self.link, tokio::task::yield_now()).await?;
+            let checking =
+                Box::pin(self.session.check_syntax(&mut self.link, &text[bytes.clone()]));
+            checking.await.map_err(|report| report.after(&text[..bytes.start]))?;
         }
         for bytes in &statements {
             // Some statements never wait for anything, and so would notice no cancel and no hang-up.

@@ -121,15 +121,8 @@ impl Settings {
 
     /// Runs the words that follow `SET`.
     pub fn set(&mut self, words: &[&str]) -> Result<()> {
-        let (is_local, words) = match words {
-            [scope @ ("local" | "session"), rest @ ..] => (*scope == "local", rest),
-            _ => (false, words),
-        };
-        let (name, value) = match words {
-            ["time", "zone", value @ ..] => ("TimeZone", value),
-            [_, "=" | "to", value @ ..] if !value.is_empty() => (self.name(&words[..1])?, value),
-            _ => return Err(Report::error("42601", "write SET name = value")),
-        };
+        let Assignment { is_local, name, value } = Assignment::parse(words)?;
+        let name = self.name(&[name])?;
         let value = if value == ["default"] { self.initial[name].clone() } else { value.concat() };
         if !FREE.iter().any(|free| free.0 == name) {
             let own = &self.values[name];
@@ -219,6 +212,29 @@ impl Settings {
         let found = self.values.keys().find(|known| known.eq_ignore_ascii_case(&name));
         let message = || format!("there is no setting \"{name}\"; see SHOW ALL");
         found.copied().ok_or_else(|| Report::error("42704", message()))
+    }
+}
+
+/// The words that follow `SET`.
+pub struct Assignment<'a> {
+    is_local: bool,
+    name: &'a str,
+    value: &'a [&'a str],
+}
+
+impl<'a> Assignment<'a> {
+    pub fn parse(words: &'a [&'a str]) -> Result<Self> {
+        let (is_local, words) = match words {
+            [scope @ ("local" | "session"), rest @ ..] => (*scope == "local", rest),
+            _ => (false, words),
+        };
+        match words {
+            ["time", "zone", value @ ..] => Ok(Self { is_local, name: "TimeZone", value }),
+            [name, "=" | "to", value @ ..] if !value.is_empty() => {
+                Ok(Self { is_local, name, value })
+            }
+            _ => Err(Report::error("42601", "write SET name = value")),
+        }
     }
 }
 

@@ -176,6 +176,13 @@ impl Planner {
         })
     }
 
+    pub(crate) fn check_syntax(&self, sql: &str) -> Result<()> {
+        guarded(sql, || match syntax::parse(sql) {
+            Ok(_) => Ok(()),
+            Err(error) => syntax::parse_undrop(sql).ok_or(error)?.map(drop),
+        })
+    }
+
     /// Plans a query about data. Must be called within [`guarded`].
     pub(crate) fn select(
         &self,

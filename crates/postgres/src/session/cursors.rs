@@ -95,19 +95,7 @@ impl Session {
         sql: &str,
         words: &[&str],
     ) -> Result<Rows> {
-        let usage = || Report::error("42601", "write DECLARE name CURSOR FOR SELECT ...");
-        let (&name, words) = words.split_first().ok_or_else(usage)?;
-        let options = &words[..words.iter().position(|&word| word == "for").ok_or_else(usage)?];
-        let (["asensitive" | "insensitive", kind @ ..] | kind) = options;
-        let (["no", "scroll", kind @ ..] | kind) = kind;
-        if !matches!(kind, ["cursor"] | ["cursor", "without", "hold"]) {
-            let message = "a cursor cannot be SCROLL, BINARY or WITH HOLD";
-            return Err(if kind.contains(&"cursor") {
-                Report::error("0A000", message)
-            } else {
-                usage()
-            });
-        }
+        let (name, start) = declared(sql, words)?;
         self.transaction.require_explicit("DECLARE CURSOR")?;
         if self.transaction.cursors.contains_key(name) {
             return Err(Report::error("42P03", format!("cursor \"{name}\" already exists")));
@@ -118,12 +106,7 @@ impl Session {
                 format!("a session may have {MOST_CURSORS} cursors"),
             ));
         }
-        // The query's first token follows DECLARE, the name, the options and FOR.
-        let start = token_places(sql)?.get(options.len() + 3).ok_or_else(usage)?.start;
         let query = &sql[start..];
-        if !is_query(query)? {
-            return Err(usage());
-        }
         let statements_before = self.transaction.statements_run;
         let asked = self.ask(link, query, query).await;
         let (answer, notice) = asked.map_err(|report| report.after(&sql[..start]))?;
@@ -164,20 +147,46 @@ impl Session {
     }
 
     fn cursor_and_count(&self, words: &[&str]) -> Result<(&Cursor, usize)> {
-        let usage = || Report::error("42601", "write FETCH [FORWARD] [count | ALL] FROM name");
-        let only_forward = || Report::error("55000", "cursor can only scan forward");
-        let (&name, direction) = words.split_last().ok_or_else(usage)?;
-        let ([direction @ .., "from" | "in"] | direction) = direction;
-        let count = match direction {
-            [] | ["next"] | ["forward"] => 1,
-            ["all"] | ["forward", "all"] => usize::MAX,
-            [count] | ["forward", count] => {
-                count.parse().ok().filter(|&count| count > 0).ok_or_else(only_forward)?
-            }
-            _ => return Err(only_forward()),
-        };
+        let (name, count) = name_and_count(words)?;
         Ok((self.transaction.cursors.get(name).ok_or_else(|| no_cursor(name))?, count))
     }
+}
+
+/// The name of a cursor, and where its query begins. `words` are those that follow `DECLARE`.
+pub(super) fn declared<'a>(sql: &str, words: &[&'a str]) -> Result<(&'a str, usize)> {
+    let usage = || Report::error("42601", "write DECLARE name CURSOR FOR SELECT ...");
+    let (&name, words) = words.split_first().ok_or_else(usage)?;
+    let options = &words[..words.iter().position(|&word| word == "for").ok_or_else(usage)?];
+    let (["asensitive" | "insensitive", kind @ ..] | kind) = options;
+    let (["no", "scroll", kind @ ..] | kind) = kind;
+    if !matches!(kind, ["cursor"] | ["cursor", "without", "hold"]) {
+        let message = "a cursor cannot be SCROLL, BINARY or WITH HOLD";
+        return Err(if kind.contains(&"cursor") {
+            Report::error("0A000", message)
+        } else {
+            usage()
+        });
+    }
+    // The query's first token follows DECLARE, the name, the options and FOR.
+    let start = token_places(sql)?.get(options.len() + 3).ok_or_else(usage)?.start;
+    if is_query(&sql[start..])? { Ok((name, start)) } else { Err(usage()) }
+}
+
+/// `words` are those that follow `FETCH` or `MOVE`.
+pub(super) fn name_and_count<'a>(words: &[&'a str]) -> Result<(&'a str, usize)> {
+    let usage = || Report::error("42601", "write FETCH [FORWARD] [count | ALL] FROM name");
+    let only_forward = || Report::error("55000", "cursor can only scan forward");
+    let (&name, direction) = words.split_last().ok_or_else(usage)?;
+    let ([direction @ .., "from" | "in"] | direction) = direction;
+    let count = match direction {
+        [] | ["next"] | ["forward"] => 1,
+        ["all"] | ["forward", "all"] => usize::MAX,
+        [count] | ["forward", count] => {
+            count.parse().ok().filter(|&count| count > 0).ok_or_else(only_forward)?
+        }
+        _ => return Err(only_forward()),
+    };
+    Ok((name, count))
 }
 
 fn no_cursor(name: &str) -> Report {

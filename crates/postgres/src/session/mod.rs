@@ -4,6 +4,7 @@ mod control;
 mod copy;
 mod cursors;
 mod prepared;
+mod syntax;
 
 use std::sync::Arc;
 

@@ -19,9 +19,9 @@ use crate::{
 };
 
 /// The parts of `VERB name [(item, …)] rest`.
-struct Named<'a> {
+pub(super) struct Named<'a> {
     name: String,
-    items: Vec<&'a str>,
+    pub items: Vec<&'a str>,
     rest: Vec<Range<usize>>,
 }
 
@@ -50,20 +50,34 @@ impl<'a> Named<'a> {
     }
 }
 
+/// The parts of a `PREPARE`, and its statement.
+pub(super) fn declared(sql: &str) -> Result<(Named<'_>, &str)> {
+    let usage = || Report::error("42601", "write PREPARE name [(types)] AS statement");
+    let named = Named::parse(sql)?.ok_or_else(usage)?;
+    let body = match &named.rest[..] {
+        [keyword, first, ..] if sql[keyword.clone()].eq_ignore_ascii_case("as") => {
+            &sql[first.start..]
+        }
+        _ => return Err(usage()),
+    };
+    let verb = words_of_command(body)?.swap_remove(0);
+    if !is_query(body)? && !["insert", "delete"].contains(&verb.as_str()) {
+        return Err(Report::error("42601", "only a query, INSERT or DELETE can be prepared"));
+    }
+    Ok((named, body))
+}
+
+/// The parts of an `EXECUTE`.
+pub(super) fn called(sql: &str) -> Result<Named<'_>> {
+    let usage = || Report::error("42601", "write EXECUTE name [(values)]");
+    // One that spells its verb with escapes has not been set aside from the sockets.
+    let named = Named::parse(sql)?.filter(|named| named.rest.is_empty() && is_heavy(sql));
+    named.ok_or_else(usage)
+}
+
 impl Session {
     pub(super) async fn prepare(&mut self, link: &mut Link, sql: &str) -> Result<Rows> {
-        let usage = || Report::error("42601", "write PREPARE name [(types)] AS statement");
-        let Named { name, items: types, rest } = Named::parse(sql)?.ok_or_else(usage)?;
-        let body = match &rest[..] {
-            [keyword, first, ..] if sql[keyword.clone()].eq_ignore_ascii_case("as") => {
-                &sql[first.start..]
-            }
-            _ => return Err(usage()),
-        };
-        let verb = words_of_command(body)?.swap_remove(0);
-        if !is_query(body)? && !["insert", "delete"].contains(&verb.as_str()) {
-            return Err(Report::error("42601", "only a query, INSERT or DELETE can be prepared"));
-        }
+        let (Named { name, items: types, .. }, body) = declared(sql)?;
         let cast = |(number, to)| format!("CAST(${number} AS {to})");
         let typed = bind(body, &Vec::from_iter((1..).zip(&types).map(cast)))?;
         // This plans the statement, so that a wrong name in it shows now.
@@ -84,10 +98,7 @@ impl Session {
 
     /// The statement that an `EXECUTE` stands for.
     pub(super) fn executed(&self, sql: &str) -> Result<String> {
-        let usage = || Report::error("42601", "write EXECUTE name [(values)]");
-        // One that spells its verb with escapes has not been set aside from the sockets.
-        let named = Named::parse(sql)?.filter(|named| named.rest.is_empty() && is_heavy(sql));
-        let Named { name, items: values, .. } = named.ok_or_else(usage)?;
+        let Named { name, items: values, .. } = called(sql)?;
         let statement = self.statements.get(&Some(name.clone()))?;
         if values.len() != statement.parameter_types.len() {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");

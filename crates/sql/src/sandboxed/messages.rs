@@ -61,6 +61,7 @@ pub(super) enum Request {
     /// The catalog for the requests that follow, and its number.
     Catalog(u64, Arc<Catalog>),
     Subject(String),
+    CheckSyntax(String),
     ParameterTypes {
         sql: String,
         catalog: u64,

@@ -202,6 +202,11 @@ impl Sandboxed {
         }
     }
 
+    /// Fails if a statement cannot be parsed. It looks up no name.
+    pub async fn check_syntax(&self, sql: &str) -> Result<()> {
+        call(&mut self.pool.lease(None).await?, &Request::CheckSyntax(sql.into())).await.map(drop)
+    }
+
     /// As [`crate::Planner::parameter_types`].
     pub async fn parameter_types(
         &self,

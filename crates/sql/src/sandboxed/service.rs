@@ -97,6 +97,7 @@ impl SqlService {
                 Reply::Done
             }
             Request::Subject(sql) => Reply::Subject(self.planner.subject(&sql)?),
+            Request::CheckSyntax(sql) => self.planner.check_syntax(&sql).map(|()| Reply::Done)?,
             Request::ParameterTypes { sql, catalog } => match self.catalog(catalog) {
                 Some(catalog) => return self.parameter_types(&sql, &catalog),
                 None => Reply::NeedsCatalog,

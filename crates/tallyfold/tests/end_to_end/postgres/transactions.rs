@@ -36,7 +36,7 @@ async fn a_table_outlives_a_drop_that_is_not_committed() {
             ("BEGIN; DROP TABLE t; ROLLBACK", "C C C Z"),
             ("DROP TABLE t; SELECT nope", "C 42703 Z"),
             ("DROP TABLE t; BEGIN; ABORT", "C C C Z"),
-            ("BEGIN; DROP TABLE t; SELEC", "C C 42601 ZE"),
+            ("BEGIN; DROP TABLE t; SELECT nope", "C C 42703 ZE"),
             ("SELECT 1", "25P02 ZE"),
             ("COMMIT", "C Z"),
             ("BEGIN READ ONLY; DROP TABLE t", "C 25006 ZE"),
@@ -58,6 +58,43 @@ async fn a_table_outlives_a_drop_that_is_not_committed() {
     let script = cluster.run(&["sql", "-c", "BEGIN; DROP TABLE t; ROLLBACK"], b"");
     assert!(!script.status.success());
     assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[7]]));
+}
+
+#[tokio::test]
+async fn a_message_with_a_syntax_error_anywhere_runs_nothing() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    for mistake in [
+        "selec 1",
+        "SELECT 1 +",
+        "INSERT INTO t VALUES (1",
+        "COMMIT now",
+        "SET as_of",
+        "SHOW",
+        "FETCH",
+        "UNDROP t",
+        "COPY (SELECT 1 +) TO STDOUT",
+        "DECLARE c CURSOR FOR SELECT 1 +",
+        "PREPARE p AS SELECT 1 +",
+        "EXECUTE p (1 +)",
+    ] {
+        let message = format!("BEGIN; INSERT INTO t VALUES (1); COMMIT; {mistake}");
+        assert_eq!(client.ask(&message), "42601 Z", "{mistake}");
+    }
+    expect(
+        &mut client,
+        &[
+            ("BEGIN; DROP TABLE t; SELEC", "42601 Z"),
+            ("BEGIN; DROP TABLE t; COMMIT; COPY t FROM", "0A000 Z"),
+            ("BEGIN; DROP TABLE t", "C C ZT"),
+            ("COMMIT; selec 1", "42601 ZE"),
+            ("ROLLBACK; selec 1", "42601 ZE"),
+            ("ROLLBACK", "C Z"),
+            // A name is looked up only when its statement's turn comes.
+            ("BEGIN; INSERT INTO t VALUES (10); COMMIT; SELECT nope", "C C C 42703 Z"),
+        ],
+    );
+    assert_eq!(cluster.rows("SELECT sum(n) FROM t").await, json!([[17]]));
 }
 
 #[tokio::test]
