@@ -5,9 +5,9 @@
 **Cause.** Files are recognised by a hash of their first row, which says nothing of that row's beginnings.
 
 **Fix.** For a new file whose only row lacks its line break, the loader fetches the first batch of each loaded file. It refuses the file if the two first rows differ in just one value, and the new one begins the old there.
-It goes by the values as they are printed, so a cut inside an exponent or a zone's offset is not recognised. Nor is a copy of a file whose first row is gone, or which has itself only one unended row.
+That [missed some cuts](load-cut-copy-unnoticed.md) at first.
 Half a row of a file that was never loaded cannot be told from a whole one.
 
 **Test.** `load::again::a_copy_that_is_cut_inside_its_first_row_is_not_taken_for_a_new_file`, end to end.
 
-**Cost.** Such a file costs one fetch for each loaded file, and needs `--as` or `--another` if it looks cut and is not. Standard input is not compared.
+**Cost.** Such a file costs one fetch for each loaded file, and needs `--as` or `--another` if it looks cut and is not.

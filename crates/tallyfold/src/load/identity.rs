@@ -269,12 +269,14 @@ impl Saved {
     }
 
     /// The first batches of the files that a new one, of a single row without its line break, may have
-    /// been cut from. Files of that same kind are left out, as a table may be fed with many of them.
-    pub fn first_batches(&self, source: &Source) -> Vec<(&Source, &BatchId)> {
+    /// been cut from. One of that same kind must have been longer than its so many bytes.
+    pub fn first_batches(&self, source: &Source, bytes: usize) -> Vec<(&Source, &BatchId)> {
         let others = self.files.iter().filter(|_| !self.files.contains_key(source));
         let firsts = others.filter_map(|(other, record)| {
             let first = record.spans.get(&0).filter(|it| !it.is_removed)?;
-            record.halves(0).is_empty().then_some((other, &first.batch))
+            let is_as_saved = first.batch == other.batch(0);
+            let length = record.halves(0).iter().max().filter(|_| is_as_saved);
+            length.is_none_or(|&length| length > bytes).then_some((other, &first.batch))
         });
         firsts.collect()
     }

@@ -15,15 +15,13 @@ mod input;
 mod parquet;
 mod piece;
 mod send;
+mod stub;
 mod text;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::{
-    array::RecordBatch, compute::concat_batches, ipc::reader::StreamReader,
-    util::display::array_value_to_string,
-};
+use arrow::{compute::concat_batches, ipc::reader::StreamReader};
 use indicatif::ProgressDrawTarget;
 use tallyfold_model::BatchId;
 use tallyfold_workload::{client::Client, gateways::Gateways};
@@ -34,6 +32,7 @@ use self::{
     identity::{Record, Saved, Source, Span, in_doubt},
     input::{Format, Input},
     send::Load,
+    stub::may_be_cut_from,
 };
 use crate::connect::{self, Connection, KnownTable};
 
@@ -135,14 +134,21 @@ impl Loader {
         if let Some(other) = self.first_alike(input, &saved.namesakes(&source, &first_row.text))? {
             return Err(in_doubt("it begins like", other));
         }
-        if first_row.is_open && !self.may_share_names && name != input::STDIN {
-            self.check_is_no_stub(input, &saved.first_batches(&source)).await?;
+        if first_row.is_open && !self.may_share_names {
+            let firsts = saved.first_batches(&source, first_row.text.len());
+            self.check_is_no_stub(input, &String::from_utf8_lossy(&first_row.text), &firsts)
+                .await?;
         }
         Ok(Some(source))
     }
 
     /// Fails if a file's only row may be the first of another, cut short. No hash can tell that.
-    async fn check_is_no_stub(&self, input: &Input, firsts: &[(&Source, &BatchId)]) -> Result<()> {
+    async fn check_is_no_stub(
+        &self,
+        input: &Input,
+        line: &str,
+        firsts: &[(&Source, &BatchId)],
+    ) -> Result<()> {
         let spec = &self.table.spec;
         let mut rows = input.opening_rows()?;
         rows.advance()?;
@@ -154,7 +160,9 @@ impl Loader {
             };
             let body = self.gateways.request(fetch).await.outcome?;
             let first = StreamReader::try_new(&body[..], None)?.next().transpose()?;
-            if first.is_some_and(|first| first.num_rows() > 0 && may_be_cut_from(&row, &first)) {
+            if first
+                .is_some_and(|first| first.num_rows() > 0 && may_be_cut_from(line, &row, &first))
+            {
                 return Err(in_doubt("it may have been cut from the first row of", other));
             }
         }
@@ -185,20 +193,4 @@ impl Loader {
             |it: &Span| (rows.num_rows() as u64) < it.end || it.length_in(&rows).is_some();
         Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
     }
-}
-
-/// Whether the first rows of two batches differ in just one value, and one begins the other there.
-fn may_be_cut_from(stub: &RecordBatch, whole: &RecordBatch) -> bool {
-    let texts = |rows: &RecordBatch| {
-        Vec::from_iter(
-            rows.columns().iter().map(|it| array_value_to_string(it, 0).unwrap_or_default()),
-        )
-    };
-    let mut differing =
-        texts(stub).into_iter().zip(texts(whole)).filter(|(stub, whole)| stub != whole);
-    // A number or a time that is cut short is filled up with zeros.
-    let begins = |(stub, whole): (String, String)| {
-        whole.starts_with(stub.trim_end_matches(['0', '.', ':', 'T', 'Z']))
-    };
-    differing.next().is_some_and(begins) && differing.next().is_none()
 }

@@ -253,6 +253,30 @@ async fn a_copy_that_is_cut_inside_its_first_row_is_not_taken_for_a_new_file() {
 }
 
 #[tokio::test]
+async fn a_cut_copy_is_known_however_its_last_value_is_spelled_and_also_in_a_pipe() {
+    let cluster = Cluster::start(1);
+    let values = [
+        ("INT", "1250\n"),
+        ("INT", "1250"),
+        ("FLOAT8", "-1.25e-12\n"),
+        ("DECIMAL(9,1)", "9.960\n"),
+        ("TIMESTAMP", "2027-01-01 02:30:10.25+05:30\n"),
+        ("TEXT", "north\n"),
+    ];
+    for (at, (kind, value)) in values.into_iter().enumerate() {
+        let (table, whole) = (format!("t{at}"), format!("n,v\n7,{value}"));
+        cluster.ask(&format!("CREATE TABLE {table} (n INT, v {kind})")).await;
+        let loads = |csv: &str| cluster.run(&["load", &table], csv.as_bytes()).status.success();
+        assert!(loads(&whole));
+        for length in "n,v\n7,".len()..whole.trim_end().len() {
+            assert!(!loads(&whole[..length]), "{}", &whole[..length]);
+        }
+        assert!(loads(&format!("n,v\n8,{}", value.trim_end())));
+        assert_eq!(cluster.rows(&format!("SELECT count(*) FROM {table}")).await, json!([[2]]));
+    }
+}
+
+#[tokio::test]
 async fn half_a_line_is_replaced_after_a_restore_too() {
     let cluster = Cluster::start(1);
     let load = |csv: &str| load(&cluster, "a.csv", csv.as_bytes(), &[]).unwrap();
