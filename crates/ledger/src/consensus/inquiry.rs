@@ -348,7 +348,10 @@ impl Inquiry {
         }
 
         if lacks || silent.iter().any(|id| layout.members[id].roles.keeps_ledger()) {
-            let term = *self.leap.get_or_insert(leap(ballot.term, node.host.wall_clock_micros()));
+            let accepted = self.seen.values().map(|seen| seen.losses).max().unwrap_or(0);
+            let losses = accepted.saturating_add(lacks.into());
+            let next = leap(ballot.term, losses, node.host.wall_clock_micros());
+            let term = *self.leap.get_or_insert(next);
             return Some((ballot.max(Ballot { term, node_id: me }), last));
         }
         Some((ballot, last))
@@ -399,9 +402,11 @@ pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[N
 /// A term beyond any that a replica which was left out is likely to hold. If its log is another one,
 /// it then wins no election when it returns, leads nobody, and has no entry with the id of a new one.
 ///
-/// The wall clock only tells this leap from earlier ones that the voters have forgotten.
-fn leap(term: u64, wall_micros: i64) -> u64 {
-    let seconds = (wall_micros / 1_000_000).clamp(0, 1 << 38) as u64;
+/// The voters may have forgotten earlier leaps. It passes those by the number of losses, which the witnesses
+/// know and the one in hand raises. The wall clock only orders leaps between which no loss was accepted.
+fn leap(term: u64, losses: u32, wall_micros: i64) -> u64 {
+    let seconds = (wall_micros / 1_000_000).clamp(0, u32::MAX.into()) as u64;
+    let rank = u64::from(losses.min(127)) << u32::BITS | seconds;
     let elections = term % (1 << ELECTION_BITS);
-    (seconds.max((term >> ELECTION_BITS) + 1) << ELECTION_BITS) + elections
+    (rank.max((term >> ELECTION_BITS) + 1) << ELECTION_BITS) + elections
 }

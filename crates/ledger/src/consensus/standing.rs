@@ -114,7 +114,8 @@ impl Life {
 #[derive(Default, Serialize, Deserialize)]
 struct Poll {
     raise: Option<Ballot>,
-    claim: Option<Incarnation>,
+    /// The sender's incarnation, and the newest that it knows of the receiver.
+    ends: Option<(Incarnation, Incarnation)>,
 }
 message!(Poll => Polled, 5, Ledger);
 
@@ -144,10 +145,13 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, IsSound| async move {
         node.life().map(|life| life.is_sound() && !life.is_rotten.load(Relaxed))
     });
-    node.serve(|node, from, Poll { raise, claim }| async move {
+    node.serve(|node, from, Poll { raise, ends }| async move {
         let life = node.life()?;
-        // The sender's former lives can get nothing acknowledged that the report lacks.
-        life.incarnations.learn(claim.map(|claim| (from, claim)));
+        // The sender's former lives can get nothing acknowledged that the report lacks. And if it knows
+        // of a later life of this replica, it will heed no report until this one has claimed more.
+        if let Some((claim, ours)) = ends {
+            life.incarnations.learn([(from, claim), (node.config.me.id, ours)]);
+        }
         if let Some(ballot) = raise {
             life.raise(ballot).await?;
         }
@@ -304,12 +308,8 @@ async fn poll(
     let ask = |to| async move {
         // A ballot that the others refuse, because they have a leader, is better not taken at all.
         let raise = raise.filter(|_| to != me.id);
-        (
-            to,
-            node.cluster
-                .call(to, Poll { raise, claim: Some(life.incarnations.own()) }, poll_timeout(node))
-                .await,
-        )
+        let ends = Some((life.incarnations.own(), life.incarnations.newest_of(to)));
+        (to, node.cluster.call(to, Poll { raise, ends }, poll_timeout(node)).await)
     };
     let mut answers: FuturesUnordered<_> = replicas.into_iter().map(ask).collect();
 

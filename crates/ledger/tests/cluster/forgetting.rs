@@ -472,6 +472,75 @@ fn a_ledger_that_has_forked_stops_and_accepts_the_loss() {
     });
 }
 
+/// Four of six voters go back to before `meanwhile`, and the loss is accepted while n0 and n4 are cut off.
+async fn overrule(meanwhile: impl AsyncFnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::new(14, 7, 6, |_| {}).await;
+    cluster.enrol_workers().await;
+    cluster.save(0, 0..5).await;
+    sleep(ms(1000)).await;
+    let old = [1, 2, 3, 5].map(|i| (i, cluster.nodes[&i].machine.image()));
+    meanwhile(&mut cluster).await;
+    cluster.save(0, 5..20).await;
+    follow(&cluster, 6).await;
+
+    ids([0, 4]).into_iter().for_each(|id| cluster.network.isolate(id));
+    old.iter().for_each(|(i, _)| cluster.kill(*i));
+    for (i, disk) in old {
+        cluster.restart_from(i, disk).await;
+    }
+    has_stopped(cluster.ledger(1)).await;
+    cluster.ledger(1).accept_loss().await.unwrap();
+    cluster.acknowledged.retain(|&seq, _| seq < 5);
+    cluster.save(1, 100..105).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_accepted_loss_outranks_a_forgotten_leap_under_fast_clocks() {
+    const DAY_MICROS: i64 = 86_400_000_000;
+    let mut cluster = overrule(async |cluster| {
+        cluster.nodes.values().for_each(|node| node.machine.jump_clock(DAY_MICROS));
+        (0..6).for_each(|i| cluster.kill(i));
+        for i in 0..5 {
+            cluster.restart(i).await;
+        }
+        cluster.leader(0).await;
+        cluster.restart(5).await;
+        cluster.settle().await;
+        cluster.nodes.values().for_each(|node| node.machine.jump_clock(-DAY_MICROS));
+    })
+    .await;
+    cluster.network.heal();
+    for i in [0, 4] {
+        soon(cluster.ledger(i).refused()).await;
+        cluster.restart_from(i, DiskImage::default()).await;
+    }
+    cluster.save(1, 105..110).await;
+    cluster.check(0..6).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_returns_that_has_heard_of_forgotten_lives_of_the_others() {
+    let mut cluster = overrule(async |cluster| {
+        for i in [1, 2, 3, 5].repeat(3) {
+            cluster.restart(i).await;
+            cluster.settle().await;
+        }
+    })
+    .await;
+    // Only n0, which has the forgotten log, answers the first polls of n4.
+    cluster.network.heal();
+    for other in ids([1, 2, 3, 5, 6]) {
+        ids([0, 4]).into_iter().for_each(|id| cluster.network.cut(id, other));
+    }
+    cluster.restart_from(4, DiskImage::default()).await;
+    sleep(ms(10_000)).await;
+    cluster.restart_from(0, DiskImage::default()).await;
+    cluster.network.heal();
+    cluster.settle().await;
+    cluster.check(0..6).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn voters_that_may_have_forgotten_wait_for_their_witnesses_without_limit() {
     let mut cluster = Cluster::new(11, 5, 3, |_| {}).await;
