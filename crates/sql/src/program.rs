@@ -24,7 +24,7 @@ use crate::{
     Planner, Sandboxed,
     cost::Cost,
     error_of,
-    lookup::Probes,
+    lookup::{MOST_TAKEN_BYTES, Probes},
     size::{batch_bytes, is_fixed, total_bytes, widest_bytes},
     typing, wire,
 };
@@ -98,7 +98,12 @@ impl Program {
 
     /// A column for each expression. It may block, and fails soon after its [`job`] is abandoned.
     pub fn evaluate(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        let joined = self.probes.as_ref().map(|probes| probes.joined(rows)).transpose()?;
+        let joined = match self.probes.as_ref().map(|probes| probes.joined(rows)).transpose() {
+            Err(why) if why.code == Code::TooLarge && rows.num_rows() > 1 => {
+                return self.in_halves(rows, why);
+            }
+            joined => joined?,
+        };
         let rows = joined.as_ref().unwrap_or(rows);
         match (&self.compiled, self.cost, &self.sandboxes) {
             (Some(compiled), Some(cost), _) if is_affordable(cost, rows) => {
@@ -110,6 +115,22 @@ impl Program {
             }
             (compiled, _, None) => compiled.as_ref().expect("it has no sandbox").evaluate(rows),
         }
+    }
+
+    /// What the rows look up is too large to have at once, but what is computed from it may not be.
+    fn in_halves(&self, rows: &RecordBatch, too_large: Error) -> Result<Vec<ArrayRef>> {
+        let half = rows.num_rows() / 2;
+        let front = self.evaluate(&rows.slice(0, half))?;
+        let back = self.evaluate(&rows.slice(half, rows.num_rows() - half))?;
+        if front.iter().chain(&back).map(|it| total_bytes(it)).sum::<usize>() > MOST_TAKEN_BYTES {
+            return Err(too_large);
+        }
+        let whole = |(front, back): (&ArrayRef, &ArrayRef)| concat(&[front, back]);
+        front
+            .iter()
+            .zip(&back)
+            .map(|it| whole(it).map_err(|error| error_of(error.into())))
+            .collect()
     }
 
     /// The first expression's column. With codes, it is a dictionary in which they are the rows' positions.

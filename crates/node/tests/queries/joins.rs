@@ -276,5 +276,9 @@ async fn a_long_text() -> Result<()> {
         let rows = cluster.ask(&sql, None).await?.rows;
         ensure!(text(&rows[0][0]) == expected, "{sql} gave {rows:?}");
     }
+    // Here each row has a key of its own.
+    let sql = "SELECT sum(length(terms)) FROM orders JOIN plans ON plans.plan = id % 2";
+    let rows = cluster.ask(sql, None).await?.rows;
+    ensure!(text(&rows[0][0]) == "150025000", "{sql} gave {rows:?}");
     Ok(())
 }

@@ -13,7 +13,7 @@ use super::{distinct::Numbering, failed, index::NONE};
 use crate::size::{total_bytes, widest_bytes};
 
 /// The most that the values looked up for one batch may take.
-const MOST_TAKEN_BYTES: usize = 64 << 20;
+pub(crate) const MOST_TAKEN_BYTES: usize = 64 << 20;
 /// A column with more different values than this has no dictionary.
 const MOST_CODES: usize = 1 << 12;
 

@@ -39,6 +39,7 @@ use datafusion::{
 };
 use tallyfold_model::{Code, Error};
 
+pub(crate) use self::column::MOST_TAKEN_BYTES;
 pub(crate) use self::probe::Probes;
 pub use self::{
     builder::SideBuilder,
