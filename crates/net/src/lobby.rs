@@ -166,6 +166,11 @@ impl Visitor {
         has_room && places.note_known(&self.0, client)
     }
 
+    /// Ends its [stay](Self::stay).
+    pub fn send_away(&self) {
+        self.0.evicted.cancel();
+    }
+
     /// Serves the connection, unless it loses its place first.
     pub async fn stay<T>(&self, serving: impl Future<Output = T>) -> Option<T> {
         self.0.evicted.run_until_cancelled(serving).await

@@ -147,6 +147,7 @@ pub async fn list(
     if range.identities {
         rights.require(Right::Write)?;
     }
+    let _turn = app.replies.turn_to_list().await?;
     let listing = app.node.front()?.list(&table, range.after, range.snapshot);
     let (snapshot, pages) = within(TIMEOUT, Error::NO_LEDGER, listing).await?;
     let line = move |batch: &Listed| {

@@ -14,6 +14,7 @@ mod losses;
 mod metrics;
 mod offsets;
 mod query;
+mod replies;
 mod server;
 
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
@@ -28,7 +29,7 @@ use axum::{
 };
 use futures::FutureExt;
 use tallyfold_model::{Code, Error, Result};
-use tallyfold_net::Net;
+use tallyfold_net::{Net, Visitor};
 use tallyfold_node::Node;
 use tallyfold_sandbox::Pool;
 use tokio::time::Instant;
@@ -38,7 +39,13 @@ pub use cluster::Identity;
 pub use metrics::exposition;
 pub use server::Server;
 
-use self::{body::Uploads, failure::Failure, fetches::Fetches, metrics::Metrics};
+use self::{
+    body::Uploads,
+    failure::Failure,
+    fetches::Fetches,
+    metrics::Metrics,
+    replies::{OnlyRead, Replies},
+};
 use crate::{security::Guard, settings::Settings};
 
 /// The time allowed to a request that sets none of its own, once its body has arrived.
@@ -53,6 +60,7 @@ struct App {
     /// A batch that came as terse text, or from an `INSERT`, is larger as Arrow than a new one may be.
     restored_uploads: Uploads,
     fetches: Fetches,
+    replies: Replies,
     metrics: Metrics,
 }
 
@@ -79,6 +87,7 @@ pub fn router(
         uploads,
         restored_uploads,
         fetches,
+        replies: Replies::within(settings.memory_bytes),
         metrics,
     });
     let routes = Router::new()
@@ -141,7 +150,16 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
             Ok(rights) => request.extensions_mut().insert(rights),
             Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
         };
-        access::run(&app, route, request, next).await.into_response()
+        let visitor = request.extensions().get::<Visitor>().cloned();
+        let response = access::run(&app, route, request, next).await.into_response();
+        let is_read = method == Method::GET || response.extensions().get::<OnlyRead>().is_some();
+        // Strangers must not use up the room.
+        match visitor.filter(|_| is_read && route.starts_with("/v1/")) {
+            Some(visitor) => {
+                app.replies.hold(response, visitor).map_err(Failure::from).into_response()
+            }
+            None => response,
+        }
     };
     // A library may panic on a client's SQL. That must cost one request, and not the gateway.
     let response = match AssertUnwindSafe(handling).catch_unwind().await {

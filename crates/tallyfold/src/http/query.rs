@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::{
     Extension, Json,
     extract::{Query, Request, State},
+    response::IntoResponse,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -14,7 +15,9 @@ use tallyfold_query::{OnUnreachable, Question};
 use tallyfold_sql::query_keyword;
 use tokio::time::Instant;
 
-use super::{Reply, Shared, TIMEOUT, forms::Form, server::SharedCadence, within};
+use super::{
+    Reply, Shared, TIMEOUT, forms::Form, replies::OnlyRead, server::SharedCadence, within,
+};
 
 /// An unknown field is refused: a misspelt `as_of` would otherwise answer another question.
 #[derive(Deserialize)]
@@ -60,8 +63,11 @@ pub async fn ask(
         form.respond(answer, arrived, asked.trace).await
     };
     let cut_short = |why| if may_change { Error::in_doubt(why) } else { why };
-    let response = bearer.while_honoured(Box::pin(answering)).await.map_err(cut_short)??;
+    let mut response = bearer.while_honoured(Box::pin(answering)).await.map_err(cut_short)??;
     cadence.lock().note_answer();
+    if !may_change {
+        response.extensions_mut().insert(OnlyRead);
+    }
     Ok(response)
 }
 
@@ -76,17 +82,22 @@ pub async fn tables(
     State(app): Shared,
     Query(wanted): Query<Wanted>,
     Extension(rights): Extension<Rights>,
-) -> Reply<Json<Value>> {
+) -> Reply {
     let catalog = within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.catalog()).await?;
     let catalog = rights.visible(catalog);
-    let tables = catalog.visible_tables().map(|table| {
-        let mut described = describe(table, &catalog);
-        if wanted.versions {
-            described["version"] = table.version().into();
-        }
-        described
-    });
-    Ok(Json(json!({"tables": Value::from_iter(tables)})))
+    // A large catalog would hold up the sockets.
+    let write = move || {
+        let tables = catalog.visible_tables().map(|table| {
+            let mut described = describe(table, &catalog);
+            if wanted.versions {
+                described["version"] = table.version().into();
+            }
+            described
+        });
+        Json(json!({"tables": Value::from_iter(tables)})).into_response()
+    };
+    let _turn = app.replies.turn_to_list().await?;
+    Ok(app.node.host().compute(write).await)
 }
 
 fn describe(table: &Table, catalog: &Catalog) -> Value {

@@ -171,6 +171,29 @@ async fn slow_readers_of_a_batch_share_one_budget_of_memory() {
     eventually("its room is free again", || fetch().0 == "200");
 }
 
+#[tokio::test]
+async fn clients_that_do_not_read_share_one_budget_of_memory_and_give_way() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=536870912"]);
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    cluster.put(0, 0, &format!("s\n{}\n", "x".repeat(900_000))).await.unwrap();
+    let body = json!({"sql": "SELECT s FROM t"}).to_string();
+    let request =
+        format!("POST /v1/query HTTP/1.1\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    // So many answers are more than the kernel takes off the gateway's hands.
+    let ask = |times: usize| {
+        let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
+        socket.write_all(request.repeat(times).as_bytes()).unwrap();
+        (status_of(&mut socket), socket)
+    };
+    let mut idle = Vec::new();
+    assert!(
+        (0..300).any(|_| idle.push_mut(ask(20)).0 == "429"),
+        "300 MB are in a budget of 64 MiB"
+    );
+    assert_eq!(cluster.rows("SELECT 7").await, json!([[7]]));
+    eventually("those who do not read have given way", || ask(1).0 == "200");
+}
+
 #[test]
 fn only_so_many_connections_keep_the_buffers_of_a_large_body() {
     let cluster = Cluster::start(1);

@@ -1,0 +1,153 @@
+//! The memory for responses that their clients have yet to read.
+//!
+//! A response counts from when it is ready until its last byte has left for the socket. One that finds no
+//! room is refused, and the clients that have stopped reading are then sent away. Only reads are held to
+//! this, since a refusal must not hide a change.
+
+use std::{
+    collections::BTreeMap,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use axum::{
+    body::{Body, HttpBody},
+    response::Response,
+};
+use bytes::Bytes;
+use hyper::body::{Frame, SizeHint};
+use parking_lot::Mutex;
+use tallyfold_model::{Code, Error, Result};
+use tallyfold_net::Visitor;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit},
+    time::{Instant, timeout},
+};
+
+/// So much needs no room, so that large responses cannot shut out a batch's or a dashboard's.
+const FREE_BYTES: usize = 32 << 10;
+/// What a response of unknown length holds: its opening, and the piece in hand.
+const STREAM_BYTES: usize = 2 << 20;
+/// A listing takes about a sixteenth of this while it gathers its opening.
+const MEMORY_FOR_A_LISTING_BYTES: usize = 32 << 20;
+/// A client that leaves one piece unread for so long has stopped reading.
+const STALL: Duration = Duration::from_secs(5);
+
+/// Among the extensions of a response to a `POST` that has changed nothing.
+#[derive(Clone)]
+pub struct OnlyRead;
+
+pub struct Replies {
+    listings: Semaphore,
+    free_kib: Arc<Semaphore>,
+    budget_kib: usize,
+    unread: Arc<Mutex<Unread>>,
+}
+
+/// The pieces that connections have been handed, oldest first.
+#[derive(Default)]
+struct Unread {
+    handed: u64,
+    pieces: BTreeMap<u64, (Instant, Visitor)>,
+}
+
+impl Replies {
+    pub fn within(memory_bytes: usize) -> Self {
+        let budget_kib = (memory_bytes / 8) >> 10;
+        let listings = Semaphore::new((memory_bytes / MEMORY_FOR_A_LISTING_BYTES).max(8));
+        Self {
+            listings,
+            free_kib: Semaphore::new(budget_kib).into(),
+            budget_kib,
+            unread: Arc::default(),
+        }
+    }
+
+    /// What is larger than the budget is given all of it.
+    fn claim(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
+        let kib = (bytes >> 10).min(self.budget_kib);
+        self.free_kib.clone().try_acquire_many_owned(kib as u32).map_err(|_| {
+            let unread = self.unread.lock();
+            let stalled = unread.pieces.values().take_while(|(since, _)| since.elapsed() >= STALL);
+            stalled.for_each(|(_, visitor)| visitor.send_away());
+            Error::new(Code::Overloaded, "this gateway holds too many responses already")
+        })
+    }
+
+    /// A listing takes memory before it has a response, and is no statement, of which only so many run.
+    pub async fn turn_to_list(&self) -> Result<SemaphorePermit<'_>> {
+        let turn = timeout(STALL, self.listings.acquire()).await.ok().and_then(Result::ok);
+        turn.ok_or_else(|| Error::new(Code::Overloaded, "this gateway is making too many listings"))
+    }
+
+    pub fn hold(&self, response: Response, visitor: Visitor) -> Result<Response> {
+        let bytes = response.body().size_hint().exact().map_or(STREAM_BYTES, |it| it as usize);
+        if bytes <= FREE_BYTES {
+            return Ok(response);
+        }
+        let charge = Arc::new(self.claim(bytes)?);
+        let unread = self.unread.clone();
+        Ok(response.map(|body| Body::new(Held { body, charge, unread, visitor })))
+    }
+}
+
+struct Held {
+    body: Body,
+    charge: Arc<OwnedSemaphorePermit>,
+    unread: Arc<Mutex<Unread>>,
+    visitor: Visitor,
+}
+
+/// A connection lets go of this once it has written it, which may be long after the body has ended.
+struct Piece {
+    bytes: Bytes,
+    serial: u64,
+    unread: Arc<Mutex<Unread>>,
+    _charge: Arc<OwnedSemaphorePermit>,
+}
+
+impl Held {
+    fn watched(&self, bytes: Bytes) -> Bytes {
+        let mut unread = self.unread.lock();
+        unread.handed += 1;
+        let serial = unread.handed;
+        unread.pieces.insert(serial, (Instant::now(), self.visitor.clone()));
+        let _charge = self.charge.clone();
+        Bytes::from_owner(Piece { bytes, serial, unread: self.unread.clone(), _charge })
+    }
+}
+
+impl HttpBody for Held {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(context);
+        frame.map_ok(|frame| frame.map_data(|bytes| self.watched(bytes)))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl AsRef<[u8]> for Piece {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for Piece {
+    fn drop(&mut self) {
+        self.unread.lock().pieces.remove(&self.serial);
+    }
+}
