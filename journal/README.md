@@ -69,6 +69,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [streamed-rows.md](streamed-rows.md): Streamed rows, first rows and windows
 - [summaries-on-disk.md](summaries-on-disk.md): Summaries on disk
 - [suspicions-ledger.md](suspicions-ledger.md): Suspicions about the ledger
+- [suspicions-queries.md](suspicions-queries.md): Suspicions about queries
 - [suspicions-tools.md](suspicions-tools.md): Suspicions about the tools, saving and drivers
 - [testing-sql.md](testing-sql.md): Testing SQL from end to end
 - [tiles.md](tiles.md): Series tiles

@@ -14,6 +14,7 @@ use datafusion::{
 };
 
 use super::{
+    LABEL,
     columns::{name_columns, number_sort_keys, qualify_sort_keys},
     flow, name_of, parts_of,
     scope::{Scope, Tables},
@@ -209,7 +210,15 @@ fn respell(expr: Expr) -> Result<Expr> {
             }
             Expr::CompoundFieldAccess { root, access_chain }
         }
-        Expr::Collate { expr, collation } if parts_of(&collation) == ["C"] => *expr,
+        // These change no value, but a sort key or a key of groups is no longer the bare name.
+        Expr::Collate { expr, collation } if parts_of(&collation) == ["C"] => {
+            call(LABEL, vec![*expr])
+        }
+        Expr::UnaryOp { op: UnaryOperator::Plus, expr: ref value }
+            if !matches!(**value, Expr::Value(_)) =>
+        {
+            call(LABEL, vec![expr])
+        }
         Expr::Collate { .. } => return Err(unsupported("\"COLLATE\" can only be \"C\"")),
         // DataFusion takes its pattern for a regular expression.
         Expr::SimilarTo { .. } => {

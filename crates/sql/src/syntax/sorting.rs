@@ -10,7 +10,7 @@ use datafusion::{
     },
 };
 
-use super::{columns::marked_name, name_of, parse_query, parts_of, scope::output_name};
+use super::{LABEL, columns::marked_name, name_of, parse_query, parts_of, scope::output_name};
 use crate::names::FUNCTIONS;
 
 /// Gives those output columns other names, and their own again in a query around this one. The inputs
@@ -66,7 +66,8 @@ fn inputs_read(key: &Expr) -> Vec<String> {
         match node {
             Expr::CompoundIdentifier(parts) => names.extend(parts.last().map(name_of)),
             Expr::Function(call)
-                if FUNCTIONS.scalars.contains_key(&parts_of(&call.name).join(".")) => {}
+                if let name = parts_of(&call.name).join(".")
+                    && (name == LABEL || FUNCTIONS.scalars.contains_key(&name)) => {}
             Expr::Function(_) | Expr::Subquery(_) => return ControlFlow::Break(()),
             _ => {}
         }

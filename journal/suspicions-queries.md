@@ -1,0 +1,24 @@
+# Suspicions about queries
+
+A reading of commit `516628f` left these doubts without a case. This is what came of each. Those about transactions are told [with the tools'](suspicions-tools.md).
+
+| the doubt | what came of it |
+| --- | --- |
+| `ADD COLUMN` and a `DELETE` within one round of upkeep stop a node even without a view. | [Mended](bugs/query/view-add-column-delete-stops-nodes.md): the store scans with its widest schema, and a panic there is contained. Fifteen such pairs in a row stopped no node. |
+| The refresh of a cached partial brings a group on which a guarded division fails. | [Mended](bugs/query/view-breaks-guarded-filter.md). `k <> 0 AND 6 / k > 1` was answered from a wider partial, and still rightly after a row with 0 came. |
+| A wider partial looks things up in a small side that the query does not hold. | Mended. Such a partial is not read. That is by reading, and it would have cost an answer and not given a wrong one. |
+| A writer can forge the name of another table's small side. | Mended. Its hash has the cluster's seed. That is by reading. |
+| Many waiting deletions, or one very long text, make a scan slow. | Not tried, since neither changes an answer. |
+
+## A search by hand
+
+Some 45,000 more statements were held against PostgreSQL 15. They were made from templates of what the generator does not write: casts and constants, intervals and zones, frames, grouping sets
+by name and position, `USING`, set operations, and expressions that differ only a little. Generated statements were also asked with parameters, through views whose columns had swapped their names,
+beside a transaction's own rows, and again after inserts and deletes.
+
+That found [expressions of one name](bugs/sql/expressions-of-one-name.md), [keys of grouping sets in disguise](bugs/sql/rollup-of-a-constant.md), [an output that is named twice](bugs/sql/output-named-twice-in-sets.md),
+[an aggregate in an unused window](bugs/sql/aggregate-in-an-unused-window.md) and [a quoted constant in `nullif`](bugs/sql/quoted-constant-in-a-choice.md).
+What else differed is among the [differences of width and precision](../docs/sql.md#width-and-precision), but for two things:
+
+- PostgreSQL 15 drops the total's row of `SELECT DISTINCT … WHERE k = 0 GROUP BY ROLLUP (k)`, though it has that row without `DISTINCT`. Tallyfold keeps it.
+- `Africa/Casablanca` has another offset in the year 2100. That was not looked into.
