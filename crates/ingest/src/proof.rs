@@ -31,6 +31,16 @@ impl Evidence {
             false => rivals.next().is_none(),
         }
     }
+
+    /// Whether it is shown to be right or wrong. One holder's word against another's shows neither.
+    pub fn is_right_beside(self, others: &[Self]) -> Option<bool> {
+        if self.is_proven || others.contains(&self) {
+            return Some(self.stands_beside(others));
+        }
+        let is_seconded = |rival: &Self| others.iter().filter(|it| *it == rival).count() > 1;
+        let mut rivals = others.iter().filter(|it| it.rows == self.rows);
+        rivals.any(|rival| rival.is_proven || is_seconded(rival)).then_some(false)
+    }
 }
 
 /// The rows of a committed batch's copy, from a holder that suits an erasure, unless they are seen to be

@@ -73,6 +73,11 @@ impl Audit {
         self.folder.around.host.io(read).await.ok()?
     }
 
+    /// Makes the segment due for another audit.
+    pub fn repeat(self) {
+        self.segment.is_audited.store(false, Relaxed);
+    }
+
     /// Makes some of the segment's batches lacking, as if they were damaged.
     pub async fn refute(&self, wrong: Vec<Wanted>) -> Result<()> {
         let (folder, segment) = (self.folder.clone(), self.segment.clone());

@@ -1,6 +1,9 @@
 //! Hashes the rows of each segment once in a life, and has those that are wrong fetched again.
+//!
+//! A trimmed batch has no digest, so other holders must confirm or outvote it. Until they have, it is
+//! kept, and its segment is audited again.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tallyfold_model::{Result, Shard};
 use tallyfold_store::Audit;
@@ -18,13 +21,17 @@ impl Replica {
     pub(super) async fn keep_auditing(self: Arc<Self>) {
         loop {
             sleep(SCRUB_REST).await;
+            let mut undecided = Vec::new();
             for shard in self.store.shards() {
-                while let Some(audit) = self.store.next_audit(shard) {
-                    if let Err(error) = self.audit(shard, audit).await {
-                        tracing::debug!(%shard, %error, "an audit has ended early");
+                while let Some(mut audit) = self.store.next_audit(shard) {
+                    match self.audit(shard, &mut audit).await {
+                        Ok(true) => {}
+                        Ok(false) => undecided.push(audit),
+                        Err(error) => tracing::debug!(%shard, %error, "an audit has ended early"),
                     }
                 }
             }
+            undecided.into_iter().for_each(Audit::repeat);
         }
     }
 
@@ -43,25 +50,39 @@ impl Replica {
         Ok(())
     }
 
-    async fn audit(&self, shard: Shard, mut audit: Audit) -> Result<()> {
-        if let Ok(learnt) = timeout(MANIFESTS_TIMEOUT, self.learn_seqs(shard, &audit)).await {
+    /// Says whether all is decided that other holders could decide.
+    async fn audit(&self, shard: Shard, audit: &mut Audit) -> Result<bool> {
+        if let Ok(learnt) = timeout(MANIFESTS_TIMEOUT, self.learn_seqs(shard, audit)).await {
             learnt?;
         }
-        let mut rest = Duration::ZERO;
+        let (mut rest, mut is_decided) = (Duration::ZERO, true);
         loop {
             sleep(rest).await;
             let began = Instant::now();
-            let Some(copies) = audit.next_copies().await else { return Ok(()) };
+            let Some(copies) = audit.next_copies().await else { return Ok(is_decided) };
             // Both are read after the copies, which can then have no newer column and no later erasure.
             let Some(table) = self.follower.catalog().tables.get(&shard.table).cloned() else {
-                return Ok(());
+                return Ok(true);
             };
             let erasure = self.store.erasure(shard);
             let sweep = Sweep { replica: self, table, shard, timeout: Fetch::TIMEOUTS[1] };
-            let mut wrong = Vec::from_iter(copies.iter().map(|(batch, _)| *batch));
-            let upheld = sweep.upheld(self.net.me(), copies, erasure).await;
-            let upheld = BTreeSet::from_iter(upheld.iter().map(|(batch, _)| batch.attempt));
-            wrong.retain(|batch| !upheld.contains(&batch.attempt));
+            let batches = Vec::from_iter(copies.iter().map(|(batch, _)| *batch));
+            let compared = sweep.compare(self.net.me(), copies, erasure).await;
+            let mut wrong = Vec::new();
+            for batch in batches {
+                let Some((own, others)) = compared.get(&batch.attempt) else {
+                    wrong.push(batch);
+                    continue;
+                };
+                if !own.stands_beside(others) {
+                    tracing::warn!(%shard, snapshot = %batch.snapshot, "holders differ about a batch");
+                }
+                match own.is_right_beside(others) {
+                    Some(true) => {}
+                    Some(false) => wrong.push(batch),
+                    None => is_decided &= sweep.peers().is_empty(),
+                }
+            }
             if !wrong.is_empty() {
                 audit.refute(wrong).await?;
             }

@@ -5,11 +5,7 @@
 //! takes the files that are worth [`shipping`](super::shipping), and then single batches: those in the
 //! holder's log, and small gaps.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
@@ -194,7 +190,25 @@ impl Sweep<'_> {
         copies: Vec<(Wanted, Bytes)>,
         erasure: Erasure,
     ) -> Vec<(Wanted, Bytes)> {
-        let own = self.examine(copies.clone(), erasure).await;
+        let compared = self.compare(holder, copies.clone(), erasure).await;
+        let stands = |(batch, _): &(Wanted, Bytes)| {
+            compared.get(&batch.attempt).is_some_and(|(own, others)| own.stands_beside(others))
+        };
+        if !copies.iter().all(stands) {
+            tracing::warn!(shard = %self.shard, %holder, "a holder has other rows than were saved");
+        }
+        copies.into_iter().filter(stands).collect()
+    }
+
+    /// The evidence for each of a holder's copies that is not seen to be wrong, and for those of the other
+    /// holders unless it is proven.
+    pub(super) async fn compare(
+        &self,
+        holder: NodeId,
+        copies: Vec<(Wanted, Bytes)>,
+        erasure: Erasure,
+    ) -> BTreeMap<Attempt, (Evidence, Vec<Evidence>)> {
+        let own = self.examine(copies, erasure).await;
         let unproven = Vec::from_iter(own.iter().filter(|it| !it.1.is_proven).map(|it| it.0));
         let mut others = BTreeMap::<Attempt, Vec<Evidence>>::new();
         for other in self.peers().into_iter().filter(|&it| it != holder) {
@@ -212,14 +226,10 @@ impl Sweep<'_> {
                 }
             }
         }
-        let stands = |(batch, evidence): &(Wanted, Evidence)| {
-            evidence.stands_beside(others.get(&batch.attempt).map_or(&[], Vec::as_slice))
+        let beside_others = |(batch, own): (Wanted, Evidence)| {
+            (batch.attempt, (own, others.remove(&batch.attempt).unwrap_or_default()))
         };
-        let upheld = BTreeSet::from_iter(own.into_iter().filter(stands).map(|it| it.0.attempt));
-        if upheld.len() < copies.len() {
-            tracing::warn!(shard = %self.shard, %holder, "a holder has other rows than were saved");
-        }
-        copies.into_iter().filter(|(batch, _)| upheld.contains(&batch.attempt)).collect()
+        own.into_iter().map(beside_others).collect()
     }
 
     /// The evidence for each of some copies, but for those that are seen to be wrong.

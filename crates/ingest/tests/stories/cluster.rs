@@ -1,9 +1,13 @@
 //! A whole cluster in one thread: real ledgers, stores and ingest, on machines and wires in memory.
 
-use arrow::array::RecordBatch;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use arrow::{
+    array::{AsArray, BooleanArray, RecordBatch},
+    datatypes::Int64Type,
+};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tallyfold_codec::{Condition, Expression};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{
     ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, PredicateCompiler, ProbeKeyErasure,
@@ -109,7 +113,7 @@ impl Cluster {
             let steward = Steward::start(config, host.clone(), net.clone(), ledger.clone());
             // These gateways keep no keys, so they have erased them all.
             net.serve(|_, ProbeKeyErasure(_)| std::future::ready(Ok(Snapshot(u64::MAX))));
-            let fetcher = Some(Fetcher::new(host.clone(), net, ledger.clone(), no_predicates()));
+            let fetcher = Some(Fetcher::new(host.clone(), net, ledger.clone(), negatives()));
             Node { machine, host, intake, fetcher, gateway: Some((ledger, steward)), store: None }
         } else {
             let store = Store::open(host.clone(), self.store_config.clone()).await.unwrap();
@@ -117,16 +121,8 @@ impl Cluster {
             let bases = DeltaBases::open(config, host.clone()).await;
             let relay = Relay::new(net.clone(), follower.clone());
             let intake = Intake::on_worker(config, host.clone(), net.clone(), relay, bases.clone());
-            Replica::start(
-                config,
-                host.clone(),
-                net,
-                store.clone(),
-                follower,
-                bases,
-                no_predicates(),
-            )
-            .take_back_from(std::mem::take(&mut self.former_stores));
+            Replica::start(config, host.clone(), net, store.clone(), follower, bases, negatives())
+                .take_back_from(std::mem::take(&mut self.former_stores));
             Node { machine, host, intake, fetcher: None, gateway: None, store: Some(store) }
         };
         self.nodes.insert(id, node);
@@ -247,6 +243,11 @@ pub async fn replace_table(ledger: &Ledger, spec: TableSpec) {
     }
 }
 
-fn no_predicates() -> PredicateCompiler {
-    std::sync::Arc::new(|_, _| unreachable!("these stories delete no rows"))
+/// In these stories, every deletion is of the negative numbers.
+fn negatives() -> PredicateCompiler {
+    let test = Expression::new(vec![0], |columns, _| {
+        let values = columns[0].as_primitive::<Int64Type>();
+        Ok(Arc::new(BooleanArray::from_unary(values, |value| value < 0)))
+    });
+    Arc::new(move |_, _| Ok(vec![Condition::new(test.clone())]))
 }

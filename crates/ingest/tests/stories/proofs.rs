@@ -3,13 +3,20 @@
 use std::sync::Arc;
 
 use arrow::array::Int64Array;
+use bytes::Bytes;
 use tallyfold_codec::Writer;
 use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_ledger::ErasureStep;
-use tallyfold_model::{NodeId, Shard};
+use tallyfold_ledger::{ErasureStep, Step};
+use tallyfold_model::{Extent, NodeId, Predicate, Shard};
 use tallyfold_store::{Store, StoreConfig, Wanted};
 
 use crate::cluster::*;
+
+fn copy_of(value: i64) -> Bytes {
+    let mut copy = Writer::new();
+    copy.columns(1, &[Arc::new(Int64Array::from(vec![value]))]).unwrap();
+    copy.into_bytes().into()
+}
 
 /// A cluster in whose first worker batch 0 is wrong, in a segment that was written without proof.
 async fn spoilt_cluster() -> (Cluster, Shard, Wanted) {
@@ -22,15 +29,12 @@ async fn spoilt_cluster() -> (Cluster, Shard, Wanted) {
     let table = cluster.ledger(0).catalog().table("t").unwrap().id;
     let (partition, entry) = cluster.ledger(0).find(table, &batch(0)).await.unwrap().unwrap();
     let shard = Shard { table, partition };
-    let mut wrong = Writer::new();
-    wrong.columns(1, &[Arc::new(Int64Array::from(vec![-1]))]).unwrap();
-    let wrong = wrong.into_bytes().into();
 
     let machine = cluster.kill(3);
     let host = Host::new(machine.clone());
     let config = StoreConfig { segment_batches: 3, ..cluster.store_config.clone() };
     let careless = Store::open(host.clone(), config).await.unwrap();
-    careless.put(shard, entry.attempt, entry.digest, wrong).await.unwrap();
+    careless.put(shard, entry.attempt, entry.digest, copy_of(-1)).await.unwrap();
     seconds(3).await;
     assert!(careless.status(shard).unwrap().segments > 0);
     host.stop();
@@ -84,4 +88,61 @@ async fn the_replica_that_has_a_wrong_value_finds_it_and_takes_the_right_one() {
     cluster.heal().await;
     let right = cluster.store(5).read(shard, vec![batch], 0).await;
     assert_eq!(cluster.store(3).read(shard, vec![batch], 0).await, right);
+}
+
+/// A cluster in which an erasure has left batch 0 just the row 0. The first worker has 7 in its
+/// place, in a segment, and could reach no other worker during its audit.
+async fn cluster_with_wrong_trimmed_batch() -> (Cluster, Shard, Wanted) {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save_csv(0, 0, "v\n0\n-1").await.unwrap();
+    let id = cluster.ledger(0).catalog().table("t").unwrap().id;
+    let (partition, entry) = cluster.ledger(0).find(id, &batch(0)).await.unwrap().unwrap();
+    let (shard, wanted) = (Shard { table: id, partition }, Wanted::from(&entry));
+    let predicate = Some(Predicate { fragment: Vec::new(), extent: Extent::EVERYTHING });
+    let delete = Step::Delete { id, name: "t".into(), predicate };
+    cluster.ledger(0).transact(delete.into()).await.unwrap();
+    let removals = cluster.ledger(0).removals(id);
+    let deleted = removals.state().unwrap().deletions[0].snapshot;
+    removals.erase(ErasureStep::Schedule(0)).await.unwrap();
+    removals.erase(ErasureStep::Begin(deleted)).await.unwrap();
+    seconds(20).await;
+    assert_eq!(cluster.store(4).erasure(shard).clean, deleted);
+
+    cluster.kill(3);
+    [4, 5].into_iter().for_each(|peer| cluster.wires.cut(NodeId(3), NodeId(peer)));
+    cluster.store_config.segment_batches = 1;
+    cluster.start(3, MemoryMachine::new(33)).await;
+    seconds(10).await;
+    let digest = cluster.store(3).erasure(shard).digest_of(&wanted);
+    cluster.store(3).put(shard, wanted.attempt, digest, copy_of(7)).await.unwrap();
+    seconds(40).await;
+    assert_eq!(cluster.store(3).status(shard).unwrap().segments, 1);
+    (cluster, shard, wanted)
+}
+
+async fn assert_all_right(cluster: &Cluster, shard: Shard, batch: Wanted) {
+    for worker in [5, 4, 3] {
+        let held = cluster.store(worker).read(shard, vec![batch], 0).await;
+        assert_eq!(held, [Some(copy_of(0))], "on worker {worker}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_that_nobody_could_confirm_is_repeated() {
+    let (cluster, shard, batch) = cluster_with_wrong_trimmed_batch().await;
+    cluster.wires.heal();
+    seconds(90).await;
+    assert_all_right(&cluster, shard, batch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_batch_is_not_given_up_on_the_word_of_one_other_holder() {
+    let (mut cluster, shard, batch) = cluster_with_wrong_trimmed_batch().await;
+    let (second, third) = (cluster.kill(4), cluster.kill(5));
+    cluster.wires.heal();
+    cluster.start(4, second).await;
+    seconds(50).await;
+    cluster.start(5, third).await;
+    seconds(90).await;
+    assert_all_right(&cluster, shard, batch).await;
 }
