@@ -343,6 +343,36 @@ mod tests {
         assert_eq!(keys.values(), set(&["ann", "bob"]).values());
     }
 
+    /// Two numbers with the same hash.
+    fn twins() -> [KeySet; 2] {
+        let mut seen = std::collections::BTreeMap::new();
+        let mut keys = (0..).map(ClusterKey::Number);
+        let twins = keys.find_map(|key| Some([seen.insert(key.concealed(), key.clone())?, key]));
+        twins.unwrap().map(|key| KeySet::Only([key].into()))
+    }
+
+    #[test]
+    fn a_clash_of_hashes_rules_out_neither_value() {
+        let [one, other] = twins();
+        let mut both = one.clone();
+        both.include(&other);
+        let mut keys = both.concealing(&one);
+        keys.include(&one);
+        for wanted in [one.concealed(), one, other] {
+            assert!(keys.overlaps(&wanted) && wanted.overlaps(&keys));
+        }
+    }
+
+    /// Open: journal/bugs/store/clashing-key-unnamed.md.
+    #[test]
+    #[should_panic(expected = "a value is left out")]
+    fn a_value_that_is_spelled_out_does_not_stand_for_another_with_its_hash() {
+        let [one, other] = twins();
+        let mut keys = other.concealed();
+        keys.include(&one);
+        assert_eq!(keys.values(), None, "a value is left out");
+    }
+
     #[test]
     fn the_hashes_are_those_that_ledgers_have() {
         let hashes =

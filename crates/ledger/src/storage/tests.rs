@@ -4,17 +4,19 @@ use std::{fs, path::Path};
 
 use bytes::Bytes;
 use tallyfold_host::{Host, MemoryMachine};
-use tallyfold_model::{Code, NodeId, Snapshot};
+use tallyfold_model::*;
 
 use super::{
-    Head, Index, Replica, Salvage,
+    Head, Index, Replica, Salvage, View,
     frame::{self, Salt},
     lsm_index::LsmIndex,
     salvage::Run,
 };
 use crate::{
-    Storage,
-    consensus::{Ballot, LogEntry, LogId},
+    Commit, Step, Storage,
+    consensus::{Ballot, Commands, LogEntry, LogId},
+    rules::{Change, Command, Retraction, Staged, founding_layout},
+    sealing::closing,
 };
 
 fn id((term, index): (u64, u64)) -> LogId {
@@ -96,6 +98,69 @@ fn a_checkpoint_from_before_the_last_sweep_is_not_replayed() {
     replica().sweep(&view).unwrap();
     assert!(replica().load().unwrap().is_some());
     assert!(!loads_with_old_head());
+}
+
+fn apply(view: &mut View, command: Command) {
+    let payload = openraft::EntryPayload::Normal(Commands::of(&[command]));
+    let log_id = id((1, view.head.snapshot().0 + 1));
+    *view = view.apply(vec![LogEntry { log_id, payload }]).unwrap().0;
+}
+
+/// Whether a sweep after the upgrade leaves the `cluster_by` value in a tombstone of format 3.
+fn keeps_value_of_old_tombstone(is_closed: bool) -> bool {
+    let replica = Replica::new(Host::new(MemoryMachine::new(0)), Storage::Plain, "l".into());
+    let view = &mut replica.empty_view().unwrap();
+    let roles = Roles { ledger: true, gateway: true, worker: true };
+    let me = Member { id: NodeId(0), site: "s".into(), peer: "n".into(), roles, retiring: false };
+    apply(view, Command::Found(founding_layout(&[me]).unwrap().into()));
+    let spec = TableSpec {
+        name: "t".into(),
+        columns: vec![Column { name: "k".into(), column_type: ColumnType::Text, nullable: true }],
+        time_column: None,
+        cluster_by: Some(0),
+        retention: None,
+        placement: Placement::Packed,
+    };
+    let steps = vec![Step::CreateTable(spec)];
+    let create = Change::Transact { steps, staged: Staged::default(), now_micros: None };
+    for (nonce, change) in (0..).zip([create, Change::OpenWriter(NodeId(0))]) {
+        apply(view, Command::Once { nonce, basis: view.head.snapshot(), change });
+    }
+    let shard = Shard { table: TableId(0), partition: PartitionId(0) };
+    let keys = KeySet::Only([ClusterKey::Text("ann".into())].into());
+    let commit = Commit {
+        shard,
+        epoch: Snapshot::EMPTY,
+        batch: BatchId { producer: "p".into(), seq: 0 },
+        attempt: Attempt { writer: WriterId(1), serial: 0 },
+        digest: Digest([1; 16]),
+        rows: 1,
+        extent: Extent { times: None, keys },
+    };
+    apply(view, Command::Commit(commit));
+    let records = |view: &View, shard| {
+        let all = view.records(shard, Span::through(view.head.snapshot()));
+        all.collect::<Result<Vec<_>>>().unwrap()
+    };
+    let tombstone = Tombstone::of(&records(view, shard)[0].entry, 0);
+    apply(view, Command::Retract(Retraction { shard, tombstone, checked: view.head.snapshot() }));
+    let shard = Shard { table: shard.table.tombstones(), ..shard };
+    if is_closed {
+        let closing = closing(&view.head.state, shard, Snapshot::EMPTY, &records(view, shard));
+        apply(view, Command::Close(closing.unwrap()));
+    }
+    apply(view, Command::Upgrade);
+    replica.sweep(view).unwrap();
+    assert!(!replica.may_hold_erased_keys(view));
+    records(view, shard)[0].entry.extent.keys.has_plain()
+}
+
+/// Open: journal/bugs/store/closed-tombstones-keep-cluster-key.md.
+#[test]
+#[should_panic(expected = "of a closed epoch")]
+fn an_erasure_waits_until_no_tombstone_of_format_3_spells_out_a_value() {
+    assert!(!keeps_value_of_old_tombstone(false));
+    assert!(!keeps_value_of_old_tombstone(true), "a tombstone of a closed epoch has its value");
 }
 
 fn add_key(index: &LsmIndex, key: &'static str) -> tallyfold_model::Result<()> {

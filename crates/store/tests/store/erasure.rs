@@ -283,6 +283,25 @@ async fn an_old_segment_that_is_copied_into_a_running_store_does_not_count() {
     }
 }
 
+/// Open: journal/bugs/store/trimmed-batch-unproven.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a wrong row is answered")]
+async fn a_wrong_value_in_a_trimmed_copy_in_the_log_is_in_no_scan() {
+    let mut world = World::of(APART.with_proofs(), 0).await;
+    world.save(2).await;
+    let delete = Delete::carry_out(&mut world).await;
+    delete.restart_from(&mut world, DiskImage::default()).await;
+
+    let rows = Reader::new(&Copy::new(999).bytes).rows(&table().arrow_schema(), None).unwrap();
+    let mut wrong = Writer::new();
+    wrong.rows(&rows.slice(1, ROWS as usize - 1)).unwrap();
+    let batch = Wanted::from(&world.committed[VICTIM as usize].entry);
+    let digest = world.store.erasure(SHARD).digest_of(&batch);
+    world.store.put(SHARD, batch.attempt, digest, wrong.into_bytes().into()).await.unwrap();
+    refill(&world).await;
+    assert!(answer(&world).is_none_or(|it| it == rows_left(&world)), "a wrong row is answered");
+}
+
 /// Gives the store what it lacks, as a peer that has erased the row would.
 async fn refill(world: &World) {
     for batch in world.store.lacking(SHARD, None, usize::MAX) {

@@ -3,9 +3,9 @@
 
 use crc32c::{crc32c, crc32c_append};
 use tallyfold_host::Host;
-use tallyfold_model::Span;
+use tallyfold_model::{ClusterKey, KeySet, Span};
 use tallyfold_mutate::{Mutator, for_cases};
-use tallyfold_store::{Store, Wanted};
+use tallyfold_store::{Scan, Store, Wanted};
 
 use crate::world::*;
 
@@ -74,4 +74,27 @@ fn a_store_opens_scans_and_settles_a_forged_log_or_index() {
             runtime().block_on(story(setup, mutator));
         });
     }
+}
+
+/// Open: journal/bugs/store/index-unproven.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "rows are missing")]
+async fn a_wrong_key_in_an_index_hides_no_rows_from_a_scan() {
+    let mut world = World::of(APART.with_proofs(), 0).await;
+    world.save(4).await;
+    rest().await;
+    let (mut disk, path) = (world.machine.image(), world.files(".segment").remove(0));
+    let file = disk.files.get_mut(&path).unwrap();
+    *file = forge(&path, file, |bodies| {
+        let directory = &mut bodies[1];
+        let key = directory.windows(2).position(|bytes| bytes == b"d1").unwrap();
+        directory[key + 1] = b'7';
+    });
+    world.begin_life(world.machine.restart_from(disk)).await;
+    world.feed();
+    let keys = KeySet::Only([ClusterKey::Text("d1".into())].into());
+    let scan = Scan { keys, ..everything(Span::through(world.newest)) };
+    let reader = world.store.reader(SHARD, world.newest, 4).await;
+    let found = reader.and_then(|reader| scanned(&reader, scan));
+    assert!(found.is_err() || found == Ok(ids([1])), "rows are missing");
 }
