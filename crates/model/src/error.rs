@@ -61,6 +61,13 @@ impl Error {
         Self::new(Code::Internal, "the query met a bug")
     }
 
+    /// Makes an error of a panic in work that can be done without. Every replica meets the same rows, so a
+    /// bug there would otherwise stop them all. The work must leave nothing half changed.
+    pub fn instead_of_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let met_a_bug = |_| Self::new(Code::Internal, "this work met a bug; see the log");
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)).map_err(met_a_bug)?
+    }
+
     /// Puts the place before the message.
     pub fn at(self, place: impl std::fmt::Display) -> Self {
         Self::new(self.code, format!("{place}: {}", self.message))

@@ -196,8 +196,8 @@ impl Compaction {
         let loader = self.clone();
         let inputs = host.io(move || loader.load(unit)).await?;
         let coder = self.clone();
-        let coded =
-            host.chore(move || coder.code_and_prove(unit, &coder.trim(unit, inputs)?)).await;
+        let code = move || coder.code_and_prove(unit, &coder.trim(unit, inputs)?);
+        let coded = host.chore(|| Error::instead_of_panic(code)).await;
         // Blocks are decoded from memory, where damage is reported to nobody.
         if coded.is_err() {
             host.io(move || self.blame(unit)).await;

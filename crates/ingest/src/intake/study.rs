@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_codec::Labels;
 use tallyfold_host::Host;
-use tallyfold_model::{Catalog, Table, TableId};
+use tallyfold_model::{Catalog, Error, Table, TableId};
 use tokio::time::Instant;
 
 use super::delta::unpack;
@@ -87,7 +87,9 @@ impl Studies {
         let host = self.host.clone();
         let studies = self.of_table.clone();
         self.host.spawn(async move {
-            if let Some(found) = host.bulk(trial).await {
+            if let Ok(Some(found)) =
+                host.bulk(move || Error::instead_of_panic(|| Ok(trial()))).await
+            {
                 studies.lock().entry(id).and_modify(|study| study.conclude(found));
             }
         });

@@ -1,0 +1,11 @@
+# safety/panic-in-coding-stops-replicas
+
+**Showed.** By reading, and with no input known that does it: a panic while a delta is decoded, a table's labels are studied or a segment is coded would stop the node. Every replica does the same work on the same rows.
+
+**Cause.** Only the work of queries and summaries was contained.
+
+**Fix.** These three fail as they do for any error. The copy is sent whole, the labels stay, and the rows stay in the files that have them.
+
+**Test.** None that runs by itself. A build with a panic planted in each of them, and in rollups, dictionaries and the cache, kept all its nodes and gave right answers.
+
+**Cost.** None.
