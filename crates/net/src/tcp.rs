@@ -41,7 +41,7 @@ impl Net {
         host: Host,
     ) -> Self {
         let endpoint = Endpoint::new(me, host);
-        let pool = pool::Pool::start(endpoint.clone(), cluster, listener, tls);
+        let pool = pool::Pool::start(endpoint.clone(), cluster, &me.peer, listener, tls);
         Self::new(endpoint, Arc::new(pool))
     }
 }

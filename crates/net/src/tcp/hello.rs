@@ -25,6 +25,8 @@ pub struct Hello {
     /// Drawn at each start.
     pub process: u32,
     pub site: String,
+    /// Where the sender says that it listens.
+    pub address: String,
     /// Counts up with each connection of the sender's, and wraps around.
     pub serial: u8,
 }
@@ -75,6 +77,7 @@ mod tests {
             node: NodeId(300),
             process: 1,
             site: "north".into(),
+            address: "north:1".into(),
             serial: 0,
         };
         let body = encode(&ours).unwrap();

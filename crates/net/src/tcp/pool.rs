@@ -62,6 +62,8 @@ struct Link {
     dialled_by: NodeId,
     /// The serial in that node's hello.
     serial: u8,
+    /// The address in the other node's hello.
+    address: String,
     /// The cluster that this node belonged to when the link was made.
     cluster_id: Option<u32>,
     /// When it opened, or while it has not, when it was dialled.
@@ -87,6 +89,7 @@ struct Greeted {
     peer: NodeId,
     process: u32,
     site: Arc<str>,
+    address: String,
     /// That of the end which dialled.
     serial: u8,
     /// Whether this node said that it belongs to no cluster.
@@ -97,6 +100,7 @@ impl Pool {
     pub fn start(
         endpoint: Arc<Endpoint>,
         cluster: &str,
+        address: &str,
         listener: TcpListener,
         tls: Option<PeerTls>,
     ) -> Arc<Self> {
@@ -108,6 +112,7 @@ impl Pool {
                 node: endpoint.id,
                 process: endpoint.host.random() as u32,
                 site,
+                address: address.into(),
                 serial: 0,
             }
             .into(),
@@ -167,6 +172,7 @@ impl Pool {
                 peer: theirs.node,
                 process: theirs.process,
                 site,
+                address: theirs.address,
                 serial,
                 is_provisional,
             })
@@ -194,6 +200,7 @@ impl Pool {
             connection: connection.clone(),
             dialled_by,
             serial: 0,
+            address: String::new(),
             cluster_id: self.cluster_id(),
             since: Instant::now(),
             open: None,
@@ -210,7 +217,10 @@ impl Pool {
             let usable = links
                 .iter()
                 .filter(|link| !link.is_stalled(now) && link.cluster_id == self.cluster_id());
-            let rank = |link: &&Link| (link.open.is_none(), link.dialled_by, link.serial);
+            // One from another address may be that of a node which has moved, or of a copy of its folder.
+            let rank = |link: &&Link| {
+                (link.open.is_none(), *link.address != *address, link.dialled_by, link.serial)
+            };
             if let Some(best) = usable.min_by_key(rank) {
                 return best.connection.clone();
             }
@@ -244,12 +254,13 @@ impl Pool {
 
     /// Runs a connection to its end.
     async fn carry(self: &Arc<Self>, connection: Arc<Connection>, greeted: Greeted) {
-        let Greeted { mut stream, gauge, site, serial, is_provisional, .. } = greeted;
+        let Greeted { mut stream, gauge, site, address, serial, is_provisional, .. } = greeted;
         let now = Instant::now();
         connection.session.lock().pulse.heard(now);
         for link in self.links.lock().get_mut(&connection.peer).into_iter().flatten() {
             if Arc::ptr_eq(&link.connection, &connection) {
                 (link.since, link.serial, link.open) = (now, serial, Some((site.clone(), gauge)));
+                link.address.clone_from(&address);
             } else if link.open.is_some() {
                 // The other side may know the older one to be dead while a long poll waits on it.
                 link.connection.send(|session| session.ping(now));

@@ -88,6 +88,21 @@ async fn a_connection_serves_both_directions() {
 }
 
 #[tokio::test]
+async fn a_copy_of_a_node_at_another_address_does_not_draw_its_calls() {
+    let (real, copy, caller) =
+        (node("test", 0).await, node("test", 0).await, node("test", 1).await);
+    caller.net.learn(&real.me);
+    echo(&caller.net, 0).await.unwrap();
+    copy.net.learn(&caller.me);
+    echo(&copy.net, 1).await.unwrap();
+    let _call = tokio::spawn(caller.net.call(NodeId(0), &Wait, LONG));
+    tokio::select! {
+        () = one(&real.waits.begun) => {}
+        () = one(&copy.waits.begun) => panic!("the copy has got the call"),
+    }
+}
+
+#[tokio::test]
 async fn dropping_a_call_drops_its_handler() {
     let (a, b) = pair().await;
     let call = tokio::spawn(a.net.call(NodeId(1), &Wait, LONG));
