@@ -182,11 +182,16 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     }
     // A copy of a running node's folder must not poll, since its claim would supersede that node.
     let replicas = life.report(node).await?.replicas;
-    if let Some(known) = replicas.iter().find(|it| it.id == me && it.peer != node.config.me.peer) {
+    let elsewhere = replicas.iter().find(|it| it.id == me && it.peer != node.config.me.peer);
+    let mut moved_by = None;
+    if let Some(known) = elsewhere {
         let is_told = node.config.has_moved || replicas.len() == 1;
         let mut has_warned = false;
         loop {
-            let may_move = is_told || is_known_to_have_moved(node).await;
+            if !is_told {
+                moved_by = hear_of_move(node, life).await;
+            }
+            let may_move = is_told || moved_by.is_some();
             if may_move && node.cluster.has_left_address(known).await {
                 break;
             }
@@ -207,8 +212,11 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
         if life.incarnations.is_superseded() && life.may_follow().is_err() {
             life.incarnations.claim_next();
         }
-        let (verdict, unvouched) = poll(node, life, asked).await;
+        let (verdict, unvouched) = poll(node, life, asked, moved_by).await;
         match verdict {
+            Verdict::Wait if elsewhere.is_some() => {
+                moved_by = moved_by.max(hear_of_move(node, life).await);
+            }
             Verdict::Wait => node.cluster.ask_seeds().await,
             Verdict::Raise(ballot) => {
                 raise = Some(ballot);
@@ -238,14 +246,20 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     Ok(())
 }
 
-/// Whether another replica has this node at its present address. Its own disk is then from before its move.
-async fn is_known_to_have_moved(node: &Node) -> bool {
+/// The end of the best log among the others that have this node at its present address. Its own disk is
+/// then from before its move, and perhaps from before those of others.
+async fn hear_of_move(node: &Node, life: &Life) -> Option<LogId> {
     node.cluster.ask_seeds().await;
     let me = &node.config.me;
     let ask = |other| node.cluster.call(other, Poll::default(), poll_timeout(node));
     let answers = join_all(node.cluster.other_replicas().into_iter().map(ask)).await;
-    let mut known = answers.iter().flatten().flat_map(|polled| &polled.replicas);
-    known.any(|it| it.id == me.id && it.peer == me.peer)
+    let is_me = |it: &Member| it.id == me.id && it.peer == me.peer;
+    let informed = answers.into_iter().flatten().filter(|it| it.replicas.iter().any(is_me));
+    let best = informed.max_by_key(|polled| polled.report.last)?;
+    if best.report.last > life.log.last() {
+        node.cluster.learn_of(&best.replicas);
+    }
+    best.report.last
 }
 
 /// A sole voter's disk may be from before others joined, and only its seeds can tell it so. It waits
@@ -301,6 +315,7 @@ async fn poll(
     node: &Node,
     life: &Life,
     raise: Option<Ballot>,
+    moved_by: Option<LogId>,
 ) -> (Verdict, Option<BTreeMap<NodeId, Report>>) {
     let me = &node.config.me;
     let mut replicas = node.cluster.other_replicas();
@@ -323,8 +338,10 @@ async fn poll(
         };
         node.cluster.hear_of(&replicas);
         // To whoever knows this id at another address, we are not that node, unless we have moved.
+        // A log that ends before `moved_by` may only have yet to hear of that.
         if let Some(known) = replicas.iter().find(|known| known.id == me.id && from != me.id)
             && !node.cluster.is_me(known).await
+            && !(report.last < moved_by && node.cluster.has_left_address(known).await)
         {
             continue;
         }

@@ -180,6 +180,33 @@ async fn a_voter_that_has_moved_comes_back_on_a_disk_from_before_its_move() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_voters_that_have_moved_come_back_together_on_disks_from_before() {
+    for is_told in [false, true] {
+        let mut cluster = Cluster::new(25, 3, 3, |_| {}).await;
+        cluster.save(0, 0..5).await;
+        let before = [1, 2].map(|i| (i, cluster.nodes[&i].machine.image()));
+        for i in [1, 2] {
+            cluster.kill(i);
+            let config = &mut cluster.nodes.get_mut(&i).unwrap().config;
+            (config.me.peer, config.has_moved) = (format!("moved:{i}"), true);
+            cluster.restart(i).await;
+            until(|| cluster.ledger(0).layout().members[&NodeId(i)].peer.starts_with("moved"))
+                .await;
+            cluster.settle().await;
+        }
+        cluster.save(0, 5..10).await;
+
+        (0..3).for_each(|i| cluster.kill(i));
+        for (i, disk) in before {
+            cluster.nodes.get_mut(&i).unwrap().config.has_moved = is_told;
+            cluster.restart_from(i, disk).await;
+        }
+        cluster.restart(0).await;
+        cluster.check(0..3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_of_a_folder_cannot_take_the_place_of_a_node_that_is_running() {
     let mut cluster = Cluster::new(22, 3, 3, |_| {}).await;
     cluster
