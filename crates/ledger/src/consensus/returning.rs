@@ -102,10 +102,15 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
     // leader that has just lost its seat, could set a floor that no candidate ever reaches.
     let mut seated = reports.clone();
     seated.retain(|&node, _| best.seats(node) || node == me);
-    match weigh(me, &seated) {
-        Verdict::Wait => weigh(me, reports),
-        verdict => verdict,
-    }
+    // Their own logs may still name voters that have left. But the best log ends that change only once
+    // it is committed, and from then on most of the new voters have all that counts.
+    let tries = [
+        self::best(&seated).map(|seats| (&seated, seats)),
+        (!is_alone(me, reports)).then_some((&seated, best)),
+        Some((reports, best)),
+    ];
+    let mut verdicts = tries.into_iter().flatten().map(|(these, seats)| weigh(me, these, seats));
+    verdicts.find(|verdict| *verdict != Verdict::Wait).unwrap_or(Verdict::Wait)
 }
 
 /// Whether a return under this ballot is safe however many others have forgotten: voters that remember
@@ -123,20 +128,20 @@ pub(super) fn is_vouched_for(
         || !is_alone(me, reports) && best.is_met_by(me, vouches)
 }
 
-/// Steps 1 to 3, on just these reports.
-fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
+/// Steps 1 to 3, on just these reports, and by the voters that one report names.
+fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>, named: &Report) -> Verdict {
     let Some(best) = best(reports) else { return Verdict::Wait };
-    let ballots = reports.iter().filter(|&(&node, _)| best.seats(node) || node == me);
+    let ballots = reports.iter().filter(|&(&node, _)| named.seats(node) || node == me);
     let Some(top) = ballots.filter_map(|(_, report)| report.ballot).max() else {
         return Verdict::Wait;
     };
     let enough = |counts: &dyn Fn(&Report) -> bool| {
-        best.is_met_by(me, |voter| reports.get(&voter).is_some_and(counts))
+        named.is_met_by(me, |voter| reports.get(&voter).is_some_and(counts))
     };
     let is_owner_silent = !reports.contains_key(&top.node_id);
 
     // Only a voter may move the others to a ballot of its own.
-    if !enough(&|_| true) || is_owner_silent && !best.seats(me) {
+    if !enough(&|_| true) || is_owner_silent && !named.seats(me) {
         Verdict::Wait
     } else if is_owner_silent {
         let ballot = Ballot { term: top.term + 1, node_id: me };

@@ -159,3 +159,26 @@ fn a_leader_that_has_lost_its_seat_is_shut_out_and_sets_no_floor() {
     assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], own)), back);
     assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0], former)), back);
 }
+
+/// Node 2 led while node 1 lost its seat, sent the end of that change to one replica without a seat, and
+/// has lost its disk.
+#[test]
+fn the_end_of_a_change_that_no_voter_holds_sets_no_floor() {
+    let ballot = Ballot { term: 1, node_id: NodeId(2) };
+    let at = |index| Some(LogId::new(ballot, index));
+    let report = |last, voters: &[&[u32]]| Report {
+        ballot: Some(ballot),
+        last,
+        voters: voters.iter().map(|set| set.iter().copied().map(NodeId).collect()).collect(),
+        remembers: false,
+    };
+    for holder in [1, 6] {
+        let mut reports = BTreeMap::from([
+            (NodeId(0), report(at(7), &[&[0, 1, 2], &[0, 2]])),
+            (NodeId(1), report(at(3), &[&[0, 1, 2]])),
+            (NodeId(2), report(None, &[])),
+        ]);
+        reports.insert(NodeId(holder), report(at(8), &[&[0, 2]]));
+        assert_eq!(judge(NodeId(2), &reports), Verdict::Return { ballot, floor: at(7) });
+    }
+}
