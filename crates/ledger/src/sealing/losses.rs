@@ -46,6 +46,8 @@ pub struct Inventory {
 /// What the holders of a shard have said of one span.
 pub(super) struct Inventories {
     heard: Vec<Inventory>,
+    /// Those that have answered.
+    pub holders: Vec<NodeId>,
     /// An error if some holder has not answered.
     silence: Result<()>,
 }
@@ -55,12 +57,15 @@ impl Inventories {
         holders: &[NodeId],
         take: impl Fn(NodeId) -> Taking,
     ) -> Self {
-        let mut all = Self { heard: Vec::new(), silence: Ok(()) };
+        let mut all = Self { heard: Vec::new(), holders: Vec::new(), silence: Ok(()) };
         for (holder, reply) in
             holders.iter().zip(join_all(holders.iter().map(|&it| take(it))).await)
         {
             match reply {
-                Ok(inventory) => all.heard.push(inventory),
+                Ok(inventory) => {
+                    all.heard.push(inventory);
+                    all.holders.push(*holder);
+                }
                 Err(error) => all.silence = Err(may_have_copies(*holder, &error)),
             }
         }

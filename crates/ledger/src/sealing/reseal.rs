@@ -41,6 +41,8 @@ impl Node {
         let heard =
             Inventories::of(&holders, |it| take_inventory(it, Span::default(), false)).await;
         let mut rest = Span { after: heard.manifested(), through: sealed };
+        // A silent one would be waited for at every epoch.
+        let holders = heard.holders;
         let mut guess = None;
         while !rest.is_empty() {
             let (view, span, epoch) = self.read_view(sealed, |it| it.next_stretch(shard, rest))?;
@@ -51,10 +53,10 @@ impl Node {
             if view.resealing(shard, span.through)?.is_some() {
                 continue;
             }
-            // The holders are still fetching from each other. They will say if they get no further.
+            // The holders fetch this one from each other, but a later one may be lost.
             let found = self.entries_anywhere(&view, shard, span, Some(epoch), &holders).await;
             if let Ok(Listing::Whole(Some(_))) = found {
-                break;
+                continue;
             }
             let mut entries = self.outvote_damage(shard, &epoch, &holders).await;
             if entries.is_none() && !shard.table.is_of_tombstones() {

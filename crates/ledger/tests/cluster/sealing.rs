@@ -399,6 +399,29 @@ async fn very_many_scattered_batches_are_given_up_in_parts() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_round_makes_all_lost_manifests_again_though_whole_ones_lie_between() {
+    let mut story = Story::new(None).await;
+    story.save(0..60, |_| 0).await;
+    sleep(ms(10_000)).await;
+    for holder in &story.holders {
+        let disk = &story.cluster.nodes[holder].machine;
+        let mut paths = Vec::from_iter(disk.image().files.into_keys());
+        paths.retain(|path| path.starts_with("manifests/"));
+        paths.sort_by_key(|path| (path.len(), path.clone()));
+        assert!(paths.len() > 4);
+        paths.iter().step_by(2).for_each(|path| _ = disk.create(path).unwrap());
+    }
+    let holds_all = async |_, span: Span, _| {
+        let within = story.saved.iter().filter(|entry| span.contains(entry.snapshot));
+        let entries = within.map(|entry| (entry.clone(), true)).collect();
+        Ok(Inventory { entries, ..Inventory::default() })
+    };
+    story.cluster.ledger(0).reseal(story.shard, holds_all).await.unwrap();
+    sleep(ms(60_000)).await;
+    story.check_entries(1).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn copies_of_a_manifest_that_are_all_damaged_mend_each_other() {
     let mut story = Story::new(None).await;
     story.save(0..20, |_| 0).await;
