@@ -465,3 +465,22 @@ These are as strict as before:
 - The tests of lost manifests, of give-ups, of tombstones, of plain views and of retiring an unknown node asserted the bugs themselves, and now assert the mended behaviour.
 - The Kafka test under faults compares the tables with the topic, and no longer with what the producer sent. That is the same where the topic repeats nothing.
   But its producer is idempotent, so the [74 doubled rows](bugs/tests/kafka-judged-by-the-producer.md) that led to the change are not explained by it.
+
+## Generated statements and shapes, on fresh seeds
+
+On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
+Statements that PostgreSQL itself rejects are not counted.
+
+| commit | seeds of `differ.py` | agree | refused | differ |
+| --- | --- | --- | --- | --- |
+| `b7bce3e` | 710100–11, 710200–11, 710300–11 | 256,856 | 73,779 | **3** |
+| `86b87c0` | 811100–11, 811200–11, 811300–11, 811400–11 | 324,483 | 93,430 | 0 |
+
+| commit | seeds of `shapes.py` | pass | fail |
+| --- | --- | --- | --- |
+| `b7bce3e` | 720100–19, 720200–19 | 40 | 0 |
+| `86b87c0` | 822100–09, and so on to 822600–09 | 60 | 0 |
+
+Seed 710202 met [an internal error](bugs/sql/lookup-at-the-gateway.md), and 710210 [a constant key of a `CUBE`](bugs/sql/rollup-of-a-constant.md). Both forms are refused now.
+In 710306 it was PostgreSQL that [dropped a total's row](suspicions-queries.md#a-search-by-hand). So `differ.py` now asks it a second time where a statement with grouping sets differs, with the keys hidden in a function, and counts
+those that then agree apart. An independent check accepted that change, and no statement on `86b87c0` needed it. One fix is later than that commit, of `+k` and `COLLATE`, which `differ.py` does not write.

@@ -21,4 +21,4 @@ That found [expressions of one name](bugs/sql/expressions-of-one-name.md), [keys
 What else differed is among the [differences of width and precision](../docs/sql.md#width-and-precision), but for two things:
 
 - PostgreSQL 15 drops the total's row of `SELECT DISTINCT … WHERE k = 0 GROUP BY ROLLUP (k)`, though it has that row without `DISTINCT`. Tallyfold keeps it.
-- `Africa/Casablanca` has another offset in the year 2100. That was not looked into.
+- `Africa/Casablanca` has another offset from 2027 on. Tallyfold has the zones' rules of release 2026f, and that PostgreSQL had those of 2025b.
