@@ -74,6 +74,19 @@ fn a_segment_that_cannot_be_opened_keeps_no_store_from_starting() {
     });
 }
 
+/// Open: journal/bugs/store/unopenable-log-stops-start.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = ".log")]
+async fn a_log_file_that_cannot_be_opened_keeps_no_store_from_starting() {
+    let mut world = World::of(APART, 0).await;
+    world.save(2).await;
+    world.machine.fail_opens(Some(".log"));
+    world.begin_life(world.machine.restart()).await;
+    world.machine.fail_opens(None);
+    go_on_alone(&world).await;
+    assert_whole(&world).await;
+}
+
 #[test]
 fn a_copy_that_awaits_its_commit_outlasts_failed_reads() {
     for_seeds(4, async |mut world| {
