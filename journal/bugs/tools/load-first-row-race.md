@@ -1,15 +1,14 @@
 # tools/load-first-row-race
 
-**Open.** It was found late, and there was no time to build and test a fix. One was designed: each run that begins a new file saves a batch without rows that names it, lists the batches again, and is refused if a file of its name has appeared.
-Of two such runs at least one sees the other. That costs a batch and a listing for every new file. To do so only for a row without its line break is not enough, since the other run may have listed before it and save after it.
-
 **Showed.** An independent check started several loads of one growing file at once, and killed some. In 20 of 60 tables the first row was there twice, mostly once as half a line, and the last load exited with 0. No later row was ever wrong.
 In each of the 20, one load had read the file while its first row lacked its line break.
 
 **Cause.** A file is known by its name and its first row. Two runs that list the batches before either has saved one give it two identities if they see that row at different lengths, and so their batches never collide.
 
-**Fix.** None yet. Run one load of a new file at a time until its first row is whole. A half row that has been saved can be retracted: it is a batch of its own.
+**Fix.** Before a run saves anything of a new file, it claims it with a batch without rows, and lists the batches again. It is refused if rows of another file of that name have appeared, or if an earlier claim of that name, without rows so far, may be of the same first row at another length.
+The later of two claims always sees the earlier. Pipes and runs with `--another` claim nothing, since for them another first row means another file, whenever they run.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, and `load::again::two_runs_that_see_a_first_row_at_different_lengths_save_it_once` in `end_to_end`. Of 40 tables with four loads at once, some of them killed, 32 were wrong before and none after. One needed `--another`.
+The load tests now leave claims out when they count batches, and the case `load-overtaken-last-line` makes only the first listing stale, so that it still reaches the batch that it is about.
 
-**Cost.** None.
+**Cost.** One more batch and one more listing of the table's batches for each new file. A run that is stopped between its claim and its first row cannot be told from a slow one. If that row then grows, the file is refused until `--another` is given. So is a new file of one row without its line break, if an earlier claim of its name has no rows because it lost or they have expired.

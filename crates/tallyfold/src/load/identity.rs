@@ -8,13 +8,16 @@
 //! one batch with newer ones. So wherever a batch that can expire ends at no regular place, a batch
 //! without rows, which never expires, marks the *cut*. Another such batch marks a line that is saved
 //! without its line break, since no other row may ever be replaced.
+//!
+//! Two runs that see a first row at different lengths give one file two identities, whose batches never
+//! collide. So a new file is first *claimed* by a batch without rows, and the later claim gives way.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
 use tallyfold_model::{BatchId, Digest};
 use tallyfold_workload::client::{Identity, Listed};
@@ -24,7 +27,7 @@ use crate::connect::Connection;
 
 /// A producer may stick to one partition, so a large file is sent under several.
 const ROWS_A_PRODUCER: u64 = 1 << 18;
-const LISTING_TIMEOUT: Duration = Duration::from_secs(600);
+pub const LISTING_TIMEOUT: Duration = Duration::from_secs(600);
 const LONGEST_LABEL: usize = 64;
 /// Every beginning of a first row may have to be tried, in a time that grows with the square of this.
 const LONGEST_HALF_LINE: usize = 64 << 10;
@@ -88,6 +91,11 @@ impl Source {
     /// The batch that marks a cut.
     pub fn cut(&self, rows_before: u64) -> BatchId {
         self.named(CUTS, rows_before)
+    }
+
+    /// The batch that claims a new file. It is a cut where no batch can end.
+    pub fn claim(&self) -> BatchId {
+        self.cut(0)
     }
 
     fn named(&self, part: impl std::fmt::Display, seq: u64) -> BatchId {
@@ -164,21 +172,32 @@ pub struct Saved {
     files: BTreeMap<Source, Record>,
     /// Those that this run has come across.
     met: BTreeSet<Source>,
+    /// The snapshot of each claim. A claim alone does not make a file known, since it may have lost.
+    claims: BTreeMap<Source, u64>,
 }
 
 impl Saved {
     pub async fn list(connection: &Connection, table: &str) -> Result<Self> {
         let listing =
             connection.request(async |to| to.with_timeout(LISTING_TIMEOUT).identities(table).await);
-        let mut listed = listing.await.context("listing the batches")?;
+        Self::of(listing.await.context("listing the batches")?)
+    }
+
+    pub fn of(mut listed: Vec<Identity>) -> Result<Self> {
         // Where half a line has been replaced, the batch that counts comes last and stays.
         listed.sort_by_key(|it| (!it.removed, it.listed.snapshot));
         let mut saved = Self::default();
-        for Identity { listed: Listed { producer, seq, rows, .. }, digest, removed } in listed {
+        for Identity { listed, digest, removed } in listed {
+            let Listed { producer, seq, rows, snapshot, .. } = listed;
             let ["load", label, hash, part] = producer.split('~').collect::<Vec<_>>()[..] else {
                 continue;
             };
-            let record = saved.record_mut(&Source { label: label.into(), hash: hash.into() });
+            let source = Source { label: label.into(), hash: hash.into() };
+            if part == CUTS && seq == 0 {
+                saved.claims.insert(source, snapshot);
+                continue;
+            }
+            let record = saved.record_mut(&source);
             if part == CUTS {
                 record.cuts.insert(seq);
                 continue;
@@ -224,6 +243,41 @@ impl Saved {
             None if *is_open => Source::of_open_line(name, text),
             None => whole,
         }
+    }
+
+    pub fn knows(&self, source: &Source) -> bool {
+        self.files.contains_key(source)
+    }
+
+    /// Fails unless a new file may be begun, going by what is saved `now` that it has been claimed.
+    pub fn check_claim(&self, now: &Self, source: &Source, first_row: &FirstRow) -> Result<()> {
+        if now.knows(source) {
+            return Ok(());
+        }
+        let claimed = now.claims.get(source).context("the table does not list what was saved")?;
+        // Those that had rows at the start have been compared with it already.
+        let is_rival = |other: &Source| {
+            other.label == source.label
+                && !self.met.contains(other)
+                && self.files.get(other).is_none_or(|record| record.spans.is_empty())
+        };
+        ensure!(
+            !now.files.iter().any(|(other, record)| is_rival(other) && record.counts()),
+            "another load has just saved a file of this name, but with another first row"
+        );
+        // A hash does not tell whether its row begins with this one.
+        let may_be_same = |other: &Source| {
+            let FirstRow { text, is_open } = first_row;
+            let mut halves = (1..=text.len()).take(LONGEST_HALF_LINE);
+            *is_open || halves.any(|end| Source::of_open_line(&other.label, &text[..end]) == *other)
+        };
+        let mut earlier = now.claims.iter().filter(|&(other, at)| (at, other) < (claimed, source));
+        ensure!(
+            !earlier.any(|(other, _)| is_rival(other) && may_be_same(other)),
+            "another load has begun a file of this name, and may yet save this first row at another length.\n\
+             Run this again once that load has ended. If you then get this message again, add --another."
+        );
+        Ok(())
     }
 
     pub fn record(&self, source: &Source) -> Record {

@@ -30,7 +30,7 @@ use tokio::time::Instant;
 use self::{
     cutter::{Cutter, MOST_ROWS},
     identity::{Record, Saved, Source, Span, in_doubt},
-    input::{Format, Input},
+    input::{FirstRow, Format, Input},
     send::Load,
     stub::may_be_cut_from,
 };
@@ -99,15 +99,18 @@ struct Loader {
 impl Loader {
     async fn load(&self, input: Input, saved: &mut Saved) -> Result<()> {
         let (began, shown) = (Instant::now(), input.shown.clone());
-        let Some(source) = self.identify(&input, saved).await.context(shown.clone())? else {
+        let Some(first_row) = input.first_row(&self.table.spec).context(shown.clone())? else {
             println!("{shown}: no rows");
             return Ok(());
         };
+        let name = self.alias.as_deref().unwrap_or(&input.name);
+        let source = self.identify(&input, name, &first_row, saved).await.context(shown.clone())?;
+        let must_claim = !saved.knows(&source) && !self.may_share_names && name != input::STDIN;
         let (rows, progress) = input.rows().context(shown.clone())?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
         let load = Load::new(self, source.clone(), saved.record(&source), progress.clone());
-        let outcome = load.send_all(rows, saved.record_mut(&source)).await;
+        let outcome = load.send_all(rows, must_claim.then_some(&first_row), saved).await;
         progress.finish_and_clear();
         let summary = load.summary();
         if let Err(error) = outcome {
@@ -119,17 +122,21 @@ impl Loader {
     }
 
     /// The identity of a file that has rows. It fails if that is in doubt.
-    async fn identify(&self, input: &Input, saved: &mut Saved) -> Result<Option<Source>> {
-        let Some(first_row) = input.first_row(&self.table.spec)? else { return Ok(None) };
-        let name = self.alias.as_deref().unwrap_or(&input.name);
-        let source = saved.source(name, &first_row, self.may_share_names);
+    async fn identify(
+        &self,
+        input: &Input,
+        name: &str,
+        first_row: &FirstRow,
+        saved: &mut Saved,
+    ) -> Result<Source> {
+        let source = saved.source(name, first_row, self.may_share_names);
         ensure!(
             !saved.meet(name, &source) || self.may_share_names || name == input::STDIN,
             "a file of this name, but with another first row, was loaded before.\n\
              If this is not that file changed, but has other rows, add --another."
         );
         if self.alias.is_some() {
-            return Ok(Some(source));
+            return Ok(source);
         }
         if let Some(other) = self.first_alike(input, &saved.namesakes(&source, &first_row.text))? {
             return Err(in_doubt("it begins like", other));
@@ -139,7 +146,7 @@ impl Loader {
             self.check_is_no_stub(input, &String::from_utf8_lossy(&first_row.text), &firsts)
                 .await?;
         }
-        Ok(Some(source))
+        Ok(source)
     }
 
     /// Fails if a file's only row may be the first of another, cut short. No hash can tell that.

@@ -16,7 +16,8 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 use super::{
     Loader, MOST_JOBS,
     cutter::Cutter,
-    identity::{Record, Source, Span, changed, in_doubt},
+    identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
+    input::FirstRow,
     piece::{Batch, Rows},
 };
 use crate::shell::show::count;
@@ -70,11 +71,23 @@ impl<'a> Load<'a> {
         }
     }
 
-    /// Notes in `saved` what it has saved, also if it then fails.
-    pub async fn send_all(&self, rows: Box<dyn Rows>, saved: &mut Record) -> Result<()> {
+    /// Notes in `saved` what it has saved, also if it then fails. A file whose first row is given is
+    /// claimed before any of it is saved.
+    pub async fn send_all(
+        &self,
+        rows: Box<dyn Rows>,
+        to_claim: Option<&FirstRow>,
+        saved: &mut Saved,
+    ) -> Result<()> {
         let known = &self.known.spans;
         let last_known = known.last_key_value().map_or(0, |(&start, _)| start);
-        let mut batches = pin!(self.batches(rows).fuse());
+        let mut batches = pin!(self.batches(rows).fuse().peekable());
+        // Half a row that cannot be saved must leave no claim in the way of the whole one.
+        if let (Some(first_row), Some(Ok(first))) = (to_claim, batches.as_mut().peek().await) {
+            self.put(&self.source.claim(), None, &first.batch.values.slice(0, 0)).await?.outcome?;
+            saved.check_claim(&self.list().await?, &self.source, first_row)?;
+        }
+        let saved = saved.record_mut(&self.source);
 
         // An interrupted run leaves gaps, fewer than its jobs. They are filled only once the rows
         // after them have proved to be where they were.
@@ -93,6 +106,15 @@ impl<'a> Load<'a> {
         });
         self.send(earlier, saved).await?;
         self.send(stream::iter(gaps).map(Ok).chain(batches), saved).await
+    }
+
+    async fn list(&self) -> Result<Saved> {
+        let Loader { table, gateways, .. } = self.loader;
+        let attempt = |client: &Client| {
+            let client = client.with_timeout(LISTING_TIMEOUT);
+            async move { client.identities(&table.spec.name).await }
+        };
+        Saved::of(gateways.request(attempt).await.outcome?)
     }
 
     /// The file's batches, read and checked on other threads, in their order.

@@ -41,8 +41,11 @@ async fn holds_once_each(cluster: &Cluster, rows: u64) {
     assert_eq!(found, json!([[rows, rows, rows]]));
 }
 
+/// All but the claims of new files.
 async fn batches(cluster: &Cluster) -> Vec<Listed> {
-    cluster.client(0).all_batches("t").await.unwrap()
+    let mut all = cluster.client(0).all_batches("t").await.unwrap();
+    all.retain(|it| !(it.producer.ends_with("~cuts") && it.seq == 0 && it.rows == 0));
+    all
 }
 
 #[tokio::test]

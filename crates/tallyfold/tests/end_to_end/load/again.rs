@@ -308,3 +308,31 @@ async fn a_run_that_is_overtaken_saves_no_last_line_beside_the_other_runs_batch(
     holds_once_each(&cluster, 10).await;
     assert_eq!(batches(&cluster).await.len(), 1);
 }
+
+#[tokio::test]
+async fn two_runs_that_see_a_first_row_at_different_lengths_save_it_once() {
+    let (half, whole) = ("n\n12", "n\n1250\n8\n");
+    // The rival runs after the first listing, or after the one that follows the claim.
+    for (mine, rivals, listings) in
+        [(half, whole, 1), (whole, half, 1), (half, whole, 2), (whole, half, 2)]
+    {
+        let cluster = Cluster::start(1);
+        cluster.ask("CREATE TABLE t (n BIGINT)").await;
+        std::fs::write(cluster.local.dir().join("rival.csv"), rivals).unwrap();
+        let mut rival = cluster.command(&["load", "t", "rival.csv", "--as", "a.csv"]);
+        let mut seen = 0;
+        let url = relay(cluster.node(0).http, move |request| {
+            if request.contains("?identities=true") {
+                seen += 1;
+                if seen == listings {
+                    rival.output().unwrap();
+                }
+            }
+            true
+        });
+        let outcome = load(&cluster, "a.csv", mine.as_bytes(), &["--url", &url]);
+        load(&cluster, "a.csv", whole.as_bytes(), &["--as", "a.csv"]).unwrap();
+        assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[8], [1250]]));
+        assert_eq!(outcome.is_ok(), listings == 2, "{outcome:?}");
+    }
+}
