@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, future::join_all};
 use serde_json::{Value, json};
 use tallyfold_model::{BatchId, Code, Snapshot};
+use tallyfold_net::Weather;
 use tallyfold_node::{Caller, Writes};
 use tallyfold_query::{OnUnreachable, Question};
 use tokio::time::{Duration, sleep, timeout};
@@ -292,13 +293,14 @@ async fn added_columns() -> Result<()> {
 
 async fn beside_resends() -> Result<()> {
     let cluster = with_rows("1,1").await?;
+    let delay = Duration::from_millis(15);
+    cluster.wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
     cluster.machines.iter().for_each(|machine| machine.slow_disk(Duration::from_secs(3)));
     let unknown = BatchId { producer: "p".into(), seq: 9 };
     let is_always_refused = async {
         loop {
             let refusal = cluster.intake(0).retract("t", &unknown).await.err();
             ensure!(refusal.as_ref().is_some_and(|it| !it.code.is_retryable()), "{refusal:?}");
-            sleep(Duration::from_millis(1)).await;
         }
     };
     tokio::select! {
