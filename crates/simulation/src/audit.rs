@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::world::World;
 
 /// How long it may take.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 const ONE_LOOK: Duration = Duration::from_secs(5);
 
 /// Repeats a test until it passes, or fails with its last complaint.

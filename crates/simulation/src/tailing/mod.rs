@@ -33,7 +33,7 @@ use self::{
     record::{Fate, Read, Record, Truncation},
 };
 use crate::{
-    audit::eventually,
+    audit,
     world::{SITES, World},
 };
 
@@ -98,14 +98,15 @@ impl Tailing {
     where
         Reply: Future<Output = Result<Option<T>>>,
     {
-        let outcome = Mutex::new(None);
-        let is_answered = || async {
-            let reply = request().await.transpose().context("it is not answered")?;
-            *outcome.lock() = Some(reply);
-            Ok(())
+        let asking = async {
+            loop {
+                match request().await? {
+                    Some(reply) => return Ok(reply),
+                    None => sleep(Duration::from_millis(250)).await,
+                }
+            }
         };
-        eventually(is_answered).await?;
-        outcome.into_inner().expect("it was answered")
+        timeout(audit::PATIENCE, asking).await.context("it is never answered")?
     }
 
     async fn rest(&self, longest_ms: u64) {
