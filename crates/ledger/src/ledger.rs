@@ -129,6 +129,12 @@ impl Ledger {
         self.0.cluster.id.initialized()
     }
 
+    /// Whether this replica is between two lives, or has yet to apply again what the last one had.
+    pub fn is_restarting(&self) -> bool {
+        let furthest = self.0.furthest();
+        !self.0.view().is_ok_and(|view| view.head.snapshot() >= furthest)
+    }
+
     /// Whether this replica has made up for all that it may have forgotten, hears from a leader, and
     /// has a sound disk.
     pub fn is_caught_up(&self) -> bool {

@@ -10,7 +10,7 @@ use tallyfold_ingest::Format;
 use tallyfold_model::{BatchId, NodeId};
 use tallyfold_net::Weather;
 use tallyfold_query::Question;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, SETUPS, Setup, catch_up};
 
@@ -35,6 +35,38 @@ pub async fn killed(setup: &'static Setup) -> Result<()> {
 
 pub async fn frozen(setup: &'static Setup) -> Result<()> {
     no_request_waits_long(setup, |cluster| cluster.wires.pause(LEADER)).await
+}
+
+/// Every replica then restarts with a shorter lease, under the queries that are running.
+pub async fn fast_again() -> Result<()> {
+    let cluster = Cluster::start(SHAPES[1]).await;
+    cluster.ask("CREATE TABLE t (v INT)", None).await?;
+    cluster.save("t", "p", 0, "v\n1").await?;
+    let slow = Duration::from_millis(300);
+    cluster.wires.set_weather(Weather { delay: slow..=slow, ..Weather::default() });
+    sleep(Duration::from_secs(30)).await;
+
+    // Each is held at another of its steps, until its gateway's replica has stopped.
+    let sql = "SELECT count(*) FROM t WHERE v IN (SELECT max(v) FROM t)";
+    let mut held = Vec::new();
+    cluster.machines[0].slow_cores(Duration::from_millis(300));
+    for head_start_ms in (500..3000).step_by(500) {
+        let question =
+            Question { cache: false, timeout: Duration::from_secs(100), ..Question::new(sql) };
+        let mut asking = Box::pin(cluster.put_at(0, question));
+        let outcome = timeout(Duration::from_millis(head_start_ms), &mut asking).await;
+        held.extend(outcome.is_err().then_some(asking));
+    }
+    cluster.wires.set_weather(Weather::default());
+    let has_stopped = async {
+        while !cluster.ledger.is_restarting() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    timeout(Duration::from_secs(10), has_stopped).await?;
+    let replies = try_join_all(held).await?;
+    ensure!(replies.iter().all(|reply| reply.rows == [[1]]));
+    Ok(())
 }
 
 async fn no_request_waits_long(setup: &'static Setup, fault: fn(&Cluster)) -> Result<()> {

@@ -102,6 +102,7 @@ fn main() {
             trials.push(trial(format!("{module}::{name}"), async move || story().await));
         }
     }
+    trials.push(trial("leader_loss::links_are_fast_again".into(), leader_loss::fast_again));
     for &setup in leader_loss::SHAPES {
         let name = |fault| format!("leader_loss::{fault}::{}", setup.name);
         trials.push(trial(name("killed"), async move || leader_loss::killed(setup).await));

@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     Answer, BegunRead, Gateway, OnUnreachable, Question, Shared, Stats,
@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     log::QueryId,
-    tuning::gateway::{LONGEST_ELECTION, LONGEST_QUEUEING},
+    tuning::gateway::{LONGEST_ELECTION, LONGEST_QUEUEING, RETRY},
 };
 
 impl Gateway {
@@ -39,6 +39,12 @@ impl Gateway {
                             && question.pinned.is_none()
                             && Instant::now() < deadline => {}
                     Err(error) if error == plan_again() && Instant::now() < deadline => {}
+                    // A replica also restarts when nothing is amiss, to take another lease.
+                    Err(Error { code: Code::Unavailable, .. })
+                        if self.0.ledger.is_restarting() && Instant::now() < deadline =>
+                    {
+                        sleep(RETRY).await;
+                    }
                     outcome => return outcome,
                 }
             }
