@@ -484,3 +484,55 @@ Statements that PostgreSQL itself rejects are not counted.
 Seed 710202 met [an internal error](bugs/sql/lookup-at-the-gateway.md), and 710210 [a constant key of a `CUBE`](bugs/sql/rollup-of-a-constant.md). Both forms are refused now.
 In 710306 it was PostgreSQL that [dropped a total's row](suspicions-queries.md#a-search-by-hand). So `differ.py` now asks it a second time where a statement with grouping sets differs, with the keys hidden in a function, and counts
 those that then agree apart. An independent check accepted that change, and no statement on `86b87c0` needed it. One fix is later than that commit, of `+k` and `COLLATE`, which `differ.py` does not write.
+
+## The simulation, and power losses on one machine
+
+On 2 January 2027 the simulation gained [offsets, `TRUNCATE` and streamed rows](../crates/simulation/src/tailing/mod.rs) and [wrong clocks](../crates/simulation/src/clocks.rs) from seed 5,000,000 on, and
+[voters that go back together](../crates/simulation/src/forgetting.rs) from 6,000,000 on. Seeds 1, 1000000, 2000001, 3001254 and 4000000 gave the same history, byte for byte, before and after the first two were added.
+Fifteen errors that are planted in the new clients' record are all caught. None was planted in the nodes, nor for the check that retention is never early. The new clients ask for no partial answers.
+
+A `+` is a commit with the fixes and stories that were to follow it. The machine had up to ten times more work than cores, so **the 5,000 seeds that were wanted on the final ledger were not reached**.
+Runs that were stopped count only as far as they had reported.
+
+| commit | first seed | seeds | failed, by the numbers below |
+| --- | --- | --- | --- |
+| `b7bce3e` | 100000, 1100000, 2100000, 3100000 | 200 each | none |
+| `b7bce3e` | 4100000 | 200 | 4100068 (**2**), 4100012 (a) |
+| `b7bce3e`+ | 5000000 | 40 | 5000017 (**1**), seven (b) |
+| `6b399fb`+ | 5000000 | 300 | none |
+| `6b399fb`+ | 6000000 | 40 | eight (**3**), five (c) |
+| `9f1b564`, nearly | 4200000 | 120 | none |
+| `9f1b564`, nearly | 6000000 | 120 | thirteen (c), 6000112 (d) |
+| `9f1b564`, nearly | 7000000 | 80 | fourteen (d) |
+| `86b87c0`+ | 200000, 6100000 | 100 each | none |
+| `86b87c0`+ | 5100000 | 50 | none |
+| `86b87c0`+ | 1200000 | 100 | 1200087 (**6**) |
+| `86b87c0`+ | 4300000 | 100, and some more | 4300107, 4300112 (**7**) |
+| `86b87c0`+ | 7000000 | 80 | 7000047, 7000057 (**4**), 7000062 (**5**) |
+| `76c968a` | 300000, 350000, 400000 | 350 each | none |
+| `76c968a` | 1300000, 1350000 | 275 each | 1300087, 1300135, 1350142 (**6**) |
+| `76c968a` | 2300000; 3300000; 5200000 | 70; 120; 140 | none |
+| `76c968a` | 7100000 | 260 | 7100057 (e) |
+
+1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
+2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
+3. The bugs that were then open: [stale answers while witnesses were away](bugs/ledger/late-witness-is-overruled.md), and [a ledger that stayed stopped](bugs/ledger/two-forks-stop-accept-loss.md).
+4. [A forgotten leap outranked an accepted loss](bugs/ledger/forgotten-leap-outranks-a-loss.md), and nothing was served.
+5. [A voter never caught up](bugs/ledger/forgotten-lives-keep-a-voter-out.md) after a loss.
+6. **One voter's lost disk stopped the ledger for good**, by [a floor that no voter held](bugs/ledger/floor-that-no-voter-holds.md).
+7. [Queries failed as the lease grew short again](bugs/ledger/lease-change-fails-queries.md).
+
+Each seed of these passes on a build with its fix, though other changes may have altered its course. The stories themselves were wrong five times:
+
+- (a) One asked a gateway for the voters while its replica restarted. It now waits until that knows them.
+- (b) One sent an `INSERT` through a door that does not carry it out.
+- (c) One had two of three voters accept a loss without the third, which [they cannot](../docs/guarantees.md#limits). The third now returns first, with an empty ledger.
+- (d) The audit demanded equal folders of manifests after an accepted loss. A worker keeps those of forgotten epochs for a while, and the audit now passes over exactly those files.
+- (e) The last reads had a timeout of 15 s, and were cut off after 5. A window in tiny slices took 6.6 s. They now have their timeout.
+
+Power was cut on loop-mounted ext4 images, which were shut down without a flush: `history.py --faults power,power:all,failing-disk --seconds 120`. There was no control with an `fsync` that does nothing.
+
+| commit | seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- | --- |
+| `b7bce3e` | 730001 | 6 | 13 | 2,141 | 4,044 | none |
+| `86b87c0` | 730002 | 3 | 8 | 1,288 | 2,383 | **P32**: an erasure was called done while a deleted name was in one worker's `delta-bases.1`. No write was lost. |
