@@ -261,16 +261,20 @@ impl Saved {
                 && !self.met.contains(other)
                 && self.files.get(other).is_none_or(|record| record.spans.is_empty())
         };
-        ensure!(
-            !now.files.iter().any(|(other, record)| is_rival(other) && record.counts()),
-            "another load has just saved a file of this name, but with another first row"
-        );
         // A hash does not tell whether its row begins with this one.
         let may_be_same = |other: &Source| {
             let FirstRow { text, is_open } = first_row;
             let mut halves = (1..=text.len()).take(LONGEST_HALF_LINE);
             *is_open || halves.any(|end| Source::of_open_line(&other.label, &text[..end]) == *other)
         };
+        // All pipes share one name, so for them another first row alone means nothing.
+        let is_in_the_way = |(other, record): (&Source, &Record)| {
+            is_rival(other) && record.counts() && (source.label != STDIN || may_be_same(other))
+        };
+        ensure!(
+            !now.files.iter().any(is_in_the_way),
+            "another load has just saved a file of this name, which may be this one. Run this again."
+        );
         let mut earlier = now.claims.iter().filter(|&(other, at)| (at, other) < (claimed, source));
         ensure!(
             !earlier.any(|(other, _)| is_rival(other) && may_be_same(other)),
@@ -324,13 +328,13 @@ impl Saved {
 
     /// The first batches of the files that a new one, of a single row without its line break, may have
     /// been cut from. One of that same kind must have been longer than its so many bytes.
-    pub fn first_batches(&self, source: &Source, bytes: usize) -> Vec<(&Source, &BatchId)> {
+    pub fn first_batches(&self, source: &Source, bytes: usize) -> Vec<(&Source, &Span)> {
         let others = self.files.iter().filter(|_| !self.files.contains_key(source));
         let firsts = others.filter_map(|(other, record)| {
-            let first = record.spans.get(&0).filter(|it| !it.is_removed)?;
+            let first = record.spans.get(&0).filter(|_| record.counts())?;
             let is_as_saved = first.batch == other.batch(0);
             let length = record.halves(0).iter().max().filter(|_| is_as_saved);
-            length.is_none_or(|&length| length > bytes).then_some((other, &first.batch))
+            length.is_none_or(|&length| length > bytes).then_some((other, first))
         });
         firsts.collect()
     }

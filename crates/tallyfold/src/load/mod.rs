@@ -105,7 +105,7 @@ impl Loader {
         };
         let name = self.alias.as_deref().unwrap_or(&input.name);
         let source = self.identify(&input, name, &first_row, saved).await.context(shown.clone())?;
-        let must_claim = !saved.knows(&source) && !self.may_share_names && name != input::STDIN;
+        let must_claim = !saved.knows(&source) && !self.may_share_names;
         let (rows, progress) = input.rows().context(shown.clone())?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
@@ -154,22 +154,30 @@ impl Loader {
         &self,
         input: &Input,
         line: &str,
-        firsts: &[(&Source, &BatchId)],
+        firsts: &[(&Source, &Span)],
     ) -> Result<()> {
         let spec = &self.table.spec;
         let mut rows = input.opening_rows()?;
         rows.advance()?;
         let row = rows.take(0..1)?.read(spec)?;
-        for (other, BatchId { producer, seq }) in firsts {
+        for (other, span) in firsts {
+            let lacks_rows = || {
+                let why = "its line has no end, and it may have been cut from a deleted row of";
+                in_doubt(why, other)
+            };
+            ensure!(!span.is_removed && !span.may_be_longer(), lacks_rows());
+            let BatchId { producer, seq } = &span.batch;
             let fetch = |to: &Client| {
                 let to = to.clone();
                 async move { to.fetch(&spec.name, producer, *seq).await }
             };
             let body = self.gateways.request(fetch).await.outcome?;
-            let first = StreamReader::try_new(&body[..], None)?.next().transpose()?;
-            if first
-                .is_some_and(|first| first.num_rows() > 0 && may_be_cut_from(line, &row, &first))
-            {
+            let parts: Vec<_> =
+                StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
+            let rows: usize = parts.iter().map(|part| part.num_rows()).sum();
+            ensure!(rows as u64 >= span.end, lacks_rows());
+            let first = parts.iter().find(|part| part.num_rows() > 0);
+            if first.is_some_and(|first| may_be_cut_from(line, &row, first)) {
                 return Err(in_doubt("it may have been cut from the first row of", other));
             }
         }

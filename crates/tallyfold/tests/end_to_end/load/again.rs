@@ -336,3 +336,32 @@ async fn two_runs_that_see_a_first_row_at_different_lengths_save_it_once() {
         assert_eq!(outcome.is_ok(), listings == 2, "{outcome:?}");
     }
 }
+
+#[tokio::test]
+async fn a_pipe_is_refused_if_its_first_row_has_just_been_saved_at_another_length() {
+    let (half, whole) = ("n\n12", "n\n1250\n");
+    for (mine, rivals, rows) in [(half, whole, 1), (whole, half, 1), (whole, "n\n7", 2)] {
+        let cluster = Cluster::start(1);
+        cluster.ask("CREATE TABLE t (n BIGINT)").await;
+        std::fs::write(cluster.local.dir().join("rival.csv"), rivals).unwrap();
+        let mut rival = Some(cluster.command(&["load", "t", "rival.csv", "--as", "stdin"]));
+        let url = relay(cluster.node(0).http, move |request| {
+            if let Some(mut rival) = rival.take_if(|_| request.contains("?identities=true")) {
+                assert!(rival.output().unwrap().status.success());
+            }
+            true
+        });
+        cluster.run(&["load", "t", "--url", &url], mine.as_bytes());
+        assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[rows]]));
+    }
+}
+
+#[tokio::test]
+async fn a_cut_copy_does_not_bring_back_half_of_a_deleted_row() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "a.csv", b"n\n1250\n8\n", &[]).unwrap();
+    cluster.ask("DELETE FROM t WHERE n = 1250").await;
+    says(load(&cluster, "a.bak", b"n\n12", &[]).unwrap_err(), "deleted row");
+    load(&cluster, "b.csv", b"n\n13\n", &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[8], [13]]));
+}
