@@ -432,10 +432,10 @@ No answer was wrong from `4bf7955` on. The first three bugs were found by script
 3. **That fix failed if any table had a row from the future**, and a few seconds of slow clocks delayed retention for good. Both have cases and a second fix, and hold on `e7a2692`.
 4. **Disks that failed for five seconds cost the past.** The leader gave up retracted batches whose files were only set aside, and `as_of` got a 410 for good. `516628f` did not. It has a case and [a fix](bugs/ledger/failing-disks-cost-the-past.md), and holds there too.
 5. **After `accept-loss`, tables that had had an erasure stayed out of reach.** It has [a fix](bugs/ledger/accept-loss-after-erasure.md), which only the runs on `3909597` have. In seed 775393 a save also failed for 90 s, for a reason that the check did not record.
-6. **Twice, six voters were stuck after two had forgotten**, and `accept-loss` failed. A voter with every confirmed entry came to lead, and the four others would not follow it. Nothing was answered wrongly. **It is not mended** as of `3909597`, and has no case, since it is a race.
+6. **Twice, six voters were stuck after two had forgotten**, and `accept-loss` failed. A voter with every confirmed entry came to lead, and the four others would not follow it. Nothing was answered wrongly. It was [mended](bugs/ledger/two-forks-stop-accept-loss.md) only during the thirteenth check.
 7. The cluster called itself healthy just after `accept-loss`, before four workers stopped. Those are now stopped first.
 
-Retention stays late until an operator sets the time, if a cluster is founded under slow clocks. And once a batch has expired, a longer retention still refuses older ones. Both are documented, and both fall short of P33 and P9 as they are listed.
+Retention stays late until an operator sets the time, if a cluster is founded under slow clocks. And once a batch has expired, a longer retention still refuses older ones. Both fall short of P33 and P9 as they are listed, and are now open bugs: [the first](bugs/ledger/founded-under-slow-clocks.md) and [the second](bugs/ledger/expiry-bars-late-rows.md).
 These held: replays of expired, retracted and truncated batches after a longer retention; `CREATE` and `ALTER` under fast clocks; two voters that return empty and 400 days ahead; and `set-time` to the years 1 and 9999.
 
 The judge was wrong once. To settle whether a `DELETE` had reached a batch that raced with it, it also counted the rows of that batch's second life, after a give-up. It now counts only the life in question, and demands what it did before.
@@ -464,7 +464,110 @@ These are as strict as before:
 - The fuzzer lets a `DELETE` say through which snapshot it counted, and demands that this lies between the last one acknowledged and its own.
 - The tests of lost manifests, of give-ups, of tombstones, of plain views and of retiring an unknown node asserted the bugs themselves, and now assert the mended behaviour.
 - The Kafka test under faults compares the tables with the topic, and no longer with what the producer sent. That is the same where the topic repeats nothing.
-  But its producer is idempotent, so the [74 doubled rows](bugs/tests/kafka-judged-by-the-producer.md) that led to the change are not explained by it.
+  The [74 doubled rows](bugs/tests/kafka-judged-by-the-producer.md) that led to the change were later laid to that producer, which was shown to repeat records although it is idempotent.
+
+## The thirteenth check
+
+Later on 2 January 2027 an independent check followed the last fixes, from `b7bce3e` on. [The list of promises](../docs/promises.md) demands word for word what it did when it was saved; only its notes on what the history check covers have grown.
+The machine had three to nine times more work than cores. The judge has no list of known bugs, so it excuses none.
+
+The history check gained the requests and faults behind newer bugs:
+
+- backups under faults, whose files are judged like answers (P53), and a restore into another cluster after the give-up, with replays (P54);
+- names that are saved and removed, and then sought in every folder once their erasure is done (P32);
+- nodes that move to new addresses, a copy of a folder that is started elsewhere while its node is down, and damage to the files of a running node;
+- the demand that every answer names an accepted loss.
+
+Runs of the kind *all* have every fault and request. Those with 30 faults are from before these additions. *Amnesia* is `rot` and `amnesia` alone, and *new* is the three new faults and `destroy`.
+
+| commit | seed | kind | voters | faults | writes | answers | breaks, by the numbers below |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `b7bce3e` | 366754 | new | 3 | 10 | 1,452 | 3,042 | none |
+| `b7bce3e` | 294576 | all | 6 | 30 | 6,379 | 8,332 | none |
+| `b7bce3e` | 138025 | all | 3 | 30 | 6,654 | 8,388 | none |
+| `b7bce3e` | 717195 | all | 3 | 30 | 6,569 | 9,081 | none |
+| `b7bce3e` | 274626 | all | 3 | 30 | 5,011 | 6,866 | P45, by 7 |
+| `b7bce3e` | 10571 | all | 6 | 30 | 5,831 | 7,207 | none |
+| `b7bce3e` | 667479 | all | 3 | 21 | 4,070 | 4,392 | **4**; and 8 |
+| `b7bce3e` | 746899 | all | 6 | 30 | 4,772 | 5,929 | **3** |
+| `b7bce3e` | 302230 | all | 6 | 33 | 7,070 | 9,202 | **3** |
+| `ea2d8c7` | 74296 | all | 3 | 33 | 6,808 | 10,326 | none |
+| `ea2d8c7` | 565173 | all | 3 | 33 | 7,474 | 11,579 | none but 10 |
+| `ea2d8c7` | 214920 | all | 6 | 33 | 7,370 | 8,986 | none |
+| `86b87c0` | 998981 | amnesia | 6 | 2 | 170 | 403 | none |
+| `86b87c0` | 671783 | amnesia | 3 | 3 | 350 | 654 | none but 9 |
+| `86b87c0` | 126350 | amnesia | 3 | 3 | 238 | 488 | none |
+| `86b87c0` | 602195 | all | 6 | 7 | 1,968 | 2,290 | **5** |
+| `86b87c0` | 913743 | amnesia | 6 | 3 | 190 | 426 | none |
+| `86b87c0` | 911624 | amnesia | 6 | 2 | 161 | 390 | none |
+| `86b87c0` | 902825 | amnesia | 3 | 2 | 101 | 248 | **6** |
+| `86b87c0` | 610083 | amnesia | 3 | 3 | 190 | 477 | none but 9 |
+| `86b87c0` | 867456 | amnesia | 6 | 3 | 320 | 599 | none |
+| `86b87c0` | 266061 | all | 3 | 33 | 5,630 | 8,149 | none |
+| `86b87c0` | 141805 | all | 6 | 33 | 7,176 | 10,089 | none |
+| `86b87c0` | 397874 | all | 3 | 33 | 7,478 | 7,490 | none |
+
+That is 24 runs, 15 of them of the kind *all*: 470 faults, 93,432 confirmed writes and 125,033 recomputed answers. No answer was wrong, and no confirmed data was seen to be lost.
+All 45 planted errors were caught in the record of seed 74296. In that of 141805 it was 42 at first, and 45 once the planting was corrected (11). The cases were run whole only on `b7bce3e`.
+
+| other check | commit | seed | result |
+| --- | --- | --- | --- |
+| all 270 cases | `b7bce3e` | | 263 held. Six open bugs showed, one of them in a second run, since the first could not find its folder. The seventh, `safety/one-token-takes-all-connections`, did not show. And see **1**. |
+| `bench --faults`, 8 minutes | `b7bce3e` | 161575 | kept, over 9,939 batches and 6,359 answers |
+| `bench --faults`, 9 minutes | `b7bce3e` | 220728 | **2**, once in 12,156 batches and 8,088 answers |
+| `bench --differential 600` | `b7bce3e` | 177918 | did not start, since the failed run's folder was in its way |
+| `bench --differential 600` | `b7bce3e` | 147749 | kept, over 14,943 batches and 96,946 answers |
+| `bench --faults`, 8 minutes | `86b87c0` | 311455 | kept, over 10,961 batches and 7,010 answers |
+| `bench --faults`, 7 minutes | `86b87c0` | 250660 | kept, over 11,116 batches and 7,411 answers |
+
+### What was found
+
+1. **One slow clock put the ledger's time back** while another voter restarted, and delayed retention. A later fix had broken an old case, in four runs of five. It is [mended](bugs/ledger/slow-leader-stops-retention.md).
+2. **A replacement that deserved a 409 got a 503**, because its worker had asked a second gateway. It is [mended](bugs/history/slow-gateway-hides-refusal.md).
+3. **Two forks left six voters stuck** after *amnesia*, as in the twelfth check. It is [mended](bugs/ledger/two-forks-stop-accept-loss.md), and did not show again. In seed 302230 the check also asked only one gateway whether the ledger had forgotten; it now asks all.
+4. **Two voters that had moved stayed away** when they came back on disks from before the move. [That](bugs/saving/old-disk-forgets-move.md) has a fix.
+5. **Manifests that had rotted on all replicas took over 90 s to be made again**, since each round stopped at the first whole one. It is [mended](bugs/ledger/scattered-manifests-mend-slowly.md).
+6. **After `accept-loss`, two gateways went on saying that the ledger had forgotten**, though the third led. That voter had heard a commit index of the forgotten history and sent it on, and the others skipped entries up to it. This check ended before a fix could be run.
+
+The new search of folders also met a deleted name in a base of deltas, in [a run of power losses](#the-simulation-and-power-losses-on-one-machine).
+
+The fixes of SQL were attacked, and held. Random queries over tables that share names of columns gave 2,838 looks back after columns were added and renamed, each as before or refused; the same search finds a wrong one on `b7bce3e`.
+So were 631 looks back in 90 folders of `516628f`, whose names had passed between tables and views before the upgrade. Of 1,325 statements with expressions that look alike, none differed from PostgreSQL. These scripts are not kept.
+
+The check itself was wrong five times:
+
+7. A sandbox died as it started, in the library that fakes clocks, which could not make its semaphore. That library names it by a process id, and the checks shared those names. Each now has shared memory of its own.
+8. The judge took a look back for the newest listing, and so called ten transactions lost that nobody could read any more.
+9. It took all ten batches of *amnesia* for forgotten, but the first can still reach the voter that was cut off. Such a batch must now replay as a duplicate, and count.
+10. It did not know that the cluster lets go by itself of destroyed batches that had all been removed. Their replays may now be refused like those of other given-up batches, and the record of seed 565173 holds.
+11. In the record of seed 141805, one planted error was no error, since its table had not changed, and two found no place.
+
+Somebody else reviewed the changes for 8, 9 and 10.
+
+### Changes to our own tests
+
+Every changed line of an existing test, case or judge was read, from `29a1fec` to `aef9b36`.
+
+One was looser, and was made as strict again: the judge had come to pass over losses of unknown size even where none had been accepted.
+
+These demand the opposite of what they did, or less, as the price of a fix:
+
+- A cluster that has shrunk to one voter now waits for a seed that has left, until its `seeds` are corrected.
+- Voters that restart together now wait while six of nine workers are away.
+- A file whose first row grows is loaded again only with `--as`, which two tests and a case now pass. A new test demands the refusal without it.
+- A partial answer with `ORDER BY` and `LIMIT` must now have the caveat that it had to lack.
+- The simulation's fading table is bounded by its floors where a clock was behind and the limit of that snapshot was not seen, since a limit may now fall.
+- In the simulation's newest stories, workers may keep the manifests of forgotten epochs, the third of three voters returns before a loss is accepted, and a last read may take its own timeout of 15 s in place of 5.
+
+These are as strict as before:
+
+- The two tests that were expected to fail for two forks now demand the mended behaviour, over many seeds.
+- Tests of moving nodes set `has_moved`, and the test of paging has more batches, since entries have shrunk.
+- The stories of proofs write their wrong segment by a store that proves nothing, and check that it is there.
+- A revoked session may get its error without the columns before it, and a message with a syntax error runs nothing, as in PostgreSQL.
+- The loader's tests leave its claims, which have no rows, out of their counts of batches, and one case makes only its first listing stale.
+- The Kafka tests' producer has one request in flight, and the simulation waits until its gateway knows the voters.
+- `differ.py` asks PostgreSQL a second time where that takes a key of grouping sets for a constant, and counts those apart.
 
 ## Generated statements and shapes, on fresh seeds
 
