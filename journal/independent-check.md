@@ -638,4 +638,4 @@ Power was cut on loop-mounted ext4 images, which were shut down without a flush:
 | commit | seed | voters | faults | writes | answers | breaks |
 | --- | --- | --- | --- | --- | --- | --- |
 | `b7bce3e` | 730001 | 6 | 13 | 2,141 | 4,044 | none |
-| `86b87c0` | 730002 | 3 | 8 | 1,288 | 2,383 | **P32**: an erasure was called done while a deleted name was in one worker's `delta-bases.1`. No write was lost. |
+| `86b87c0` | 730002 | 3 | 8 | 1,288 | 2,383 | **P32**: an erasure was called done while a deleted name was in one worker's `delta-bases.1`. It has [a fix](bugs/store/bases-outlive-their-shard.md). No write was lost. |

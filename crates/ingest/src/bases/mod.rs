@@ -140,6 +140,13 @@ impl DeltaBases {
         self.0.has_changed.notify_one();
     }
 
+    /// Deletes the bases of all other shards. A crash may have come between a shard's removal and the
+    /// rewriting of the file, or a late delta after both.
+    pub(crate) fn keep_only(&self, shards: impl IntoIterator<Item = Shard>) {
+        let known = BTreeSet::from_iter(self.0.state.lock().shelf.iter().map(|(key, _)| key.0));
+        known.difference(&BTreeSet::from_iter(shards)).for_each(|&shard| self.forget(shard));
+    }
+
     /// How often [`Self::forget`] has been called. A chain of deltas from before the last time must
     /// not go on, since it would bring a forgotten base back.
     pub(crate) fn generation(&self) -> u64 {

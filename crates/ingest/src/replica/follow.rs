@@ -44,6 +44,9 @@ impl Replica {
                     self.bases.forget(shard);
                 }
             }
+            if layout.version != self.view.borrow().layout.version {
+                self.bases.keep_only(self.store.shards());
+            }
             let fences = fences.unwrap_or_else(|| self.view.borrow().fences.clone());
             self.store.collect(through, |attempt| fences.covers(attempt));
             let view = View { through, catalog, layout, cursor: cursor.clone(), fences };

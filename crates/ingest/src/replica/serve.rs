@@ -167,6 +167,7 @@ impl Replica {
         let mut set_aside =
             self.former_stores.lock().clone().into_iter().flat_map(|it| it.shards());
         let is_set_aside = set_aside.any(|shard| shard.table == table);
+        self.bases.keep_only(self.store.shards());
         let may_have_keys = self.bases.must_erase() || !self.follower.are_manifests_concealed();
         if view.through < removals.erasing_since || may_have_keys || is_set_aside {
             return Snapshot::EMPTY;

@@ -229,3 +229,15 @@ async fn stored_bases_stay_small_and_go_with_their_table() {
     seconds(5).await;
     assert_eq!(stored_bases_bytes(&cluster, 4), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn bases_go_whose_shard_went_just_before_a_power_loss() {
+    let mut cluster = cluster_with_a_home().await;
+    let unwritten = cluster.machine(4).read("delta-bases.1").unwrap();
+    replace_table(cluster.ledger(0), table_of("other")).await;
+    seconds(5).await;
+    cluster.machine(4).replace("delta-bases.1", &unwritten).unwrap();
+    restart(&mut cluster, &[4]).await;
+    seconds(5).await;
+    assert_eq!(stored_bases_bytes(&cluster, 4), 0);
+}
