@@ -7,7 +7,7 @@ use std::{io, sync::Arc};
 
 use futures::{Stream, StreamExt};
 use openraft::{
-    RaftSnapshotBuilder,
+    LogIdOptionExt, RaftSnapshotBuilder,
     storage::{EntryResponder, RaftStateMachine},
     type_config::alias,
 };
@@ -72,6 +72,14 @@ impl RaftStateMachine<Types> for Machine {
         while let Some(step) = steps.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) =
                 step.into_iter().collect::<io::Result<_>>()?;
+            // The library does not notice if the log gives it too few entries.
+            let due = self.view.head.applied.next_index()..;
+            if let Some((entry, index)) =
+                entries.iter().zip(due).find(|(it, i)| it.log_id.index != *i)
+            {
+                let found = entry.log_id.index;
+                return Err(io::Error::other(format!("entry {found} came in place of {index}")));
+            }
             let applying = self.on_disk(|_, view| view.apply(entries));
             let (view, answers, grown) = self.watchdog.watch(applying).await?;
             self.view = Arc::new(view);

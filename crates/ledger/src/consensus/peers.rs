@@ -78,7 +78,7 @@ struct AskVote {
 message!(AskVote => (Result<VoteResponse<Types>>, Known), 3, Ledger);
 
 pub(super) fn serve(node: &Arc<Node>) {
-    node.serve(|node, leader, Append { ends, request, .. }| async move {
+    node.serve(|node, leader, Append { ends, mut request, .. }| async move {
         let life = node.life()?;
         // Even a suspect may refuse. Otherwise one that took a ballot which no other did would wait
         // for ever for the rest to take it too, and they would never leave their leader.
@@ -87,6 +87,9 @@ pub(super) fn serve(node: &Arc<Node>) {
         }
         life.may_follow()?;
         life.incarnations.check(leader, ends)?;
+        // Until it has committed an entry of its own, a leader passes on what its predecessor called
+        // committed. If the ledger has forgotten that, the library would skip the entries in its place.
+        request.leader_commit.take_if(|id| id.leader_id != request.vote.leader_id);
         // Each entry of a leader that has all that was committed lies on the same side of a committed
         // one by its id as by its place.
         if let Some((committed, _)) = life.last_committed(&node.view()?.head) {

@@ -670,3 +670,41 @@ async fn witnesses_that_have_moved_during_a_power_loss_are_heard_at_their_new_ad
     soon(futures::future::try_join(one, other)).await.unwrap();
     cluster.check(0..3).await;
 }
+
+#[test]
+fn a_commit_that_is_known_only_by_its_number_makes_nobody_skip_entries() {
+    const APPEND: u8 = 2;
+    for_seeds(async |seed| {
+        let mut cluster = Cluster::new(seed, 4, 3, |_| {}).await;
+        cluster.save(0, 0..5).await;
+        sleep(ms(1000)).await;
+        let old = [0, 1].map(|i| cluster.nodes[&i].machine.image());
+        // In every other seed n2 has a longer log than the old disks, and so will lead.
+        cluster.save(0, 5..5 + seed % 2).await;
+        sleep(ms(200)).await;
+        cluster.network.isolate(NodeId(2));
+        let kept = cluster.acknowledged.clone();
+        cluster.save(0, 10..30).await;
+        follow(&cluster, 3).await;
+
+        // It hears heartbeats, which say how far the log is committed, and gets no entries.
+        let is_lost = |method: Method, body: &[u8]| method.id == APPEND && body.len() > 100;
+        cluster
+            .network
+            .set_meddler(move |it, body| if is_lost(it, &body) { "".into() } else { body });
+        cluster.network.heal();
+        sleep(ms(1000)).await;
+        (0..2).for_each(|i| cluster.kill(i));
+        sleep(ms(100)).await;
+        cluster.network.set_meddler(|_, body| body);
+        for (i, disk) in (0..).zip(old) {
+            cluster.restart_from(i, disk).await;
+        }
+        has_stopped(cluster.ledger(0)).await;
+        cluster.ledger(0).accept_loss().await.unwrap();
+        cluster.acknowledged = kept;
+        cluster.settle().await;
+        cluster.save(0, 100..130).await;
+        cluster.check(0..3).await;
+    });
+}
