@@ -17,6 +17,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [compaction.md](compaction.md): Compaction in tiers, and a store whose memory does not grow
 - [console.md](console.md): The console
 - [copies.md](copies.md): Copies that carry only the news
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): What the fixes cost the main job
 - [cost-of-saving.md](cost-of-saving.md): What it costs to save a reading, up to the log
 - [cpu.md](cpu.md): Less CPU for a scan, and for a copy
 - [crowds.md](crowds.md): Crowds that ask nearly the same
@@ -25,6 +26,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [differential-fuzzer.md](differential-fuzzer.md): A fuzzer for caches
 - [erasure.md](erasure.md): Erasing removed rows
 - [exact-states.md](exact-states.md): Exact states: sums that no tree can change
+- [exceptions.md](exceptions.md): What became of the exceptions to the promises
 - [fault-tests.md](fault-tests.md): Testing the promises
 - [filters.md](filters.md): Who applies a filter
 - [full-scale.md](full-scale.md): The full scale

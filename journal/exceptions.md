@@ -30,7 +30,7 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X23 | mostly gone | `ledger/full-disks-lock-the-ledger`, `ledger/slow-links-never-lead`. A gateway that is cut from the leader has another voter take over, which costs seconds and no answer. |
 | X24 | gone | `ledger/uneven-seats-healthy`, `saving/lone-worker-never-replaced` |
 | X25 | gone, but for a limit | A lone node is its own witness: `ledger/single-node-forgets-silently`. There cannot be more copies than nodes. |
-| X26 | X26V |
+| X26 | gone, but for a known issue and a limit | Spills, cursors, sessions, fetches and unread answers have budgets: `safety/spill-fills-the-disk` and its neighbours. What remains is `safety/connections-are-in-no-budget`. Messages in flight, the ledger's cache and each core's work grow with the nodes and the cores, and not with what clients send. They could be counted, but no case breaks P51 by them. |
 | X27 | gone | `query/delete-counts-in-part`, `txn/delete-counted-twice` |
 | X28 | gone, but for a limit | `txn/delete-takes-later-rows`. A `DELETE` that is sent again is a new statement, as in PostgreSQL, and has no identity by which to know it. |
 | X29 | gone | `txn/change-after-503` |
@@ -39,9 +39,9 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X32 | gone | `query/picked-by-estimate-called-exact` |
 | X33 | gone, but for a known issue | `ledger/longer-retention-refuses-late-rows`. What remains is `ledger/expiry-bars-late-rows`. |
 | X34 | gone, but for a limit | `query/broken-stream-looks-whole`. CSV has no mark for its end, so if the gateway dies, only HTTP's missing last chunk and a cut line can tell. |
-| X35 | X35V |
+| X35 | gone | `safety/token-follows-the-name`, `safety/request-outlasts-revoke`. A batch that a worker had accepted and passed on before the revocation may still be committed. |
 | X36 | gone | `tools/kafka-refilled-offsets` |
 | X37 | gone | Dead letters and rows are one commit: `tools/kafka-dead-letter-lost`. |
 | X38 | gone, but for a limit | `tools/load-similar-names`, `tools/load-renamed-file`. A file of the same name that begins with all the bytes of a loaded one cannot be told from that file, grown. |
 | X39 | gone, but for a limit | No wrong answer passes through a tie. What a tie decides is not checked, since that would mean a search of all orders, and `verify` then exits with 3. |
-| X40 | X40V |
+| X40 | gone, but for limits | Strangers and greedy tokens give way: `safety/idle-connections-shut-out`, `safety/one-token-takes-all-connections`. No promise covers the rest. A node that holds the rows and the keys cannot be kept from them, and a volume can be encrypted. |
