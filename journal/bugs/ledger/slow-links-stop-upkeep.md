@@ -8,4 +8,6 @@
 
 **Test.** `layout::round_trips_of_a_second_stop_no_upkeep`, in the suite `stories` of `tallyfold-ingest`, and `pulse::tests::an_idle_connection_does_not_supersede_one_that_waits_for_a_distant_node` in `tallyfold-net`.
 
+At a round trip of a whole second, which is the documented limit, `tallyfold bench --faults --round-trip-ms 1000 --seed 27` still cannot start its cluster: two nodes fail `/readyz`, which waits 1 s. That has not been traced.
+
 **Cost.** None on links under 200 ms, but that a worker which reaches no replica tries each for up to 4 s. The calls on a connection that has gone silent fail up to 2 s later, if the two nodes have a second one.

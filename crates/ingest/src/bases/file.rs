@@ -26,12 +26,17 @@ pub struct BaseFile {
 }
 
 impl BaseFile {
-    /// Also gives the bases that can be read, oldest first.
-    pub fn open(disk: Host) -> (Self, Vec<(Key, Base)>) {
+    /// Also gives the bases that can be read, oldest first, and whether more bytes follow them.
+    pub fn open(disk: Host) -> (Self, Vec<(Key, Base)>, bool) {
         let contents = disk.read(PATH).unwrap_or_default();
         let mut input = Reader::new(&contents);
-        let bases = std::iter::from_fn(|| read_record(&mut input)).collect();
-        (Self { disk, bytes: 0, limit_bytes: None }, bases)
+        let mut bases = Vec::new();
+        let is_torn = loop {
+            let has_more = input.clone().finish().is_err();
+            let Some(base) = read_record(&mut input) else { break has_more };
+            bases.push(base);
+        };
+        (Self { disk, bytes: 0, limit_bytes: None }, bases, is_torn)
     }
 
     pub fn needs_rewriting(&self) -> bool {

@@ -67,6 +67,8 @@ struct State {
     shelf: Shelf<Key, Base>,
     /// The bases that were renewed since the last write.
     renewed: BTreeSet<Key>,
+    /// The shards that have had a base. The file may keep one that has fallen off the shelf.
+    shards: BTreeSet<Shard>,
     /// How often a shard's bases have been forgotten, and how many of those times the file reflects.
     forgotten: u64,
     erased: u64,
@@ -74,6 +76,7 @@ struct State {
 
 impl State {
     fn put(&mut self, key: Key, base: Base) {
+        self.shards.insert(key.0);
         let bytes = base.context.bytes();
         self.shelf.put(key, base, bytes);
     }
@@ -88,9 +91,16 @@ impl DeltaBases {
     /// Reads the bases that are on the disk, and keeps them up to date there until the host stops.
     pub async fn open(config: &Config, host: Host) -> Self {
         let shelf = Shelf::new(config.delta_contexts_budget_bytes / 2);
-        let mut state = State { shelf, renewed: BTreeSet::new(), forgotten: 0, erased: 0 };
         let disk = host.clone();
-        let (file, stored) = host.io(move || BaseFile::open(disk)).await;
+        let (file, stored, is_torn) = host.io(move || BaseFile::open(disk)).await;
+        let mut state = State {
+            shelf,
+            renewed: BTreeSet::new(),
+            shards: BTreeSet::new(),
+            // What cannot be read may be of any shard, so it is erased at once.
+            forgotten: is_torn.into(),
+            erased: 0,
+        };
         stored.into_iter().for_each(|(key, base)| state.put(key, base));
         let bases = Self(Arc::new(Shared { state: state.into(), has_changed: Notify::new() }));
         host.spawn(bases.clone().keep_writing(host.clone(), file));
@@ -136,6 +146,7 @@ impl DeltaBases {
         for key in keys.iter().filter(|key| key.0 == shard) {
             state.shelf.take(key);
         }
+        state.shards.remove(&shard);
         state.forgotten += 1;
         self.0.has_changed.notify_one();
     }
@@ -143,7 +154,7 @@ impl DeltaBases {
     /// Deletes the bases of all other shards. A crash may have come between a shard's removal and the
     /// rewriting of the file, or a late delta after both.
     pub(crate) fn keep_only(&self, shards: impl IntoIterator<Item = Shard>) {
-        let known = BTreeSet::from_iter(self.0.state.lock().shelf.iter().map(|(key, _)| key.0));
+        let known = self.0.state.lock().shards.clone();
         known.difference(&BTreeSet::from_iter(shards)).for_each(|&shard| self.forget(shard));
     }
 
@@ -161,7 +172,9 @@ impl DeltaBases {
 
     async fn keep_writing(self, host: Host, mut file: BaseFile) {
         loop {
-            self.0.has_changed.notified().await;
+            if !self.must_erase() {
+                self.0.has_changed.notified().await;
+            }
             sleep(WRITE_DELAY).await;
             let bases = self.clone();
             let write = move || {
@@ -171,9 +184,6 @@ impl DeltaBases {
                 file
             };
             file = host.io(write).await;
-            if self.must_erase() {
-                self.0.has_changed.notify_one();
-            }
         }
     }
 

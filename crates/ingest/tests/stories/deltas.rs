@@ -241,3 +241,15 @@ async fn bases_go_whose_shard_went_just_before_a_power_loss() {
     seconds(5).await;
     assert_eq!(stored_bases_bytes(&cluster, 4), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_base_of_a_shard_that_has_gone_does_not_stay() {
+    let mut cluster = cluster_with_a_home().await;
+    let old = cluster.machine(4).read("delta-bases.1").unwrap();
+    replace_table(cluster.ledger(0), table_of("v")).await;
+    seconds(5).await;
+    cluster.machine(4).replace("delta-bases.1", &old[..old.len() / 8]).unwrap();
+    restart(&mut cluster, &[4]).await;
+    seconds(5).await;
+    assert_eq!(stored_bases_bytes(&cluster, 4), 0);
+}
