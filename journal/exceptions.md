@@ -34,7 +34,7 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X27 | gone | `query/delete-counts-in-part`, `txn/delete-counted-twice` |
 | X28 | gone, but for a limit | `txn/delete-takes-later-rows`. A `DELETE` that is sent again is a new statement, as in PostgreSQL, and has no identity by which to know it. |
 | X29 | gone | `txn/change-after-503` |
-| X30 | gone | A name that has changed its meaning is refused: `txn/isolation-ignores-names`, `txn/as-of-other-table`, `txn/as-of-binds-anew`. |
+| X30 | gone, but for a limit | A name that has changed its meaning is refused: `txn/isolation-ignores-names`, `txn/as-of-other-table`, `txn/as-of-binds-anew`. A `RENAME TO` that shared its `ALTER TABLE` with another change left no trace under `516628f`, so a look back to before it cannot notice it. |
 | X31 | a limit, now stated in the answer | `query/partial-answer-invents-rows`. Whether such a row is true depends on the rows that are out of reach. The answer has a caveat, and calls no column exact. |
 | X32 | gone | `query/picked-by-estimate-called-exact` |
 | X33 | gone, but for a known issue | `ledger/longer-retention-refuses-late-rows`. What remains is `ledger/expiry-bars-late-rows`. |
@@ -42,6 +42,6 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X35 | gone | `safety/token-follows-the-name`, `safety/request-outlasts-revoke`. A batch that a worker had accepted and passed on before the revocation may still be committed. |
 | X36 | gone | `tools/kafka-refilled-offsets` |
 | X37 | gone | Dead letters and rows are one commit: `tools/kafka-dead-letter-lost`. |
-| X38 | gone, but for a limit | `tools/load-similar-names`, `tools/load-renamed-file`. A file of the same name that begins with all the bytes of a loaded one cannot be told from that file, grown. |
+| X38 | gone, but for a limit | `tools/load-similar-names`, `tools/load-renamed-file`. A file of the same name that begins with all the bytes of a loaded one cannot be told from that file, grown. Nor can half a line be told from a whole one, once the table no longer has the file's batches. |
 | X39 | gone, but for a limit | No wrong answer passes through a tie. What a tie decides is not checked, since that would mean a search of all orders, and `verify` then exits with 3. |
 | X40 | gone, but for limits | Strangers and greedy tokens give way: `safety/idle-connections-shut-out`, `safety/one-token-takes-all-connections`. No promise covers the rest. A node that holds the rows and the keys cannot be kept from them, and a volume can be encrypted. |
