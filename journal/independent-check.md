@@ -616,6 +616,7 @@ Runs that were stopped count only as far as they had reported.
 | `76c968a` | 1300000, 1350000 | 275 each | 1300087, 1300135, 1350142 (**6**) |
 | `76c968a` | 2300000; 3300000; 5200000 | 70; 120; 140 | none |
 | `76c968a` | 7100000 | 260 | 7100057 (e) |
+| `679c621`+ | 500000; 1400000; 4400000; 5300000; 6200000 | 50; 25; 25; 20; 40 | none |
 
 1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
 2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
