@@ -525,11 +525,11 @@ All 45 planted errors were caught in the record of seed 74296. In that of 141805
 1. **One slow clock put the ledger's time back** while another voter restarted, and delayed retention. A later fix had broken an old case, in four runs of five. It is [mended](bugs/ledger/slow-leader-stops-retention.md).
 2. **A replacement that deserved a 409 got a 503**, because its worker had asked a second gateway. It is [mended](bugs/history/slow-gateway-hides-refusal.md).
 3. **Two forks left six voters stuck** after *amnesia*, as in the twelfth check. It is [mended](bugs/ledger/two-forks-stop-accept-loss.md), and did not show again. In seed 302230 the check also asked only one gateway whether the ledger had forgotten; it now asks all.
-4. **Two voters that had moved stayed away** when they came back on disks from before the move. [That](bugs/saving/old-disk-forgets-move.md) has a fix.
-5. **Manifests that had rotted on all replicas took over 90 s to be made again**, since each round stopped at the first whole one. It is [mended](bugs/ledger/scattered-manifests-mend-slowly.md).
-6. **After `accept-loss`, two gateways went on saying that the ledger had forgotten**, though the third led. That voter had heard a commit index of the forgotten history and sent it on, and the others skipped entries up to it. This check ended before a fix could be run.
+4. **Two voters that had moved stayed away** when they came back on disks from before the move. It has [a fix](bugs/saving/two-old-disks-forget-moves.md), which these runs do not have.
+5. **Manifests that had rotted on all replicas took over 90 s to be made again**, since each round stopped at the first whole one. It is [mended](bugs/ledger/scattered-manifests-mend-slowly.md), and its case was seen to hold.
+6. **After `accept-loss`, two gateways went on saying that the ledger had forgotten**, though the third led. That voter had heard a commit index of the forgotten history and sent it on, and the others skipped entries up to it. It has [a fix](bugs/ledger/forgotten-commit-skips-entries.md), which came too late for these runs.
 
-The new search of folders also met a deleted name in a base of deltas, in [a run of power losses](#the-simulation-and-power-losses-on-one-machine).
+The new search of folders also met [a deleted name in a base of deltas](bugs/store/erasure-crash-keeps-delta-base.md), in [a run of power losses](#the-simulation-and-power-losses-on-one-machine).
 
 The fixes of SQL were attacked, and held. Random queries over tables that share names of columns gave 2,838 looks back after columns were added and renamed, each as before or refused; the same search finds a wrong one on `b7bce3e`.
 So were 631 looks back in 90 folders of `516628f`, whose names had passed between tables and views before the upgrade. Of 1,325 statements with expressions that look alike, none differed from PostgreSQL. These scripts are not kept.
