@@ -617,6 +617,8 @@ Runs that were stopped count only as far as they had reported.
 | `76c968a` | 2300000; 3300000; 5200000 | 70; 120; 140 | none |
 | `76c968a` | 7100000 | 260 | 7100057 (e) |
 | `679c621`+ | 500000; 1400000; 4400000; 5300000; 6200000 | 50; 25; 25; 20; 40 | none |
+| `ab8b054`, with the fix of `6f935b5` | 600000; 1500000; 4500000; 6300000 | 80; 60; 50; 70 | none |
+| `ab8b054`, with the fix of `6f935b5` | 7200000 | 60 | 7200043 (**8**) |
 
 1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
 2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
@@ -625,8 +627,10 @@ Runs that were stopped count only as far as they had reported.
 5. [A voter never caught up](bugs/ledger/forgotten-lives-keep-a-voter-out.md) after a loss.
 6. **One voter's lost disk stopped the ledger for good**, by [a floor that no voter held](bugs/ledger/floor-that-no-voter-holds.md).
 7. [Queries failed as the lease grew short again](bugs/ledger/lease-change-fails-queries.md).
+8. A partition was not served after a loss that undid its move. Workers [deleted the manifests of rows that they had set aside](bugs/ledger/manifests-of-rows-set-aside.md), and they
+   [give those rows to no other replica](bugs/store/rows-set-aside-off-the-replicas.md), which is open.
 
-Each seed of these passes on a build with its fix, though other changes may have altered its course. The stories themselves were wrong five times:
+Each seed of the first seven passes on a build with its fix, though other changes may have altered its course. The stories themselves were wrong five times:
 
 - (a) One asked a gateway for the voters while its replica restarted. It now waits until that knows them.
 - (b) One sent an `INSERT` through a door that does not carry it out.

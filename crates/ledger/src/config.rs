@@ -13,6 +13,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// Whether the folder has rows of some cluster. Another would take them for garbage.
     pub has_rows: bool,
+    /// Whether it has set rows aside after an accepted loss, and an operator has not yet deleted them.
+    pub has_set_aside: bool,
     /// Whether an operator has given it a new address. Otherwise its folder may be only a copy.
     pub has_moved: bool,
     /// How long requests gather before they are sent, while there are many. A longer tick means
@@ -56,6 +58,7 @@ impl Config {
             me,
             seeds,
             has_rows: false,
+            has_set_aside: false,
             has_moved: false,
             tick: Self::USUAL_TICK,
             heartbeat: Duration::from_millis(100),

@@ -137,7 +137,7 @@ impl Follower {
             cluster.serve_hello();
         }
         Ok(Self(Arc::new(Inner {
-            archive: Archive::start(cluster.clone()),
+            archive: Archive::start(cluster.clone(), config.has_set_aside),
             cluster,
             known: Mutex::default(),
             changed: Notify::new(),

@@ -106,6 +106,7 @@ impl Node {
             set_aside,
         } = config;
         ingest.has_set_aside = !set_aside.is_empty();
+        ledger_config.has_set_aside = ingest.has_set_aside;
         let disk = host.clone();
         ledger_config.has_rows = host.io(move || tallyfold_store::has_shards(&disk)).await?;
         let me = ledger_config.me.clone();

@@ -6,7 +6,7 @@ use arrow::array::{Int64Array, RecordBatch};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::Format;
 use tallyfold_ledger::{Clause, ErasureStep, Staged, Transaction};
-use tallyfold_model::{Snapshot, TableId};
+use tallyfold_model::{NodeId, Snapshot, TableId};
 use tallyfold_net::Purpose;
 use tallyfold_store::Store;
 
@@ -108,4 +108,23 @@ async fn no_erasure_is_done_while_a_store_that_was_set_aside_may_have_its_rows()
     cluster.heal().await;
     set_all_aside(&mut cluster).await;
     assert!(!is_erased_soon(&cluster, 3).await);
+}
+
+/// The ledger has forgotten that the partition had moved to node 6, and that its replicas had been released.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rows stay aside")]
+async fn rows_come_back_that_were_set_aside_by_a_node_which_is_no_replica() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..4).await;
+    cluster.heal().await;
+    let [former, ..] = [3, 4, 5].map(|worker| cluster.kill(worker));
+    for worker in 3..6 {
+        cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
+    }
+    let former = Store::open(Host::new(former), cluster.store_config.clone()).await;
+    cluster.former_stores.push(former.unwrap());
+    cluster.start(6, MemoryMachine::new(6)).await;
+    seconds(LONG_ENOUGH).await;
+    assert!(cluster.ledger(0).layout().members.contains_key(&NodeId(6)));
+    cluster.fetch(0, 2).await.expect("the rows stay aside");
 }

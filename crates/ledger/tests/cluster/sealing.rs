@@ -341,6 +341,27 @@ async fn a_dropped_table_takes_its_manifests_along() {
     assert!(story.holders.iter().all(|&holder| story.manifests(holder) == 0));
 }
 
+/// The ledger has forgotten that the partition had moved to this node, whose manifests may be the last.
+#[tokio::test(start_paused = true)]
+async fn manifests_stay_for_as_long_as_rows_are_set_aside() {
+    let mut story = Story::new(None).await;
+    story.save(0..30, |_| 0).await;
+    sleep(ms(5000)).await;
+    let (holder, other) = (story.holders[0], (3..).find(|it| !story.holders.contains(it)).unwrap());
+    let mut files = story.cluster.nodes[&holder].machine.image().files;
+    files.retain(|path, _| path.starts_with("manifests/"));
+    files.extend(story.cluster.nodes[&other].machine.image().files);
+    assert!(story.manifests(holder) > 0);
+
+    for (has_set_aside, kept) in [(true, story.manifests(holder)), (false, 0)] {
+        story.cluster.nodes.get_mut(&other).unwrap().config.has_set_aside = has_set_aside;
+        story.cluster.restart_from(other, DiskImage { files: files.clone() }).await;
+        story.follow(other);
+        sleep(ms(5000)).await;
+        assert_eq!(story.manifests(other), kept);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_seal_that_overtakes_the_search_for_lost_batches_does_not_fail_it() {
     let mut story = Story::new(None).await;

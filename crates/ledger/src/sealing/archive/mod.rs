@@ -41,6 +41,7 @@ pub(crate) struct Epochs {
 
 pub(crate) struct Archive {
     cluster: Arc<Cluster>,
+    has_set_aside: bool,
     known: Mutex<Known>,
     /// Wakes the upkeep.
     has_work: Notify,
@@ -94,9 +95,10 @@ impl Known {
 
 impl Archive {
     /// Runs until the host stops.
-    pub fn start(cluster: Arc<Cluster>) -> Arc<Self> {
+    pub fn start(cluster: Arc<Cluster>, has_set_aside: bool) -> Arc<Self> {
         let archive = Arc::new(Self {
             cluster: cluster.clone(),
+            has_set_aside,
             known: Mutex::default(),
             has_work: Notify::new(),
             advanced: Notify::new(),

@@ -171,6 +171,14 @@ impl Archive {
         for shard in host.list(ROOT)?.iter().filter_map(|name| parse_folder(name)) {
             let names = host.list(&folder(shard))?;
             let known = self.known.lock();
+            // A ledger that has gone back may not know that a partition had moved here. These may then
+            // be the last manifests of the rows that were set aside.
+            if self.has_set_aside
+                && known.table_of(&self.cluster, shard).is_none()
+                && known.catalog.tables.contains_key(&shard.table.owner())
+            {
+                continue;
+            }
             let needless: BTreeSet<String> = match known.shelves.get(&shard) {
                 _ if known.table_of(&self.cluster, shard).is_none() => [folder(shard)].into(),
                 None => BTreeSet::new(),
