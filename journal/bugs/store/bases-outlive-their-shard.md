@@ -7,6 +7,6 @@
 **Fix.** A worker forgets the bases of every shard that is not in its store: when it first hears of the layout, when that changes, and before it says how far it has erased.
 That includes a base which only the file still has. A file with a tail that cannot be read, which may be of any shard, is rewritten at the start.
 
-**Test.** `deltas::bases_go_whose_shard_went_just_before_a_power_loss` and `a_torn_base_of_a_shard_that_has_gone_does_not_stay`, in the ingest crate's `stories`. The history check has not been run again with the fix.
+**Test.** `deltas::bases_go_whose_shard_went_just_before_a_power_loss` and `a_torn_base_of_a_shard_that_has_gone_does_not_stay`, in the ingest crate's `stories`, and the case `store/delta-base-outlives-its-shard`, which purges a table and was seen to fail without the fix. The history check has not been run again with the fix.
 
 **Cost.** A look through the bases in memory at each of those times.

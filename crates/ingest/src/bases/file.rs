@@ -26,9 +26,14 @@ pub struct BaseFile {
 }
 
 impl BaseFile {
-    /// Also gives the bases that can be read, oldest first, and whether more bytes follow them.
+    /// Also gives the bases that can be read, oldest first, and whether the disk may have more: behind
+    /// them, in a file that cannot be read, or in a draft that a crash has left.
     pub fn open(disk: Host) -> (Self, Vec<(Key, Base)>, bool) {
-        let contents = disk.read(PATH).unwrap_or_default();
+        let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
+        let has_draft = !disk.open(&format!("{PATH}.draft")).is_err_and(|it| is_absent(&it));
+        let contents = disk.read(PATH);
+        let is_unreadable = contents.as_ref().is_err_and(|it| !is_absent(it));
+        let contents = contents.unwrap_or_default();
         let mut input = Reader::new(&contents);
         let mut bases = Vec::new();
         let is_torn = loop {
@@ -36,7 +41,7 @@ impl BaseFile {
             let Some(base) = read_record(&mut input) else { break has_more };
             bases.push(base);
         };
-        (Self { disk, bytes: 0, limit_bytes: None }, bases, is_torn)
+        (Self { disk, bytes: 0, limit_bytes: None }, bases, is_torn || is_unreadable || has_draft)
     }
 
     pub fn needs_rewriting(&self) -> bool {

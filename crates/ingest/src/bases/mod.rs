@@ -92,13 +92,13 @@ impl DeltaBases {
     pub async fn open(config: &Config, host: Host) -> Self {
         let shelf = Shelf::new(config.delta_contexts_budget_bytes / 2);
         let disk = host.clone();
-        let (file, stored, is_torn) = host.io(move || BaseFile::open(disk)).await;
+        let (file, stored, has_unread) = host.io(move || BaseFile::open(disk)).await;
         let mut state = State {
             shelf,
             renewed: BTreeSet::new(),
             shards: BTreeSet::new(),
             // What cannot be read may be of any shard, so it is erased at once.
-            forgotten: is_torn.into(),
+            forgotten: has_unread.into(),
             erased: 0,
         };
         stored.into_iter().for_each(|(key, base)| state.put(key, base));

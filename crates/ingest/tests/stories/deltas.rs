@@ -253,3 +253,30 @@ async fn a_torn_base_of_a_shard_that_has_gone_does_not_stay() {
     seconds(5).await;
     assert_eq!(stored_bases_bytes(&cluster, 4), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_of_bases_that_a_crash_has_left_does_not_stay() {
+    let mut cluster = cluster_with_a_home().await;
+    let old = cluster.machine(4).read("delta-bases.1").unwrap();
+    replace_table(cluster.ledger(0), table_of("v")).await;
+    seconds(5).await;
+    cluster.machine(4).replace("delta-bases.1.draft", &old).unwrap();
+    restart(&mut cluster, &[4]).await;
+    seconds(5).await;
+    assert!(cluster.machine(4).read("delta-bases.1.draft").is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn bases_that_could_not_be_read_at_the_start_do_not_stay() {
+    let mut cluster = cluster_with_a_home().await;
+    let old = cluster.machine(4).read("delta-bases.1").unwrap();
+    replace_table(cluster.ledger(0), table_of("v")).await;
+    seconds(5).await;
+    cluster.machine(4).replace("delta-bases.1", &old).unwrap();
+    let machine = cluster.kill(4);
+    machine.fail_opens(Some("delta-bases.1"));
+    cluster.start(4, machine).await;
+    cluster.machine(4).fail_opens(None);
+    seconds(5).await;
+    assert_eq!(stored_bases_bytes(&cluster, 4), 0);
+}
