@@ -10,5 +10,7 @@ in place, and then deleted those, since by the older layout they did not hold th
 Until then the partition is still not served, which is [open](../store/rows-set-aside-off-the-replicas.md).
 
 **Test.** `manifests_stay_for_as_long_as_rows_are_set_aside`, in the ledger's cluster tests. The seed has not been run with the fix in a build that replays it exactly.
+In a debug build, with the story's choices fixed to those of the seed, it failed in the same way in two of six runs without the fix, and in none of six with it. In one of those the table's manifest was lacking
+until the worker became a replica again.
 
 **Cost.** Such manifests take their room until the operator has deleted `set-aside` and started the node again.
