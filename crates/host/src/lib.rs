@@ -100,7 +100,8 @@ impl Host {
     /// Runs a task in the background until it ends or the node stops. If it panics, the whole node
     /// stops: the cluster copes with a dead node far better than with half of one.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let stop = self.stop.clone();
+        // Boxed, since each future around it would hold copies of it on the stack.
+        let (task, stop) = (Box::pin(task), self.stop.clone());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
             if let Err(panic) = AssertUnwindSafe(task).catch_unwind().await {
                 stop.cancel();

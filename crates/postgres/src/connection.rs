@@ -129,7 +129,8 @@ impl Connection {
             Frontend::Execute(execute) => self.is_heavy(&execute.name),
             _ => false,
         };
-        aside(is_heavy, self.serve(request)).await?;
+        // Boxed, since each future around it would hold copies of it on the stack.
+        aside(is_heavy, Box::pin(self.serve(request))).await?;
         // A client may have sent many more and gone, which only a write would show.
         if is_heavy { self.link.flush().await } else { Ok(()) }
     }
