@@ -20,3 +20,22 @@ tallyfold bench --scale small --phases everything --seconds 20 --seed 77001
 
 The nodes use about 30% more CPU under this load. That was not traced. The likely causes are the audit of segments, which begins half a minute after a start, and the witness that each node writes.
 The second run of `b7bce3e` had one stall of a quarter of a second, which was not traced either.
+
+## With the later fixes
+
+`516628f` and `6f70a2d` ran the same command in turn, three times each, on a fresh machine of the same kind. These are all the runs, and all of them count.
+`516628f` itself used less CPU here than above, so compare within a table, and not between the two.
+
+| | `516628f` | `6f70a2d` |
+| --- | --- | --- |
+| all bytes between nodes, KB/s | 197.5, 201.6, 198.2 | 201.1, 202.0, 200.1 |
+| cores in use by the nodes | 1.83, 1.79, 1.64 | 2.23, 2.26, 2.31 |
+| CPU seconds of the whole run, with its loading and checking | 159, 159, 148 | 184, 185, 190 |
+| p99 of writes, ms | 49.2, 50.3, 50.3 | 50.4, 50.1, 51.1 |
+| p99 of the slowest dashboard, ms | 53.3, 53.5, 54.6 | 60.1, 55.1, 57.1 |
+| p99 of Q5, ms | 85.2, 85.9, 81.0 | 95.5, 81.6, 79.9 |
+| bytes of disk for a stored row | 1.85, 1.85, 1.83 | 1.85, 1.85, 1.84 |
+| memory of the mean node, MB | 116, 117, 115 | 132, 134, 131 |
+
+By the medians, the nodes use 26% more CPU and 14% more memory, the whole run takes 17% more CPU, and the slowest dashboard's p99 is 4 ms longer. None of that was traced.
+The bytes between nodes are 1.5% more, which is within the range of `516628f`. Q5's p99 is the slowest of only 60 queries, and shows no clear change. No request took longer than 96 ms.
