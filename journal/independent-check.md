@@ -506,8 +506,19 @@ Runs of the kind *all* have every fault and request. Those with 30 faults are fr
 | `86b87c0` | 266061 | all | 3 | 33 | 5,630 | 8,149 | none |
 | `86b87c0` | 141805 | all | 6 | 33 | 7,176 | 10,089 | none |
 | `86b87c0` | 397874 | all | 3 | 33 | 7,478 | 7,490 | none |
+| `9416bbc` | 661084 | all | 3 | 33 | 9,516 | 17,222 | P44, by **6** |
+| `6c9c916` | 834227 | amnesia, without `rot` | 3 | 1 | 323 | 703 | none |
+| `6c9c916` | 25265 | amnesia, without `rot` | 3 | 1 | 380 | 821 | none |
+| `6c9c916` | 450360 | amnesia, without `rot` | 3 | 1 | 315 | 695 | none |
+| `6c9c916` | 425628 | amnesia, without `rot` | 3 | 1 | 445 | 892 | none |
+| `6c9c916` | 194329 | amnesia, without `rot` | 3 | 1 | 251 | 626 | none |
+| `6c9c916` | 794354 | all | 3 | 33 | 6,657 | 11,205 | none |
+| `6c9c916` | 780574 | all | 6 | 33 | 7,150 | 11,704 | none |
+| `6c9c916` | 937474 | all | 3 | 33 | 6,984 | 11,073 | none |
+| `6c9c916` | 151808 | all | 6 | 33 | 7,780 | 11,770 | none |
 
-That is 24 runs, 15 of them of the kind *all*: 470 faults, 93,432 confirmed writes and 125,033 recomputed answers. No answer was wrong, and no confirmed data was seen to be lost.
+That is 34 runs, 20 of them of the kind *all*: 640 faults, 133,233 confirmed writes and 191,744 recomputed answers. No answer was wrong, and no confirmed data was seen to be lost.
+Four more runs on `6c9c916` were stopped before their end, and those begun on `94bb456` were lost unjudged. None of these is counted.
 All 45 planted errors were caught in the record of seed 74296. In that of 141805 it was 42 at first, and 45 once the planting was corrected (11). The cases were run whole only on `b7bce3e`.
 
 | other check | commit | seed | result |
@@ -525,9 +536,9 @@ All 45 planted errors were caught in the record of seed 74296. In that of 141805
 1. **One slow clock put the ledger's time back** while another voter restarted, and delayed retention. A later fix had broken an old case, in four runs of five. It is [mended](bugs/ledger/slow-leader-stops-retention.md).
 2. **A replacement that deserved a 409 got a 503**, because its worker had asked a second gateway. It is [mended](bugs/history/slow-gateway-hides-refusal.md).
 3. **Two forks left six voters stuck** after *amnesia*, as in the twelfth check. It is [mended](bugs/ledger/two-forks-stop-accept-loss.md), and did not show again. In seed 302230 the check also asked only one gateway whether the ledger had forgotten; it now asks all.
-4. **Two voters that had moved stayed away** when they came back on disks from before the move. It has [a fix](bugs/saving/two-old-disks-forget-moves.md), which these runs do not have.
+4. **Two voters that had moved stayed away** when they came back on disks from before the move. It has [a fix](bugs/saving/two-old-disks-forget-moves.md), which only the runs on `6c9c916` have.
 5. **Manifests that had rotted on all replicas took over 90 s to be made again**, since each round stopped at the first whole one. It is [mended](bugs/ledger/scattered-manifests-mend-slowly.md), and its case was seen to hold.
-6. **After `accept-loss`, two gateways went on saying that the ledger had forgotten**, though the third led. That voter had heard a commit index of the forgotten history and sent it on, and the others skipped entries up to it. It has [a fix](bugs/ledger/forgotten-commit-skips-entries.md), which came too late for these runs.
+6. **After `accept-loss`, two gateways went on saying that the ledger had forgotten**, though the third led. That voter had heard a commit index of the forgotten history and sent it on, and the others skipped entries up to it. It has [a fix](bugs/ledger/forgotten-commit-skips-entries.md), which only the runs on `6c9c916` have.
 
 The new search of folders also met [a deleted name in a base of deltas](bugs/store/erasure-crash-keeps-delta-base.md), in [a run of power losses](#the-simulation-and-power-losses-on-one-machine).
 
