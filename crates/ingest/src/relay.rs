@@ -54,7 +54,8 @@ impl Relay {
         while let Ok(Some(other)) = timeout_at(deadline, others.next()).await {
             match other {
                 Ok(reply) => return Ok(reply),
-                Err(error) => is_any_lost |= is_out_of_reach(&error),
+                // Even one that says it is overloaded may have sent a first try.
+                Err(error) => is_any_lost |= error.code.is_retryable(),
             }
         }
         Err(if is_any_lost || !others.is_empty() { refusal.after_lost_answer() } else { refusal })

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join;
 use tallyfold_ledger::{Advance, AlterTable, Ledger, Step};
 use tallyfold_model::{Code, Column, NodeId, Rights, Token};
-use tallyfold_net::Weather;
+use tallyfold_net::{Method, Weather};
 use tokio::time::timeout;
 
 use crate::cluster::*;
@@ -115,5 +116,32 @@ async fn a_request_that_a_revocation_overtakes_takes_effect_only_if_it_is_still_
         seconds(10).await;
         assert_eq!(reply.is_ok_and(|reply| reply.is_ok()), !is_dropped);
         assert_eq!(leader.offsets(table).is_empty(), is_dropped);
+    }
+}
+
+/// The batch is saved after one gateway has looked for it, and before the next does.
+#[tokio::test(start_paused = true)]
+async fn a_refusal_is_not_final_if_another_gateway_has_failed_in_any_way() {
+    const RETRACT: u8 = 57;
+    let cluster = Cluster::of(3).await;
+    delay_all(&cluster, 150);
+    seconds(20).await;
+    // Only the reply that tells of a success is so short.
+    let spoil = |method: Method, body: Bytes| match method.id == RETRACT && body.len() <= 3 {
+        true => Bytes::new(),
+        false => body,
+    };
+    cluster.wires.set_meddler(spoil);
+    let table = cluster.ledger(0).catalog().table("t").unwrap().id;
+    for seq in 0..15 {
+        let save = async {
+            tokio::time::sleep(Duration::from_millis(100 * seq)).await;
+            cluster.save_csv(0, seq, "v\n0").await.unwrap();
+        };
+        let (reply, ()) = join(cluster.intake(3).retract("t", &batch(seq)), save).await;
+        seconds(5).await;
+        let tombstone = cluster.ledger(0).find(table.tombstones(), &batch(seq)).await.unwrap();
+        let error = reply.unwrap_err();
+        assert!(error.code.is_retryable() || tombstone.is_none(), "{error}");
     }
 }
