@@ -42,4 +42,5 @@ pub use rules::{
 };
 pub use sealing::{Inventory, Lost};
 pub use storage::IdentitySet;
+pub use ticks::TOKEN_RECHECK;
 pub use witness::Outdated;

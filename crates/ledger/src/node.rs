@@ -12,7 +12,10 @@ use std::{
 use parking_lot::Mutex;
 use tallyfold_host::{Host, Reserve};
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
-use tokio::sync::{SetOnce, watch};
+use tokio::{
+    sync::{SetOnce, watch},
+    time::Instant,
+};
 
 use crate::{
     Config, LedgerHead, Outdated, Storage,
@@ -42,6 +45,8 @@ pub(crate) struct Node {
     current: Mutex<Result<(Arc<Life>, Arc<View>)>>,
     /// The newest state that any life has reached, so that the catalog and layout never go back.
     furthest: Mutex<(Snapshot, State)>,
+    /// When that state last gained a revocation of a token.
+    pub heard_revocation: Mutex<Option<Instant>>,
     /// Whether this process has founded the cluster and has yet to see a leader, so that nobody knows more.
     pub has_just_founded: AtomicBool,
     /// Where the log ended in the last life, if that had forgotten nothing.
@@ -84,6 +89,7 @@ impl Node {
             applied: watch::Sender::default(),
             current: Mutex::new(Err(Error::unavailable("the ledger has not started on this node"))),
             furthest: Mutex::default(),
+            heard_revocation: Mutex::default(),
             interruption: watch::Sender::default(),
             damaged_log: Mutex::default(),
             is_damage_accepted: AtomicBool::new(false),
@@ -181,6 +187,9 @@ impl Node {
         if furthest.0 < snapshot {
             if furthest.1.layout.version != state.layout.version {
                 self.cluster.learn(&state.layout);
+            }
+            if furthest.1.last_revocation != state.last_revocation {
+                *self.heard_revocation.lock() = Some(Instant::now());
             }
             *furthest = (snapshot, state.clone());
         }

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, NodeId, Result, Snapshot};
 use tokio::{
     sync::{Notify, OnceCell, Semaphore, mpsc, oneshot},
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
@@ -52,6 +52,8 @@ const MOST_PATIENCE: Duration = Duration::from_secs(8);
 /// How long a read waits for the writes that it shares a tick with.
 const READ_PATIENCE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
+/// How long a client's request may go on before its token is looked up again.
+pub const TOKEN_RECHECK: Duration = Duration::from_millis(100);
 
 /// A snapshot that holds all that was acknowledged before a request, and its commands' answers.
 type Reply = (Snapshot, Answers);
@@ -254,8 +256,14 @@ impl Node {
                 sleep(RETRY_PAUSE).await;
                 return Err(stopped);
             }
-            let tried = *self.leader.borrow();
             let last_revocation = self.state(|state| state.last_revocation);
+            // The requests of that token are dropped meanwhile. Nothing could call their commands back.
+            let rechecked = self.heard_revocation.lock().map(|at| at + TOKEN_RECHECK * 3 / 2);
+            if let Some(until) = rechecked.filter(|&it| !commands.is_empty() && Instant::now() < it)
+            {
+                sleep_until(until).await;
+            }
+            let tried = *self.leader.borrow();
             match self.ticks.once(lane, last_revocation, commands.clone()).await {
                 Err(Error { code: Code::Unavailable | Code::Timeout, .. })
                     if !self.ticks.queue.is_closed() =>

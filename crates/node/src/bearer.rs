@@ -16,7 +16,7 @@ use tallyfold_model::{Code, Error, Result, Rights};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// How long work goes on before its token is asked for again.
-pub const RECHECK: Duration = Duration::from_millis(100);
+pub const RECHECK: Duration = tallyfold_ledger::TOKEN_RECHECK;
 /// The same for a client that only holds something.
 const IDLE_RECHECK: Duration = Duration::from_secs(2);
 /// Work gets on even if each check takes longer than that.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use tallyfold_ledger::{Advance, AlterTable, Ledger, Step};
+use tallyfold_ledger::{Advance, AlterTable, Ledger, Step, TOKEN_RECHECK};
 use tallyfold_model::{Code, Column, NodeId, Rights, Token};
 use tallyfold_net::{Method, Weather};
 use tokio::time::timeout;
@@ -117,6 +117,25 @@ async fn a_request_that_a_revocation_overtakes_takes_effect_only_if_it_is_still_
         assert_eq!(reply.is_ok_and(|reply| reply.is_ok()), !is_dropped);
         assert_eq!(leader.offsets(table).is_empty(), is_dropped);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_sends_nothing_between_a_revocation_and_the_next_check_of_its_token() {
+    let cluster = Cluster::of(3).await;
+    seconds(5).await;
+    let leader = cluster.ledger(0).leader().unwrap().0;
+    let (sender, leader) = (cluster.ledger((leader + 1) % 3), cluster.ledger(leader));
+    let token = Token { name: "stolen".into(), rights: Rights::ALL };
+    leader.add_token([7; 32], token).await.unwrap();
+    sender.reached(leader.revoke_token("stolen".into()).await.unwrap()).await;
+
+    let table = sender.catalog().table("t").unwrap().id;
+    let advance = sender.advance(Advance { table, producer: "p".into(), from: 0, to: 9 });
+    delay_all(&cluster, 3000);
+    timeout(TOKEN_RECHECK, advance).await.unwrap_err();
+    delay_all(&cluster, 1);
+    seconds(10).await;
+    assert!(leader.offsets(table).is_empty());
 }
 
 /// The batch is saved after one gateway has looked for it, and before the next does.
