@@ -7,7 +7,7 @@
 use std::net::IpAddr;
 
 use axum::{
-    Json,
+    Extension, Json,
     body::{Body, HttpBody},
     extract::{Path, Request, State},
     http::{HeaderMap, Method, header, uri::Authority},
@@ -75,7 +75,7 @@ pub async fn run(app: &App, route: &str, mut request: Request, next: Next) -> Re
     let response = match route {
         // Only its handler knows whether a statement that is cut short may have changed anything.
         "/v1/query" => next.run(request).await,
-        // It may be its own token that it revokes.
+        // Its handler must be able to outlast a token that revokes itself.
         "/v1/tokens/{name}/revoke" => next.run(request).await,
         _ => bearer.while_honoured(next.run(request)).await?,
     };
@@ -132,7 +132,11 @@ pub async fn list(State(app): Shared) -> Reply<Json<Listing>> {
     Ok(Json(Listing { tokens }))
 }
 
-pub async fn revoke(State(app): Shared, Path(name): Path<String>) -> Reply<Json<Value>> {
-    within(TIMEOUT, NO_LEDGER, app.guard.revoke(name.clone())).await?;
+pub async fn revoke(
+    State(app): Shared,
+    Extension(bearer): Extension<Bearer>,
+    Path(name): Path<String>,
+) -> Reply<Json<Value>> {
+    within(TIMEOUT, NO_LEDGER, app.guard.revoke(name.clone(), &bearer)).await?;
     Ok(Json(json!({"name": name, "revoked": true})))
 }

@@ -78,9 +78,14 @@ impl Guard {
     }
 
     /// Returns once no node honours the token.
-    pub async fn revoke(&self, name: String) -> Result<()> {
-        let outcome = self.node.ledger()?.revoke_token(name.clone()).await;
-        let outcome = outcome.map(|_| tracing::info!(name, "revoked a token"));
+    pub async fn revoke(&self, name: String, asker: &Bearer) -> Result<()> {
+        let ledger = self.node.ledger()?;
+        let is_gone = || ledger.tokens().values().all(|token| token.name != name);
+        let outcome = match asker.while_honoured(ledger.revoke_token(name.clone())).await {
+            // It may be its own token that it has revoked.
+            Err(Error { code: Code::Unauthenticated, .. }) if is_gone() => Ok(()),
+            outcome => outcome.flatten().map(|_| tracing::info!(name, "revoked a token")),
+        };
         // Even if there is no such token: an earlier try may have revoked it a moment ago.
         sleep(LEASE_AND_SLACK).await;
         outcome

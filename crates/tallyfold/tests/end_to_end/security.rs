@@ -7,6 +7,7 @@ use std::{
     path::Path,
     process::Command,
     sync::Arc,
+    time::Duration,
 };
 
 use nix::sys::signal::Signal;
@@ -128,6 +129,31 @@ async fn a_revoked_token_is_dead_even_where_the_news_came_late() {
         let path = cluster.local.dir().join(kept);
         assert!(!holds(&path, &secret[3..]) && !holds(&path, &root.trim()[3..]), "{kept}");
     }
+}
+
+#[tokio::test]
+async fn a_token_revokes_no_other_after_its_own_revocation_but_may_revoke_itself() {
+    let cluster = Cluster::secure(3);
+    let [stolen, own] =
+        ["stolen", "own"].map(|name| cluster.token(&format!("create {name} --rights admin")));
+    let (thief, nothing) = (cluster.bearer(2, Some(&stolen)), json!({}));
+    let pids = [0, 1, 2].map(|node| cluster.node(node).pid);
+    thief.get("/v1/tokens").await.unwrap();
+
+    // The third gateway lets the request in, and cannot reach the ledger until the token is revoked.
+    pids[..2].iter().for_each(|&pid| signal(pid, Signal::SIGSTOP));
+    let meanwhile = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        signal(pids[2], Signal::SIGSTOP);
+        pids[..2].iter().for_each(|&pid| signal(pid, Signal::SIGCONT));
+        cluster.token("revoke stolen");
+        signal(pids[2], Signal::SIGCONT);
+    };
+    let (reply, ()) = tokio::join!(thief.post("/v1/tokens/own/revoke", &nothing), meanwhile);
+    assert!(reply.is_err() && cluster.token("list").starts_with("own"));
+
+    cluster.bearer(0, Some(&own)).post("/v1/tokens/own/revoke", &nothing).await.unwrap();
+    assert_eq!(cluster.token("list"), "");
 }
 
 #[tokio::test]
