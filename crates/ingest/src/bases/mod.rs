@@ -112,8 +112,12 @@ impl DeltaBases {
     }
 
     /// Takes note of the context that a delta has left. Its sender and its receivers all call this.
+    ///
+    /// `generation` is from before the caller took the context that the delta leans on. If bases have been
+    /// forgotten since, the new context may have their values, and is not kept.
     pub(crate) fn note_delta(
         &self,
+        generation: u64,
         shard: Shard,
         attempt: Attempt,
         against: Reference,
@@ -121,16 +125,18 @@ impl DeltaBases {
         context: &Arc<DeltaContext>,
     ) {
         let base = |is_stored| Base { attempt, context: context.clone(), is_stored };
+        let mut state = self.0.state.lock();
+        if state.forgotten != generation {
+            return;
+        }
         if let Some(producer) = renews_base {
-            let mut state = self.0.state.lock();
             state.put((shard, producer), base(true));
             state.renewed.insert((shard, producer));
             self.0.has_changed.notify_one();
-        } else if let Reference::Empty(producer) = against {
-            let mut state = self.0.state.lock();
-            if state.shelf.get(&(shard, producer)).is_none_or(|base| !base.is_stored) {
-                state.put((shard, producer), base(false));
-            }
+        } else if let Reference::Empty(producer) = against
+            && state.shelf.get(&(shard, producer)).is_none_or(|base| !base.is_stored)
+        {
+            state.put((shard, producer), base(false));
         }
     }
 

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_codec::{DeltaContext, Labels, Reader};
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Catalog, Shard, Table};
+use tallyfold_model::{Attempt, Catalog, Error, Shard, Table};
 use tokio::time::timeout;
 
 use super::{study::Studies, write::Parcel};
@@ -148,7 +148,7 @@ impl DeltaEncoder {
         let renews = bases.is_some() && audience.all_answer && chain.wants_renewal(base.as_ref());
         let renews_base = renews.then_some(producer);
         if let Some(bases) = bases {
-            bases.note_delta(shard, attempt, chain.reference, renews_base, &context);
+            bases.note_delta(generation, shard, attempt, chain.reference, renews_base, &context);
         }
         let bytes = context.bytes();
         let longer = Chain {
@@ -227,6 +227,7 @@ impl Coder {
         let work_bytes = copies::delta_work_bytes(&self.table.spec, self.rows, &context);
         let Self { table, labels, copy, .. } = self.clone();
         let code = move || context.encode(labels, &unpack(&table, &copy)?).ok();
+        let code = move || Error::instead_of_panic(|| Ok(code())).ok()?;
         let (coded, next) = self.host.bulk_of(work_bytes, code).await?;
         // A first batch has nothing to lean on, and may cost a little for the sake of the next.
         let is_short = coded.len() <= self.copy.len() + self.copy.len() / 8;

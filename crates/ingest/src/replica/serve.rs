@@ -94,6 +94,7 @@ impl Replica {
                 (self.host.bulk(check).await?, digest, None)
             }
             Form::Delta { against, renews_base, check, coded } => {
+                let generation = self.bases.generation();
                 let Some(last) = self.context(shard, against).await else {
                     return Ok(Kept::Undecodable);
                 };
@@ -108,8 +109,11 @@ impl Replica {
                     return Ok(Kept::Undecodable);
                 };
                 let next = Arc::new(next);
-                self.bases.note_delta(shard, attempt, against, renews_base, &next);
-                announced.put(next);
+                self.bases.note_delta(generation, shard, attempt, against, renews_base, &next);
+                // A chain that an erasure has overtaken would hand the erased values on to a later base.
+                if self.bases.generation() == generation {
+                    announced.put(next);
+                }
                 let room = self.budget.admit(copy.len())?;
                 (copy, digest, Some(room))
             }

@@ -3,12 +3,15 @@
 use std::{ops::Range, time::Duration};
 
 use arrow::{array::AsArray, datatypes::Int64Type};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tallyfold_host::{Disk, MemoryMachine};
-use tallyfold_model::{Placement, TableSpec};
+use tallyfold_model::{Column, ColumnType, Placement, TableSpec};
 use tallyfold_net::{Purpose, Weather};
 
-use crate::cluster::{Cluster, held, replace_table, seconds, table_of};
+use crate::{
+    cluster::{Cluster, held, replace_table, seconds, table_of},
+    garbage::erase,
+};
 
 const METERS: u64 = 500;
 
@@ -279,4 +282,28 @@ async fn bases_that_could_not_be_read_at_the_start_do_not_stay() {
     cluster.machine(4).fail_opens(None);
     seconds(5).await;
     assert_eq!(stored_bases_bytes(&cluster, 4), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delta_that_an_erasure_overtakes_leaves_no_base() {
+    const SECRET: &str = "Zq7-private-Xk2";
+    let report = |names: &[&str]| {
+        let names = names.iter().map(|it| it.to_string()).chain((0..50).map(|it| format!("m{it}")));
+        format!("name,v\n{}", String::from_iter(names.map(|name| format!("{name},7\n"))))
+    };
+    let cluster = Cluster::of(3).await;
+    let mut table = TableSpec { placement: Placement::Packed, ..table_of("v") };
+    let name = Column { name: "name".into(), column_type: ColumnType::Text, nullable: false };
+    table.columns.insert(0, name);
+    replace_table(cluster.ledger(0), table).await;
+    cluster.save_csv(3, 0, &report(&[SECRET])).await.unwrap();
+    seconds(1).await;
+    // The second batch renews the base, and is still being decoded when the erasure begins.
+    cluster.machine(4).slow_cores(Duration::from_secs(1));
+    join(cluster.save_csv(3, 1, &report(&[])), erase(&cluster, 0)).await.0.unwrap();
+    seconds(10).await;
+    for worker in 3..6 {
+        let file = cluster.machine(worker).read("delta-bases.1").unwrap_or_default();
+        assert!(!file.windows(SECRET.len()).any(|it| it == SECRET.as_bytes()), "at {worker}");
+    }
 }

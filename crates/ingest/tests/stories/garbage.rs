@@ -17,7 +17,7 @@ fn table(cluster: &Cluster) -> TableId {
 }
 
 /// Retracts a batch and orders its erasure at once.
-async fn erase(cluster: &Cluster, seq: u64) -> Snapshot {
+pub async fn erase(cluster: &Cluster, seq: u64) -> Snapshot {
     let removals = cluster.ledger(0).removals(table(cluster));
     let retracted = removals.retract(&batch(seq)).await.unwrap();
     removals.erase(ErasureStep::Schedule(0)).await.unwrap();

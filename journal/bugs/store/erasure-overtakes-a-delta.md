@@ -1,0 +1,11 @@
+# store/erasure-overtakes-a-delta
+
+**Showed.** In an independent check with slow cores: a replica heard of an erasure while it was decoding a delta that renews a base. An erased name then stayed in its `delta-bases.1`.
+
+**Cause.** The replica forgot its bases and chains, and the delta, which had taken its context before, put both back. A context remembers series that have stopped.
+
+**Fix.** If bases have been forgotten since a delta took its context, neither its sender nor its receiver keeps a base of it, and the receiver ends its chain.
+
+**Test.** `deltas::a_delta_that_an_erasure_overtakes_leaves_no_base`, in the ingest crate's `stories`. It shows the receiver's side.
+
+**Cost.** A whole copy for each producer whose delta was being decoded when any shard's bases were forgotten.
