@@ -30,7 +30,7 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X23 | mostly gone | `ledger/full-disks-lock-the-ledger`, `ledger/slow-links-never-lead`. A gateway that is cut from the leader has another voter take over, which costs seconds and no answer. |
 | X24 | gone | `ledger/uneven-seats-healthy`, `saving/lone-worker-never-replaced` |
 | X25 | gone, but for a limit | A lone node is its own witness: `ledger/single-node-forgets-silently`. There cannot be more copies than nodes. |
-| X26 | gone, but for a known issue and a limit | Spills, cursors, sessions, fetches and unread answers have budgets: `safety/spill-fills-the-disk` and its neighbours. What remains is `safety/connections-are-in-no-budget`. Messages in flight, the ledger's cache and each core's work grow with the nodes and the cores, and not with what clients send. They could be counted, but no case breaks P51 by them. |
+| X26 | gone, but for a limit | Spills, cursors, sessions, fetches, unread answers and connections have budgets: `safety/spill-fills-the-disk` and its neighbours. Messages in flight, the ledger's cache and each core's work grow with the nodes and the cores, and not with what clients send. They could be counted, but no case breaks P51 by them. |
 | X27 | gone | `query/delete-counts-in-part`, `txn/delete-counted-twice` |
 | X28 | gone, but for a limit | `txn/delete-takes-later-rows`. A `DELETE` that is sent again is a new statement, as in PostgreSQL, and has no identity by which to know it. |
 | X29 | gone | `txn/change-after-503` |

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 pub struct Lobby {
     listener: TcpListener,
     most: usize,
+    most_strangers: usize,
     places: Arc<Mutex<Places>>,
 }
 
@@ -56,7 +57,12 @@ impl Lobby {
     /// `most` counts strangers and others alike, and must be more than `most_known`.
     pub fn new(listener: TcpListener, most: usize, most_known: usize) -> Self {
         let places = Places { clock: 0, strangers: Crowd::new(), known: Crowd::new(), most_known };
-        Self { listener, most, places: Arc::new(places.into()) }
+        Self { listener, most, most_strangers: most, places: Arc::new(places.into()) }
+    }
+
+    /// Keeps strangers, whose greetings take memory, from filling the places that the others leave free.
+    pub fn with_most_strangers(self, most_strangers: usize) -> Self {
+        Self { most_strangers, ..self }
     }
 
     /// The next connection.
@@ -69,7 +75,8 @@ impl Lobby {
                 continue;
             };
             let mut places = self.places.lock();
-            if places.known.count + places.strangers.count >= self.most {
+            let (known, strangers) = (places.known.count, places.strangers.count);
+            if known + strangers >= self.most || strangers >= self.most_strangers {
                 places.strangers.evict();
             }
             places.clock += 1;
@@ -152,6 +159,11 @@ impl Visitor {
         self.0.from
     }
 
+    /// As whom it was last known.
+    pub fn client(&self) -> Client {
+        self.0.entry.lock().0
+    }
+
     /// It has shown who it is, for the first time or again.
     pub fn note_known(&self, client: Client) {
         self.0.places.lock().note_known(&self.0, client);
@@ -213,6 +225,18 @@ mod tests {
         visitors.clear();
         let Places { known, strangers, .. } = &*lobby.places.lock();
         assert_eq!((known.count, strangers.count, strangers.groups.len()), (0, 0, 0));
+    }
+
+    #[tokio::test]
+    async fn strangers_may_be_held_to_fewer_places_than_are_free() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let lobby = Lobby::new(listener, 9, 8).with_most_strangers(2);
+        let mut visitors = Vec::new();
+        for _ in 0..4 {
+            visitors.push(arrive(&lobby, 1).await);
+            visitors[0].note_known(None);
+        }
+        assert_eq!(are_evicted(&visitors), [false, true, false, false]);
     }
 
     #[tokio::test]

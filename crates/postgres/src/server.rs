@@ -31,6 +31,8 @@ use crate::{
 const MOST_SESSIONS: usize = 1024;
 /// More than the sessions, so that a cancel gets through and one too many is told why it does not.
 const MOST_SOCKETS: usize = 4 * MOST_SESSIONS;
+/// For so much of the sessions' budget, one client may be logging in.
+const BUDGET_FOR_A_STRANGER_BYTES: usize = 128 << 10;
 const LOGIN: Duration = Duration::from_secs(10);
 /// A session may be idle for ever, so only the kernel can tell that its client is gone.
 const KEEPALIVE: Duration = Duration::from_secs(60);
@@ -48,11 +50,13 @@ struct Server {
 
 /// Serves clients until `closing` is cancelled, and then until the statements in hand have ended.
 pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken) {
+    let most_strangers = door.budget_bytes.div_ceil(BUDGET_FOR_A_STRANGER_BYTES);
     let memory = Arc::new(Semaphore::new(door.budget_bytes));
     let server =
         Arc::new(Server { door: Arc::new(door), closing, memory, sessions: Mutex::default() });
-    let (lobby, connections) =
-        (Lobby::new(listener, MOST_SOCKETS, MOST_SESSIONS), TaskTracker::new());
+    let lobby =
+        Lobby::new(listener, MOST_SOCKETS, MOST_SESSIONS).with_most_strangers(most_strangers);
+    let connections = TaskTracker::new();
     let accepting = async {
         loop {
             let (stream, visitor) = lobby.accept().await;

@@ -94,7 +94,8 @@ async fn serve(settings: &Settings) -> Result<()> {
     }
     let guard = Guard::new(node.clone(), keys);
     let router = http::router(settings, node.clone(), net, sandboxes, guard.clone());
-    let server = http::Server::start(clients, guard.tls(b"http/1.1"), router);
+    let server =
+        http::Server::start(clients, guard.tls(b"http/1.1"), router, settings.memory_bytes);
     tracing::info!("{} serves HTTP at {} and peers at {}", me.id, settings.http, settings.peer);
     let closing = CancellationToken::new();
     let mut pg_server = None;

@@ -43,6 +43,8 @@ const LONGEST_STALL: Duration = Duration::from_secs(60);
 /// An unused connection is closed after this long.
 const LONGEST_IDLE: Duration = Duration::from_secs(600);
 const MAX_ACCEPTED: usize = 8192;
+/// Besides those, for connections that have yet to greet. Each may hold about 85 KiB.
+const MAX_ARRIVING: usize = 1024;
 /// Memory for large messages that are arriving or being handled, on all connections together.
 const INBOX_BUDGET_BYTES: usize = 512 << 20;
 
@@ -128,7 +130,8 @@ impl Pool {
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let lobby = Lobby::new(listener, MAX_ACCEPTED + MAX_ACCEPTED / 8, MAX_ACCEPTED);
+        let lobby = Lobby::new(listener, MAX_ACCEPTED + MAX_ARRIVING, MAX_ACCEPTED)
+            .with_most_strangers(MAX_ARRIVING);
         loop {
             let (stream, visitor) = lobby.accept().await;
             let pool = self.clone();

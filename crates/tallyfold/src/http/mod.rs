@@ -28,7 +28,7 @@ use axum::{
     routing::{get, post, put},
 };
 use futures::FutureExt;
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Result, Right};
 use tallyfold_net::{Net, Visitor};
 use tallyfold_node::Node;
 use tallyfold_sandbox::Pool;
@@ -137,7 +137,7 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
         let parameters = request.extract_parts::<RawPathParams>().await.ok();
         let table = parameters.iter().flatten().find(|&(name, _)| name == "table");
         let table = table.map(|(_, table)| table);
-        match access::admit(&app, &method, route, table, request.headers()).await {
+        let rights = match access::admit(&app, &method, route, table, request.headers()).await {
             Ok(_) if has_unknown_parameters(&method, route, uri.query()) => {
                 let why =
                     Failure::new(Code::BadRequest, format!("{method} {route} takes no parameters"));
@@ -147,16 +147,21 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
                 let why = Failure::new(Code::BadRequest, "the URL's parameters are not UTF-8");
                 return body::decline(request, why).await.into_response();
             }
-            Ok(rights) => request.extensions_mut().insert(rights),
+            Ok(rights) => rights,
             Err(why) => return Failure::from(body::decline(request, why).await).into_response(),
         };
+        let is_admin = rights.require(Right::Admin).is_ok();
+        request.extensions_mut().insert(rights);
         let visitor = request.extensions().get::<Visitor>().cloned();
         let response = access::run(&app, route, request, next).await.into_response();
         let is_read = method == Method::GET || response.extensions().get::<OnlyRead>().is_some();
+        // An error may quote a long value.
+        let changed_nothing = is_read || response.status().is_client_error();
         // Strangers must not use up the room.
-        match visitor.filter(|_| is_read && route.starts_with("/v1/")) {
+        match visitor.filter(|_| changed_nothing && route.starts_with("/v1/")) {
             Some(visitor) => {
-                app.replies.hold(response, visitor).map_err(Failure::from).into_response()
+                let token = visitor.client().filter(|_| !is_admin);
+                app.replies.hold(response, visitor, token).map_err(Failure::from).into_response()
             }
             None => response,
         }

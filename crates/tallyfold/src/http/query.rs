@@ -60,14 +60,17 @@ pub async fn ask(
     };
     let answering = async {
         let (answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
-        form.respond(answer, arrived, asked.trace).await
+        // The first word does not show every query, and the answer to a change has no columns.
+        let is_read = !may_change || !answer.columns.is_empty();
+        let mut response = form.respond(answer, arrived, asked.trace).await?;
+        if is_read {
+            response.extensions_mut().insert(OnlyRead);
+        }
+        Ok::<_, Error>(response)
     };
     let cut_short = |why| if may_change { Error::in_doubt(why) } else { why };
-    let mut response = bearer.while_honoured(Box::pin(answering)).await.map_err(cut_short)??;
+    let response = bearer.while_honoured(Box::pin(answering)).await.map_err(cut_short)??;
     cadence.lock().note_answer();
-    if !may_change {
-        response.extensions_mut().insert(OnlyRead);
-    }
     Ok(response)
 }
 

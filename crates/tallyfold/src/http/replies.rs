@@ -1,13 +1,13 @@
 //! The memory for responses that their clients have yet to read.
 //!
 //! A response counts from when it is ready until its last byte has left for the socket. One that finds no
-//! room is refused, and the clients that have stopped reading are then sent away. Only reads are held to
-//! this, since a refusal must not hide a change.
+//! room is refused, and the clients that have stopped reading are then sent away. Only reads and
+//! refusals are held to this, since a 429 must not hide a change. No token but an admin's gets over half.
 
 use std::{
     collections::BTreeMap,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, Weak},
     task::{Context, Poll},
     time::Duration,
 };
@@ -43,8 +43,13 @@ pub struct Replies {
     listings: Semaphore,
     free_kib: Arc<Semaphore>,
     budget_kib: usize,
+    /// What is left of the half of each token that has responses.
+    shares: Mutex<BTreeMap<u64, Weak<Semaphore>>>,
     unread: Arc<Mutex<Unread>>,
 }
+
+/// A response's part of its token's share, and of the whole budget.
+type Charge = (Option<OwnedSemaphorePermit>, OwnedSemaphorePermit);
 
 /// The pieces that connections have been handed, oldest first.
 #[derive(Default)]
@@ -61,19 +66,43 @@ impl Replies {
             listings,
             free_kib: Semaphore::new(budget_kib).into(),
             budget_kib,
+            shares: Mutex::default(),
             unread: Arc::default(),
         }
     }
 
-    /// What is larger than the budget is given all of it.
-    fn claim(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let kib = (bytes >> 10).min(self.budget_kib);
-        self.free_kib.clone().try_acquire_many_owned(kib as u32).map_err(|_| {
-            let unread = self.unread.lock();
-            let stalled = unread.pieces.values().take_while(|(since, _)| since.elapsed() >= STALL);
-            stalled.for_each(|(_, visitor)| visitor.send_away());
-            Error::new(Code::Overloaded, "this gateway holds too many responses already")
+    /// What is larger than a token's share, or than the budget, is given all of it.
+    fn claim(&self, bytes: usize, token: Option<u64>) -> Result<Charge> {
+        let kib =
+            (bytes >> 10).min(if token.is_some() { self.share_kib() } else { self.budget_kib });
+        let take = |room: Arc<Semaphore>| room.try_acquire_many_owned(kib as u32);
+        let of_token = token.map(|token| take(self.share_of(token))).transpose();
+        let of_token = of_token.map_err(|_| self.refuse(token))?;
+        Ok((of_token, take(self.free_kib.clone()).map_err(|_| self.refuse(None))?))
+    }
+
+    fn share_kib(&self) -> usize {
+        self.budget_kib / 2
+    }
+
+    fn share_of(&self, token: u64) -> Arc<Semaphore> {
+        let mut shares = self.shares.lock();
+        shares.get(&token).and_then(Weak::upgrade).unwrap_or_else(|| {
+            shares.retain(|_, share| share.strong_count() > 0);
+            let share = Arc::new(Semaphore::new(self.share_kib()));
+            shares.insert(token, Arc::downgrade(&share));
+            share
         })
+    }
+
+    /// Sends away the clients that have stopped reading: those of one token, or all.
+    fn refuse(&self, token: Option<u64>) -> Error {
+        let unread = self.unread.lock();
+        let stalled = unread.pieces.values().take_while(|(since, _)| since.elapsed() >= STALL);
+        let in_the_way =
+            stalled.filter(|(_, visitor)| token.is_none() || visitor.client() == token);
+        in_the_way.for_each(|(_, visitor)| visitor.send_away());
+        Error::new(Code::Overloaded, "this gateway holds too many responses already")
     }
 
     /// A listing takes memory before it has a response, and is no statement, of which only so many run.
@@ -82,12 +111,18 @@ impl Replies {
         turn.ok_or_else(|| Error::new(Code::Overloaded, "this gateway is making too many listings"))
     }
 
-    pub fn hold(&self, response: Response, visitor: Visitor) -> Result<Response> {
+    /// `token` is the one whose share it takes, if any.
+    pub fn hold(
+        &self,
+        response: Response,
+        visitor: Visitor,
+        token: Option<u64>,
+    ) -> Result<Response> {
         let bytes = response.body().size_hint().exact().map_or(STREAM_BYTES, |it| it as usize);
         if bytes <= FREE_BYTES {
             return Ok(response);
         }
-        let charge = Arc::new(self.claim(bytes)?);
+        let charge = Arc::new(self.claim(bytes, token)?);
         let unread = self.unread.clone();
         Ok(response.map(|body| Body::new(Held { body, charge, unread, visitor })))
     }
@@ -95,7 +130,7 @@ impl Replies {
 
 struct Held {
     body: Body,
-    charge: Arc<OwnedSemaphorePermit>,
+    charge: Arc<Charge>,
     unread: Arc<Mutex<Unread>>,
     visitor: Visitor,
 }
@@ -105,7 +140,7 @@ struct Piece {
     bytes: Bytes,
     serial: u64,
     unread: Arc<Mutex<Unread>>,
-    _charge: Arc<OwnedSemaphorePermit>,
+    _charge: Arc<Charge>,
 }
 
 impl Held {
@@ -149,5 +184,23 @@ impl AsRef<[u8]> for Piece {
 impl Drop for Piece {
     fn drop(&mut self) {
         self.unread.lock().pieces.remove(&self.serial);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_token_cannot_take_all_the_room() {
+        let replies = Replies::within(64 << 20);
+        let fill =
+            |token| Vec::from_iter(std::iter::from_fn(|| replies.claim(1 << 20, token).ok()));
+        let room_mib = |token| fill(token).len();
+        let greedy = fill(Some(1));
+        assert_eq!([greedy.len(), room_mib(Some(2)), room_mib(None)], [4; 3]);
+        drop(greedy);
+        assert_eq!([room_mib(Some(1)), room_mib(None)], [4, 8]);
+        assert!(replies.claim(1 << 30, Some(1)).is_ok());
     }
 }

@@ -32,6 +32,9 @@ use tokio_util::{either::Either, sync::CancellationToken};
 const MAX_CONNECTIONS: usize = 8192;
 /// Besides those, for connections that have yet to show their token.
 const ARRIVING_CONNECTIONS: usize = 1024;
+/// A connection may hold about a sixth of this, with headers that never end. A node has one place for
+/// so much of its memory, and one more for a connection that has yet to show its token.
+const MEMORY_FOR_A_PLACE_BYTES: usize = 512 << 10;
 /// For the next request's headers. Longer than clients keep idle connections, so that they are the
 /// ones to close, and never send into a connection that is closing.
 const IDLE: Duration = Duration::from_secs(120);
@@ -54,12 +57,20 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) -> Self {
+    pub fn start(
+        listener: TcpListener,
+        tls: Option<TlsAcceptor>,
+        router: Router,
+        memory_bytes: usize,
+    ) -> Self {
+        let places = memory_bytes / MEMORY_FOR_A_PLACE_BYTES;
+        let most = (2 * places).min(MAX_CONNECTIONS + ARRIVING_CONNECTIONS);
+        let lobby = Lobby::new(listener, most, places.min(MAX_CONNECTIONS));
         let closing = CancellationToken::new();
         let told_to_close = closing.clone();
         let serving = tokio::spawn(async move {
             let connections = GracefulShutdown::new();
-            told_to_close.run_until_cancelled(accept(listener, tls, router, &connections)).await;
+            told_to_close.run_until_cancelled(accept(lobby, tls, router, &connections)).await;
             connections.shutdown().await;
         });
         Self { closing, serving }
@@ -73,12 +84,11 @@ impl Server {
 }
 
 async fn accept(
-    listener: TcpListener,
+    lobby: Lobby,
     tls: Option<TlsAcceptor>,
     router: Router,
     connections: &GracefulShutdown,
 ) {
-    let lobby = Lobby::new(listener, MAX_CONNECTIONS + ARRIVING_CONNECTIONS, MAX_CONNECTIONS);
     let large_places = Arc::new(Semaphore::new(MOST_LARGE_CONNECTIONS));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER_BYTES);

@@ -9,6 +9,7 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
+use tallyfold_query::DEFAULT_MEMORY_BYTES;
 use tokio::{
     net::TcpListener,
     time::{Instant, sleep, timeout},
@@ -115,7 +116,7 @@ impl Progress {
     pub async fn serve(self: &Arc<Self>, address: SocketAddr) -> Result<Server> {
         let listener = TcpListener::bind(address).await.context(format!("--metrics {address}"))?;
         let router = Router::new().route("/metrics", get(page)).with_state(self.clone());
-        Ok(Server::start(listener, None, router))
+        Ok(Server::start(listener, None, router, DEFAULT_MEMORY_BYTES))
     }
 }
 

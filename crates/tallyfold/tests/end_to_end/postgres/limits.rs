@@ -227,3 +227,40 @@ async fn the_rows_that_cursors_have_in_hand_count_against_the_budget() {
     });
     assert!(is_refused);
 }
+
+/// Asks again and again on one connection, and gives the first status. So many answers are more than
+/// the kernel takes off the gateway's hands.
+fn ask_without_reading(socket: &mut TcpStream, sql: &str) -> String {
+    let body = json!({"sql": sql}).to_string();
+    let head = format!("POST /v1/query HTTP/1.1\r\ncontent-length: {}", body.len());
+    socket.write_all(format!("{head}\r\n\r\n{body}").repeat(20).as_bytes()).unwrap();
+    status_of(socket)
+}
+
+#[tokio::test]
+async fn unread_answers_count_however_their_query_begins_and_so_do_errors() {
+    for sql in ["/**/SELECT s FROM t", "SELECT s::INT FROM t"] {
+        let cluster = Cluster::with_settings(1, &["memory_bytes=536870912"]);
+        cluster.ask("CREATE TABLE t (s TEXT)").await;
+        cluster.put(0, 0, &format!("s\n{}\n", "x".repeat(900_000))).await.unwrap();
+        let mut idle = Vec::new();
+        let is_refused = (0..300).any(|_| {
+            let socket = idle.push_mut(TcpStream::connect(cluster.node(0).http).unwrap());
+            ask_without_reading(socket, sql) == "429"
+        });
+        assert!(is_refused, "300 MB of {sql} are in a budget of 64 MiB");
+    }
+}
+
+#[test]
+fn a_small_node_keeps_only_so_many_connections_that_never_finish_their_headers() {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    let (_, most) = getrlimit(RLIMIT_NOFILE).unwrap();
+    setrlimit(RLIMIT_NOFILE, most, most).ok();
+    let cluster = Cluster::with_settings(1, &["memory_bytes=268435456"]);
+    let node = cluster.node(0);
+    let mut oldest = TcpStream::connect(node.http).unwrap();
+    let _others = Vec::from_iter((0..1024).map(|_| TcpStream::connect(node.http).unwrap()));
+    oldest.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
+    assert_eq!(oldest.read(&mut [0]).expect("the node hangs up"), 0);
+}
