@@ -42,9 +42,10 @@ impl Contexts {
         Announced { contexts: self, attempt }
     }
 
-    /// Breaks every chain of deltas.
-    pub fn clear(&self) {
+    /// Breaks every chain of deltas. None is taken up or put back between that and `meanwhile`.
+    pub fn clear(&self, meanwhile: impl FnOnce()) {
         let mut shelf = self.shelf.lock();
+        meanwhile();
         for attempt in Vec::from_iter(shelf.iter().map(|(&attempt, _)| attempt)) {
             shelf.take(&attempt);
         }
@@ -69,9 +70,13 @@ impl Contexts {
 }
 
 impl Announced<'_> {
-    pub fn put(self, context: Arc<DeltaContext>) {
+    /// No [`Contexts::clear`] comes between the question and the putting.
+    pub fn put_if(self, context: Arc<DeltaContext>, is_current: impl FnOnce() -> bool) {
         let bytes = context.bytes();
-        self.contexts.shelf.lock().put(self.attempt, context, bytes);
+        let mut shelf = self.contexts.shelf.lock();
+        if is_current() {
+            shelf.put(self.attempt, context, bytes);
+        }
     }
 }
 

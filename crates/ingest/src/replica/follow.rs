@@ -84,8 +84,7 @@ impl Replica {
         };
         if self.store.remove_rows(shard, news) {
             // A chain of deltas remembers series that have stopped, and would store them again.
-            self.contexts.clear();
-            self.bases.forget(shard);
+            self.contexts.clear(|| self.bases.forget(shard));
         }
     }
 

@@ -111,9 +111,7 @@ impl Replica {
                 let next = Arc::new(next);
                 self.bases.note_delta(generation, shard, attempt, against, renews_base, &next);
                 // A chain that an erasure has overtaken would hand the erased values on to a later base.
-                if self.bases.generation() == generation {
-                    announced.put(next);
-                }
+                announced.put_if(next, || self.bases.generation() == generation);
                 let room = self.budget.admit(copy.len())?;
                 (copy, digest, Some(room))
             }
