@@ -147,7 +147,7 @@ impl Front {
             })
             .boxed();
         // Rows that the result cache keeps hold nothing else.
-        if !answer.columns.is_empty() && answer.cached.is_none() {
+        if answer.is_read && answer.cached.is_none() {
             answer.rows = expiring(answer.rows, deadline, late, &self.host);
         }
         Ok((answer, facts))
@@ -245,6 +245,7 @@ impl Front {
             insert: None,
             rows_affected: None,
             counted_through: None,
+            is_read: true,
         })
     }
 

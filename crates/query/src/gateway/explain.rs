@@ -57,6 +57,7 @@ impl Run<'_> {
             lines.extend(rest(explanation));
             (Answer::without_rows(self.snapshot, session.to_string(), self.stats), lines)
         };
+        answer.is_read = true;
         answer.columns = vec![OutputColumn::of_explain()];
         let lines = Arc::new(StringArray::from(lines)) as _;
         let lines = RecordBatch::try_from_iter([(&answer.columns[0].name, lines)]);

@@ -181,10 +181,12 @@ pub struct Answer {
     pub rows_affected: Option<u64>,
     /// The snapshot at which a `DELETE` has counted its rows. Later batches keep theirs.
     pub counted_through: Option<Snapshot>,
+    /// Whether the statement only reads. The columns do not tell, since a query may have none.
+    pub is_read: bool,
 }
 
 impl Answer {
-    /// An answer that has no columns, and has changed nothing.
+    /// The answer to a change, before it says what has changed.
     pub fn without_rows(snapshot: Snapshot, session: String, stats: Stats) -> Self {
         let (columns, missing) = Default::default();
         Self {
@@ -202,6 +204,7 @@ impl Answer {
             insert: None,
             rows_affected: None,
             counted_through: None,
+            is_read: false,
         }
     }
 }

@@ -116,6 +116,7 @@ impl<'a> Run<'a> {
             insert: None,
             rows_affected: None,
             counted_through: None,
+            is_read: true,
         })
     }
 

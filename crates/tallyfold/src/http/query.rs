@@ -60,8 +60,7 @@ pub async fn ask(
     };
     let answering = async {
         let (answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
-        // The first word does not show every query, and the answer to a change has no columns.
-        let is_read = !may_change || !answer.columns.is_empty();
+        let is_read = answer.is_read;
         let mut response = form.respond(answer, arrived, asked.trace).await?;
         if is_read {
             response.extensions_mut().insert(OnlyRead);

@@ -227,6 +227,7 @@ impl CachedQuery {
             insert: None,
             rows_affected: None,
             counted_through: None,
+            is_read: true,
         }
     }
 }

@@ -252,6 +252,22 @@ async fn unread_answers_count_however_their_query_begins_and_so_do_errors() {
     }
 }
 
+#[tokio::test]
+async fn the_answer_to_a_query_without_columns_counts_too() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=536870912"]);
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    cluster.put(0, 0, &format!("s\n{}\n", "x".repeat(900_000))).await.unwrap();
+    cluster.put(0, 1, &format!("s\n{}", "y\n".repeat(400_000))).await.unwrap();
+    let connect = || TcpStream::connect(cluster.node(0).http).unwrap();
+    let mut idle = Vec::new();
+    // This answer needs more room than one of the others, and so is the first to find none.
+    let is_refused = (0..150).any(|_| {
+        ask_without_reading(idle.push_mut(connect()), "SELECT s FROM t WHERE s < 'y'");
+        ask_without_reading(&mut connect(), "/**/SELECT FROM t") == "429"
+    });
+    assert!(is_refused, "it is let through while the budget is full");
+}
+
 #[test]
 fn a_small_node_keeps_only_so_many_connections_that_never_finish_their_headers() {
     use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
