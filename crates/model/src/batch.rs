@@ -296,20 +296,24 @@ impl KeySet {
         Self::Only(keys.iter().map(conceal).collect())
     }
 
-    /// Spells out those of its concealed values that another set has.
-    pub fn reveal_by(&mut self, known: &Self) {
-        if let (Self::Only(ours), Self::Only(known)) = (self, known) {
-            let named = Vec::from_iter(known.iter().filter(|key| ours.contains(&key.concealed())));
-            ours.extend(named.into_iter().cloned());
+    /// Spells out its concealed values by a set that takes them all in. A hash that the other set has
+    /// too stays, since it may stand for a value that neither spells out.
+    pub fn reveal_by(&mut self, all: &Self) {
+        let (Self::Only(ours), Self::Only(all)) = (self, all) else { return };
+        let is_named = |key: &&ClusterKey| ours.contains(&key.concealed());
+        for key in Vec::from_iter(all.range(..FIRST_CONCEALED).filter(is_named)) {
+            if !all.contains(&key.concealed()) {
+                ours.remove(&key.concealed());
+            }
+            ours.insert(key.clone());
         }
     }
 
-    /// Its values, unless they are too many or it does not spell out one that it conceals.
+    /// Its values, unless they are too many or it conceals any. A value that it spells out does not
+    /// account for a hash, which another value may share.
     pub fn values(&self) -> Option<Vec<&ClusterKey>> {
         let Self::Only(keys) = self else { return None };
-        let values = Vec::from_iter(keys.range(..FIRST_CONCEALED));
-        let hashes = BTreeSet::from_iter(values.iter().map(|key| key.concealed()));
-        keys.range(FIRST_CONCEALED..).all(|hash| hashes.contains(hash)).then_some(values)
+        keys.range(FIRST_CONCEALED..).next().is_none().then(|| keys.iter().collect())
     }
 }
 
@@ -363,14 +367,25 @@ mod tests {
         }
     }
 
-    /// Open: journal/bugs/store/clashing-key-unnamed.md.
     #[test]
-    #[should_panic(expected = "a value is left out")]
     fn a_value_that_is_spelled_out_does_not_stand_for_another_with_its_hash() {
         let [one, other] = twins();
         let mut keys = other.concealed();
         keys.include(&one);
         assert_eq!(keys.values(), None, "a value is left out");
+
+        let mut lost = other.concealed();
+        lost.reveal_by(&keys);
+        assert_eq!(lost.values(), None, "a loss names the wrong value");
+    }
+
+    #[test]
+    fn a_hash_is_revealed_as_all_the_values_that_have_it() {
+        let [one, mut both] = twins();
+        both.include(&one);
+        let mut lost = one.concealed();
+        lost.reveal_by(&both);
+        assert_eq!(lost, both);
     }
 
     #[test]

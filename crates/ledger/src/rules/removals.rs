@@ -242,7 +242,7 @@ impl State {
         }
     }
 
-    /// Conceals some values in a table's outlines. The next batch that has one spells it out again.
+    /// Conceals some values in a table's outlines. Their hashes stay for good.
     fn conceal_keys(&mut self, at: Snapshot, id: TableId, secret: &KeySet) {
         let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
         for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {

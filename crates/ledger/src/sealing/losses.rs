@@ -206,10 +206,10 @@ impl Node {
             )));
         }
         if let Some(status) = first.head.state.status(shard) {
-            match lost.unlisted.is_empty() {
-                true => lost.loss.extent.keys.reveal_by(&status.extent.keys),
-                false => lost.loss.extent.keys.include(&status.extent.keys),
+            if !lost.unlisted.is_empty() {
+                lost.loss.extent.keys.include(&status.extent.keys);
             }
+            lost.loss.extent.keys.reveal_by(&status.extent.keys);
         }
         Ok(lost)
     }
