@@ -100,6 +100,11 @@ impl Batch {
         Some(self.saved_rows).filter(|&rows| rows != NOT_KEPT)
     }
 
+    /// Whether a segment may have it with only some of its rows, which its digest cannot prove.
+    pub fn may_be_partial(&self) -> bool {
+        (1..self.saved_rows).contains(&self.rows)
+    }
+
     pub fn has_seq(&self) -> bool {
         self.saved_rows != NOT_KEPT
     }

@@ -109,6 +109,7 @@ impl Compaction {
         let mut selection = Selection::everything(span, floor);
         let Selected { segments, logged } = folder.select(&mut selection)?;
         let removed = folder.holdings.lock().to_erase_from(span);
+        let erasure = folder.holdings.lock().erasure();
         let mut rows_left = folder.rows_left_in_log(&logged, &removed)?;
         let sources = segments.iter().map(|segment| Source::open(folder, segment));
         let sources = sources.collect::<Result<Vec<_>>>()?;
@@ -129,6 +130,10 @@ impl Compaction {
                 }));
                 // A unit that gives no batch may be damaged.
                 if members.len() > before {
+                    // No digest would show a change since its proof in a batch that is trimmed.
+                    if erasure.may_have_trimmed(open.segment.span().after) {
+                        open.segment.proven_units.lock().remove(&unit);
+                    }
                     open.prove_rows(unit, is_taken)?;
                     widest = widest.max(columns_of(open, reader)?);
                 }

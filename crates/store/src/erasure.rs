@@ -24,7 +24,7 @@ use crate::{
     Wanted,
     batch::{Batch, Position},
     folder::Folder,
-    log::Place,
+    log::{LogCopy, Place},
     removed::Removed,
     segment::Segment,
     source::Source,
@@ -84,14 +84,14 @@ impl Folder {
             let span = Span { after: Snapshot(through.0.saturating_sub(1)), through };
             let removed = holdings.removed_from(span, holdings.erasure_goal());
             drop(holdings);
-            let copy = self.read_proven(&batch, &place)?;
+            let copy = self.prove_anew(&batch, &place)?;
             let rows = removed.rows_left(&batch, &copy)?;
             if (rows as usize) < Reader::new(&copy).row_count()? {
                 let trimmed = match rows {
                     0 => removed.empty_copy()?,
                     _ => removed.trimmed_copy(&batch, &copy)?,
                 };
-                self.append(&[(name, trimmed)])?;
+                self.append(&[LogCopy::hashed(name, trimmed)])?;
                 self.holdings.lock().rewrites_ordered += 1;
             }
             self.holdings.lock().note_trimmed(&batch);
@@ -128,7 +128,7 @@ impl Folder {
         let mut rows_left = BTreeMap::new();
         for (batch, place) in logged.iter().filter(|it| erasure.may_have_trimmed(it.0.id.snapshot))
         {
-            let copy = self.read_proven(batch, place)?;
+            let copy = self.prove_anew(batch, place)?;
             let rows = removed.rows_left(batch, &copy)?;
             if rows != batch.rows || rows as usize != Reader::new(&copy).row_count()? {
                 rows_left.insert(batch.id.position(), rows);

@@ -22,7 +22,7 @@ use crate::{
     Blobs, StoreConfig, Tables, Wanted,
     batch::{Batch, CopyName},
     holdings::Holdings,
-    log::{Log, Place},
+    log::{Log, LogCopy, Place},
     segment::Segment,
     selection::Selection,
     source::Source,
@@ -128,7 +128,7 @@ impl Folder {
     }
 
     /// Makes copies durable, and takes along the entries that are not yet written.
-    pub fn append(&self, copies: &[(CopyName, Bytes)]) -> Result<()> {
+    pub fn append(&self, copies: &[LogCopy]) -> Result<()> {
         let mut log = self.log.lock();
         let (recorded, news) = {
             let mut holdings = self.holdings.lock();
@@ -149,8 +149,8 @@ impl Folder {
         }
         let places =
             appended.map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
-        for ((name, _), place) in copies.iter().zip(places) {
-            holdings.add_copy(*name, place);
+        for (copy, place) in copies.iter().zip(places) {
+            holdings.add_copy(copy.name, place);
         }
         self.advanced.notify_waiters();
         Ok(())
@@ -270,7 +270,7 @@ impl Folder {
             drop(holdings);
             let copies = match segment.filter(|_| run > 0) {
                 Some(segment) => self.fetch_stored(&segment, &wanted[..run]),
-                None => vec![place.and_then(|place| self.read_copy(name, &place))],
+                None => vec![place.and_then(|place| Some(self.read_copy(name, &place)?.bytes))],
             };
             wanted = &wanted[copies.len()..];
             for copy in copies {
@@ -296,12 +296,12 @@ impl Folder {
     /// A committed batch's copy in the log.
     pub fn read_committed(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
         let name = self.holdings.lock().copy_name(&batch.id);
-        self.read_copy(name, place).ok_or_else(|| self.damaged())
+        Ok(self.read_copy(name, place).ok_or_else(|| self.damaged())?.bytes)
     }
 
-    pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<Bytes> {
-        let bytes = place.read();
-        if bytes.is_none() {
+    pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<LogCopy> {
+        let copy = place.read();
+        if copy.is_none() {
             self.report(&place.file.path, |holdings| {
                 self.around
                     .uncommitted_copies_lost
@@ -309,7 +309,7 @@ impl Folder {
                 holdings.set_copy_aside(name, place);
             });
         }
-        bytes
+        copy.map(|copy| LogCopy { name, ..copy })
     }
 
     /// Sets aside a segment whose file or index cannot be read, and returns the error for its reader.

@@ -52,6 +52,7 @@ pub use batch::Wanted;
 pub use blobs::Blobs;
 pub use erasure::Erasure;
 pub use holdings::Status;
+pub use log::CopyHash;
 pub use morsels::Morsels;
 pub use proof::Tables;
 pub use reader::{Scan, ShardReader};

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Attempt, Error, Result, WriterId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     batch::{CopyName, Listing},
@@ -22,10 +23,38 @@ pub const SUFFIX: &str = ".log";
 const FORMAT: u8 = 2;
 const COPY: u8 = 1;
 const LISTING: u8 = 2;
+const HASHED_COPY: u8 = 3;
 /// A file is well below the size of a flush, so that a flush leaves most of its files with no live copy.
 const FULL_FILE_BYTES: u64 = 4 << 20;
 /// It is read in pieces, so that a sector which cannot be read costs only its own piece.
 const PIECE_BYTES: usize = 64 << 10;
+
+/// A hash of a copy's bytes, which stands in for the digest that an erasure has voided. It is taken
+/// once, when the copy is trimmed or accepted from a peer, and goes wherever the log moves the copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyHash([u8; 16]);
+
+impl CopyHash {
+    /// The hash of these bytes.
+    pub fn of(copy: &[u8]) -> Self {
+        Self(xxh3_128(copy).to_le_bytes())
+    }
+}
+
+/// A copy as the log keeps it.
+#[derive(Clone)]
+pub struct LogCopy {
+    pub name: CopyName,
+    pub bytes: Bytes,
+    pub hash: Option<CopyHash>,
+}
+
+impl LogCopy {
+    /// A copy that may be trimmed, made just now from rows that are trusted.
+    pub fn hashed(name: CopyName, bytes: Bytes) -> Self {
+        Self { name, hash: Some(CopyHash::of(&bytes)), bytes }
+    }
+}
 
 pub struct LogFile {
     pub path: String,
@@ -70,12 +99,14 @@ impl Place {
     }
 
     /// The copy, unless it is damaged or known to be wrong.
-    pub fn read(&self) -> Option<Bytes> {
+    pub fn read(&self) -> Option<LogCopy> {
         (self.is_right() != Some(false)).then_some(())?;
         let frame = self.file.file.read_at(self.offset, self.length as usize).ok()?;
         let payload = Framing::new(&self.file.path, FORMAT).payload(&frame, self.offset).ok()??;
         match Record::read(payload).ok()? {
-            Record::Copy(_, bytes) => Some(frame.slice_ref(bytes)),
+            Record::Copy(name, hash, bytes) => {
+                Some(LogCopy { name, bytes: frame.slice_ref(bytes), hash })
+            }
             Record::Listing(_) => None,
         }
     }
@@ -96,19 +127,32 @@ impl Place {
 }
 
 enum Record<'a> {
-    Copy(CopyName, &'a [u8]),
+    Copy(CopyName, Option<CopyHash>, &'a [u8]),
     Listing(Listing),
 }
 
 impl<'a> Record<'a> {
     fn read(payload: &'a [u8]) -> Result<Self> {
+        match Self::parse(payload)? {
+            Self::Copy(_, Some(hash), bytes) if hash != CopyHash::of(bytes) => {
+                Err(Error::corrupt("a copy does not have its hash"))
+            }
+            record => Ok(record),
+        }
+    }
+
+    fn parse(payload: &'a [u8]) -> Result<Self> {
         let mut input = Reader::new(payload);
         match input.u8()? {
-            COPY => {
+            kind @ (COPY | HASHED_COPY) => {
                 let attempt =
                     Attempt { writer: WriterId(input.varint()?), serial: input.varint()? };
                 let digest = input.raw(16)?.as_chunks().0[0];
-                Ok(Self::Copy((attempt, digest), input.raw(input.remaining())?))
+                let hash = match kind {
+                    HASHED_COPY => Some(CopyHash(input.raw(16)?.as_chunks().0[0])),
+                    _ => None,
+                };
+                Ok(Self::Copy((attempt, digest), hash, input.raw(input.remaining())?))
             }
             LISTING => Listing::read(&mut input)?.with_seqs(&mut input).map(Self::Listing),
             kind => Err(Error::corrupt(format!("{kind} is no kind of record"))),
@@ -116,8 +160,8 @@ impl<'a> Record<'a> {
     }
 
     fn unchecked_copy(payload: &'a [u8]) -> Option<(CopyName, &'a [u8])> {
-        match Self::read(Some(payload).filter(|it| it.first() == Some(&COPY))?) {
-            Ok(Self::Copy(name, bytes)) => Some((name, bytes)),
+        match Self::parse(Some(payload).filter(|it| matches!(it, [COPY | HASHED_COPY, ..]))?) {
+            Ok(Self::Copy(name, _, bytes)) => Some((name, bytes)),
             _ => None,
         }
     }
@@ -125,11 +169,12 @@ impl<'a> Record<'a> {
     fn append(&self, out: &mut Vec<u8>, framing: Framing, base: u64) {
         let mut head = Writer::new();
         let tail: &[u8] = match self {
-            Self::Copy((attempt, digest), bytes) => {
-                head.u8(COPY);
+            Self::Copy((attempt, digest), hash, bytes) => {
+                head.u8(if hash.is_some() { HASHED_COPY } else { COPY });
                 head.varint(attempt.writer.0);
                 head.varint(attempt.serial);
                 head.raw(digest);
+                hash.iter().for_each(|hash| head.raw(&hash.0));
                 bytes
             }
             Self::Listing(listing) => {
@@ -181,7 +226,7 @@ impl Salvage {
             let found = framing.payload(&bytes[at..], at as u64).map_err(|e| e.at(&file.path))?;
             let length = found.map_or(1, |payload| OVERHEAD_BYTES + payload.len());
             match found.and_then(|payload| Record::read(payload).ok()) {
-                Some(Record::Copy(name, _)) => {
+                Some(Record::Copy(name, ..)) => {
                     let place =
                         Place { file: file.clone(), offset: at as u64, length: length as u32 };
                     salvage.copies.push((name, place));
@@ -238,7 +283,7 @@ impl Log {
         &mut self,
         host: &Host,
         listings: Vec<Listing>,
-        copies: &[(CopyName, Bytes)],
+        copies: &[LogCopy],
     ) -> Result<Vec<Place>> {
         let end = match self.end.take().filter(|&end| end < FULL_FILE_BYTES) {
             Some(end) => end,
@@ -249,9 +294,9 @@ impl Log {
         for listing in listings {
             Record::Listing(listing).append(&mut out, framing, end);
         }
-        let places = copies.iter().map(|(name, bytes)| {
+        let places = copies.iter().map(|LogCopy { name, bytes, hash }| {
             let start = out.len();
-            Record::Copy(*name, bytes).append(&mut out, framing, end);
+            Record::Copy(*name, *hash, bytes).append(&mut out, framing, end);
             let (offset, length) = (end + start as u64, (out.len() - start) as u32);
             Place { file: file.clone(), offset, length }
         });

@@ -6,7 +6,8 @@
 //! without such a hash, as format 3 wrote them, is decoded in each life.
 //!
 //! A batch that fails is *refuted*: it is lacking, like a damaged one, and its file is kept. A batch that
-//! an erasure has trimmed has no digest. It is proven by that of the copy from which it was coded.
+//! an erasure has trimmed has no digest. It is trimmed from rows that have just been proven, and from then
+//! on a hash of its bytes speaks for it: its [own](crate::CopyHash) in the log, and its unit's in a segment.
 
 use std::sync::Arc;
 
@@ -80,8 +81,16 @@ impl Folder {
 
     /// A committed batch's copy in the log, unless it is damaged or wrong.
     pub fn read_proven(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
+        match place.is_right() {
+            Some(true) => self.read_committed(batch, place),
+            _ => self.prove_anew(batch, place),
+        }
+    }
+
+    /// The same whatever an earlier read has shown, for a copy that may be about to lose its digest.
+    pub fn prove_anew(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
         let copy = self.read_committed(batch, place)?;
-        if !self.proves_rows() || place.is_right() == Some(true) {
+        if !self.proves_rows() {
             return Ok(copy);
         }
         let is_right = self.judge(batch, &copy)? != Verdict::Wrong;

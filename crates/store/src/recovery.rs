@@ -23,7 +23,9 @@ use crate::{
     batch::{Batch, CopyName, Listing},
     blobs::SUMMARIES,
     folder::{Folder, Surroundings},
-    format, legacy, log, mark, parity,
+    format, legacy,
+    log::{self, LogCopy},
+    mark, parity,
     segment::{self, OpenSegment, Segment, SegmentWriter},
     upkeep::do_chores,
 };
@@ -259,7 +261,8 @@ impl Folder {
         copies.retain(|(name, _)| !stored.contains(name));
         holdings.learn(listing);
         drop(holdings);
-        self.append(&copies)?;
+        let copies = copies.into_iter().map(|(name, bytes)| LogCopy { name, bytes, hash: None });
+        self.append(&Vec::from_iter(copies))?;
         if is_complete {
             return self.delete(path);
         }

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use crate::{
     folder::Folder,
-    log::Salvage,
+    log::{LogCopy, Salvage},
     segment::{OpenSegment, Segment},
     shipping::Unpacker,
     source::Source,
@@ -174,8 +174,9 @@ impl Folder {
         let unpacker = Unpacker::new(self, &Arc::new(segment), &lost)?;
         for unit in 0.. {
             let Some(copies) = unpacker.lacking_in(unit)? else { break };
-            let named =
-                copies.into_iter().map(|(it, copy)| ((it.attempt, erasure.digest_of(&it).0), copy));
+            let named = copies
+                .into_iter()
+                .map(|(it, copy)| LogCopy::hashed((it.attempt, erasure.digest_of(&it).0), copy));
             self.append(&Vec::from_iter(named))?;
         }
         Ok(())
@@ -188,7 +189,8 @@ impl Folder {
             let awaited = self.holdings.lock().awaited(attempt);
             // An erasure changes only the first half of the digest that a copy is kept under.
             let name = awaited.filter(|name| name.1[8..] == digest[8..]);
-            self.append(name.zip(place.read()).as_slice())?;
+            let renamed = name.zip(place.read()).map(|(name, copy)| LogCopy { name, ..copy });
+            self.append(renamed.as_slice())?;
         }
         Ok(())
     }

@@ -76,8 +76,15 @@ impl Source {
         for unit in self.units()? {
             let stored = contents.stored_order[unit.places.clone()].iter().enumerate();
             let stored = stored.filter(|(_, at)| is_wanted[**at as usize]);
-            let members: Vec<_> =
+            let mut members: Vec<_> =
                 stored.map(|(place, &at)| (place, &batches[at as usize])).collect();
+            // Whoever gets a trimmed batch has no digest by which to see that it is wrong.
+            if members.iter().any(|(_, batch)| batch.may_be_partial()) {
+                let is_altered = unit.is_altered();
+                let refuted = self.segment.refuted.lock();
+                let is_suspect = |batch: &Batch| is_altered || refuted.contains(batch);
+                members.retain(|(_, batch)| !(batch.may_be_partial() && is_suspect(batch)));
+            }
             if members.is_empty() {
                 continue;
             }

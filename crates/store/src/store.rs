@@ -14,10 +14,11 @@ use tallyfold_model::{
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::{
-    Erasure, RemovalNews, ShardReader, Status, Wanted,
+    CopyHash, Erasure, RemovalNews, ShardReader, Status, Wanted,
     batch::{Batch, Listing},
     folder::{Folder, Surroundings},
     holdings::Holdings,
+    log::LogCopy,
     recovery::{folder_path, recover},
     segment::Segment,
     upkeep::{Put, serve},
@@ -168,14 +169,27 @@ impl Store {
         digest: Digest,
         rows: Bytes,
     ) -> Result<()> {
+        self.put_hashed(shard, attempt, digest, rows, None).await
+    }
+
+    /// The same for a copy that may be trimmed. If it does not have the hash, it counts as damaged.
+    pub async fn put_hashed(
+        &self,
+        shard: Shard,
+        attempt: Attempt,
+        digest: Digest,
+        rows: Bytes,
+        hash: Option<CopyHash>,
+    ) -> Result<()> {
         let all = self.around.config.put_budget_bytes;
         let share = (rows.len() + PUT_OVERHEAD_BYTES).min(all as usize) as u32;
         let budget = self.put_budget.clone().try_acquire_many_owned(share).map_err(|_| {
             Error::new(Code::Overloaded, format!("{all} bytes of copies already wait for the disk"))
         })?;
+        let copy = LogCopy { name: (attempt, digest.0), bytes: rows, hash };
         let (done, saved) = oneshot::channel();
         // If the shard's task has ended, `done` is dropped, and that is the answer.
-        let _ = self.make(shard).puts.send(Put { copy: ((attempt, digest.0), rows), done, budget });
+        let _ = self.make(shard).puts.send(Put { copy, done, budget });
         saved.await.unwrap_or_else(|_| Err(not_held(shard)))
     }
 

@@ -11,17 +11,15 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use tallyfold_host::File;
 use tallyfold_model::{Floor, Result, Snapshot, Span};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::{
     StoreConfig,
-    batch::CopyName,
     compaction::write_units,
     folder::{Folder, Surroundings},
-    log::LogFile,
+    log::{LogCopy, LogFile},
     lull::Lull,
     parity,
     review::Pace,
@@ -35,7 +33,7 @@ const MOVE_BYTES: usize = 1 << 20;
 
 /// A copy that waits to be made durable.
 pub struct Put {
-    pub copy: (CopyName, Bytes),
+    pub copy: LogCopy,
     pub done: oneshot::Sender<Result<()>>,
     /// Its share of the store's budget, which is what bounds the queue.
     pub budget: OwnedSemaphorePermit,
@@ -320,7 +318,7 @@ impl Folder {
             let (mut copies, mut bytes) = (Vec::new(), 0);
             while let Some((name, place)) = live.next_if(|_| bytes < MOVE_BYTES) {
                 bytes += place.length as usize;
-                copies.extend(self.read_copy(name, &place).map(|copy| (name, copy)));
+                copies.extend(self.read_copy(name, &place));
             }
             moved = self.append(&copies);
         }

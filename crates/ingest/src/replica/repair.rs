@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
 use tallyfold_model::{Attempt, Code, Error, NodeId, Result, Shard, Snapshot, Table};
-use tallyfold_store::{Erasure, Store, Wanted};
+use tallyfold_store::{CopyHash, Erasure, Store, Wanted};
 use tokio::time::sleep;
 
 use super::Replica;
@@ -173,9 +173,16 @@ impl Sweep<'_> {
     ) -> Result<()> {
         let Self { replica, shard, .. } = *self;
         for page in copies.chunks(PAGE_BATCHES) {
+            // The hashes come first, so that they cannot vouch for a change after the comparison.
+            let trimmed = page.iter().filter(|(it, _)| erasure.may_have_trimmed(it.snapshot));
+            let hashes =
+                BTreeMap::from_iter(trimmed.map(|(it, copy)| (it.attempt, CopyHash::of(copy))));
             let upheld = self.upheld(holder, page.to_vec(), erasure).await;
-            let put = |(it, copy): (Wanted, _)| {
-                replica.put(shard, it.attempt, erasure.digest_of(&it), copy)
+            let put = |(it, copy): (Wanted, Bytes)| {
+                let (bytes, hash) = (copy.len(), hashes.get(&it.attempt).copied());
+                let saved =
+                    replica.store.put_hashed(shard, it.attempt, erasure.digest_of(&it), copy, hash);
+                replica.disk.watch(bytes, saved)
             };
             join_all(upheld.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::Int64Array;
 use bytes::Bytes;
 use tallyfold_codec::Writer;
-use tallyfold_host::{Host, MemoryMachine};
+use tallyfold_host::{Disk, Host, MemoryMachine};
 use tallyfold_ledger::{ErasureStep, Step};
 use tallyfold_model::{Extent, NodeId, Predicate, Shard};
 use tallyfold_store::{Store, StoreConfig, Wanted};
@@ -90,11 +90,10 @@ async fn the_replica_that_has_a_wrong_value_finds_it_and_takes_the_right_one() {
     assert_eq!(cluster.store(3).read(shard, vec![batch], 0).await, right);
 }
 
-/// A cluster in which an erasure has left batch 0 just the row 0. The first worker has 7 in its
-/// place, in a segment, and could reach no other worker during its audit.
-async fn cluster_with_wrong_trimmed_batch() -> (Cluster, Shard, Wanted) {
-    let mut cluster = Cluster::of(3).await;
-    cluster.save_csv(0, 0, "v\n0\n-1").await.unwrap();
+/// A cluster in which an erasure has taken the negative values out of batch 0.
+async fn cluster_with_trimmed_batch(csv: &str) -> (Cluster, Shard, Wanted) {
+    let cluster = Cluster::of(3).await;
+    cluster.save_csv(0, 0, csv).await.unwrap();
     let id = cluster.ledger(0).catalog().table("t").unwrap().id;
     let (partition, entry) = cluster.ledger(0).find(id, &batch(0)).await.unwrap().unwrap();
     let (shard, wanted) = (Shard { table: id, partition }, Wanted::from(&entry));
@@ -107,7 +106,48 @@ async fn cluster_with_wrong_trimmed_batch() -> (Cluster, Shard, Wanted) {
     removals.erase(ErasureStep::Begin(deleted)).await.unwrap();
     seconds(20).await;
     assert_eq!(cluster.store(4).erasure(shard).clean, deleted);
+    (cluster, shard, wanted)
+}
 
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_copy_from_a_peer_is_fetched_again_if_it_changes_in_the_log() {
+    let csv = "v\n1234567890123\n-1\n5\n987654321098765";
+    let (mut cluster, shard, batch) = cluster_with_trimmed_batch(csv).await;
+    let right = cluster.store(5).read(shard, vec![batch], 0).await.remove(0).unwrap();
+    // An erasure that still runs would flush the copy at once.
+    let removals = cluster.ledger(0).removals(shard.table);
+    let layout = cluster.ledger(0).layout().version;
+    removals.erase(ErasureStep::Finish { through: removals.erasing(), layout }).await.unwrap();
+    // The only holder within reach has it in its log, so no segment is shipped.
+    [3, 4].into_iter().for_each(|worker| drop(cluster.kill(worker)));
+    [3, 4].into_iter().for_each(|worker| cluster.wires.cut(NodeId(worker), NodeId(5)));
+    cluster.start(4, MemoryMachine::new(44)).await;
+    cluster.start(3, MemoryMachine::new(33)).await;
+    seconds(10).await;
+    let digest = cluster.store(4).erasure(shard).digest_of(&batch);
+    cluster.store(4).put(shard, batch.attempt, digest, right.clone()).await.unwrap();
+    cluster.heal().await;
+
+    let mut files = cluster.machine(3).image().files.into_iter();
+    let (path, at) = files
+        .find_map(|(path, file)| {
+            Some((path, file.windows(right.len()).position(|it| it == right)?))
+        })
+        .unwrap();
+    assert!(path.ends_with(".log"), "{path}");
+    // CRC-32C's own polynomial, so adding it changes no checksum.
+    let changed = right.iter().zip([0xf1, 0x76, 0xec, 0x05, 0x01]).map(|(byte, flip)| byte ^ flip);
+    cluster.machine(3).open(&path).unwrap().write_at(at as u64, &Vec::from_iter(changed)).unwrap();
+
+    assert_eq!(cluster.store(3).read(shard, vec![batch], 0).await, [None]);
+    cluster.heal().await;
+    assert_eq!(cluster.store(3).read(shard, vec![batch], 0).await, [Some(right)]);
+}
+
+/// A cluster in which an erasure has left batch 0 just the row 0. The first worker has 7 in its
+/// place, in a segment, and could reach no other worker during its audit.
+async fn cluster_with_wrong_trimmed_batch() -> (Cluster, Shard, Wanted) {
+    let (mut cluster, shard, wanted) = cluster_with_trimmed_batch("v\n0\n-1").await;
     cluster.kill(3);
     [4, 5].into_iter().for_each(|peer| cluster.wires.cut(NodeId(3), NodeId(peer)));
     cluster.store_config.segment_batches = 1;

@@ -236,6 +236,11 @@ impl UnitReader {
         self.is_block() && self.heads().flatten().collect::<BTreeSet<_>>().len() > 1
     }
 
+    /// Whether it passes its checksums, and has other bytes than were proven.
+    pub fn is_altered(&self) -> bool {
+        self.has_another_hash() && !self.check().0 || self.has_unequal_heads()
+    }
+
     fn hash(&self) -> Option<UnitHash> {
         match self.is_block() {
             true => Some(UnitHash::of([self.head()?, self.body()?])),

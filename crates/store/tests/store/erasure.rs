@@ -9,15 +9,20 @@ use std::{
 };
 
 use arrow::{
-    array::{AsArray, BooleanArray},
+    array::{AsArray, BooleanArray, Int64Array, RecordBatch},
     datatypes::Int64Type,
 };
+use bytes::Bytes;
 use tallyfold_codec::{Condition, Expression, Reader, Writer};
 use tallyfold_host::{Disk, DiskImage};
 use tallyfold_model::*;
-use tallyfold_store::{RemovalNews, Wanted};
+use tallyfold_store::{CopyHash, RemovalNews, Wanted};
 
-use crate::{doubts::go_on_alone, world::*};
+use crate::{
+    doubts::go_on_alone,
+    proofs::{add_unseen, places_in_units},
+    world::*,
+};
 
 /// The batch whose first row is deleted.
 const VICTIM: u64 = 1;
@@ -283,23 +288,149 @@ async fn an_old_segment_that_is_copied_into_a_running_store_does_not_count() {
     }
 }
 
-/// Open: journal/bugs/store/trimmed-batch-unproven.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a wrong row is answered")]
-async fn a_wrong_value_in_a_trimmed_copy_in_the_log_is_in_no_scan() {
+/// A batch's copy without its first row.
+fn trimmed(serial: u64) -> Bytes {
+    let rows = Reader::new(&Copy::new(serial).bytes).rows(&table().arrow_schema(), None).unwrap();
+    let mut trimmed = Writer::new();
+    trimmed.rows(&rows.slice(1, ROWS as usize - 1)).unwrap();
+    trimmed.into_bytes().into()
+}
+
+fn victim(world: &World) -> Wanted {
+    Wanted::from(&world.committed[VICTIM as usize].entry)
+}
+
+fn assert_no_wrong_answer(world: &World) {
+    assert!(answer(world).is_none_or(|it| it == rows_left(world)), "a wrong row is answered");
+}
+
+async fn assert_no_wrong_copy_is_given(world: &World) {
+    let given = world.store.read(SHARD, vec![victim(world)], 0).await.remove(0);
+    assert!(given.is_none_or(|it| it == trimmed(VICTIM)), "a wrong copy is given");
+}
+
+/// The places in the files of one kind at which five bytes of a copy can be changed.
+fn places_of(world: &World, copy: &[u8], suffix: &str) -> Vec<(String, u64)> {
+    let mut places = Vec::new();
+    for path in world.files(suffix) {
+        let file = world.machine.read(&path).unwrap();
+        if let Some(start) = file.windows(copy.len()).position(|it| it == copy) {
+            places.extend((start..=start + copy.len() - 5).map(|at| (path.clone(), at as u64)));
+        }
+    }
+    assert!(!places.is_empty(), "the copy is in no {suffix}");
+    places
+}
+
+/// A store that has been refilled, with a wrong copy of the trimmed batch.
+async fn refilled_wrongly(hash: Option<CopyHash>) -> World {
     let mut world = World::of(APART.with_proofs(), 0).await;
     world.save(2).await;
     let delete = Delete::carry_out(&mut world).await;
     delete.restart_from(&mut world, DiskImage::default()).await;
 
-    let rows = Reader::new(&Copy::new(999).bytes).rows(&table().arrow_schema(), None).unwrap();
-    let mut wrong = Writer::new();
-    wrong.rows(&rows.slice(1, ROWS as usize - 1)).unwrap();
-    let batch = Wanted::from(&world.committed[VICTIM as usize].entry);
+    let batch = victim(&world);
     let digest = world.store.erasure(SHARD).digest_of(&batch);
-    world.store.put(SHARD, batch.attempt, digest, wrong.into_bytes().into()).await.unwrap();
+    world.store.put_hashed(SHARD, batch.attempt, digest, trimmed(999), hash).await.unwrap();
     refill(&world).await;
-    assert!(answer(&world).is_none_or(|it| it == rows_left(&world)), "a wrong row is answered");
+    world
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_value_in_a_trimmed_copy_in_the_log_is_in_no_scan() {
+    let world = refilled_wrongly(Some(CopyHash::of(&trimmed(VICTIM)))).await;
+    assert_no_wrong_answer(&world);
+    assert_eq!(world.store.lacking(SHARD, None, 9), [victim(&world)]);
+    refill(&world).await;
+    assert_eq!(answer(&world), Some(rows_left(&world)));
+}
+
+/// Open: journal/bugs/store/trimmed-batch-unproven.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a wrong row is answered")]
+async fn a_wrong_value_in_a_trimmed_copy_that_format_3_kept_without_a_hash_is_in_no_scan() {
+    assert_no_wrong_answer(&refilled_wrongly(None).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_change_to_a_copy_that_was_trimmed_in_the_log_is_given_out() {
+    let mut world = World::of(APART.with_proofs(), 0).await;
+    world.send(2).await;
+    world.pending.push(Copy::new(99));
+    world.commit();
+    let delete = Delete::order(&mut world);
+    delete.tell(&world);
+    go_on_alone(&world).await;
+    // The log has been rewritten since the trimming, or it would still have the whole copy.
+    assert!(!is_on_disk(&world, VICTIM));
+    let sound = world.machine.image();
+    for (path, offset) in places_of(&world, &trimmed(VICTIM), ".log") {
+        world.begin_life(world.machine.restart_from(sound.clone())).await;
+        add_unseen(&world, &path, offset);
+        delete.tell(&world);
+        world.feed();
+        world.committed.last().unwrap().put(&world.store).await.unwrap();
+        assert_no_wrong_copy_is_given(&world).await;
+        assert_no_wrong_answer(&world);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_batch_of_an_altered_unit_is_given_to_no_peer() {
+    for is_altered_after_proof in [false, true] {
+        let mut world = World::of(APART.with_proofs(), 0).await;
+        world.save(2).await;
+        let delete = Delete::carry_out(&mut world).await;
+        let (sound, path) = (world.machine.image(), world.files(".segment").remove(0));
+        for offset in places_in_units(&world, &path) {
+            delete.restart_from(&mut world, sound.clone()).await;
+            if is_altered_after_proof {
+                assert_eq!(answer(&world), Some(rows_left(&world)));
+            }
+            add_unseen(&world, &path, offset);
+            assert_no_wrong_copy_is_given(&world).await;
+        }
+    }
+}
+
+/// A batch with the deleted id and others that do not compress, so that a changed copy still decodes.
+fn scattered() -> Copy {
+    let Copy { mut entry, bytes } = Copy::new(99);
+    let rows = Reader::new(&bytes).rows(&table().arrow_schema(), None).unwrap();
+    let ids =
+        (0..ROWS as i64).map(|row| DELETED_ID ^ (row * row).wrapping_mul(0x1e37_79b9_7f4a_7c15));
+    let mut columns = rows.columns().to_vec();
+    columns[0] = Arc::new(Int64Array::from_iter_values(ids));
+    let (rows, mut copy) = (RecordBatch::try_new(rows.schema(), columns).unwrap(), Writer::new());
+    copy.rows(&rows).unwrap();
+    entry.digest = tallyfold_codec::digest(&rows);
+    Copy { entry, bytes: copy.into_bytes().into() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_does_not_vouch_for_a_change_since_the_last_proof() {
+    for (others, suffix) in [(1, ".log"), (3, ".segment")] {
+        for nth in 0.. {
+            let mut world = World::of(APART.with_proofs(), 0).await;
+            world.save(others).await;
+            scattered().put(&world.store).await.unwrap();
+            world.pending.push(scattered());
+            world.commit();
+            world.feed();
+            rest().await;
+            let saved = answer(&world).unwrap();
+            let places = places_of(&world, &scattered().bytes, suffix);
+            let Some((path, offset)) = places.get(nth) else { break };
+            add_unseen(&world, path, *offset);
+            let delete = Delete::order(&mut world);
+            delete.tell(&world);
+            go_on_alone(&world).await;
+            let image = world.machine.image();
+            delete.restart_from(&mut world, image).await;
+            let is_right = |ids: Vec<i64>| ids.iter().all(|id| saved.contains(id));
+            assert!(answer(&world).is_none_or(is_right), "a wrong row is answered");
+        }
+    }
 }
 
 /// Gives the store what it lacks, as a peer that has erased the row would.
@@ -308,10 +439,7 @@ async fn refill(world: &World) {
         let mut copies = world.committed.iter().filter(|it| it.entry.attempt == batch.attempt);
         let mut copy = copies.next().unwrap().bytes.clone();
         if batch.attempt.serial == VICTIM {
-            let rows = Reader::new(&copy).rows(&table().arrow_schema(), None).unwrap();
-            let mut trimmed = Writer::new();
-            trimmed.rows(&rows.slice(1, ROWS as usize - 1)).unwrap();
-            copy = trimmed.into_bytes().into();
+            copy = trimmed(VICTIM);
         }
         let digest = world.store.erasure(SHARD).digest_of(&batch);
         let _ = world.store.put(SHARD, batch.attempt, digest, copy).await;
