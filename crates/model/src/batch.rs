@@ -219,7 +219,8 @@ impl KeySet {
     const LONGEST_TEXT_BYTES: usize = 128;
     const MOST_IN_A_UNION: usize = 1024;
 
-    fn of(column: &dyn Array) -> Self {
+    /// The values in one batch's `cluster_by` column.
+    pub fn of(column: &dyn Array) -> Self {
         // Most batches have one value. A column that equals itself shifted by a row has only one,
         // and Arrow tells that by comparing memory.
         let all_but_one = column.len().saturating_sub(1);

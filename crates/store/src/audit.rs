@@ -62,8 +62,7 @@ impl Audit {
             let source = Source::open(&folder, &segment)?;
             let units = source.units()?;
             // A segment without hashes is written anew, so that later lives need not decode it.
-            let lacks_hashes =
-                folder.proves_rows() && units.iter().any(|it| it.unit.hash.is_none());
+            let lacks_hashes = folder.proves_rows() && segment.outline.seal.is_none();
             if unit == units.len() && (lacks_hashes || !segment.learnt_seqs.lock().is_empty()) {
                 folder.holdings.lock().wear(&segment, []);
                 folder.may_need_upkeep.notify_one();

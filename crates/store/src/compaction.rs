@@ -22,6 +22,7 @@ use crate::{
     StoreConfig,
     batch::{Batch, Listing, Position},
     folder::{Folder, Selected},
+    index_proof::is_true_of_its_rows,
     log::Place,
     proof::Verdict,
     removed::Removed,
@@ -116,6 +117,7 @@ impl Compaction {
         let mut widest = 0;
         for (source, open) in sources.iter().enumerate() {
             let is_taken = |batch: &Batch| selection.takes_stored(batch);
+            open.prove_index(is_taken)?;
             removed.visit_trimmed(open, is_taken, |batch, rows| {
                 rows_left.insert(batch.id.position(), rows);
                 ControlFlow::Continue(())
@@ -294,8 +296,8 @@ impl Compaction {
         let batches = Vec::from_iter(self.units[unit].iter().map(|&at| self.batch(at)));
         let outlines = Vec::from_iter(batches.iter().copied().map(outline_of));
         let judge = |inputs: &[Input]| -> Result<Vec<Verdict>> {
-            let copies = batches.iter().zip(copies_of(&outlines, inputs)?);
-            copies.map(|(batch, copy)| self.folder.judge(batch, &copy)).collect()
+            let copies = self.units[unit].iter().zip(copies_of(&outlines, inputs)?);
+            copies.map(|(&at, copy)| self.judge_with_extent(at, &copy)).collect()
         };
         let verdicts = judge(&match &coded {
             CodedUnit::Copies(copies) => Vec::from_iter(copies.iter().cloned().map(Input::Copy)),
@@ -306,8 +308,33 @@ impl Compaction {
         })?;
         let is_right = verdicts.iter().all(|&it| it == Verdict::Right)
             || !verdicts.contains(&Verdict::Wrong) && verdicts == judge(inputs)?;
+        if is_right
+            && let CodedUnit::Block(block) = &coded
+            && !is_true_of_its_rows(block)?
+        {
+            return Err(Error::corrupt("a new unit has wrong totals, zone maps or keys"));
+        }
         let wrong = || Error::corrupt("a new unit does not have the rows that were saved");
         is_right.then_some((coded, hash)).ok_or_else(wrong)
+    }
+
+    /// Also fails if the rows have times or keys that are not listed, and mends that for the next try.
+    fn judge_with_extent(&self, at: u32, copy: &[u8]) -> Result<Verdict> {
+        let batch = self.batch(at);
+        let verdict = self.folder.judge(batch, copy)?;
+        if verdict == Verdict::Wrong {
+            return Ok(verdict);
+        }
+        let Some(found) = self.folder.unlisted_extent(batch, copy)? else { return Ok(verdict) };
+        match self.origins[at as usize] {
+            Origin::Segment { source, .. } => {
+                self.folder.refute_index(&self.sources[source].segment);
+            }
+            Origin::Log(_) | Origin::Nowhere => {
+                self.folder.holdings.lock().widen(batch.id.position(), found);
+            }
+        }
+        Err(Error::corrupt("a batch has times or keys that are not listed for it"))
     }
 
     /// Makes a block of a unit's batches. Those that cannot be made one stay copies, and so does a

@@ -182,7 +182,9 @@ impl Folder {
                 logged.push((batch.clone(), place.ok_or_else(|| self.damaged())?.clone()));
             }
         }
-        let segments = holdings.segments(span).filter(|it| selection.touches_segment(&it.outline));
+        let segments = holdings
+            .segments(span)
+            .filter(|it| !self.trusts_index(it) || selection.touches_segment(&it.outline));
         Ok(Selected { segments: segments.cloned().collect(), logged })
     }
 

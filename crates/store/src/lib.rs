@@ -28,6 +28,7 @@ mod folder;
 mod format;
 mod frame;
 mod holdings;
+mod index_proof;
 mod legacy;
 mod log;
 mod lull;

@@ -152,6 +152,7 @@ impl Request {
         if self.selection.is_overtaken_by(self.folder.holdings.lock().removals.erasing()) {
             return Err(self.folder.overtaken());
         }
+        source.prove_index(|batch| self.selection.takes_stored(batch))?;
         let units = source.units()?;
         let mut wanted: Vec<usize> = (0..units.len()).collect();
         wanted.retain(|&at| self.selection.touches_unit(&units[at].unit));

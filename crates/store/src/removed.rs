@@ -240,6 +240,7 @@ impl Removed {
         if self.filters.is_empty() && !self.may_have_whole(source.segment.span()) {
             return Ok(());
         }
+        source.prove_index(|_| false)?;
         let units = source.units()?;
         let filters = self.filters_by_unit(source, &Vec::from_iter(0..units.len()))?;
         for (unit, filters) in units.iter().zip(filters) {

@@ -161,7 +161,11 @@ impl Folder {
         }
         let Some(((is_damaged, lost), outline)) = checked else { return Ok(()) };
         let segment = Segment::new(path.into(), outline);
-        if !is_damaged && !self.holdings.lock().is_straddled(segment.span()) {
+        let holdings = self.holdings.lock();
+        let is_unfit = holdings.is_straddled(segment.span())
+            || holdings.aside.segments.get(path).is_some_and(|it| it.has_wrong_index);
+        drop(holdings);
+        if !is_damaged && !is_unfit {
             if is_ordered {
                 self.vouch_for(&segment.outline)?;
             }

@@ -1,6 +1,9 @@
 //! A segment that is open for reading. Whoever meets damage in it reports that, and so sets off repair.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use tallyfold_codec::{BatchOutline, Batches, BlockReader, Storage};
@@ -16,7 +19,7 @@ use crate::{
 pub struct Source {
     pub folder: Arc<Folder>,
     pub segment: Arc<Segment>,
-    open: OpenSegment,
+    pub open: OpenSegment,
 }
 
 impl Source {
@@ -35,10 +38,25 @@ impl Source {
 
     /// For each unit, whether it may have one of these values in a column, if the key index can tell.
     pub fn may_have(&self, column: usize, hashes: &[u64]) -> Option<Vec<bool>> {
-        self.open.may_have(column, hashes).or_else(|| {
+        let may_have = self.has_its_key_index().then(|| self.open.may_have(column, hashes));
+        may_have.flatten().or_else(|| {
             self.report_damage(false);
             None
         })
+    }
+
+    /// A sealed key index is hashed once in a life, and for each lookup once its file is in doubt.
+    fn has_its_key_index(&self) -> bool {
+        let Segment { outline, is_key_index_hashed, .. } = &*self.segment;
+        let is_known = outline.seal.is_none()
+            || is_key_index_hashed.load(Relaxed)
+                && self.folder.holdings.lock().is_sound(&self.segment);
+        if is_known {
+            return true;
+        }
+        let is_true = self.open.has_its_key_index();
+        is_key_index_hashed.store(is_true, Relaxed);
+        is_true
     }
 
     /// The head of a block, and its body, which is read as it is needed.

@@ -12,7 +12,9 @@
 - A batch that fails is lacking, so another replica answers and repair fetches it. Its file is kept meanwhile. The shard's rollups and key dictionaries are discarded.
 - A checkpoint's blobs are compared with the hashes that name them, and its manifest has one too. Checkpoints of 516628f are not read at all.
 
-A batch that an erasure has trimmed has no digest. It is proven against the copy from which it was coded, and is lacking if its unit's hash fails. One that was trimmed by 516628f, or lies trimmed in the log, can only be compared with other replicas, which the audit does after the first scans. A gateway's cache is not told if that comparison fails. The digests do not cover a segment's index, nor a fault while totals or an answer are worked out. These are open, as [trimmed-batch-unproven](trimmed-batch-unproven.md) and [index-unproven](index-unproven.md).
+A batch that an erasure has trimmed has no digest. It is proven against the copy from which it was coded, and is lacking if its unit's hash fails. One that was trimmed by 516628f, or lies trimmed in the log, can only be compared with other replicas, which the audit does after the first scans. A gateway's cache is not told if that comparison fails. That is open, as [trimmed-batch-unproven](trimmed-batch-unproven.md).
+
+The digests do not cover a segment's index and totals, which have [a proof of their own](index-unproven.md), nor a fault while an answer is worked out.
 
 **Test.** The five tests of `proofs` in the store's suite, `a_blob_or_a_manifest_with_a_true_checksum_and_other_contents_is_lost` in `query/src/checkpoint.rs`, and the cases `store/wrong-value-before-audit` and `store/wrong-value-in-log`.
 

@@ -28,6 +28,7 @@ mod codes;
 mod head;
 mod order;
 mod presence;
+mod proof;
 mod reader;
 mod restore;
 mod runs;

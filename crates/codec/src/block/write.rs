@@ -285,7 +285,7 @@ fn write_measure(
 }
 
 /// The distinct hashes of some values of a column, if it is of a type that is indexed.
-fn key_hashes(at: usize, column: &CodeColumn, values: &Encoded) -> Option<Vec<u64>> {
+pub(super) fn key_hashes(at: usize, column: &CodeColumn, values: &Encoded) -> Option<Vec<u64>> {
     let is_valid = |row: usize| values.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
     let mut codes: Vec<i64> =
         (0..).zip(&values.codes).filter(|it| is_valid(it.0)).map(|it| *it.1).collect();

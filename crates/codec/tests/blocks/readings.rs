@@ -1,6 +1,6 @@
 //! Batches in every shape that a block must cope with, with columns of every type at every level.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
     array::*,
@@ -188,7 +188,15 @@ pub fn write(batches: &[RecordBatch], tile_rows: usize) -> Result<Block> {
     for (at, rows) in batches.iter().enumerate().rev() {
         room.fill_from_copy(at, &copy_of(rows))?;
     }
-    Block::write(&room, tile_rows)
+    let block = Block::write(&room, tile_rows)?;
+    // No sound block may fail its proof.
+    let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone())).unwrap();
+    assert!(reader.has_true_totals().unwrap());
+    for (column, hashes) in &block.keys {
+        let found = reader.key_hashes(*column).unwrap().unwrap();
+        assert_eq!(BTreeSet::from_iter(&found), BTreeSet::from_iter(hashes));
+    }
+    Ok(block)
 }
 
 pub fn open(block: &Block, like: &RecordBatch) -> Arc<BlockReader> {

@@ -33,6 +33,8 @@ pub struct AsideSegment {
     pub clean_fingerprint: Option<u64>,
     /// Whether there was no such file at the last try. It may come back, as a folder may.
     pub is_gone: bool,
+    /// Whether its index was found to be wrong, so that only its rows are of use.
+    pub has_wrong_index: bool,
 }
 
 /// A file of the log with records that could not be read. Its other copies go on serving.
@@ -53,7 +55,10 @@ impl Aside {
 
     /// Takes in a segment of which nothing is known but its span.
     pub fn add(&mut self, path: String, span: Span) {
-        self.segments.insert(path, AsideSegment { span, clean_fingerprint: None, is_gone: false });
+        self.segments.insert(
+            path,
+            AsideSegment { span, clean_fingerprint: None, is_gone: false, has_wrong_index: false },
+        );
     }
 }
 
@@ -66,10 +71,21 @@ impl Holdings {
             let clean_fingerprint = Some(segment.outline.fingerprint());
             self.aside.segments.insert(
                 segment.path.clone(),
-                AsideSegment { span, clean_fingerprint, is_gone: false },
+                AsideSegment { span, clean_fingerprint, is_gone: false, has_wrong_index: false },
             );
             self.cursor = self.cursor.min(span.after);
             self.recorded = self.recorded.min(self.cursor);
+        }
+    }
+
+    /// The same for a segment with a wrong index, which must not come back although it can be read.
+    pub fn set_aside_for_good(&mut self, segment: &Arc<Segment>) {
+        if self.is_current(segment) {
+            self.set_aside(segment);
+            self.aside
+                .segments
+                .entry(segment.path.clone())
+                .and_modify(|it| it.has_wrong_index = true);
         }
     }
 

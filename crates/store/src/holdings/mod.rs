@@ -24,7 +24,7 @@ use std::{
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, Floor, Loss, Snapshot, Span, WriterId};
+use tallyfold_model::{Attempt, Extent, Floor, Loss, Snapshot, Span, WriterId};
 
 pub use self::losses::is_given_up;
 use self::{aside::Aside, erasure::ErasureState, removals::KnownRemovals};
@@ -233,6 +233,15 @@ impl Holdings {
         self.unclaimed.remove(&name);
         self.claims.insert(name, batch.id.snapshot);
         self.loose.insert(batch.id.position(), batch);
+    }
+
+    /// Has a loose batch take in the times and keys that its rows were found to have.
+    pub fn widen(&mut self, position: Position, mut extent: Extent) {
+        if let Some(batch) = self.loose.get_mut(&position) {
+            extent.include(&Extent { times: batch.times, keys: (*batch.keys).clone() });
+            batch.times = extent.times;
+            batch.keys = extent.keys.concealed().into();
+        }
     }
 
     pub fn has_news(&self) -> bool {

@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Attempt, Extent, Floor, Result, Snapshot, Span, WriterId};
-use xxhash_rust::xxh3::Xxh3Default;
+use tallyfold_model::{Attempt, Extent, Floor, KeySet, Result, Snapshot, Span, WriterId};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
     batch::{Batch, Listing},
@@ -54,16 +54,65 @@ pub struct Outline {
     /// of earlier versions have none.
     #[serde(skip)]
     contents_checksum: Option<[u8; 4]>,
+    /// Given if the index was [proven](crate::index_proof) when it was written. It comes last, and is
+    /// followed by a hash of the whole outline.
+    #[serde(skip)]
+    pub seal: Option<Seal>,
+}
+
+/// The hashes of the other parts of an index, which find the changes that a checksum misses.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Seal {
+    pub directory: IndexHash,
+    pub contents: IndexHash,
+    pub key_index: IndexHash,
+}
+
+pub type IndexHash = [u8; 8];
+
+pub fn hash_of(bytes: &[u8]) -> IndexHash {
+    xxh3_64(bytes).to_le_bytes()
 }
 
 impl Outline {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let (outline, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Self { contents_checksum: rest.first_chunk().copied(), ..outline })
+        let contents_checksum = rest.first_chunk().copied();
+        let seal = match rest.get(size_of::<u32>()..) {
+            None | Some([]) => None,
+            Some(seal) => {
+                let (hashed, hash) = bytes.split_last_chunk()?;
+                Some(postcard::from_bytes(seal).ok().filter(|_| hash_of(hashed) == *hash)?)
+            }
+        };
+        Some(Self { contents_checksum, seal, ..outline })
     }
 
     fn write(&self) -> Vec<u8> {
-        serialize(self).into_iter().chain(self.contents_checksum.into_iter().flatten()).collect()
+        let mut bytes = serialize(self);
+        bytes.extend(self.contents_checksum.into_iter().flatten());
+        if let Some(seal) = &self.seal {
+            bytes.extend(serialize(seal));
+            bytes.extend(hash_of(&bytes));
+        }
+        bytes
+    }
+
+    /// Whether a scan may pass over a segment and its units by this outline and this directory, given
+    /// that its list of batches is true.
+    pub fn follows_from(&self, directory: &[&Unit], contents: &Contents) -> bool {
+        let sizes = directory.iter().map(|unit| unit.batches as usize);
+        if sizes.clone().sum::<usize>() != contents.stored_order.len() {
+            return false;
+        }
+        let due = Index::new(contents, sizes, false);
+        let numbers =
+            |it: &Self| (it.span, it.batches, it.last_snapshot, it.first_expiry, it.last_expiry);
+        numbers(self) == numbers(&due.outline)
+            && encloses(&self.extent, &due.outline.extent)
+            && directory.iter().zip(&due.directory).all(|(unit, due)| {
+                unit.snapshots == due.snapshots && encloses(&unit.extent, &due.extent)
+            })
     }
 
     /// Whether an attempt may be among its batches.
@@ -236,8 +285,25 @@ impl Index {
             key_index_buckets: 0,
             key_index_checksum: 0,
             contents_checksum: Some(crc32c::crc32c(&written_contents).to_le_bytes()),
+            seal: is_proven
+                .then(|| Seal { contents: hash_of(&written_contents), ..Seal::default() }),
         };
         Self { outline, directory, contents: written_contents }
+    }
+
+    /// Whether its list reads back as the one against which the rows are proven.
+    pub fn lists(&self, contents: &Contents) -> bool {
+        Contents::read(&self.contents).is_ok_and(|read| {
+            read.listing == contents.listing && read.stored_order == contents.stored_order
+        })
+    }
+
+    /// Completes its seal, if it has one, once all the units are written.
+    pub fn seal(&mut self, key_index: &[u8]) {
+        if let Some(seal) = &mut self.outline.seal {
+            seal.directory = hash_of(&write_directory(&self.directory));
+            seal.key_index = hash_of(key_index);
+        }
     }
 
     pub fn write(&self, framing: Framing) -> Vec<u8> {
@@ -247,6 +313,17 @@ impl Index {
         }
         out
     }
+}
+
+/// Whether a scan that passes over the one would also pass over the other.
+pub fn encloses(outer: &Extent, inner: &Extent) -> bool {
+    let has_times = inner.times.is_none_or(|it| outer.times.is_some_and(|own| own.hull(it) == own));
+    has_times
+        && match (outer.keys.concealed(), inner.keys.concealed()) {
+            (KeySet::Any, _) => true,
+            (KeySet::Only(_), KeySet::Any) => false,
+            (KeySet::Only(outer), KeySet::Only(inner)) => outer.is_superset(&inner),
+        }
 }
 
 fn extent_of<'a>(batches: impl Iterator<Item = &'a Batch>) -> Extent {

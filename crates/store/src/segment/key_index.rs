@@ -57,7 +57,36 @@ pub fn look_up(
     (buckets, units): (u32, usize),
     read: impl Fn(Range<u64>) -> Option<Bytes>,
 ) -> Option<Vec<usize>> {
-    let bucket = bucket_of(hash, buckets);
+    let first = first_entry(hash, units);
+    let entries = entries_of(bucket_of(hash, buckets), read)?.into_iter();
+    Some(entries.map(|it| it.wrapping_sub(first) as usize).filter(|&unit| unit < units).collect())
+}
+
+/// A whole index in memory, for a check of many keys.
+pub struct KeyIndex {
+    /// The sorted entries of each bucket, unless it is damaged.
+    buckets: Vec<Option<Vec<i64>>>,
+    units: usize,
+}
+
+impl KeyIndex {
+    pub fn read(bytes: &Bytes, (buckets, units): (u32, usize)) -> Self {
+        let read =
+            |at: Range<u64>| Some(bytes.slice_ref(bytes.get(at.start as usize..at.end as usize)?));
+        // Each bucket has an offset, so a wrong count cannot take much memory.
+        let buckets = buckets.min((bytes.len() / WORD_BYTES) as u32);
+        Self { buckets: (0..buckets).map(|bucket| entries_of(bucket, read)).collect(), units }
+    }
+
+    /// Whether a lookup of this hash would rule out this unit. A damaged bucket rules out none.
+    pub fn leaves_out(&self, hash: u64, unit: usize) -> bool {
+        let entry = first_entry(hash, self.units) + unit as i64;
+        let entries = self.buckets.get(bucket_of(hash, self.buckets.len() as u32) as usize);
+        entries.and_then(Option::as_ref).is_some_and(|it| it.binary_search(&entry).is_err())
+    }
+}
+
+fn entries_of(bucket: u32, read: impl Fn(Range<u64>) -> Option<Bytes>) -> Option<Vec<i64>> {
     let place = u64::from(bucket) * WORD_BYTES as u64;
     let offsets = read(place..place + 2 * WORD_BYTES as u64)?;
     let offset = |at: usize| u64::from(u32::from_le_bytes(offsets.as_chunks().0[at]));
@@ -66,9 +95,7 @@ pub fn look_up(
     (crc32c_append(bucket, bytes) == u32::from_le_bytes(*checksum)).then_some(())?;
     let mut input = Reader::new(bytes);
     let count = input.count().ok()?;
-    let first = first_entry(hash, units);
-    let entries = input.ints(count).ok()?.into_iter();
-    Some(entries.map(|it| it.wrapping_sub(first) as usize).filter(|&unit| unit < units).collect())
+    input.ints(count).ok()
 }
 
 #[cfg(test)]

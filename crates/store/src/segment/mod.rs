@@ -31,7 +31,7 @@ use tallyfold_host::{File, Host};
 use tallyfold_model::{Floor, Result, Snapshot, Span};
 
 pub use self::{
-    index::{Contents, Outline, Unit, UnitHash},
+    index::{Contents, Outline, Unit, UnitHash, encloses},
     layout::units,
     open::{OpenSegment, UnitReader, WatchedUnit},
     writer::{CodedUnit, SegmentWriter},
@@ -56,6 +56,12 @@ pub struct Segment {
     pub is_audited: AtomicBool,
     /// The units that have been [proven](crate::proof) in this life.
     pub proven_units: Mutex<BTreeSet<usize>>,
+    /// Without a seal: the units whose part of the index has been [proven](crate::index_proof) in this
+    /// life, and whether all of the index has.
+    pub units_with_proven_index: Mutex<BTreeSet<usize>>,
+    pub is_index_proven: AtomicBool,
+    /// With a seal: whether its key index has been compared with that in this life.
+    pub is_key_index_hashed: AtomicBool,
     /// The batches that their proof has shown to be trimmed, which format 3 did not list.
     pub trimmed: Mutex<BTreeSet<Position>>,
     /// The batches that were found to be wrong, although their checksums hold.
@@ -75,6 +81,9 @@ impl Segment {
             kept_open: Default::default(),
             is_audited: Default::default(),
             proven_units: Default::default(),
+            units_with_proven_index: Default::default(),
+            is_index_proven: Default::default(),
+            is_key_index_hashed: Default::default(),
             trimmed: Default::default(),
             refuted: Default::default(),
             bad_pages: Default::default(),

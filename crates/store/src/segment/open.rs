@@ -13,7 +13,11 @@ use tallyfold_codec::{BlockReader, Reader, Storage};
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, Result};
 
-use super::{Contents, Outline, Unit, UnitHash, index, key_index};
+use super::{
+    Contents, Outline, Unit, UnitHash,
+    index::{self, IndexHash},
+    key_index::{self, KeyIndex},
+};
 use crate::{
     batch::Batch,
     frame::{Framing, HEADER_BYTES},
@@ -63,13 +67,23 @@ impl Frames {
         end.checked_sub(u32::from_le_bytes(*trailer.first_chunk()?).into())
     }
 
-    /// A frame from the first index, or else from the second.
-    fn either(&self, offset: u64) -> Result<Option<(Bytes, u64)>> {
-        match self.payload(0, offset)? {
-            None => self.second_index().map_or(Ok(None), |index| self.payload(index, offset)),
+    /// A frame that `is_true`, from the first index or else from the second.
+    fn either(&self, offset: u64, is_true: impl Fn(&[u8]) -> bool) -> Result<Option<(Bytes, u64)>> {
+        let from = |index| Ok(self.payload(index, offset)?.filter(|(it, _)| is_true(it)));
+        match from(0)? {
+            None => self.second_index().map_or(Ok(None), from),
             found => Ok(found),
         }
     }
+}
+
+fn is_outline(payload: &[u8]) -> bool {
+    Outline::read(payload).is_some()
+}
+
+/// A test of whether some bytes have the hash that a seal gives them, if there is a seal.
+fn has_hash(hash: Option<IndexHash>) -> impl Fn(&[u8]) -> bool {
+    move |bytes| hash.is_none_or(|hash| hash == index::hash_of(bytes))
 }
 
 impl OpenSegment {
@@ -84,7 +98,7 @@ impl OpenSegment {
 
     pub(super) fn of(file: Arc<dyn File>, path: &str) -> Result<Option<Self>> {
         let frames = Frames { size_bytes: file.size()?, file, framing: index::framing(path) };
-        let found = frames.either(0).map_err(|error| error.at(path))?;
+        let found = frames.either(0, is_outline).map_err(|error| error.at(path))?;
         Ok(found.and_then(|(payload, frame_bytes)| {
             let outline = Outline::read(&payload)?;
             let [directory_frame, contents_frame] = outline.frames_after(frame_bytes);
@@ -105,7 +119,8 @@ impl OpenSegment {
     /// Its units, unless both copies of the directory are damaged.
     pub fn units(&self) -> Option<&[UnitReader]> {
         let read = || {
-            let (payload, _) = self.frames.either(self.directory_frame.start).ok()??;
+            let is_true = has_hash(self.outline.seal.map(|seal| seal.directory));
+            let (payload, _) = self.frames.either(self.directory_frame.start, is_true).ok()??;
             let mut offset = self.contents_frame.end;
             let mut place = 0;
             let units = index::read_directory(&payload)?.into_iter().map(|unit| {
@@ -124,7 +139,8 @@ impl OpenSegment {
     /// Its batches, unless both copies of their list are damaged.
     pub fn contents(&self) -> Option<&Contents> {
         let read = || {
-            let (payload, _) = self.frames.either(self.contents_frame.start).ok()??;
+            let is_true = has_hash(self.outline.seal.map(|seal| seal.contents));
+            let (payload, _) = self.frames.either(self.contents_frame.start, is_true).ok()??;
             let contents = Contents::read(&payload).ok()?;
             (contents.weights.len() as u64 == self.outline.batches).then_some(contents)
         };
@@ -133,7 +149,29 @@ impl OpenSegment {
 
     fn key_index(&self) -> Option<Range<u64>> {
         let end = self.outline.size_bytes.checked_sub(self.contents_frame.end + TRAILER_BYTES)?;
-        Some(self.units()?.last()?.range.end..end)
+        // A segment whose batches have all been given up has no unit.
+        Some(self.units()?.last().map_or(self.contents_frame.end, |unit| unit.range.end)..end)
+    }
+
+    /// Its key index, unless that cannot be read.
+    pub fn whole_key_index(&self) -> Option<KeyIndex> {
+        let sizes = (self.outline.key_index_buckets, self.units()?.len());
+        Some(KeyIndex::read(&self.frames.read(self.key_index()?)?, sizes))
+    }
+
+    /// Whether all of its key index is as it was written.
+    pub fn has_its_key_index(&self) -> bool {
+        self.key_index().and_then(|range| self.frames.read(range)).is_some_and(|bytes| {
+            crc32c(&bytes) == self.outline.key_index_checksum
+                && has_hash(self.outline.seal.map(|seal| seal.key_index))(&bytes)
+        })
+    }
+
+    /// Whether its outline and its directory are those that its list of batches calls for, unless
+    /// they cannot be read.
+    pub fn follows_from_its_list(&self) -> Option<bool> {
+        let directory = Vec::from_iter(self.units()?.iter().map(|it| &it.unit));
+        Some(self.outline.follows_from(&directory, self.contents()?))
     }
 
     /// For each unit, whether it may have one of these values in a column. It is `None` if the key
@@ -162,15 +200,14 @@ impl OpenSegment {
         let contents = self.contents()?;
         let second = self.frames.second_index();
         let are_both_sound = |offset: u64| {
-            let is_sound = |index| matches!(self.frames.payload(index, offset), Ok(Some(_)));
-            is_sound(0) && second.is_some_and(is_sound)
+            let payload = |index| self.frames.payload(index, offset).ok().flatten();
+            payload(0).is_some_and(|first| second.and_then(payload) == Some(first))
         };
-        let key_index = self.key_index().and_then(|range| self.frames.read(range));
         let mut is_damaged = !self.has_its_length()
             || ![0, self.directory_frame.start, self.contents_frame.start]
                 .into_iter()
                 .all(are_both_sound)
-            || key_index.is_none_or(|bytes| crc32c(&bytes) != self.outline.key_index_checksum);
+            || !self.has_its_key_index();
         let mut lost = Vec::new();
         for unit in self.units()? {
             let (is_unit_damaged, positions) = unit.check();

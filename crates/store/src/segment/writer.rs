@@ -6,12 +6,12 @@ use bytes::Bytes;
 use crc32c::crc32c;
 use tallyfold_codec::{Block, Writer};
 use tallyfold_host::{File, Host};
-use tallyfold_model::Result;
+use tallyfold_model::{Error, Result};
 
 use super::{
-    Contents, Outline, Segment, UnitHash,
+    Contents, OpenSegment, Outline, Segment, UnitHash,
     index::{self, Index, UnitStorage},
-    key_index,
+    key_index::{self, KeyIndex},
 };
 
 /// Units are gathered until they take this much, and then written.
@@ -53,7 +53,7 @@ impl SegmentWriter {
     }
 
     /// `unit_sizes` says how many batches of the stored order each unit will have. The units of a
-    /// segment that `is_proven` keep their hashes.
+    /// segment that `is_proven` keep their hashes, and its index is read back and sealed.
     pub fn create(
         host: &Host,
         path: &str,
@@ -62,6 +62,9 @@ impl SegmentWriter {
         is_proven: bool,
     ) -> Result<Self> {
         let index = Index::new(contents, unit_sizes, is_proven);
+        if is_proven && !index.lists(contents) {
+            return Err(wrong_index());
+        }
         Ok(Self {
             host: host.clone(),
             path: path.into(),
@@ -113,6 +116,7 @@ impl SegmentWriter {
     ) -> Result<Segment> {
         let framing = index::framing(&self.path);
         let (buckets, key_index) = key_index::write(&self.keys, self.units_written);
+        self.index.seal(&key_index);
         self.pending.extend_from_slice(&key_index);
         let index_bytes = self.index.write(framing).len();
         let outline = &mut self.index.outline;
@@ -129,10 +133,27 @@ impl SegmentWriter {
         }
         self.draft.write_at(self.written_bytes, &self.pending)?;
         self.draft.sync()?;
-        before_naming(&self.path, &self.index.outline, &*self.draft)?;
+        let outline = self.proven_outline()?;
+        before_naming(&self.path, &outline, &*self.draft)?;
         self.host.rename(&Self::draft_path(&self.path), &self.path)?;
         self.host.sync_folder(self.path.rsplit_once('/').map_or("", |(folder, _)| folder))?;
-        Ok(Segment::new(self.path, self.index.outline))
+        Ok(Segment::new(self.path, outline))
+    }
+
+    /// Reads a sealed index back from the draft, and fails unless it has all the batches and keys.
+    fn proven_outline(&self) -> Result<Outline> {
+        if self.index.outline.seal.is_none() {
+            return Ok(self.index.outline.clone());
+        }
+        let has_all = |index: KeyIndex| {
+            !self.keys.iter().any(|&(hash, unit)| index.leaves_out(hash, unit as usize))
+        };
+        let is_true = |open: &OpenSegment| {
+            open.follows_from_its_list() == Some(true)
+                && open.whole_key_index().is_some_and(has_all)
+        };
+        let open = OpenSegment::of(self.draft.clone(), &self.path)?;
+        Ok(open.filter(is_true).ok_or_else(wrong_index)?.outline)
     }
 
     fn write_pending(&mut self) -> Result<()> {
@@ -145,4 +166,8 @@ impl SegmentWriter {
         }
         Ok(())
     }
+}
+
+fn wrong_index() -> Error {
+    Error::corrupt("a new segment's index does not come back")
 }

@@ -10,7 +10,7 @@ use tallyfold_store::{Scan, Store, Wanted};
 use crate::world::*;
 
 /// Changes one of the frames of a log, or of the index with which a segment starts.
-fn forge(path: &str, mut rest: &[u8], change: impl FnOnce(&mut [Vec<u8>])) -> Vec<u8> {
+pub fn forge(path: &str, mut rest: &[u8], change: impl FnOnce(&mut [Vec<u8>])) -> Vec<u8> {
     // A segment's frames do not depend on the generation of their folder.
     let name = if path.ends_with(".log") { path.into() } else { path.replace("-1/", "/") };
     let mut bodies = Vec::new();
@@ -76,9 +76,7 @@ fn a_store_opens_scans_and_settles_a_forged_log_or_index() {
     }
 }
 
-/// Open: journal/bugs/store/index-unproven.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "rows are missing")]
 async fn a_wrong_key_in_an_index_hides_no_rows_from_a_scan() {
     let mut world = World::of(APART.with_proofs(), 0).await;
     world.save(4).await;

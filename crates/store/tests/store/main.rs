@@ -8,6 +8,7 @@ mod doubts;
 mod erasure;
 mod expiry;
 mod forgery;
+mod indexes;
 mod losses;
 mod memory;
 mod meters;

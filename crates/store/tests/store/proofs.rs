@@ -7,7 +7,7 @@ use tallyfold_store::Wanted;
 use crate::world::*;
 
 /// CRC-32C's own polynomial, so adding it to any five bytes changes no checksum.
-const UNSEEN: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+pub const UNSEEN: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
 fn add_unseen(world: &World, path: &str, offset: u64) {
     let file = world.machine.open(path).unwrap();
@@ -69,7 +69,7 @@ async fn a_segment_that_was_written_without_proof_is_proven_before_its_first_sca
 }
 
 /// The places in the units of a segment at which five bytes can be changed.
-fn places_in_units(world: &World, path: &str) -> std::ops::Range<u64> {
+pub fn places_in_units(world: &World, path: &str) -> std::ops::Range<u64> {
     let file = world.machine.read(path).unwrap();
     let index_bytes = u64::from(u32::from_le_bytes(*file.last_chunk().unwrap()));
     index_bytes..file.len() as u64 - index_bytes - 4 - UNSEEN.len() as u64

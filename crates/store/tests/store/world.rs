@@ -55,6 +55,9 @@ pub const CROWDED: Setup = Setup { block_rows: 200 * ROWS, tile_rows: 12 * ROWS,
 /// As that, with one text so long that a tile is read in several slices.
 pub const WORDY: Setup = Setup { block_rows: 1 << 20, copy: Copy::wordy, ..CROWDED };
 
+/// Tiles so large that they store totals, of ids so uneven that the totals take some room.
+pub const TOTALLED: Setup = Setup { tile_rows: 200 * ROWS, copy: Copy::uneven, ..CROWDED };
+
 pub fn table() -> TableSpec {
     let column =
         |name: &str, column_type| Column { name: name.into(), column_type, nullable: true };
@@ -91,6 +94,13 @@ impl Copy {
         Self::with(serial, StringArray::from_iter_values(districts))
     }
 
+    /// As that, but its ids are not those of [`ids`].
+    fn uneven(serial: u64) -> Self {
+        let districts = (0..ROWS).map(|row| format!("d{}{row}", serial % 2));
+        let ids = ids([serial]).into_iter().map(|id| id.pow(7) % 1009);
+        Self::of(serial, ids.collect(), StringArray::from_iter_values(districts))
+    }
+
     fn wordy(serial: u64) -> Self {
         let length = |row| if serial + row == 0 { 4 << 20 } else { 1 };
         Self::with(
@@ -100,11 +110,15 @@ impl Copy {
     }
 
     fn with(serial: u64, districts: StringArray) -> Self {
+        Self::of(serial, ids([serial]), districts)
+    }
+
+    fn of(serial: u64, ids: Vec<i64>, districts: StringArray) -> Self {
         let count = ROWS as usize;
         let rows = RecordBatch::try_new(
             table().arrow_schema(),
             vec![
-                Arc::new(Int64Array::from(ids([serial]))),
+                Arc::new(Int64Array::from(ids)),
                 Arc::new(districts),
                 Arc::new(TimestampMicrosecondArray::from(vec![serial as i64; count])),
             ],

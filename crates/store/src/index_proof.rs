@@ -1,0 +1,175 @@
+//! Proves what a scan takes in place of rows: the times and keys by which it passes over segments,
+//! units, batches and tiles, the key index, and the stored totals. No digest covers these.
+//!
+//! A new segment's are compared with its [proven](crate::proof) rows before it gets its name. The
+//! totals and the tiles' zone maps lie under the hashes of their units, and the rest under a *seal*.
+//!
+//! A segment without a seal, as format 3 wrote them, is compared as a whole before its first use in
+//! each life. If it fails it is set aside: the ledger lists its batches again, and their rows are
+//! taken out of its file or fetched.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use tallyfold_codec::{Block, BlockReader, Reader};
+use tallyfold_model::{Error, Extent, KeySet, Result, TimeSpan};
+
+use crate::{
+    batch::Batch,
+    folder::Folder,
+    segment::{Segment, UnitReader, encloses},
+    source::Source,
+};
+
+impl Folder {
+    /// Whether a scan may pass over a segment, or over parts of it, as its index says.
+    pub fn trusts_index(&self, segment: &Segment) -> bool {
+        !self.proves_rows()
+            || segment.outline.seal.is_some()
+            || segment.is_index_proven.load(Relaxed)
+    }
+
+    /// The times and keys of a batch's proven copy, if some of them are not listed for it.
+    pub fn unlisted_extent(&self, batch: &Batch, copy: &[u8]) -> Result<Option<Extent>> {
+        let table = self.around.tables.get().and_then(|tables| tables(self.shard.table));
+        let table = table.ok_or_else(|| Error::unavailable("the ledger has yet to be heard"))?;
+        if Reader::new(copy).row_count()? == 0 {
+            return Ok(None);
+        }
+        let stored = Vec::from_iter(0..Reader::new(copy).column_count()?);
+        let schema = table.spec.arrow_schema().project(&stored);
+        let schema = schema.map_err(|error| Error::corrupt(error.to_string()))?.into();
+        let column = |at: Option<usize>| {
+            let rows = at.map(|at| Reader::new(copy).rows(&schema, Some(&[at])));
+            rows.map(|rows| rows.map(|rows| rows.column(0).clone())).transpose()
+        };
+        let found = Extent {
+            times: column(table.spec.time_column)?.and_then(|it| TimeSpan::of(&it)),
+            keys: column(table.spec.cluster_by)?.map(|it| KeySet::of(&it)).unwrap_or_default(),
+        };
+        let listed = Extent { times: batch.times, keys: KeySet::clone(&batch.keys) };
+        Ok((!encloses(&listed, &found)).then_some(found))
+    }
+
+    /// Sets aside a segment whose index is not true of its rows, and returns the error for its reader.
+    pub fn refute_index(&self, segment: &Arc<Segment>) -> Error {
+        if !self.holdings.lock().is_current(segment) {
+            return self.overtaken();
+        }
+        self.report(&segment.path, |holdings| holdings.set_aside_for_good(segment));
+        self.damaged()
+    }
+}
+
+/// Whether the zone maps, the totals and the keys of a new block are true of its rows.
+pub fn is_true_of_its_rows(Block { head, body, keys }: &Block) -> Result<bool> {
+    let block = BlockReader::untyped(head, Arc::new(body.clone()))?;
+    for (column, listed) in keys {
+        let sorted = |mut hashes: Vec<u64>| {
+            hashes.sort_unstable();
+            hashes
+        };
+        if block.key_hashes(*column)?.map(sorted) != Some(sorted(listed.clone())) {
+            return Ok(false);
+        }
+    }
+    block.has_true_totals()
+}
+
+impl Source {
+    /// Fails unless a reader that `takes` some batches may go by the segment's index.
+    pub fn prove_index(self: &Arc<Self>, takes: impl Fn(&Batch) -> bool) -> Result<()> {
+        let Self { folder, segment, open } = &**self;
+        if folder.trusts_index(segment) {
+            return Ok(());
+        }
+        if !open.follows_from_its_list().ok_or_else(|| folder.lose(segment))? {
+            return Err(folder.refute_index(segment));
+        }
+        let units = self.units()?;
+        let key_index = open.whole_key_index().ok_or_else(|| self.report_damage(false));
+        for (at, unit) in units.iter().enumerate() {
+            if segment.units_with_proven_index.lock().contains(&at) {
+                continue;
+            }
+            self.prove_rows(at, &takes)?;
+            // Damaged or wrong rows say nothing of an index, and their segment is to be written anew.
+            if !segment.proven_units.lock().contains(&at) {
+                continue;
+            }
+            let is_left_out = |hash| key_index.as_ref().is_ok_and(|it| it.leaves_out(hash, at));
+            if !self.is_true_of_unit(unit, is_left_out)? {
+                return Err(folder.refute_index(segment));
+            }
+            segment.units_with_proven_index.lock().insert(at);
+        }
+        let is_proven = segment.units_with_proven_index.lock().len() == units.len();
+        segment.is_index_proven.fetch_or(is_proven, Relaxed);
+        Ok(())
+    }
+
+    fn is_true_of_unit(
+        self: &Arc<Self>,
+        unit: &UnitReader,
+        is_left_out: impl Fn(u64) -> bool,
+    ) -> Result<bool> {
+        let batches = self.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch);
+        let members = Vec::from_iter(batches.enumerate());
+        for ((_, batch), (_, copy)) in members.iter().zip(self.restore(unit, &members)?) {
+            if self.folder.unlisted_extent(batch, &copy)?.is_some() {
+                return Ok(false);
+            }
+        }
+        let indexed = unit.unit.storage.indexed_columns;
+        if !unit.is_block() {
+            return Ok(indexed == 0);
+        }
+        let (head, body) = self.block(unit)?;
+        let block = BlockReader::untyped(&head, body)?;
+        for column in (0..u32::BITS as usize).filter(|column| indexed >> column & 1 == 1) {
+            if block.key_hashes(column)?.is_none_or(|all| all.into_iter().any(&is_left_out)) {
+                return Ok(false);
+            }
+        }
+        block.has_true_totals()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+    use tallyfold_codec::{BatchOutline, Batches, Writer};
+
+    use super::*;
+
+    /// Sixteen readings of each of four meters.
+    fn block() -> Block {
+        let mut batches = Batches::new(vec![BatchOutline { rows: 4, times: None }; 16]).unwrap();
+        for batch in 0..16 {
+            let readings = (0..4).map(|row| (batch * 4 + row) * 37 % 101);
+            let columns = [vec![1 << 30, 7, 1 << 20, 99], readings.collect()];
+            let columns = columns.map(|values| Arc::new(Int64Array::from(values)) as ArrayRef);
+            let mut out = Writer::new();
+            out.columns(4, &columns).unwrap();
+            batches.fill_from_copy(batch as usize, &out.into_bytes()).unwrap();
+        }
+        Block::write(&batches, 1000).unwrap()
+    }
+
+    #[test]
+    fn a_new_block_with_a_wrong_key_is_refused() {
+        let mut block = block();
+        assert_eq!(is_true_of_its_rows(&block), Ok(true));
+        block.keys[0].1[0] ^= 1;
+        assert_eq!(is_true_of_its_rows(&block), Ok(false));
+    }
+
+    #[test]
+    fn a_new_block_with_a_wrong_zone_map_is_refused() {
+        let mut block = block();
+        // The flags of a column with a zone map, its least value 0, and the distance to its greatest.
+        let is_zone = |bytes: &[u8]| bytes[0] & !4 == 9 && bytes[1..] == [0, 100];
+        let zone = block.head.windows(3).position(is_zone).unwrap();
+        block.head[zone + 2] = 99;
+        assert_eq!(is_true_of_its_rows(&block), Ok(false));
+    }
+}
