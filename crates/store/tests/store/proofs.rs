@@ -7,7 +7,7 @@ use tallyfold_store::Wanted;
 use crate::world::*;
 
 /// CRC-32C's own polynomial, so adding it to any five bytes changes no checksum.
-const UNSEEN: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+pub const UNSEEN: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
 pub fn add_unseen(world: &World, path: &str, offset: u64) {
     let file = world.machine.open(path).unwrap();
