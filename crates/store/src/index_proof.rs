@@ -97,7 +97,11 @@ impl Source {
                 continue;
             }
             let is_left_out = |hash| key_index.as_ref().is_ok_and(|it| it.leaves_out(hash, at));
-            if !self.is_true_of_unit(unit, is_left_out)? {
+            let is_true = self.is_true_of_unit(unit, is_left_out).inspect_err(|_| {
+                // It may have been damaged since its rows were proven, which the next try must see.
+                segment.proven_units.lock().remove(&at);
+            });
+            if !is_true? {
                 return Err(folder.refute_index(segment));
             }
             segment.units_with_proven_index.lock().insert(at);

@@ -14,6 +14,6 @@
 
 **Not covered.** Until that flush, a batch in the log is passed over as its entry says, which is the ledger's word like its digest. An old segment whose outline says that all its batches have expired is deleted unread. In an old segment, the index of a unit with damaged or wrong rows is not compared until the segment is written anew. A fault of memory after the proof, such as while a query runs, is not found.
 
-**Test.** `forgery::a_wrong_key_in_an_index_hides_no_rows_from_a_scan` and the five tests of `indexes` in the store's suite, each of which fails without the fix, and two in `index_proof.rs`. Against false alarms, every block of the codec's suite must pass the proof. The golden folders of 516628f and 0.1 raised none. A first version refused a segment whose batches had all been given up, which `losses::rotten_batches_are_listed_and_leave_every_summary` found.
+**Test.** `forgery::a_wrong_key_in_an_index_hides_no_rows_from_a_scan` and the first five tests of `indexes` in the store's suite, each of which fails without the fix, and two in `index_proof.rs`. Against false alarms, every block of the codec's suite must pass the proof. The golden folders of 516628f and 0.1 raised none. A first version refused a segment whose batches had all been given up, which `losses::rotten_batches_are_listed_and_leave_every_summary` found. An independent check found that it could neither scan nor mend an old segment, until a restart, that was damaged after its rows had been proven and before its index was: `indexes::an_old_segment_that_rots_between_the_proofs_of_its_rows_and_its_index_is_mended`.
 
 **Cost.** A segment takes 64 bytes more. Each flush or merge decodes the integer columns, the time and the `cluster_by` column once more, and reads its index back. The first lookup in a key index after a start reads all of it. After the upgrade, the first scan of an old segment decodes all of it, about twice over, even if it wants none of its rows. That recurs in each life until the audit has had it written anew, so on a large table the first queries may time out. None of this has been timed.

@@ -183,3 +183,17 @@ async fn no_change_to_a_key_index_hides_a_row() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_segment_that_rots_between_the_proofs_of_its_rows_and_its_index_is_mended() {
+    let (mut world, disk, path) = settled(APART, 4).await;
+    // Its rows are proven before this stray file is deleted, and its index is not.
+    restart_with(&mut world, &disk, &path.replace("/0-", "/1-"), vec![0; 99]).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 1);
+    world.scrub().await;
+    rest().await;
+    assert_eq!(world.store.files_set_aside(SHARD), 0);
+
+    world.spoil(&world.committed[1], ".segment");
+    world.check_recovers().await;
+}
