@@ -628,7 +628,7 @@ Runs that were stopped count only as far as they had reported.
 6. **One voter's lost disk stopped the ledger for good**, by [a floor that no voter held](bugs/ledger/floor-that-no-voter-holds.md).
 7. [Queries failed as the lease grew short again](bugs/ledger/lease-change-fails-queries.md).
 8. A partition was not served after a loss that undid its move. Workers [deleted the manifests of rows that they had set aside](bugs/ledger/manifests-of-rows-set-aside.md), and they
-   [give those rows to no other replica](bugs/store/rows-set-aside-off-the-replicas.md), which is open.
+   [gave those rows to no other replica](bugs/store/rows-set-aside-off-the-replicas.md).
 
 Each seed of the first seven passes on a build with its fix, though other changes may have altered its course. The stories themselves were wrong five times:
 

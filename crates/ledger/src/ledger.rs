@@ -384,8 +384,8 @@ impl Ledger {
         self.0.state(State::open_batches)
     }
 
-    /// The batches of a shard of which no holder has a copy. Fails if a holder that gives no
-    /// inventory might have one. `take_inventory` is told whether entries are wanted.
+    /// The batches of a shard of which no holder has a copy, and no worker has set one aside. Fails if a
+    /// node that gives no inventory might have one. `take_inventory` is told whether entries are wanted.
     pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
         &self,
         table: &Table,

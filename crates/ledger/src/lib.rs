@@ -40,6 +40,6 @@ pub use rules::{
     Advance, AlterTable, Clause, Commit, CountedRows, Epoch, ErasureStep, Fences, Offset, Offsets,
     Outcome, ShardStatus, Staged, Step, Transaction, has_room_for, too_old,
 };
-pub use sealing::{Inventory, Lost};
+pub use sealing::{Inventory, Lost, SetAside};
 pub use storage::IdentitySet;
 pub use witness::Outdated;

@@ -149,6 +149,11 @@ impl Table {
         self.losses.iter().filter(move |loss| loss.partition == partition)
     }
 
+    /// The snapshot at which a loss of the ledger was last accepted, if the table existed by then.
+    pub fn last_accepted_loss(&self) -> Option<Snapshot> {
+        self.losses_in(Loss::FORGOTTEN).last().map(|loss| loss.snapshot)
+    }
+
     /// Whether a committed batch has neither expired nor been given up.
     pub fn counts(&self, partition: PartitionId, entry: &Entry) -> bool {
         !self.floor.is_above(entry.extent.times)

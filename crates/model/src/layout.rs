@@ -86,4 +86,9 @@ impl Layout {
     pub fn site(&self, node: NodeId) -> Option<&str> {
         self.members.get(&node).map(|member| member.site.as_str())
     }
+
+    /// The members that are workers.
+    pub fn workers(&self) -> impl Iterator<Item = NodeId> {
+        self.members.values().filter(|member| member.roles.worker).map(|member| member.id)
+    }
 }

@@ -199,12 +199,11 @@ impl Node {
                 &ingest,
                 host.clone(),
                 net.clone(),
-                store.clone(),
+                (store.clone(), former_stores),
                 follower.clone(),
                 bases.clone(),
                 compiler,
-            )
-            .take_back_from(former_stores);
+            );
             if !me.roles.gateway {
                 let relay = Relay::new(net.clone(), follower.clone());
                 node.tokens.get_or_insert_with(|| Tokens::by_relay(relay.clone()));

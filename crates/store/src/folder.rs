@@ -228,6 +228,19 @@ impl Folder {
         Ok(attempts)
     }
 
+    /// See [`crate::Store::emptied`].
+    pub fn emptied(self: &Arc<Self>, span: Span) -> Result<BTreeSet<Attempt>> {
+        let segments = Vec::from_iter(self.holdings.lock().segments(span).cloned());
+        let mut attempts = BTreeSet::new();
+        for segment in segments {
+            let source = Source::open(self, &segment)?;
+            let batches = source.contents()?.listing.batches.iter();
+            let emptied = batches.filter(|it| it.rows == 0 && it.rows_when_saved() != Some(0));
+            attempts.extend(emptied.map(|batch| batch.id.attempt));
+        }
+        Ok(attempts)
+    }
+
     /// See [`crate::Store::entries`].
     pub fn entries(self: &Arc<Self>, span: Span) -> Result<Vec<(Entry, bool)>> {
         let holdings = self.holdings.lock();

@@ -280,6 +280,12 @@ impl Store {
         self.around.host.io(move || folder.attempts(span)).await
     }
 
+    /// The attempts of those batches in a span's segments of which an erasure has left no row.
+    pub async fn emptied(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
+        let Ok(folder) = self.folder(shard) else { return Ok(BTreeSet::new()) };
+        self.around.host.io(move || folder.emptied(span)).await
+    }
+
     /// The batches of a span that are known here, held or not, in no order and some twice. Each comes
     /// with whether its seq is known.
     pub async fn entries(&self, shard: Shard, span: Span) -> Result<Vec<(Entry, bool)>> {

@@ -7,7 +7,7 @@ Its third replica was in a site that was away. Had that been gone for good, the 
 in place, and then deleted those, since by the older layout they did not hold the partition. A replica takes back only the batches that a manifest or the ledger lists. One loss is enough for this.
 
 **Fix.** While a worker has anything set aside, it keeps the manifests of partitions that it does not hold, unless their table is gone. If it becomes a replica, it finds them by their digests.
-Until then the partition is still not served, which is [open](../store/rows-set-aside-off-the-replicas.md).
+If it does not, the replicas [fetch them from it](../store/rows-set-aside-off-the-replicas.md).
 
 **Test.** `manifests_stay_for_as_long_as_rows_are_set_aside`, in the ledger's cluster tests. The seed has not been run with the fix in a build that replays it exactly.
 In a debug build, with the story's choices fixed to those of the seed, it failed in the same way in two of six runs without the fix, and in none of six with it. In one of those the table's manifest was lacking

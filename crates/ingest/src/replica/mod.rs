@@ -12,6 +12,7 @@ mod remains;
 mod repair;
 mod replay;
 mod serve;
+mod set_aside;
 mod shipping;
 mod summaries;
 mod throttle;
@@ -54,8 +55,8 @@ pub struct Replica {
     host: Host,
     net: Net,
     store: Store,
-    /// See [`Self::take_back_from`].
-    former_stores: Mutex<Vec<Store>>,
+    /// Those that this node set aside when a loss of the ledger was accepted.
+    former_stores: Vec<Store>,
     follower: Follower,
     view: watch::Sender<View>,
     budget: ByteBudget,
@@ -101,12 +102,13 @@ struct View {
 }
 
 impl Replica {
-    /// Runs until the host stops. It must be the only caller of the follower's `next`.
+    /// Runs until the host stops. It must be the only caller of the follower's `next`. The store comes with
+    /// those that this node set aside when a loss of the ledger was accepted.
     pub fn start(
         config: &Config,
         host: Host,
         net: Net,
-        store: Store,
+        (store, former_stores): (Store, Vec<Store>),
         follower: Follower,
         bases: DeltaBases,
         compiler: PredicateCompiler,
@@ -117,7 +119,7 @@ impl Replica {
             host: host.clone(),
             net,
             store,
-            former_stores: Mutex::default(),
+            former_stores,
             follower,
             view: watch::Sender::default(),
             budget: ByteBudget::new(config.budget_bytes),
@@ -140,6 +142,7 @@ impl Replica {
         replica.serve();
         replica.serve_segments();
         replica.serve_remains();
+        replica.serve_set_aside();
         replica.serve_summaries();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());
@@ -149,11 +152,6 @@ impl Replica {
             host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));
         }
         replica
-    }
-
-    /// Has repair look first in stores that this node set aside when a loss of the ledger was accepted.
-    pub fn take_back_from(&self, former_stores: Vec<Store>) {
-        *self.former_stores.lock() = former_stores;
     }
 
     async fn put(&self, shard: Shard, attempt: Attempt, digest: Digest, copy: Bytes) -> Result<()> {

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
 use tallyfold_model::{Attempt, Code, Error, NodeId, Result, Shard, Snapshot, Table};
-use tallyfold_store::{Erasure, Store, Wanted};
+use tallyfold_store::{Erasure, Wanted};
 use tokio::time::sleep;
 
 use super::Replica;
@@ -58,7 +58,8 @@ impl Replica {
             let through = self.store.cursor(shard);
             sleep(pause).await;
             let timeout = Fetch::TIMEOUTS[slowness.min(Fetch::TIMEOUTS.len() - 1)];
-            let outcome = Sweep { replica: &self, table, shard, timeout }.run(through).await;
+            let sweep = Sweep { replica: &self, table, shard, timeout };
+            let outcome = sweep.run(through, pause == LONGEST_PAUSE).await;
             pause = if outcome.is_ok() { GRACE } else { LONGEST_PAUSE.min(pause * 2) };
             slowness = match outcome {
                 Err(error) if error.code == Code::Timeout => slowness + 1,
@@ -81,20 +82,26 @@ pub(super) struct Sweep<'a> {
 }
 
 impl Sweep<'_> {
-    /// Fails if some batch through that snapshot is still lacking afterwards.
-    async fn run(&self, through: Snapshot) -> Result<()> {
-        let former_stores = self.replica.former_stores.lock().clone();
-        for former in &former_stores {
-            self.take_back(former, through).await?;
-        }
+    /// Fails if some batch through that snapshot is still lacking afterwards. Once the holders have failed
+    /// for a while, the repair `is_stuck`, and asks every worker for what it has set aside.
+    async fn run(&self, through: Snapshot, is_stuck: bool) -> Result<()> {
         let mut failure = Error::unavailable("no holder has it");
+        let mut note = |taken: Result<()>| match taken {
+            Err(error) if error.code == Code::Timeout => failure = error,
+            _ => {}
+        };
+        let own_stores = self.replica.set_aside(self.shard).len();
+        note(self.take_back(self.replica.net.me(), own_stores, through).await);
         for holder in self.peers() {
             if self.next_page(None, through).is_empty() {
                 break;
             }
-            let taken =
-                self.ship_from(holder).and_then(|()| self.fetch_from(holder, through)).await;
-            failure = taken.err().filter(|error| error.code == Code::Timeout).unwrap_or(failure);
+            note(self.ship_from(holder).and_then(|()| self.fetch_from(holder, through)).await);
+        }
+        if is_stuck && !self.next_page(None, through).is_empty() {
+            for (worker, stores) in self.set_aside_elsewhere().await {
+                note(self.take_back(worker, stores, through).await);
+            }
         }
         self.fill_holes().await?;
         self.outvote_damage().await?;
@@ -109,7 +116,7 @@ impl Sweep<'_> {
     }
 
     /// The next lacking batches, apart from those whose copies are on their way to the disk.
-    fn next_page(&self, mut after: Option<Wanted>, through: Snapshot) -> Vec<Wanted> {
+    pub(super) fn next_page(&self, mut after: Option<Wanted>, through: Snapshot) -> Vec<Wanted> {
         let Replica { store, arriving, .. } = self.replica;
         loop {
             let mut page = store.lacking(self.shard, after, PAGE_BATCHES);
@@ -120,26 +127,6 @@ impl Sweep<'_> {
                 return page;
             }
         }
-    }
-
-    /// Looks once for each lacking batch in a store that was set aside.
-    async fn take_back(&self, former: &Store, through: Snapshot) -> Result<()> {
-        let mut after = None;
-        while let wanted @ [_, ..] = &self.next_page(after, through)[..] {
-            let erasure = self.replica.store.erasure(self.shard);
-            let read = former.read(self.shard, wanted.to_vec(), Fetch::PAGE_BYTES).await;
-            after = wanted[..read.len().max(1)].last().copied();
-            // That store never hears the ledger, so only its mark says how far it was erased.
-            let clean = former.erasure(self.shard).clean;
-            let suits = |batch: &&Wanted| erasure.for_batch(batch.snapshot).clean <= clean;
-            let copies = wanted.iter().zip(read).filter(|(batch, _)| suits(batch));
-            let copies = Vec::from_iter(copies.filter_map(|(batch, copy)| Some((*batch, copy?))));
-            // After an erasure that the ledger has forgotten, only whole batches are the right ones.
-            let erasing = if clean <= erasure.erasing { erasure.erasing } else { Snapshot::EMPTY };
-            self.prove_and_put(self.replica.net.me(), copies, Erasure { erasing, ..erasure })
-                .await?;
-        }
-        Ok(())
     }
 
     /// Asks a holder once for each lacking batch.

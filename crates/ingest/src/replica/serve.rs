@@ -46,19 +46,20 @@ impl Replica {
         let replica = self.clone();
         self.net.serve(move |_, ProbeErasure(table)| std::future::ready(Ok(replica.erased(table))));
         let replica = self.clone();
-        self.net.serve(move |_, TakeInventory(shard, span, wants_entries)| {
-            let store = replica.store.clone();
-            let manifested = replica.follower.manifested(shard);
-            async move {
-                let followed = store.followed(shard);
-                let rest = Span { after: span.after.max(followed), ..span };
-                let attempts = store.attempts(shard, rest).await?;
-                let entries =
-                    if wants_entries { store.entries(shard, span).await? } else { Vec::new() };
-                let files_set_aside = store.files_set_aside(shard);
-                Ok(Inventory { followed, manifested, attempts, entries, files_set_aside })
-            }
-        });
+        self.net.serve(move |_, take: TakeInventory| replica.clone().inventory(take));
+    }
+
+    async fn inventory(self: Arc<Self>, take: TakeInventory) -> Result<Inventory> {
+        let TakeInventory(shard, span, wants_entries) = take;
+        let store = &self.store;
+        let manifested = self.follower.manifested(shard);
+        let followed = store.followed(shard);
+        let rest = Span { after: span.after.max(followed), ..span };
+        let attempts = store.attempts(shard, rest).await?;
+        let entries = if wants_entries { store.entries(shard, span).await? } else { Vec::new() };
+        let files_set_aside = store.files_set_aside(shard);
+        let set_aside = self.list_set_aside(shard, span, wants_entries).await?;
+        Ok(Inventory { followed, manifested, attempts, entries, files_set_aside, set_aside })
     }
 
     async fn keep(self: Arc<Self>, from: NodeId, keep: Keep) -> Result<Kept> {
@@ -164,8 +165,7 @@ impl Replica {
     fn erased(&self, table: TableId) -> Snapshot {
         let Some(removals) = self.follower.removals(table) else { return Snapshot::EMPTY };
         let view = self.view.borrow();
-        let mut set_aside =
-            self.former_stores.lock().clone().into_iter().flat_map(|it| it.shards());
+        let mut set_aside = self.former_stores.iter().flat_map(|it| it.shards());
         let is_set_aside = set_aside.any(|shard| shard.table == table);
         self.bases.keep_only(self.store.shards());
         let may_have_keys = self.bases.must_erase() || !self.follower.are_manifests_concealed();

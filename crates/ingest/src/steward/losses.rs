@@ -2,6 +2,7 @@
 //!
 //! Nothing counts as lost until every holder of its partition has said that it has no copy. A node that
 //! is merely down may have one, so a node that is gone for good must first be started on an empty disk.
+//! If the ledger has gone back since the table was made, every worker must also say what it has set aside.
 //!
 //! What costs no answer a row needs no operator: the leader makes lost manifests again, and lets go of
 //! lost batches that had all been removed.

@@ -21,7 +21,7 @@ use std::{
 use futures::future::join_all;
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Layout, Loss, NodeId, Shard, Snapshot, TableId};
+use tallyfold_model::{Layout, NodeId, Shard, Snapshot, TableId};
 use tallyfold_net::Net;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -96,7 +96,7 @@ impl Steward {
     pub fn may_have_set_aside(&self, table: TableId) -> bool {
         let catalog = self.ledger.catalog();
         let table = catalog.tables.get(&table).filter(|_| self.has_set_aside);
-        table.is_some_and(|table| table.losses_in(Loss::FORGOTTEN).next().is_some())
+        table.is_some_and(|table| table.last_accepted_loss().is_some())
     }
 
     /// Keeps new rounds of erasure from beginning for the next five seconds, as far as it can.

@@ -33,6 +33,7 @@ pub struct Cluster {
     pub former_stores: Vec<Store>,
     /// For the nodes that start from now on.
     pub seeds: Vec<String>,
+    epoch_batches: u64,
     nodes: BTreeMap<u32, Node>,
 }
 
@@ -74,6 +75,10 @@ pub async fn seconds(count: u64) {
 impl Cluster {
     /// Starts with the table `t`, whose one column is `v`.
     pub async fn of(workers: u32) -> Self {
+        Self::with_epochs_of(tallyfold_ledger::Config::USUAL_EPOCH_BATCHES, workers).await
+    }
+
+    pub async fn with_epochs_of(epoch_batches: u64, workers: u32) -> Self {
         let wires = MemoryNetwork::new(1);
         let delay = Duration::from_millis(1)..=Duration::from_millis(15);
         wires.set_weather(Weather { delay, ..Weather::default() });
@@ -87,6 +92,7 @@ impl Cluster {
             store_config,
             former_stores: Vec::new(),
             seeds,
+            epoch_batches,
             nodes: BTreeMap::new(),
         };
         let ids = 0..GATEWAYS + workers;
@@ -104,7 +110,11 @@ impl Cluster {
         let host = Host::new(machine.clone());
         let config = &Config { url: Some(id.to_string()), ..self.config.clone() };
         let net = self.wires.attach(&me, host.clone());
-        let joining = tallyfold_ledger::Config::new(me, self.seeds.clone());
+        let joining = tallyfold_ledger::Config {
+            epoch_batches: self.epoch_batches,
+            has_set_aside: !self.former_stores.is_empty(),
+            ..tallyfold_ledger::Config::new(me, self.seeds.clone())
+        };
         let node = if id < GATEWAYS {
             let ledger = Ledger::start(joining, host.clone(), net.clone(), Storage::Plain);
             let ledger = ledger.await.unwrap();
@@ -121,8 +131,8 @@ impl Cluster {
             let bases = DeltaBases::open(config, host.clone()).await;
             let relay = Relay::new(net.clone(), follower.clone());
             let intake = Intake::on_worker(config, host.clone(), net.clone(), relay, bases.clone());
-            Replica::start(config, host.clone(), net, store.clone(), follower, bases, negatives())
-                .take_back_from(std::mem::take(&mut self.former_stores));
+            let stores = (store.clone(), std::mem::take(&mut self.former_stores));
+            Replica::start(config, host.clone(), net, stores, follower, bases, negatives());
             Node { machine, host, intake, fetcher: None, gateway: None, store: Some(store) }
         };
         self.nodes.insert(id, node);
@@ -164,8 +174,12 @@ impl Cluster {
         self.intake(id).home_url("t", "p").await.unwrap().parse().unwrap()
     }
 
+    pub fn steward(&self, id: u32) -> &Steward {
+        &self.nodes[&id].gateway.as_ref().unwrap().1
+    }
+
     pub async fn status(&self, id: u32) -> ClusterStatus {
-        self.nodes[&id].gateway.as_ref().unwrap().1.status().await
+        self.steward(id).status().await
     }
 
     pub fn replicas(&self, partition: u32) -> Vec<u32> {

@@ -112,7 +112,6 @@ async fn no_erasure_is_done_while_a_store_that_was_set_aside_may_have_its_rows()
 
 /// The ledger has forgotten that the partition had moved to node 6, and that its replicas had been released.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rows stay aside")]
 async fn rows_come_back_that_were_set_aside_by_a_node_which_is_no_replica() {
     let mut cluster = Cluster::of(3).await;
     cluster.save(0..4).await;

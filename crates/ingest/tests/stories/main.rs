@@ -11,4 +11,5 @@ mod proofs;
 mod repair;
 mod resending;
 mod saving;
+mod set_aside;
 mod shipping;

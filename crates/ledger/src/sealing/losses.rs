@@ -14,7 +14,7 @@ use tallyfold_model::{
 
 use super::{
     manifest,
-    messages::{ReadManifest, TIMEOUT},
+    messages::{ReadManifest, TIMEOUT, may_have_set_aside},
 };
 use crate::{
     Epoch,
@@ -41,6 +41,17 @@ pub struct Inventory {
     pub entries: Vec<(Entry, bool)>,
     /// How many of the shard's files it keeps although it cannot use them.
     pub files_set_aside: u64,
+    /// What it has apart from all that, in stores that it set aside when a loss was accepted.
+    pub set_aside: SetAside,
+}
+
+/// What some stores that were set aside have of a shard in a span. The ledger may have forgotten any of it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SetAside {
+    /// The attempts of which there is a copy. Some may lie outside the span.
+    pub attempts: BTreeSet<Attempt>,
+    /// If they were asked for, the batches that the stores know of.
+    pub entries: Vec<Entry>,
 }
 
 /// What the holders of a shard have said of one span.
@@ -84,6 +95,30 @@ impl Inventories {
         let holds =
             |it: &Inventory| entry.snapshot <= it.followed || it.attempts.contains(&entry.attempt);
         self.heard.iter().any(holds)
+    }
+
+    fn have_set_aside(&self, entry: &Entry) -> bool {
+        self.heard.iter().any(|it| it.set_aside.attempts.contains(&entry.attempt))
+    }
+
+    /// Each batch that their stores which were set aside know of, in order.
+    pub fn entries_set_aside(&self) -> Vec<Entry> {
+        let all = self.heard.iter().flat_map(|it| &it.set_aside.entries);
+        let by_position = all.map(|it| ((it.snapshot, it.attempt), it.clone()));
+        BTreeMap::from_iter(by_position).into_values().collect()
+    }
+
+    /// Fails if any has set aside a copy of a batch that it lists, or has not answered.
+    fn check_none_set_aside(&self, span: Span) -> Result<()> {
+        for (worker, Inventory { set_aside, .. }) in self.holders.iter().zip(&self.heard) {
+            if set_aside.entries.iter().any(|entry| set_aside.attempts.contains(&entry.attempt)) {
+                return Err(Error::unavailable(format!(
+                    "{worker} has batches of snapshots {span} under `set-aside`, whose manifest is \
+                     lacking; they are not lost while that folder is there"
+                )));
+            }
+        }
+        self.silence.clone()
     }
 
     /// Each batch that any of them knows of, in order, and with its seq if any knows that.
@@ -153,13 +188,17 @@ impl Node {
             }
             let files_set_aside = heard.heard.iter().map(|it| it.files_set_aside).sum();
             lost.files_set_aside = lost.files_set_aside.max(files_set_aside);
-            let listing = self.entries_anywhere(&view, shard, span, epoch, &holders).await?;
+            let workers = may_have_set_aside(&view.head.state.layout, table);
+            let keepers = self.cluster.manifest_keepers(&view.head.state.layout, table, shard);
+            let listing = self.entries_anywhere(&view, shard, span, epoch, &keepers).await?;
             let Listing::Whole(entries) = listing else { continue };
             rest.after = span.through;
             let Some(mut entries) = entries else {
                 let epoch = epoch.expect("only an epoch has a manifest to lose");
                 let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 heard.silence.clone()?;
+                let aside = Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
+                aside.check_none_set_aside(span)?;
                 let kept =
                     lost.add_unlisted(table, epoch, &view.timeline(shard, &epoch)?.marks, &heard);
                 first_survivor = kept.map_or(first_survivor, |kept| kept.min(first_survivor));
@@ -167,12 +206,16 @@ impl Node {
             };
             entries.retain(|entry| table.counts(shard.partition, entry));
             let all = entries.len();
-            if let Some(held) = entries.iter().find(|entry| heard.hold(entry)) {
+            let asked = if entries.iter().all(|it| heard.hold(it)) { &[][..] } else { &workers };
+            let aside = Inventories::of(asked, |it| take_inventory(it, span, false)).await;
+            let survives = |entry: &Entry| heard.hold(entry) || aside.have_set_aside(entry);
+            if let Some(held) = entries.iter().find(|entry| survives(entry)) {
                 first_survivor = first_survivor.min(held.snapshot);
             }
-            entries.retain(|entry| !heard.hold(entry));
+            entries.retain(|entry| !survives(entry));
             if !entries.is_empty() {
                 heard.silence?;
+                aside.silence?;
             }
             let whole = epoch.map(|epoch| epoch.span).filter(|_| all > 0 && entries.len() == all);
             lost.loss.spans.extend(whole);
@@ -229,8 +272,8 @@ impl Node {
         while !rest.is_empty() {
             let (view, span, epoch) =
                 self.read_view(rest.through, |view| view.next_stretch(shard, rest))?;
-            let holders = self.cluster.holders(&view.head.state.layout, shard);
-            let listing = self.entries_anywhere(&view, shard, span, epoch, &holders).await?;
+            let keepers = self.cluster.manifest_keepers(&view.head.state.layout, table, shard);
+            let listing = self.entries_anywhere(&view, shard, span, epoch, &keepers).await?;
             let Listing::Whole(tombstones) = listing else { continue };
             rest.after = span.through;
             let marks = match tombstones {

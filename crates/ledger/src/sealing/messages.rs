@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{BatchId, Digest, Entry, Error, Layout, NodeId, Result, Shard, Snapshot};
+use tallyfold_model::{
+    BatchId, Digest, Entry, Error, Layout, NodeId, Result, Shard, Snapshot, Table,
+};
 use tokio::time::timeout;
 
 use crate::{
@@ -70,11 +72,31 @@ pub struct Found {
 pub struct Prove(pub Shard, pub Vec<Epoch>);
 message!(Prove => usize, 23, Upkeep, cancellable: true);
 
+/// The workers that may have set aside rows of a table, and so kept their manifests. A ledger that has
+/// gone back does not know where its partitions had moved, so after an accepted loss these are all.
+pub(super) fn may_have_set_aside(layout: &Layout, table: &Table) -> Vec<NodeId> {
+    layout.workers().filter(|_| table.last_accepted_loss().is_some()).collect()
+}
+
 impl Cluster {
     /// The holders of a shard, best first: those who answer, and of them the nearest.
     pub(super) fn holders(&self, layout: &Layout, shard: Shard) -> Vec<NodeId> {
         let partition = layout.partitions.get(&shard.partition);
         self.nearest_first(layout, partition.into_iter().flat_map(|it| it.holders()).collect())
+    }
+
+    /// The holders of a shard, and after them the others that [may have its manifests](may_have_set_aside).
+    pub(super) fn manifest_keepers(
+        &self,
+        layout: &Layout,
+        table: &Table,
+        shard: Shard,
+    ) -> Vec<NodeId> {
+        let mut keepers = self.holders(layout, shard);
+        let mut others = may_have_set_aside(layout, table);
+        others.retain(|other| !keepers.contains(other));
+        keepers.extend(self.nearest_first(layout, others));
+        keepers
     }
 
     pub(super) fn nearest_first(&self, layout: &Layout, mut nodes: Vec<NodeId>) -> Vec<NodeId> {

@@ -28,7 +28,7 @@ mod sealer;
 
 pub(crate) use archive::{Archive, Epochs};
 pub(crate) use given_up::AfterLoss;
-pub use losses::{Inventory, Lost};
+pub use losses::{Inventory, Lost, SetAside};
 #[cfg(test)]
 pub(crate) use sealer::closing;
 pub(crate) use sealer::start;

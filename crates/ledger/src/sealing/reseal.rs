@@ -16,7 +16,7 @@ use super::{
     guess::{self, Guess},
     losses::{Inventories, Listing},
     manifest,
-    messages::{ReadManifest, ReadManifestFile, TIMEOUT},
+    messages::{ReadManifest, ReadManifestFile, TIMEOUT, may_have_set_aside},
 };
 use crate::{
     Epoch,
@@ -77,6 +77,15 @@ impl Node {
                         guess = Some(self.host.io(move || Guess::of(&view, shard, listed)).await?);
                     }
                     entries = guess.as_ref().and_then(|guess| guess.proven(&epoch, &marks));
+                }
+                // What was set aside may have forgotten batches, so only the digest can vouch for it.
+                if entries.is_none() {
+                    let workers = may_have_set_aside(&layout, table);
+                    let aside =
+                        Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
+                    let mut listed = aside.entries_set_aside();
+                    listed.retain(|entry| !epoch.floor.is_above(entry.extent.times));
+                    entries = manifest::with_digest(listed, epoch.digest);
                 }
             }
             if let Some(entries) = entries {

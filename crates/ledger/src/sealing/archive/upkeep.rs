@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
-use tallyfold_model::{Digest, NodeId, PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, TableId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Archive, ROOT, folder, path};
@@ -115,7 +115,9 @@ impl Archive {
         let cluster = &self.cluster;
         let layout = self.known.lock().layout.clone();
         let ledgers = self.nearest_ledgers();
-        let mut peers = cluster.holders(&layout, shard);
+        let table = self.known.lock().table_of(cluster, shard).cloned();
+        let table = table.ok_or_else(|| Error::unavailable("this node no longer holds it"))?;
+        let mut peers = cluster.manifest_keepers(&layout, &table, shard);
         peers.retain(|&peer| peer != cluster.me.id);
         let from_ledger = cluster.fetch_manifest(ledgers, MakeManifest(shard, epoch), epoch);
         let from_peer = cluster.fetch_manifest(peers, ReadManifest(shard, (&epoch).into()), epoch);

@@ -1,0 +1,149 @@
+//! Repair from the stores that workers set aside when a loss of the ledger was accepted.
+//!
+//! A ledger that has gone back may not know that a partition had moved, so any worker may have set aside
+//! the last copies. Such a store never hears the ledger, and may have batches and erasures that the ledger
+//! has forgotten. So it is asked only for batches that the ledger lists, and the asker judges each copy.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::SetAside;
+use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
+use tallyfold_net::{Method, Purpose, Request};
+use tallyfold_store::{Erasure, Store, Wanted};
+
+use super::{Replica, repair::Sweep};
+use crate::copies::{Fetch, ask_holder};
+
+/// Asks a worker how many of the stores that it has set aside have a shard.
+#[derive(Serialize, Deserialize)]
+struct CountSetAside(Shard);
+
+impl Request for CountSetAside {
+    type Reply = usize;
+    const METHOD: Method = Method { id: 48, purpose: Purpose::Repair, cancellable: true };
+}
+
+/// Asks for copies from the nth of those stores.
+#[derive(Serialize, Deserialize)]
+struct FetchSetAside {
+    shard: Shard,
+    nth: usize,
+    wanted: Vec<Wanted>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Page {
+    /// As in the reply to a [`Fetch`].
+    copies: Vec<Option<Bytes>>,
+    /// The snapshot through which the store's mark says that it was erased.
+    clean: Snapshot,
+}
+
+impl Request for FetchSetAside {
+    type Reply = Page;
+    const METHOD: Method = Method { id: 49, purpose: Purpose::Repair, cancellable: true };
+}
+
+impl Replica {
+    /// Those of the stores that this node has set aside which have a shard.
+    pub(super) fn set_aside(&self, shard: Shard) -> Vec<Store> {
+        self.former_stores.iter().filter(|it| it.shards().contains(&shard)).cloned().collect()
+    }
+
+    /// What those stores have in a span, for the search for lost batches.
+    pub(super) async fn list_set_aside(
+        &self,
+        shard: Shard,
+        span: Span,
+        wants_entries: bool,
+    ) -> Result<SetAside> {
+        let mut all = SetAside::default();
+        for store in self.set_aside(shard) {
+            // A batch that a forgotten erasure has emptied can never be taken back, and has no row to lose.
+            let emptied = store.emptied(shard, span).await?;
+            all.attempts.extend(store.attempts(shard, span).await?.difference(&emptied));
+            if wants_entries {
+                let listed = store.entries(shard, span).await?;
+                all.entries.extend(listed.into_iter().map(|(entry, _)| entry));
+            }
+        }
+        Ok(all)
+    }
+
+    pub(super) fn serve_set_aside(self: &Arc<Self>) {
+        let replica = self.clone();
+        self.net.serve(move |_, CountSetAside(shard)| {
+            std::future::ready(Ok(replica.set_aside(shard).len()))
+        });
+        let replica = self.clone();
+        self.net.serve(move |_, FetchSetAside { shard, nth, wanted }| {
+            let store = replica.set_aside(shard).into_iter().nth(nth);
+            async move {
+                let store = store.ok_or_else(|| Error::unavailable("it is no longer set aside"))?;
+                let copies = store.read(shard, wanted, Fetch::PAGE_BYTES).await;
+                Ok(Page { copies, clean: store.erasure(shard).clean })
+            }
+        });
+    }
+}
+
+impl Sweep<'_> {
+    /// The other workers that answer, each with how many of the stores that it has set aside have the shard.
+    pub(super) async fn set_aside_elsewhere(&self) -> Vec<(NodeId, usize)> {
+        let Replica { net, view, .. } = self.replica;
+        let layout = view.borrow().layout.clone();
+        let count = |worker| async move {
+            let stores = ask_holder(net, worker, &CountSetAside(self.shard), self.timeout).await;
+            Some((worker, stores.ok()?))
+        };
+        let counts = Vec::from_iter(layout.workers().filter(|&it| it != net.me()).map(count));
+        join_all(counts).await.into_iter().flatten().collect()
+    }
+
+    /// Looks once for each lacking batch in each of so many stores that a worker has set aside.
+    pub(super) async fn take_back(
+        &self,
+        worker: NodeId,
+        stores: usize,
+        through: Snapshot,
+    ) -> Result<()> {
+        let Self { replica, shard, timeout, .. } = *self;
+        for nth in 0..stores {
+            let mut after = None;
+            loop {
+                let _page = replica.repair_pages.acquire().await;
+                let erasure = replica.store.erasure(shard);
+                let fetch = FetchSetAside { shard, nth, wanted: self.next_page(after, through) };
+                if fetch.wanted.is_empty() {
+                    break;
+                }
+                let page = ask_holder(&replica.net, worker, &fetch, timeout).await?;
+                let copies = Vec::from_iter(fetch.wanted.into_iter().zip(page.copies));
+                let Some((last, _)) = copies.last() else { break };
+                after = Some(*last);
+                let copies = copies.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
+                let mut copies = Vec::from_iter(copies);
+                let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
+
+                // The mark's snapshot may have been given out again since. The store took part only in
+                // erasures that had ended before the loss was accepted.
+                let accepted = self.table.last_accepted_loss().unwrap_or(Snapshot(u64::MAX));
+                let removals = replica.follower.removals(shard.table);
+                let ended = removals.map_or(Snapshot::EMPTY, |it| it.erased);
+                let clean = page.clean.min(accepted).min(ended);
+                copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
+                // After an erasure that the ledger has forgotten, only whole batches are the right ones.
+                let is_remembered = page.clean <= erasure.erasing.min(accepted);
+                let erasing = if is_remembered { erasure.erasing } else { Snapshot::EMPTY };
+                self.prove_and_put(worker, copies, Erasure { erasing, ..erasure }).await?;
+                if worker != replica.net.me() {
+                    replica.throttle.admit(bytes).await;
+                }
+            }
+        }
+        Ok(())
+    }
+}

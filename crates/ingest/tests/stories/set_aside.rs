@@ -1,0 +1,166 @@
+//! An accepted loss undoes the move of a partition, whose last copies a worker that is no replica sets aside.
+
+use arrow::array::Int64Array;
+use tallyfold_host::{DiskImage, Host, MemoryMachine};
+use tallyfold_ledger::ErasureStep;
+use tallyfold_model::{NodeId, Result, Snapshot};
+use tallyfold_store::Store;
+
+use crate::cluster::*;
+
+const BATCHES: u64 = 30;
+const REPLICAS: [u32; 3] = [3, 4, 5];
+const OUTSIDER: u32 = 6;
+
+/// A cluster that has sealed most of its batches, and copies of its voters' disks.
+async fn past() -> (Cluster, [DiskImage; 3]) {
+    let cluster = Cluster::with_epochs_of(8, 3).await;
+    cluster.save(0..BATCHES).await;
+    seconds(10).await;
+    assert!(cluster.ledger(0).sealed(cluster.store(3).shards()[0]) > Snapshot::EMPTY);
+    let voters = back_up(&cluster);
+    (cluster, voters)
+}
+
+fn back_up(cluster: &Cluster) -> [DiskImage; 3] {
+    [0, 1, 2].map(|voter| cluster.machine(voter).image())
+}
+
+/// The ledger forgets some batches, and all else since the copies were made. The replicas start empty.
+/// Gives the disk that one of them had.
+async fn go_back(cluster: &mut Cluster, voters: [DiskImage; 3]) -> DiskImage {
+    cluster.save(100..110).await;
+    seconds(5).await;
+    let disk = cluster.machine(3).image();
+    let machines = [0, 1, 2].map(|voter| cluster.kill(voter));
+    for ((voter, machine), image) in (0..).zip(machines).zip(voters) {
+        cluster.start(voter, machine.restart_from(image)).await;
+    }
+    seconds(10).await;
+    cluster.ledger(0).accept_loss().await.unwrap();
+    for worker in REPLICAS {
+        cluster.kill(worker);
+        cluster.start(worker, MemoryMachine::new(u64::from(worker) + 10)).await;
+    }
+    disk
+}
+
+/// Starts a worker that has set the rows of a disk aside, and has kept its manifests. No replica reaches it.
+async fn start_outsider(cluster: &mut Cluster, mut disk: DiskImage) {
+    REPLICAS.into_iter().for_each(|it| cluster.wires.cut(NodeId(it), NodeId(OUTSIDER)));
+    let former = Host::new(MemoryMachine::new(60).restart_from(disk.clone()));
+    cluster.former_stores.push(Store::open(former, cluster.store_config.clone()).await.unwrap());
+    disk.files.retain(|path, _| path.starts_with("manifests/"));
+    cluster.start(OUTSIDER, MemoryMachine::new(6).restart_from(disk)).await;
+    seconds(10).await;
+}
+
+async fn lost_batches(cluster: &Cluster) -> Result<u64> {
+    let (table, lost) = cluster.steward(0).lost("t").await?;
+    Ok(lost.iter().map(|lost| lost.loss.amount(table.floor).batches).sum())
+}
+
+/// Checks that the cluster heals once the replicas reach the outsider, and has just these batches.
+async fn assert_come_back(cluster: &Cluster, seqs: std::ops::Range<u64>) {
+    cluster.wires.heal();
+    seconds(20).await;
+    cluster.heal().await;
+    for seq in seqs {
+        let rows = cluster.fetch(0, seq).await.unwrap();
+        assert_eq!(rows.column(0).as_ref(), &Int64Array::from(vec![seq as i64]));
+    }
+    assert!(cluster.fetch(0, 100).await.is_err());
+}
+
+/// Has the workers erase the removals so far.
+async fn erase(cluster: &Cluster, through: Snapshot) {
+    let removals = cluster.ledger(0).removals(cluster.store(3).shards()[0].table);
+    removals.erase(ErasureStep::Schedule(0)).await.unwrap();
+    removals.erase(ErasureStep::Begin(through)).await.unwrap();
+    seconds(10).await;
+}
+
+async fn retract(cluster: &Cluster, seq: u64) -> Snapshot {
+    let removals = cluster.ledger(0).removals(cluster.store(3).shards()[0].table);
+    removals.retract(&batch(seq)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealed_batches_that_an_outsider_has_set_aside_are_not_lost_and_come_back() {
+    let (mut cluster, voters) = past().await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(lost_batches(&cluster).await.unwrap(), 0);
+    assert_come_back(&cluster, 0..BATCHES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn manifests_are_made_again_from_what_was_set_aside() {
+    let (mut cluster, voters) = past().await;
+    let mut disk = go_back(&mut cluster, voters).await;
+    disk.files.retain(|path, _| !path.starts_with("manifests/"));
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(lost_batches(&cluster).await.unwrap_or(0), 0);
+    assert_come_back(&cluster, 0..BATCHES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_what_nobody_has_set_aside_is_given_up_and_only_once_every_worker_answers() {
+    let (mut cluster, _) = past().await;
+    let disk = cluster.machine(3).image();
+    cluster.save(BATCHES..BATCHES + 1).await;
+    seconds(1).await;
+    let voters = back_up(&cluster);
+    go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+
+    cluster.wires.isolate(NodeId(OUTSIDER));
+    let refusal = lost_batches(&cluster).await.unwrap_err();
+    assert!(refusal.message.contains("n6 may have"), "{refusal}");
+    cluster.wires.heal();
+    cluster.steward(0).give_up("t", 1).await.unwrap();
+    assert_come_back(&cluster, 0..BATCHES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_batch_that_a_forgotten_erasure_has_emptied_holds_nothing_up() {
+    let (mut cluster, _) = past().await;
+    let retracted = retract(&cluster, 0).await;
+    cluster.save(BATCHES..BATCHES + 1).await;
+    seconds(1).await;
+    let voters = back_up(&cluster);
+    erase(&cluster, retracted).await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_come_back(&cluster, 1..BATCHES).await;
+}
+
+/// The mark of the forgotten erasure is the higher one, but it has not taken the rows of the later erasure.
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_erasure_does_not_pass_for_a_later_one() {
+    let (mut cluster, voters) = past().await;
+    let whole = cluster.machine(3).image();
+    cluster.save(200..260).await;
+    erase(&cluster, retract(&cluster, 200).await).await;
+    let disk = go_back(&mut cluster, voters).await;
+    let machine = cluster.kill(3);
+    cluster.start(3, machine.restart_from(whole)).await;
+    cluster.heal().await;
+    let shard = cluster.store(3).shards()[0];
+    let retracted = retract(&cluster, 0).await;
+    erase(&cluster, retracted).await;
+    for store in REPLICAS.map(|worker| cluster.store(worker)) {
+        store.local_reader(shard).unwrap().note_summaries_erased();
+    }
+    seconds(10).await;
+    assert_eq!(cluster.ledger(0).removals(shard.table).state().unwrap().erased, retracted);
+
+    for worker in REPLICAS {
+        cluster.kill(worker);
+        cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+    }
+    start_outsider(&mut cluster, disk).await;
+    cluster.wires.heal();
+    seconds(30).await;
+    assert_eq!(cluster.count(3, |shard| shard.lacking), BATCHES);
+}
