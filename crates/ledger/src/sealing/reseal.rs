@@ -5,7 +5,7 @@
 //! timeline that still counts, they become its new manifest. That may lack expired and given-up
 //! batches, so the ledger records a new digest, and keeps the manifest for the holders to fetch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -32,8 +32,9 @@ impl Node {
         shard: Shard,
         take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
     ) -> Result<()> {
-        let (layout, sealed) =
-            self.state(|state| (state.layout.clone(), state.seals(shard).sealed));
+        let (layout, sealed, table) = self.state(|state| {
+            (state.layout.clone(), state.seals(shard).sealed, state.table(shard.table).cloned())
+        });
         if sealed == Snapshot::EMPTY {
             return Ok(());
         }
@@ -43,6 +44,11 @@ impl Node {
         let mut rest = Span { after: heard.manifested(), through: sealed };
         // A silent one would be waited for at every epoch.
         let holders = heard.holders;
+        let workers = table.map_or(Vec::new(), |table| may_have_set_aside(&layout, &table));
+        let probe = |it| take_inventory(it, Span::default(), false);
+        let workers = Inventories::of(&workers, probe).await.holders;
+        // Those that have answered hold the shard or may have set it aside, and so may have manifests.
+        let keepers = Vec::from_iter(BTreeSet::from_iter(holders.iter().chain(&workers).copied()));
         let mut guess = None;
         while !rest.is_empty() {
             let (view, span, epoch) = self.read_view(sealed, |it| it.next_stretch(shard, rest))?;
@@ -54,7 +60,7 @@ impl Node {
                 continue;
             }
             // The holders fetch this one from each other, but a later one may be lost.
-            let found = self.entries_anywhere(&view, shard, span, Some(epoch), &holders).await;
+            let found = self.entries_anywhere(&view, shard, span, Some(epoch), &keepers).await;
             if let Ok(Listing::Whole(Some(_))) = found {
                 continue;
             }
@@ -80,7 +86,6 @@ impl Node {
                 }
                 // What was set aside may have forgotten batches, so only the digest can vouch for it.
                 if entries.is_none() {
-                    let workers = may_have_set_aside(&layout, table);
                     let aside =
                         Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                     let mut listed = aside.entries_set_aside();
