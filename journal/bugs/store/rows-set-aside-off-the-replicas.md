@@ -14,7 +14,7 @@ The search for lost batches asked only the replicas, and not for what they had s
 - For such a table, the search for lost batches asks every worker too. A batch that one has set aside is not lost, unless an erasure has left no row of it. While one is silent, nothing is.
 - A relative: the mark of a forgotten erasure passed for that of a later erasure with a lower snapshot, so a store that was set aside could bring erased rows back. A mark now counts only for erasures that had ended before the loss was accepted.
 
-**Test.** `rows_come_back_that_were_set_aside_by_a_node_which_is_no_replica`, and the five stories of ingest in `set_aside.rs`, in which a ledger goes back and the loss is accepted. The seed has not been run again.
+**Test.** `rows_come_back_that_were_set_aside_by_a_node_which_is_no_replica`, and the five stories of ingest in `set_aside.rs`, in which a ledger goes back and the loss is accepted. Seeds 7200040 to 7200048 pass in a debug build, which does not replay a seed exactly.
 
 **Cost.** Two new messages, and a longer reply to the leader's call for an inventory. A shard that no holder can mend sends every worker a few bytes every two seconds. For a table that is older than an accepted loss, `give-up` waits for every worker, and not
 only for the partition's. A batch from which a forgotten erasure took some rows cannot be proven, so it is neither taken back nor listed as lost until the operator has moved `set-aside` away.
