@@ -129,6 +129,10 @@ impl Folder {
 
     /// Makes copies durable, and takes along the entries that are not yet written.
     pub fn append(&self, copies: &[(CopyName, Bytes)]) -> Result<()> {
+        if !copies.is_empty() {
+            self.give_notice()
+                .map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
+        }
         let mut log = self.log.lock();
         let (recorded, news) = {
             let mut holdings = self.holdings.lock();

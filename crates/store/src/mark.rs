@@ -4,6 +4,8 @@
 //! segments that it vouches for. Any other that is old enough to have removed rows is set aside. Rows
 //! thus depend on the list, so each fingerprint is there twice, and the file has a twin. A list is only
 //! ever added to, since one that cannot be read now may be sound.
+//!
+//! Rows go long before the mark says so. The name of an empty file, the *notice*, says how far they may have.
 
 use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
 
@@ -13,15 +15,22 @@ use crate::{folder::Folder, log, segment::Outline, shipping::INCOMING_SUFFIX};
 
 /// The snapshot is in the name, where no flipped bit of data can reach it.
 const PREFIX: &str = "erased-";
+const NOTICE_PREFIX: &str = "erasing-";
 const FINGERPRINT_BYTES: usize = size_of::<u64>();
 
 /// The highest mark among the names of some files.
 pub fn last_mark(paths: &[String]) -> Snapshot {
-    paths.iter().filter_map(|path| mark_in(path)).max().unwrap_or_default()
+    highest(paths, PREFIX)
 }
 
-fn mark_in(path: &str) -> Option<Snapshot> {
-    path.rsplit_once(PREFIX)?.1.parse().ok().map(Snapshot)
+/// The same of the notices.
+pub fn last_notice(paths: &[String]) -> Snapshot {
+    highest(paths, NOTICE_PREFIX)
+}
+
+fn highest(paths: &[String], prefix: &str) -> Snapshot {
+    let numbers = paths.iter().filter_map(|path| path.rsplit_once(prefix)?.1.parse().ok());
+    numbers.max().map_or(Snapshot::EMPTY, Snapshot)
 }
 
 fn twins(folder: &str, marked: Snapshot) -> [String; 2] {
@@ -51,6 +60,25 @@ impl Folder {
     pub fn vouchers(&self, clean: Snapshot) -> Vouchers {
         let paths = self.paths().flat_map(|folder| twins(folder, clean));
         Vouchers { clean, listed: paths.flat_map(|path| self.listed_in(&path)).collect() }
+    }
+
+    /// Makes the notice catch up with the ledger's order, which must be done before any rows are stored.
+    pub fn give_notice(&self) -> Result<()> {
+        let holdings = self.holdings.lock();
+        let (noticed, erasing) = (holdings.erasure.noticed, holdings.erasure().erasing);
+        drop(holdings);
+        if erasing <= noticed {
+            return Ok(());
+        }
+        let path = |through| format!("{}/{NOTICE_PREFIX}{through}", self.path);
+        self.around.host.create(&path(erasing))?;
+        self.around.host.sync_folder(&self.path)?;
+        let mut holdings = self.holdings.lock();
+        holdings.erasure.noticed = holdings.erasure.noticed.max(erasing);
+        drop(holdings);
+        // Only the highest counts, so one that stays does no harm.
+        let _ = self.delete(&path(noticed));
+        Ok(())
     }
 
     /// Makes the mark catch up with the account. The trash must just have been emptied, and the

@@ -146,7 +146,7 @@ impl Folder {
         let marked = mark::last_mark(&others);
         let vouchers = self.vouchers(marked);
         let mut holdings = self.holdings.lock();
-        holdings.erasure.restore(marked);
+        holdings.erasure.restore(marked, mark::last_notice(&others));
         // An old file of the log may have been copied in, with erased rows among its dead bytes.
         holdings.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
         holdings.dead_bytes = log_bytes - holdings.live_bytes();

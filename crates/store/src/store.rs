@@ -255,6 +255,11 @@ impl Store {
         self.inspect(shard, Holdings::erasure).unwrap_or_default()
     }
 
+    /// The last removal whose rows a shard's files may lack. This is known without hearing the ledger.
+    pub fn trimmed_through(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, |holdings| holdings.erasure.noticed).unwrap_or_default()
+    }
+
     /// The snapshot through which no file of a shard has a removed row, its summaries included.
     pub fn erased(&self, shard: Shard) -> Snapshot {
         self.inspect(shard, Holdings::erased_on_disk).unwrap_or_default()

@@ -217,6 +217,7 @@ impl Folder {
             return Err(self.overtaken());
         }
         self.keep_open(outline.span);
+        self.give_notice()?;
         self.vouch_for(outline)?;
         self.write_parity(path, outline, file)
     }

@@ -12,7 +12,7 @@ The search for lost batches asked only the replicas, and not for what they had s
 - A replica whose holders have failed it for about three seconds asks every worker for what it has set aside, and proves each copy as it does a holder's.
 - For a table that is older than an accepted loss, a replica asks every worker for a manifest that no holder has. If nobody has it, the leader makes it again from the lists of the stores that were set aside, provided that they have the epoch's digest.
 - For such a table, the search for lost batches asks every worker too. A batch that one has set aside is not lost, unless an erasure has left no row of it. While one is silent, nothing is.
-- A relative: the mark of a forgotten erasure passed for that of a later erasure with a lower snapshot, so a store that was set aside could bring erased rows back. A mark now counts only for erasures that had ended before the loss was accepted.
+- A relative: the mark of a forgotten erasure passed for that of a later erasure with a lower snapshot, so a store that was set aside could bring erased rows back. A mark now counts only for erasures that had ended before the loss was accepted. [Another](forgotten-erasure-passes-for-remembered.md) was found later.
 
 **Test.** `rows_come_back_that_were_set_aside_by_a_node_which_is_no_replica`, and the five stories of ingest in `set_aside.rs`, in which a ledger goes back and the loss is accepted. Seeds 7200040 to 7200048 pass in a debug build, which does not replay a seed exactly.
 

@@ -40,6 +40,8 @@ struct Page {
     copies: Vec<Option<Bytes>>,
     /// The snapshot through which the store's mark says that it was erased.
     clean: Snapshot,
+    /// See [`Store::trimmed_through`].
+    trimmed: Snapshot,
 }
 
 impl Request for FetchSetAside {
@@ -84,7 +86,11 @@ impl Replica {
             async move {
                 let store = store.ok_or_else(|| Error::unavailable("it is no longer set aside"))?;
                 let copies = store.read(shard, wanted, Fetch::PAGE_BYTES).await;
-                Ok(Page { copies, clean: store.erasure(shard).clean })
+                Ok(Page {
+                    copies,
+                    clean: store.erasure(shard).clean,
+                    trimmed: store.trimmed_through(shard),
+                })
             }
         });
     }
@@ -131,12 +137,15 @@ impl Sweep<'_> {
                 // The mark's snapshot may have been given out again since. The store took part only in
                 // erasures that had ended before the loss was accepted.
                 let accepted = self.table.last_accepted_loss().unwrap_or(Snapshot(u64::MAX));
-                let removals = replica.follower.removals(shard.table);
-                let ended = removals.map_or(Snapshot::EMPTY, |it| it.erased);
-                let clean = page.clean.min(accepted).min(ended);
+                let removals = replica.follower.removals(shard.table).unwrap_or_default();
+                let clean = page.clean.min(accepted).min(removals.erased);
                 copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
                 // After an erasure that the ledger has forgotten, only whole batches are the right ones.
-                let is_remembered = page.clean <= erasure.erasing.min(accepted);
+                // Only a removal that it still lists from before the loss shows how far it remembers.
+                let deleted = removals.deletions.iter().map(|it| it.snapshot);
+                let mut listed = deleted.chain([removals.erased, erasure.erasing]);
+                let remembered = page.trimmed..=erasure.erasing.min(accepted);
+                let is_remembered = listed.any(|removal| remembered.contains(&removal));
                 let erasing = if is_remembered { erasure.erasing } else { Snapshot::EMPTY };
                 self.prove_and_put(worker, copies, Erasure { erasing, ..erasure }).await?;
                 if worker != replica.net.me() {

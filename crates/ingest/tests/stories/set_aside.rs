@@ -2,9 +2,9 @@
 
 use arrow::array::Int64Array;
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
-use tallyfold_ledger::ErasureStep;
-use tallyfold_model::{NodeId, Result, Snapshot};
-use tallyfold_store::Store;
+use tallyfold_ledger::{ErasureStep, Step};
+use tallyfold_model::{Attempt, Digest, Extent, NodeId, Predicate, Result, Snapshot, WriterId};
+use tallyfold_store::{Erasure, Store};
 
 use crate::cluster::*;
 
@@ -163,4 +163,94 @@ async fn a_forgotten_erasure_does_not_pass_for_a_later_one() {
     cluster.wires.heal();
     seconds(30).await;
     assert_eq!(cluster.count(3, |shard| shard.lacking), BATCHES);
+}
+
+/// Saves a batch with a negative row, which a later deletion would take.
+async fn past_with_negative_row() -> Cluster {
+    let (cluster, _) = past().await;
+    cluster.save_csv(0, BATCHES, "v\n7\n-1").await.unwrap();
+    seconds(1).await;
+    cluster
+}
+
+async fn delete_negatives(cluster: &Cluster) -> Snapshot {
+    let id = cluster.store(3).shards()[0].table;
+    let predicate = Some(Predicate { fragment: Vec::new(), extent: Extent::EVERYTHING });
+    let delete = Step::Delete { id, name: "t".into(), predicate };
+    cluster.ledger(0).transact(delete.into()).await.unwrap();
+    cluster.ledger(0).removals(id).state().unwrap().deletions.last().unwrap().snapshot
+}
+
+/// How many rows the batch with the negative row has once the replicas reach the outsider, if it is served.
+async fn rows_taken_back(cluster: &Cluster) -> Option<usize> {
+    cluster.wires.heal();
+    seconds(30).await;
+    Some(cluster.fetch(0, BATCHES).await.ok()?.num_rows())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_a_remembered_erasure_has_trimmed_comes_back() {
+    let mut cluster = past_with_negative_row().await;
+    erase(&cluster, delete_negatives(&cluster).await).await;
+    let voters = back_up(&cluster);
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(1));
+}
+
+/// The store's mark is still that of an erasure which the ledger remembers.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_an_unfinished_and_forgotten_erasure_has_trimmed_is_not_taken_back() {
+    let mut cluster = past_with_negative_row().await;
+    let shard = cluster.store(3).shards()[0];
+    let remembered = retract(&cluster, 0).await;
+    erase(&cluster, remembered).await;
+    let voters = back_up(&cluster);
+    let forgotten = delete_negatives(&cluster).await;
+    let removals = cluster.ledger(0).removals(shard.table);
+    removals.erase(ErasureStep::Schedule(0)).await.unwrap();
+    // An erasure cannot end beside a copy of which nobody knows whether it will be committed.
+    let undecided = Attempt { writer: WriterId(u64::MAX), serial: 0 };
+    cluster.store(3).put(shard, undecided, Digest([0; 16]), vec![0].into()).await.unwrap();
+    erase(&cluster, forgotten).await;
+    assert_eq!(cluster.store(3).erasure(shard), Erasure { clean: remembered, erasing: forgotten });
+
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(rows_taken_back(&cluster).await, None);
+
+    // It is given up only once the operator has taken away what is left of it.
+    assert_eq!(lost_batches(&cluster).await.unwrap(), 0);
+    let machine = cluster.kill(OUTSIDER);
+    cluster.start(OUTSIDER, machine).await;
+    seconds(20).await;
+    cluster.steward(0).give_up("t", 1).await.unwrap();
+    assert_come_back(&cluster, 1..BATCHES).await;
+}
+
+/// The deletion was the first entry to be forgotten, so its snapshot is no later than that of the loss.
+#[tokio::test(start_paused = true)]
+async fn a_later_erasure_does_not_vouch_for_a_forgotten_one() {
+    let mut cluster = past_with_negative_row().await;
+    let voters = back_up(&cluster);
+    let forgotten = delete_negatives(&cluster).await;
+    erase(&cluster, forgotten).await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    erase(&cluster, retract(&cluster, BATCHES - 1).await).await;
+    assert_eq!(rows_taken_back(&cluster).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_erasure_of_a_remembered_deletion_counts_once_it_is_ordered_again() {
+    let mut cluster = past_with_negative_row().await;
+    let deleted = delete_negatives(&cluster).await;
+    seconds(1).await;
+    let voters = back_up(&cluster);
+    erase(&cluster, deleted).await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    erase(&cluster, deleted).await;
+    erase(&cluster, retract(&cluster, BATCHES - 1).await).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(1));
 }

@@ -20,6 +20,8 @@ pub struct ErasureState {
     pub marked: Snapshot,
     /// The same of its summaries.
     pub summaries: Snapshot,
+    /// See [`crate::Store::trimmed_through`].
+    pub noticed: Snapshot,
     pass: Option<Pass>,
 }
 
@@ -37,7 +39,8 @@ struct Pass {
 }
 
 impl ErasureState {
-    pub fn restore(&mut self, marked: Snapshot) {
+    pub fn restore(&mut self, marked: Snapshot, noticed: Snapshot) {
+        self.noticed = noticed.max(marked);
         self.clean = marked;
         self.marked = marked;
     }
