@@ -129,6 +129,10 @@ impl Folder {
 
     /// Makes copies durable, and takes along the entries that are not yet written.
     pub fn append(&self, copies: &[LogCopy]) -> Result<()> {
+        if !copies.is_empty() {
+            self.give_notice()
+                .map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
+        }
         let mut log = self.log.lock();
         let (recorded, news) = {
             let mut holdings = self.holdings.lock();
@@ -226,6 +230,19 @@ impl Folder {
             let batches = source.contents()?.listing.batches.iter().map(|batch| batch.id);
             let stored = batches.filter(|id| span.contains(id.snapshot)).map(|id| id.attempt);
             attempts.extend(stored.filter(|attempt| !damaged.contains(attempt)));
+        }
+        Ok(attempts)
+    }
+
+    /// See [`crate::Store::emptied`].
+    pub fn emptied(self: &Arc<Self>, span: Span) -> Result<BTreeSet<Attempt>> {
+        let segments = Vec::from_iter(self.holdings.lock().segments(span).cloned());
+        let mut attempts = BTreeSet::new();
+        for segment in segments {
+            let source = Source::open(self, &segment)?;
+            let batches = source.contents()?.listing.batches.iter();
+            let emptied = batches.filter(|it| it.rows == 0 && it.rows_when_saved() != Some(0));
+            attempts.extend(emptied.map(|batch| batch.id.attempt));
         }
         Ok(attempts)
     }

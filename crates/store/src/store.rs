@@ -269,6 +269,11 @@ impl Store {
         self.inspect(shard, Holdings::erasure).unwrap_or_default()
     }
 
+    /// The last removal whose rows a shard's files may lack. This is known without hearing the ledger.
+    pub fn trimmed_through(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, |holdings| holdings.erasure.noticed).unwrap_or_default()
+    }
+
     /// The snapshot through which no file of a shard has a removed row, its summaries included.
     pub fn erased(&self, shard: Shard) -> Snapshot {
         self.inspect(shard, Holdings::erased_on_disk).unwrap_or_default()
@@ -292,6 +297,12 @@ impl Store {
     pub async fn attempts(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
         let Ok(folder) = self.folder(shard) else { return Ok(BTreeSet::new()) };
         self.around.host.io(move || folder.attempts(span)).await
+    }
+
+    /// The attempts of those batches in a span's segments of which an erasure has left no row.
+    pub async fn emptied(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
+        let Ok(folder) = self.folder(shard) else { return Ok(BTreeSet::new()) };
+        self.around.host.io(move || folder.emptied(span)).await
     }
 
     /// The batches of a span that are known here, held or not, in no order and some twice. Each comes
