@@ -9,3 +9,5 @@
 **Test.** `resending::a_request_sends_nothing_between_a_revocation_and_the_next_check_of_its_token`, in the suite `stories` of `tallyfold-ingest`.
 
 **Cost.** After each revocation, saves and other changes wait up to 150 ms. Queries do not.
+
+**Suspected, by reading only.** A leader that is elected again, and has yet to apply a revocation, could let through a command that has been held up since its earlier term. This has not been reproduced.
