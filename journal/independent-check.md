@@ -580,6 +580,44 @@ These are as strict as before:
 - The Kafka tests' producer has one request in flight, and the simulation waits until its gateway knows the voters.
 - `differ.py` asks PostgreSQL a second time where that takes a key of grouping sets for a constant, and counts those apart.
 
+## The fourteenth check
+
+On 2 January 2027 an independent check ran the history check on a release build of `36a12ea`, against the same [list of promises](../docs/promises.md). The seeds were drawn at random, and no fault or request was left out.
+Three ran at a time, on a machine with two to five times more work than cores. No seed was run twice.
+
+| seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 990257 | 3 | 33 | 8,632 | 14,961 | none |
+| 126195 | 6 | 33 | 8,277 | 13,595 | none |
+| 342230 | 3 | 33 | 7,529 | 12,233 | P44, by 1 |
+| 876545 | 6 | 33 | 6,719 | 10,563 | none |
+| 436160 | 3 | 33 | 6,971 | 11,024 | none |
+| 961070 | 6 | 33 | 6,107 | 9,586 | none |
+| 495373 | 3 | 33 | 7,792 | 13,089 | none |
+| 472932 | 6 | 33 | 8,156 | 13,619 | none |
+| 105741 | 3 | 33 | 7,747 | 12,507 | none |
+| 491154 | 6 | 33 | 7,027 | 11,830 | none |
+| 988195 | 3 | 33 | 7,654 | 12,518 | none |
+| 218954 | 6 | 33 | 6,381 | 10,475 | none |
+
+That is 12 runs, 6 of them with three voters: 396 faults, 88,992 confirmed writes and 146,000 recomputed answers. No answer was wrong, and no confirmed data was seen to be lost but what the two last faults destroy.
+Seeds 445821, 112829, 9383 were stopped before their end, and are not counted. All 45 planted errors were caught in the record of seed 126195. The cases were not run.
+
+### What was found
+
+1. **After *amnesia* and `accept-loss`, one partition stayed out of reach.** All three of its replicas lacked one batch. Two of them were the voters that had gone back, and the third had been cut off.
+   The entries of two batches had reached the third voter late, so the ledger still listed them. By all signs one of those had had its only copies on the two replaced disks. To refuse is then right (X6), and the check was wrong to demand an answer without a give-up.
+   The record does not name the batch, so **this cause is inferred**. A run that forced that order of events (seed 11) ended in the same way, and `/lost` named just such batches.
+
+The check now gives such a batch up, sends it again, and demands the same answer as before. It does so only if the batch's entry outlived the fault and both voters are replicas of its partition. Any other lost batch is a break.
+With that order forced it held (seed 12), and it broke when one of the lost batches was made to look like any other (seed 13). The first six runs above are from before this change. Nobody else has reviewed it yet.
+
+The documents were read against the code, and these statements were corrected:
+
+- Voters that restart together wait for most replicas of each partition, and do go on without a few scattered nodes. `accept-loss` does not end their wait for the other voters.
+- A lost manifest of format 3 is made again if the audit has run, or if its seqs can be guessed.
+- An erasure begins early when many deletions wait, and retention waits for slow clocks.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
