@@ -12,7 +12,7 @@ The replicas then took back a batch without the deleted rows, though the ledger 
 
 To refuse all trimmed copies would have needed no file. But every worker may have set its rows aside, and then any table that ever had an erasure would lose its trimmed batches.
 
-**Test.** `a_batch_that_an_unfinished_and_forgotten_erasure_has_trimmed_is_not_taken_back` and `a_later_erasure_does_not_vouch_for_a_forgotten_one`. The first goes on to give that batch up. Two stories beside them show that what a remembered removal has trimmed still comes back.
+**Test.** `a_batch_that_an_unfinished_and_forgotten_erasure_has_trimmed_is_not_taken_back` and `a_later_erasure_does_not_vouch_for_a_forgotten_one`. The first goes on to give that batch up. Two stories beside them show that what a remembered removal has trimmed still comes back. `erasure::no_fault_during_an_erasure_leaves_a_trimmed_batch_without_a_notice`, in the suite of the store, tries a power loss, a kill and a failed write at each step, and full disks.
 
 **Cost.** One empty file in the folder of a shard that has had an erasure, and one sync of that folder for each erasure, for which a save may wait.
 A store in which a forgotten erasure had begun gives only whole batches, as one in which it had ended did already. So may one whose erasure of a retraction was unfinished, once a removal from after the loss is being erased.

@@ -504,3 +504,48 @@ fn no_mix_of_failed_reads_errors_and_crashes_makes_an_erasure_lose_or_keep_a_row
 fn no_mix_of_those_and_old_disks_brings_an_erased_row_back() {
     for_seeds_and_setups(1000, async |world| erase_under_faults(world, true).await);
 }
+
+#[test]
+fn no_fault_during_an_erasure_leaves_a_trimmed_batch_without_a_notice() {
+    let trimmed_after_a_halt = std::cell::Cell::new(0);
+    for (steps, fault) in (0..60).flat_map(|steps| (0..4).map(move |fault| (steps, fault))) {
+        for_seeds(4, async |mut world| {
+            // A lacking batch has the others trimmed in the log.
+            world.miss(steps % 2);
+            world.save([3, 11][world.draw(2) as usize]).await;
+            rest().await;
+            let delete = Delete::order(&mut world);
+            delete.tell(&world);
+            match fault {
+                0 | 1 => world.machine.halt_after(steps),
+                2 => world.machine.fail_once_after(steps),
+                _ => world.machine.set_capacity(Some(world.machine.used_bytes() + 20 * steps)),
+            }
+            world.send(world.draw(2)).await;
+            go_on_alone(&world).await;
+            let has_halted = world.machine.has_halted();
+            if fault == 1 {
+                world.begin_life(world.machine.restart()).await;
+                delete.tell(&world);
+                world.machine.halt_after(world.draw(30));
+                go_on_alone(&world).await;
+            }
+            // A failure that has not come yet would fall on the repair.
+            world.machine.fail_once_after(u64::MAX);
+            world.machine.set_capacity(None);
+            world.begin_life(world.machine.power_loss()).await;
+            let copy = world.store.read(SHARD, vec![victim(&world)], 0).await.remove(0);
+            if copy.is_some_and(|copy| Reader::new(&copy).row_count().unwrap() < ROWS as usize) {
+                assert_eq!(world.store.trimmed_through(SHARD), delete.removals.erasing);
+                trimmed_after_a_halt.set(trimmed_after_a_halt.get() + u32::from(has_halted));
+            }
+            delete.tell(&world);
+            world.repair().await;
+            world.fence();
+            go_on_alone(&world).await;
+            assert_eq!(answer(&world), Some(rows_left(&world)), "fault {fault} at {steps}");
+            assert!(delete.is_erased(&world), "fault {fault} at {steps}");
+        });
+    }
+    assert!(trimmed_after_a_halt.get() > 0);
+}
