@@ -610,7 +610,7 @@ Seeds 445821, 112829, 9383 were stopped before their end, and are not counted. A
    The record does not name the batch, so **this cause is inferred**. A run that forced that order of events (seed 11) ended in the same way, and `/lost` named just such batches.
 
 The check now gives such a batch up, sends it again, and demands the same answer as before. It does so only if the batch's entry outlived the fault and both voters are replicas of its partition. Any other lost batch is a break.
-With that order forced it held (seed 12), and it broke when one of the lost batches was made to look like any other (seed 13). The first six runs above are from before this change. Nobody else has reviewed it yet.
+With that order forced it held (seed 12), and it broke when one of the lost batches was made to look like any other (seed 13). The first six runs above are from before this change. A second reader accepted it, with two doubts. It gave up before asking any query, so now each gateway is asked first. And it trusts `/lost` that the third replica never got a copy, which remains so.
 
 The documents were read against the code, and these statements were corrected:
 

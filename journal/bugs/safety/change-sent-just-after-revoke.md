@@ -8,6 +8,6 @@
 
 **Test.** `resending::a_request_sends_nothing_between_a_revocation_and_the_next_check_of_its_token`, in the suite `stories` of `tallyfold-ingest`.
 
-**Cost.** After each revocation, saves and other changes wait up to 150 ms. Queries do not.
+**Cost.** After each revocation, saves and other changes wait up to 150 ms. Queries do not. An admin who revokes tokens without a pause can hold them up for as long.
 
 **Suspected, by reading only.** A leader that is elected again, and has yet to apply a revocation, could let through a command that has been held up since its earlier term. This has not been reproduced.
