@@ -10,7 +10,7 @@
 
 **Fix.** Every answer to a statement that only reads counts, and so does every response with a status of 4xx. The answer itself says whether it is one: its columns do not, since `SELECT FROM t` has none. For the same reason the unread rows of such a query were not dropped at its timeout, and now are. No token but an admin's gets more than half of the budget, as with the places of statements. One that has used up its half sends away only its own clients.
 
-**Test.** `postgres::limits::unread_answers_count_however_their_query_begins_and_so_do_errors` and `the_answer_to_a_query_without_columns_counts_too` in `end_to_end`, and `replies::tests::one_token_cannot_take_all_the_room`. On a running node the other token now got all its answers.
+**Test.** `postgres::limits::unread_answers_count_however_their_query_begins_and_so_do_errors` and `the_answer_to_a_query_without_columns_counts_too` in `end_to_end`, and `replies::tests::one_token_cannot_take_all_the_room`. On a running node the other token now got all its answers. The first of these reads the 429s from the metrics: one may be behind unread answers, and it makes room, so that on a slow machine no new client saw one.
 
 **Cost.** A token that is no admin's meets the 429 at half the load. An error of over 32 KiB may be a 429 while the budget is full.
 

@@ -228,13 +228,22 @@ async fn the_rows_that_cursors_have_in_hand_count_against_the_budget() {
     assert!(is_refused);
 }
 
-/// Asks again and again on one connection, and gives the first status. So many answers are more than
-/// the kernel takes off the gateway's hands.
-fn ask_without_reading(socket: &mut TcpStream, sql: &str) -> String {
+/// So many answers are more than the kernel takes off the gateway's hands.
+const MANY: usize = 20;
+
+/// Asks so many times on one connection, and gives the first status.
+fn ask_without_reading(socket: &mut TcpStream, sql: &str, times: usize) -> String {
     let body = json!({"sql": sql}).to_string();
     let head = format!("POST /v1/query HTTP/1.1\r\ncontent-length: {}", body.len());
-    socket.write_all(format!("{head}\r\n\r\n{body}").repeat(20).as_bytes()).unwrap();
+    socket.write_all(format!("{head}\r\n\r\n{body}").repeat(times).as_bytes()).unwrap();
     status_of(socket)
+}
+
+/// The 429 may be behind unread answers, and it makes room, so that no later client need get one.
+fn has_refused(cluster: &Cluster) -> bool {
+    let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    std::io::read_to_string(socket).unwrap().contains(r#"route="/v1/query",status="429""#)
 }
 
 #[tokio::test]
@@ -246,7 +255,8 @@ async fn unread_answers_count_however_their_query_begins_and_so_do_errors() {
         let mut idle = Vec::new();
         let is_refused = (0..300).any(|_| {
             let socket = idle.push_mut(TcpStream::connect(cluster.node(0).http).unwrap());
-            ask_without_reading(socket, sql) == "429"
+            ask_without_reading(socket, sql, MANY);
+            has_refused(&cluster)
         });
         assert!(is_refused, "300 MB of {sql} are in a budget of 64 MiB");
     }
@@ -262,8 +272,8 @@ async fn the_answer_to_a_query_without_columns_counts_too() {
     let mut idle = Vec::new();
     // This answer needs more room than one of the others, and so is the first to find none.
     let is_refused = (0..150).any(|_| {
-        ask_without_reading(idle.push_mut(connect()), "SELECT s FROM t WHERE s < 'y'");
-        ask_without_reading(&mut connect(), "/**/SELECT FROM t") == "429"
+        ask_without_reading(idle.push_mut(connect()), "SELECT s FROM t WHERE s < 'y'", MANY);
+        ask_without_reading(&mut connect(), "/**/SELECT FROM t", 1) == "429"
     });
     assert!(is_refused, "it is let through while the budget is full");
 }
