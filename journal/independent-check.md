@@ -599,9 +599,12 @@ Three ran at a time, on a machine with two to five times more work than cores. N
 | 491154 | 6 | 33 | 7,027 | 11,830 | none |
 | 988195 | 3 | 33 | 7,654 | 12,518 | none |
 | 218954 | 6 | 33 | 6,381 | 10,475 | none |
+| 445821 | 3 | 33 | 7,332 | 11,283 | none; P32 not judged |
+| 112829 | 3 | 33 | 7,800 | 14,033 | none; P32 not judged |
+| 9383 | 6 | 33 | 7,263 | 12,786 | none; P32 not judged |
 
-That is 12 runs, 6 of them with three voters: 396 faults, 88,992 confirmed writes and 146,000 recomputed answers. No answer was wrong, and no confirmed data was seen to be lost but what the two last faults destroy.
-Seeds 445821, 112829, 9383 were stopped before their end, and are not counted. All 45 planted errors were caught in the record of seed 126195. The cases were not run.
+That is 15 runs, 8 of them with three voters: 495 faults, 111,387 confirmed writes and 184,102 recomputed answers. No answer was wrong, and no confirmed data was seen to be lost but what the two last faults destroy.
+All 45 planted errors were caught in the record of seed 126195. The cases were not run. P32 is not judged where the seed leaves `erase_within_ms` at a day.
 
 ### What was found
 
