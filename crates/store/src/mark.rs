@@ -6,6 +6,7 @@
 //! ever added to, since one that cannot be read now may be sound.
 //!
 //! Rows go long before the mark says so. The name of an empty file, the *notice*, says how far they may have.
+//! A ledger that goes back gives snapshots out again, so another says which accepted loss they come after.
 
 use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
 
@@ -16,6 +17,7 @@ use crate::{folder::Folder, log, segment::Outline, shipping::INCOMING_SUFFIX};
 /// The snapshot is in the name, where no flipped bit of data can reach it.
 const PREFIX: &str = "erased-";
 const NOTICE_PREFIX: &str = "erasing-";
+const LOSS_PREFIX: &str = "outlived-";
 const FINGERPRINT_BYTES: usize = size_of::<u64>();
 
 /// The highest mark among the names of some files.
@@ -26,6 +28,11 @@ pub fn last_mark(paths: &[String]) -> Snapshot {
 /// The same of the notices.
 pub fn last_notice(paths: &[String]) -> Snapshot {
     highest(paths, NOTICE_PREFIX)
+}
+
+/// The same of the accepted losses.
+pub fn last_outlived(paths: &[String]) -> Snapshot {
+    highest(paths, LOSS_PREFIX)
 }
 
 fn highest(paths: &[String], prefix: &str) -> Snapshot {
@@ -64,20 +71,40 @@ impl Folder {
 
     /// Makes the notice catch up with the ledger's order, which must be done before any rows are stored.
     pub fn give_notice(&self) -> Result<()> {
+        self.record_outlived()?;
         let holdings = self.holdings.lock();
         let (noticed, erasing) = (holdings.erasure.noticed, holdings.erasure().erasing);
         drop(holdings);
         if erasing <= noticed {
             return Ok(());
         }
-        let path = |through| format!("{}/{NOTICE_PREFIX}{through}", self.path);
-        self.around.host.create(&path(erasing))?;
-        self.around.host.sync_folder(&self.path)?;
+        self.raise(NOTICE_PREFIX, noticed, erasing)?;
         let mut holdings = self.holdings.lock();
         holdings.erasure.noticed = holdings.erasure.noticed.max(erasing);
+        Ok(())
+    }
+
+    /// Records the last accepted loss of the ledger, if the shard has had an erasure.
+    fn record_outlived(&self) -> Result<()> {
+        let holdings = self.holdings.lock();
+        let (outlived, accepted) = (holdings.erasure.outlived, holdings.erasure.accepted_loss);
+        if accepted <= outlived || holdings.erasure().erasing == Snapshot::EMPTY {
+            return Ok(());
+        }
         drop(holdings);
+        self.raise(LOSS_PREFIX, outlived, accepted)?;
+        let mut holdings = self.holdings.lock();
+        holdings.erasure.outlived = holdings.erasure.outlived.max(accepted);
+        Ok(())
+    }
+
+    /// Puts an empty file with a higher snapshot in its name in the place of another.
+    fn raise(&self, prefix: &str, from: Snapshot, to: Snapshot) -> Result<()> {
+        let path = |snapshot| format!("{}/{prefix}{snapshot}", self.path);
+        self.around.host.create(&path(to))?;
+        self.around.host.sync_folder(&self.path)?;
         // Only the highest counts, so one that stays does no harm.
-        let _ = self.delete(&path(noticed));
+        let _ = self.delete(&path(from));
         Ok(())
     }
 
@@ -91,6 +118,7 @@ impl Folder {
         }
         let contents = contents(&holdings.clean_fingerprints());
         drop(holdings);
+        self.record_outlived()?;
         self.tidy_log(true)?;
         let (marks, others): (Vec<_>, Vec<_>) =
             self.files()?.into_iter().partition(|path| path.contains(PREFIX));

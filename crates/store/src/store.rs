@@ -274,6 +274,17 @@ impl Store {
         self.inspect(shard, |holdings| holdings.erasure.noticed).unwrap_or_default()
     }
 
+    /// Takes in the snapshot at which a loss of the ledger was last accepted.
+    pub fn note_accepted_loss(&self, shard: Shard, at: Snapshot) {
+        self.make(shard).folder.holdings.lock().erasure.accepted_loss = at;
+    }
+
+    /// The last accepted loss after which a shard's files show that it was in service. It is recorded
+    /// along with erasures, and is known without hearing the ledger.
+    pub fn outlived(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, |holdings| holdings.erasure.outlived).unwrap_or_default()
+    }
+
     /// The snapshot through which no file of a shard has a removed row, its summaries included.
     pub fn erased(&self, shard: Shard) -> Snapshot {
         self.inspect(shard, Holdings::erased_on_disk).unwrap_or_default()

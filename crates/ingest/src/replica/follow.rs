@@ -76,6 +76,7 @@ impl Replica {
     pub(super) fn discard_in(&self, shard: Shard, table: &Arc<Table>) {
         self.store.expire(shard, table.floor);
         self.store.give_up(shard, table.losses_in(shard.partition).cloned().collect());
+        self.store.note_accepted_loss(shard, table.last_accepted_loss().unwrap_or_default());
         let Some(removals) = self.follower.removals(table.id) else { return };
         let news = RemovalNews {
             removals,

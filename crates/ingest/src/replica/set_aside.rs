@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::SetAside;
-use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Error, Loss, NodeId, Result, Shard, Snapshot, Span};
 use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_store::{Erasure, Store, Wanted};
 
@@ -42,6 +42,8 @@ struct Page {
     clean: Snapshot,
     /// See [`Store::trimmed_through`].
     trimmed: Snapshot,
+    /// See [`Store::outlived`].
+    outlived: Snapshot,
 }
 
 impl Request for FetchSetAside {
@@ -90,6 +92,7 @@ impl Replica {
                     copies,
                     clean: store.erasure(shard).clean,
                     trimmed: store.trimmed_through(shard),
+                    outlived: store.outlived(shard),
                 })
             }
         });
@@ -107,6 +110,14 @@ impl Sweep<'_> {
         };
         let counts = Vec::from_iter(layout.workers().filter(|&it| it != net.me()).map(count));
         join_all(counts).await.into_iter().flatten().collect()
+    }
+
+    /// The earliest accepted loss at which a store that had outlived another can have been set aside.
+    /// If the ledger has forgotten that other one too, it may have been any.
+    fn loss_after(&self, outlived: Snapshot) -> Snapshot {
+        let losses = Vec::from_iter(self.table.losses_in(Loss::FORGOTTEN).map(|it| it.snapshot));
+        let next = losses.iter().position(|&it| it == outlived).map_or(0, |at| at + 1);
+        losses.get(next).or(losses.last()).copied().unwrap_or(Snapshot(u64::MAX))
     }
 
     /// Looks once for each lacking batch in each of so many stores that a worker has set aside.
@@ -135,8 +146,8 @@ impl Sweep<'_> {
                 let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
 
                 // The mark's snapshot may have been given out again since. The store took part only in
-                // erasures that had ended before the loss was accepted.
-                let accepted = self.table.last_accepted_loss().unwrap_or(Snapshot(u64::MAX));
+                // erasures that had ended before its loss was accepted.
+                let accepted = self.loss_after(page.outlived);
                 let removals = replica.follower.removals(shard.table).unwrap_or_default();
                 let clean = page.clean.min(accepted).min(removals.erased);
                 copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);

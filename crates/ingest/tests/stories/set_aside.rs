@@ -254,3 +254,68 @@ async fn a_forgotten_erasure_of_a_remembered_deletion_counts_once_it_is_ordered_
     erase(&cluster, retract(&cluster, BATCHES - 1).await).await;
     assert_eq!(rows_taken_back(&cluster).await, Some(1));
 }
+
+/// Gives the replicas a disk each, and waits until they have all that the ledger lists.
+async fn restore_replicas(cluster: &mut Cluster, disks: [DiskImage; 3]) {
+    for (worker, disk) in REPLICAS.into_iter().zip(disks) {
+        let machine = cluster.kill(worker);
+        cluster.start(worker, machine.restart_from(disk)).await;
+    }
+    cluster.heal().await;
+}
+
+/// A cluster that has gone on after an accepted loss, and a disk on which a forgotten erasure took the negative row.
+async fn past_with_accepted_loss() -> (Cluster, DiskImage) {
+    let mut cluster = past_with_negative_row().await;
+    let (voters, whole) = (back_up(&cluster), REPLICAS.map(|it| cluster.machine(it).image()));
+    erase(&cluster, delete_negatives(&cluster).await).await;
+    let disk = go_back(&mut cluster, voters).await;
+    restore_replicas(&mut cluster, whole).await;
+    (cluster, disk)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removal_between_two_losses_does_not_vouch_for_what_the_first_has_set_aside() {
+    let (mut cluster, disk) = past_with_accepted_loss().await;
+    let retracted = retract(&cluster, 0).await;
+    seconds(1).await;
+    let voters = back_up(&cluster);
+    go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    erase(&cluster, retracted).await;
+    assert_eq!(rows_taken_back(&cluster).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_was_trimmed_between_two_losses_comes_back() {
+    let (mut cluster, _) = past_with_accepted_loss().await;
+    erase(&cluster, delete_negatives(&cluster).await).await;
+    let voters = back_up(&cluster);
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(1));
+}
+
+/// See `journal/bugs/store/removal-before-the-stop-passes-for-remembered.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a row is missing")]
+async fn a_removal_by_a_ledger_that_has_yet_to_stop_does_not_vouch_for_a_forgotten_one() {
+    let mut cluster = past_with_negative_row().await;
+    let (voters, whole) = (back_up(&cluster), REPLICAS.map(|it| cluster.machine(it).image()));
+    erase(&cluster, delete_negatives(&cluster).await).await;
+    let disk = cluster.machine(3).image();
+
+    // Every node goes back, so the ledger serves on. Only the outsider's disk has the erasure.
+    let machines = [0, 1, 2, 3, 4, 5].map(|node| cluster.kill(node));
+    for ((node, machine), image) in (0..).zip(machines).zip(voters.into_iter().chain(whole)) {
+        cluster.start(node, machine.restart_from(image)).await;
+    }
+    cluster.heal().await;
+    let retracted = retract(&cluster, 0).await;
+    seconds(1).await;
+    let voters = back_up(&cluster);
+    go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    erase(&cluster, retracted).await;
+    assert_ne!(rows_taken_back(&cluster).await, Some(1), "a row is missing");
+}

@@ -22,6 +22,10 @@ pub struct ErasureState {
     pub summaries: Snapshot,
     /// See [`crate::Store::trimmed_through`].
     pub noticed: Snapshot,
+    /// See [`crate::Store::note_accepted_loss`].
+    pub accepted_loss: Snapshot,
+    /// See [`crate::Store::outlived`].
+    pub outlived: Snapshot,
     pass: Option<Pass>,
 }
 
