@@ -618,6 +618,30 @@ The documents were read against the code, and these statements were corrected:
 - A lost manifest of format 3 is made again if the audit has run, or if its seqs can be guessed.
 - An erasure begins early when many deletions wait, and retention waits for slow clocks.
 
+### Again, with the day's fixes
+
+Another independent check ran it on a release build of `cacd232`, four at a time, on fresh random seeds with nothing left out. No seed was run twice.
+
+| seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 222999 | 6 | 33 | 7,632 | 12,207 | P20, by 1 |
+| 955036 | 6 | 33 | 7,486 | 12,302 | none |
+| 218437 | 3 | 33 | 6,907 | 12,328 | none |
+| 459896 | 3 | 33 | 6,764 | 11,500 | none |
+| 151517 | 6 | 33 | 7,391 | 12,898 | none |
+| 499340 | 3 | 33 | 7,073 | 12,134 | none |
+| 605720 | 3 | 33 | 7,215 | 12,288 | none |
+| 920121 | 6 | 33 | 7,288 | 12,171 | none |
+
+All 45 planted errors were caught in the record of seed 218437. P32 was not judged in 222999 and 499340.
+
+**In 222999 a look back got a 410 during *destroy*, and the check was wrong to call that a break.** All that `spread` had in the destroyed partition had been removed before, so the leader
+[let go of it by itself](bugs/ledger/given-up-counts-removed.md), and logged that. Five seconds later a query at snapshot 109 was told that a loss had removed its batches, which P20 allows.
+`is_erasure_far_off` knows of a loss only from the first give-up by an operator, which came a second later. The judge has not been changed, so this can recur.
+
+The change that asks each gateway before a give-up was reviewed: it is correct, and no less strict. Against a stub of the cluster, a short answer at any one gateway now breaks the check, and did not before.
+It asks nothing before a second give-up while the batches of the first have yet to be sent again. None of the runs above came to such a give-up.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
