@@ -640,7 +640,7 @@ All 45 planted errors were caught in the record of seed 218437. P32 was not judg
 
 **In 222999 a look back got a 410 during *destroy*, and the check was wrong to call that a break.** All that `spread` had in the destroyed partition had been removed before, so the leader
 [let go of it by itself](bugs/ledger/given-up-counts-removed.md), and logged that. Five seconds later a query at snapshot 109 was told that a loss had removed its batches, which P20 allows.
-`is_erasure_far_off` knows of a loss only from the first give-up by an operator, which came a second later. The judge has not been changed, so this can recur.
+`is_erasure_far_off` knows of a loss only from the first give-up by an operator, which came a second later. The judge now allows that one message once *destroy* has begun, and still demands that something was removed since the snapshot. A second reader checked that change.
 
 The change that asks each gateway before a give-up was reviewed: it is correct, and no less strict. Against a stub of the cluster, a short answer at any one gateway now breaks the check, and did not before.
 It asks nothing before a second give-up while the batches of the first have yet to be sent again. None of the runs above came to such a give-up.
