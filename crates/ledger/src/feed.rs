@@ -29,7 +29,7 @@ use crate::{
     Cursor, Fences,
     cluster::message,
     node::Node,
-    rules::{Amendment, Finding, Landmark},
+    rules::{Amendment, Eras, Finding, Landmark},
     sealing::Epochs,
     storage::{View, encode},
     witness::rows_are_ahead,
@@ -82,6 +82,8 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
 pub(crate) struct Page {
     pub through: Snapshot,
     pub landmark: Landmark,
+    /// They come with any catalog or removals, and so reach all that those name.
+    pub eras: Option<Eras>,
     pub catalog: Option<Arc<Catalog>>,
     pub layout: Option<Amendment>,
     pub fences: Option<Arc<Fences>>,
@@ -244,9 +246,11 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     }
     let is_new = |version| Some(version) > follow.seen;
     let removals = state.removals.iter().filter(|(_, removals)| is_new(removals.version));
+    let needs_eras = is_new(state.catalog.version) || removals.clone().next().is_some();
     Ok(Page {
         through,
         landmark: state.eras.newest(),
+        eras: needs_eras.then(|| state.eras.clone()),
         removals: removals.map(|(&table, removals)| (table, removals.clone())).collect(),
         catalog: is_new(state.catalog.version).then(|| state.catalog.clone()),
         layout: is_new(state.layout.version)

@@ -25,7 +25,7 @@ use crate::{
     Config, Fences, Outdated,
     cluster::{Cluster, Hello, Introduce},
     feed::{Follow, HOLD, Page, held},
-    rules::Finding,
+    rules::{Eras, Finding},
     sealing::Archive,
     witness::{AskWorker, LossAccepted, given_up, rows_are_ahead},
 };
@@ -114,6 +114,7 @@ struct Known {
     layout: Arc<Layout>,
     fences: Arc<Fences>,
     removals: BTreeMap<TableId, Arc<Removals>>,
+    eras: Eras,
 }
 
 impl Follower {
@@ -145,6 +146,23 @@ impl Follower {
             shunned: Mutex::default(),
             hurries: Mutex::default(),
         })))
+    }
+
+    /// The era that vouches for a removal. A ledger that goes back gives snapshots out again, but not eras.
+    pub fn era_of(&self, removal: Snapshot) -> u32 {
+        self.0.known.lock().eras.reaching(removal)
+    }
+
+    /// How far the ledger surely has the same removals from a table as one that had these, each in
+    /// [its era](Self::era_of). Whoever knows no era has had only erasures from before the upgrade.
+    pub fn shared_with(&self, table: TableId, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
+        let Known { eras, removals, .. } = &*self.0.known.lock();
+        let Some(removals) = removals.get(&table).filter(|_| reached.is_empty()) else {
+            return eras.shared_with(reached);
+        };
+        let deleted = removals.deletions.iter().map(|it| it.snapshot);
+        let listed = deleted.chain([removals.erased, removals.erasing]);
+        listed.filter(|&it| eras.is_before_all(it)).max().unwrap_or_default()
     }
 
     /// The number that tells this cluster from others, once this node belongs to one.
@@ -367,7 +385,8 @@ impl Follower {
     }
 
     fn take(&self, page: Page, cursor: &Cursor) -> Update {
-        let Page { through, landmark, catalog, layout, fences, mut news, epochs, removals } = page;
+        let Page { through, landmark, eras, catalog, layout, fences, mut news, epochs, removals } =
+            page;
         self.0.cluster.witness.see(landmark);
         let changed = catalog.is_some() || layout.is_some();
         let mut known = self.0.known.lock();
@@ -377,6 +396,7 @@ impl Follower {
         }
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());
+        known.eras = eras.unwrap_or_else(|| known.eras.clone());
         known.seen = Some(through);
         known.heard = Some(Instant::now());
         let Known { catalog, removals: all_removals, .. } = &mut *known;

@@ -6,9 +6,13 @@
 //! ever added to, since one that cannot be read now may be sound.
 //!
 //! Rows go long before the mark says so. The name of an empty file, the *notice*, says how far they may have.
-//! A ledger that goes back gives snapshots out again, so another says which accepted loss they come after.
+//! A ledger that goes back gives snapshots out again, so others say in which of its eras they were.
 
-use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+    sync::Arc,
+};
 
 use tallyfold_model::{Result, Snapshot};
 
@@ -17,7 +21,7 @@ use crate::{folder::Folder, log, segment::Outline, shipping::INCOMING_SUFFIX};
 /// The snapshot is in the name, where no flipped bit of data can reach it.
 const PREFIX: &str = "erased-";
 const NOTICE_PREFIX: &str = "erasing-";
-const LOSS_PREFIX: &str = "outlived-";
+const ERA_PREFIX: &str = "era-";
 const FINGERPRINT_BYTES: usize = size_of::<u64>();
 
 /// The highest mark among the names of some files.
@@ -30,9 +34,14 @@ pub fn last_notice(paths: &[String]) -> Snapshot {
     highest(paths, NOTICE_PREFIX)
 }
 
-/// The same of the accepted losses.
-pub fn last_outlived(paths: &[String]) -> Snapshot {
-    highest(paths, LOSS_PREFIX)
+/// The same of each era.
+pub fn eras(paths: &[String]) -> BTreeMap<u32, Snapshot> {
+    let era = |path: &String| path.rsplit_once(ERA_PREFIX)?.1.split_once('-')?.0.parse().ok();
+    paths.iter().filter_map(era).map(|era| (era, highest(paths, &era_prefix(era)))).collect()
+}
+
+fn era_prefix(era: u32) -> String {
+    format!("{ERA_PREFIX}{era}-")
 }
 
 fn highest(paths: &[String], prefix: &str) -> Snapshot {
@@ -71,10 +80,10 @@ impl Folder {
 
     /// Makes the notice catch up with the ledger's order, which must be done before any rows are stored.
     pub fn give_notice(&self) -> Result<()> {
-        self.record_outlived()?;
         let holdings = self.holdings.lock();
         let (noticed, erasing) = (holdings.erasure.noticed, holdings.erasure().erasing);
         drop(holdings);
+        self.record_era()?;
         if erasing <= noticed {
             return Ok(());
         }
@@ -84,17 +93,19 @@ impl Folder {
         Ok(())
     }
 
-    /// Records the last accepted loss of the ledger, if the shard has had an erasure.
-    fn record_outlived(&self) -> Result<()> {
+    /// Records the era of the last removal that is to be erased.
+    fn record_era(&self) -> Result<()> {
         let holdings = self.holdings.lock();
-        let (outlived, accepted) = (holdings.erasure.outlived, holdings.erasure.accepted_loss);
-        if accepted <= outlived || holdings.erasure().erasing == Snapshot::EMPTY {
+        let (era, removal) = holdings.erasure.ordered;
+        let recorded = holdings.erasure.eras.get(&era).copied().unwrap_or_default();
+        drop(holdings);
+        if removal <= recorded {
             return Ok(());
         }
-        drop(holdings);
-        self.raise(LOSS_PREFIX, outlived, accepted)?;
+        self.raise(&era_prefix(era), recorded, removal)?;
         let mut holdings = self.holdings.lock();
-        holdings.erasure.outlived = holdings.erasure.outlived.max(accepted);
+        let recorded = holdings.erasure.eras.entry(era).or_default();
+        *recorded = removal.max(*recorded);
         Ok(())
     }
 
@@ -118,7 +129,7 @@ impl Folder {
         }
         let contents = contents(&holdings.clean_fingerprints());
         drop(holdings);
-        self.record_outlived()?;
+        self.record_era()?;
         self.tidy_log(true)?;
         let (marks, others): (Vec<_>, Vec<_>) =
             self.files()?.into_iter().partition(|path| path.contains(PREFIX));

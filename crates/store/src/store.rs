@@ -274,15 +274,14 @@ impl Store {
         self.inspect(shard, |holdings| holdings.erasure.noticed).unwrap_or_default()
     }
 
-    /// Takes in the snapshot at which a loss of the ledger was last accepted.
-    pub fn note_accepted_loss(&self, shard: Shard, at: Snapshot) {
-        self.make(shard).folder.holdings.lock().erasure.accepted_loss = at;
+    /// Takes in the ledger's era of the last removal that is to be erased, before the order itself.
+    pub fn note_era(&self, shard: Shard, era: u32, removal: Snapshot) {
+        self.make(shard).folder.holdings.lock().erasure.ordered = (era, removal);
     }
 
-    /// The last accepted loss after which a shard's files show that it was in service. It is recorded
-    /// along with erasures, and is known without hearing the ledger.
-    pub fn outlived(&self, shard: Shard) -> Snapshot {
-        self.inspect(shard, |holdings| holdings.erasure.outlived).unwrap_or_default()
+    /// For each era, the last removal through which a shard's files show that it was told to erase.
+    pub fn eras(&self, shard: Shard) -> BTreeMap<u32, Snapshot> {
+        self.inspect(shard, |holdings| holdings.erasure.eras.clone()).unwrap_or_default()
     }
 
     /// The snapshot through which no file of a shard has a removed row, its summaries included.

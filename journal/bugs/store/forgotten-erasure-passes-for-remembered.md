@@ -17,4 +17,4 @@ To refuse all trimmed copies would have needed no file. But every worker may hav
 **Cost.** One empty file in the folder of a shard that has had an erasure, and one sync of that folder for each erasure, for which a save may wait.
 A store in which a forgotten erasure had begun gives only whole batches, as one in which it had ended did already. So may one whose erasure of a retraction was unfinished, once a removal from after the loss is being erased.
 
-**Limit.** The ledger does not record where it went back to. That is [mended for later losses](later-loss-vouches-for-earlier-store.md), and [open for a removal that it took before it stopped](removal-before-the-stop-passes-for-remembered.md).
+**Since.** The accepted loss was too late a bound, [after a second loss](later-loss-vouches-for-earlier-store.md) and [for a removal that the ledger took before it stopped](removal-before-the-stop-passes-for-remembered.md). A store is now judged by the eras of its erasures.

@@ -14,4 +14,4 @@ To judge all stores by the first loss would have needed no file. But after a sec
 
 **Cost.** For each accepted loss, one sync of the folder of each shard that has had an erasure, which keeps one more empty file. One more snapshot in the reply to a fetch from `set-aside`.
 
-**Limit.** [A removal that the ledger took before it stopped](removal-before-the-stop-passes-for-remembered.md) still counts as remembered.
+**Since.** That did not reach [a removal that the ledger took before it stopped](removal-before-the-stop-passes-for-remembered.md). The fix of that has taken the place of this one, and the tests stay.

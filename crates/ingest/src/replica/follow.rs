@@ -76,8 +76,8 @@ impl Replica {
     pub(super) fn discard_in(&self, shard: Shard, table: &Arc<Table>) {
         self.store.expire(shard, table.floor);
         self.store.give_up(shard, table.losses_in(shard.partition).cloned().collect());
-        self.store.note_accepted_loss(shard, table.last_accepted_loss().unwrap_or_default());
         let Some(removals) = self.follower.removals(table.id) else { return };
+        self.store.note_era(shard, self.follower.era_of(removals.erasing), removals.erasing);
         let news = RemovalNews {
             removals,
             schema: table.spec.arrow_schema(),

@@ -4,13 +4,13 @@
 //! the last copies. Such a store never hears the ledger, and may have batches and erasures that the ledger
 //! has forgotten. So it is asked only for batches that the ledger lists, and the asker judges each copy.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::SetAside;
-use tallyfold_model::{Error, Loss, NodeId, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
 use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_store::{Erasure, Store, Wanted};
 
@@ -42,8 +42,8 @@ struct Page {
     clean: Snapshot,
     /// See [`Store::trimmed_through`].
     trimmed: Snapshot,
-    /// See [`Store::outlived`].
-    outlived: Snapshot,
+    /// See [`Store::eras`].
+    eras: BTreeMap<u32, Snapshot>,
 }
 
 impl Request for FetchSetAside {
@@ -92,7 +92,7 @@ impl Replica {
                     copies,
                     clean: store.erasure(shard).clean,
                     trimmed: store.trimmed_through(shard),
-                    outlived: store.outlived(shard),
+                    eras: store.eras(shard),
                 })
             }
         });
@@ -110,14 +110,6 @@ impl Sweep<'_> {
         };
         let counts = Vec::from_iter(layout.workers().filter(|&it| it != net.me()).map(count));
         join_all(counts).await.into_iter().flatten().collect()
-    }
-
-    /// The earliest accepted loss at which a store that had outlived another can have been set aside.
-    /// If the ledger has forgotten that other one too, it may have been any.
-    fn loss_after(&self, outlived: Snapshot) -> Snapshot {
-        let losses = Vec::from_iter(self.table.losses_in(Loss::FORGOTTEN).map(|it| it.snapshot));
-        let next = losses.iter().position(|&it| it == outlived).map_or(0, |at| at + 1);
-        losses.get(next).or(losses.last()).copied().unwrap_or(Snapshot(u64::MAX))
     }
 
     /// Looks once for each lacking batch in each of so many stores that a worker has set aside.
@@ -145,18 +137,12 @@ impl Sweep<'_> {
                 let mut copies = Vec::from_iter(copies);
                 let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
 
-                // The mark's snapshot may have been given out again since. The store took part only in
-                // erasures that had ended before its loss was accepted.
-                let accepted = self.loss_after(page.outlived);
-                let removals = replica.follower.removals(shard.table).unwrap_or_default();
-                let clean = page.clean.min(accepted).min(removals.erased);
+                // Later snapshots have been given out again, to other removals.
+                let shared = replica.follower.shared_with(shard.table, &page.eras);
+                let clean = page.clean.min(shared);
                 copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
                 // After an erasure that the ledger has forgotten, only whole batches are the right ones.
-                // Only a removal that it still lists from before the loss shows how far it remembers.
-                let deleted = removals.deletions.iter().map(|it| it.snapshot);
-                let mut listed = deleted.chain([removals.erased, erasure.erasing]);
-                let remembered = page.trimmed..=erasure.erasing.min(accepted);
-                let is_remembered = listed.any(|removal| remembered.contains(&removal));
+                let is_remembered = page.trimmed <= erasure.erasing.min(shared);
                 let erasing = if is_remembered { erasure.erasing } else { Snapshot::EMPTY };
                 self.prove_and_put(worker, copies, Erasure { erasing, ..erasure }).await?;
                 if worker != replica.net.me() {

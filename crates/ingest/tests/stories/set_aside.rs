@@ -296,9 +296,7 @@ async fn a_batch_that_was_trimmed_between_two_losses_comes_back() {
     assert_eq!(rows_taken_back(&cluster).await, Some(1));
 }
 
-/// See `journal/bugs/store/removal-before-the-stop-passes-for-remembered.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a row is missing")]
 async fn a_removal_by_a_ledger_that_has_yet_to_stop_does_not_vouch_for_a_forgotten_one() {
     let mut cluster = past_with_negative_row().await;
     let (voters, whole) = (back_up(&cluster), REPLICAS.map(|it| cluster.machine(it).image()));
@@ -317,5 +315,56 @@ async fn a_removal_by_a_ledger_that_has_yet_to_stop_does_not_vouch_for_a_forgott
     go_back(&mut cluster, voters).await;
     start_outsider(&mut cluster, disk).await;
     erase(&cluster, retracted).await;
-    assert_ne!(rows_taken_back(&cluster).await, Some(1), "a row is missing");
+    assert_eq!(rows_taken_back(&cluster).await, None);
+}
+
+/// The voters start again, so that what follows is in another era.
+async fn begin_era(cluster: &mut Cluster) {
+    let machines = [0, 1, 2].map(|voter| cluster.kill(voter));
+    for (voter, machine) in (0..).zip(machines) {
+        cluster.start(voter, machine).await;
+    }
+    seconds(10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_batch_comes_back_though_its_erasure_was_in_an_era_that_is_forgotten() {
+    let mut cluster = past_with_negative_row().await;
+    let deleted = delete_negatives(&cluster).await;
+    seconds(1).await;
+    let voters = back_up(&cluster);
+    begin_era(&mut cluster).await;
+    erase(&cluster, deleted).await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    erase(&cluster, deleted).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(1));
+}
+
+/// The store has trimmed nothing, but its mark is later than a deletion of which it never heard.
+#[tokio::test(start_paused = true)]
+async fn a_forgotten_mark_does_not_bring_back_what_a_ledger_erased_before_it_stopped() {
+    let mut cluster = past_with_negative_row().await;
+    let shard = cluster.store(3).shards()[0];
+    let (voters, whole) = (back_up(&cluster), REPLICAS.map(|it| cluster.machine(it).image()));
+    cluster.save(200..260).await;
+    erase(&cluster, retract(&cluster, 200).await).await;
+    let disk = cluster.machine(3).image();
+
+    let machines = [0, 1, 2, 3, 4, 5].map(|node| cluster.kill(node));
+    for ((node, machine), image) in (0..).zip(machines).zip(voters.into_iter().chain(whole)) {
+        cluster.start(node, machine.restart_from(image)).await;
+    }
+    cluster.heal().await;
+    let deleted = delete_negatives(&cluster).await;
+    erase(&cluster, deleted).await;
+    for store in REPLICAS.map(|worker| cluster.store(worker)) {
+        store.local_reader(shard).unwrap().note_summaries_erased();
+    }
+    seconds(10).await;
+    assert_eq!(cluster.ledger(0).removals(shard.table).state().unwrap().erased, deleted);
+    let voters = back_up(&cluster);
+    go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(rows_taken_back(&cluster).await, None);
 }

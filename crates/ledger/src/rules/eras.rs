@@ -109,6 +109,29 @@ impl Eras {
         }
     }
 
+    /// Each era, with its last snapshot that has commands.
+    fn ends(&self) -> impl Iterator<Item = (Era, Snapshot)> {
+        let earlier = self.ended.iter().filter(|it| !self.is_in(*it.0));
+        earlier.map(|(&era, &end)| (era, end)).chain([(self.newest.era, self.newest.snapshot)])
+    }
+
+    /// The number of the drawn era that ends soonest of those which reach a snapshot.
+    pub fn reaching(&self, snapshot: Snapshot) -> u32 {
+        let reaching = self.ends().filter(|&(era, end)| era != Era::default() && snapshot <= end);
+        reaching.min_by_key(|&(_, end)| end).map_or(self.newest.era, |(era, _)| era).0
+    }
+
+    /// How far this history is surely the same as one whose eras have reached these snapshots.
+    pub fn shared_with(&self, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
+        let shared = self.ends().filter_map(|(era, end)| Some(end.min(*reached.get(&era.0)?)));
+        shared.max().unwrap_or_default()
+    }
+
+    /// Whether a snapshot is from before any era was drawn.
+    pub fn is_before_all(&self, snapshot: Snapshot) -> bool {
+        self.ended.get(&Era::default()).is_none_or(|&end| snapshot <= end)
+    }
+
     /// Fails if the ledger is known to have forgotten something.
     pub fn check(&self) -> Result<()> {
         self.testimony.map_or(Ok(()), |(witness, seen)| Err(forgotten(witness, seen)))
@@ -117,7 +140,11 @@ impl Eras {
     /// Notes that the entry `at` has a command, which may begin an era.
     pub(super) fn extend(&mut self, at: Snapshot, begins: Option<Era>) {
         if let Some(era) = begins.filter(|&era| !self.is_in(era)) {
-            Arc::make_mut(&mut self.ended).insert(self.newest.era, self.newest.snapshot);
+            // Nothing has noted the commands from before the upgrade.
+            let is_first = self.is_in(Era::default());
+            let end =
+                if is_first { Snapshot(at.0.saturating_sub(1)) } else { self.newest.snapshot };
+            Arc::make_mut(&mut self.ended).insert(self.newest.era, end);
             self.newest.era = era;
         }
         self.newest.snapshot = at;

@@ -1,6 +1,9 @@
 //! The account of an erasure: which files may still have removed rows. [`crate::erasure`] does the I/O.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyfold_model::{Attempt, Snapshot, Span};
 
@@ -22,10 +25,10 @@ pub struct ErasureState {
     pub summaries: Snapshot,
     /// See [`crate::Store::trimmed_through`].
     pub noticed: Snapshot,
-    /// See [`crate::Store::note_accepted_loss`].
-    pub accepted_loss: Snapshot,
-    /// See [`crate::Store::outlived`].
-    pub outlived: Snapshot,
+    /// See [`crate::Store::note_era`].
+    pub ordered: (u32, Snapshot),
+    /// See [`crate::Store::eras`].
+    pub eras: BTreeMap<u32, Snapshot>,
     pass: Option<Pass>,
 }
 
