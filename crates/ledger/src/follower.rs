@@ -154,15 +154,14 @@ impl Follower {
     }
 
     /// How far the ledger surely has the same removals from a table as one that had these, each in
-    /// [its era](Self::era_of). Whoever knows no era has had only erasures from before the upgrade.
+    /// [its era](Self::era_of).
     pub fn shared_with(&self, table: TableId, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
         let Known { eras, removals, .. } = &*self.0.known.lock();
-        let Some(removals) = removals.get(&table).filter(|_| reached.is_empty()) else {
-            return eras.shared_with(reached);
-        };
-        let deleted = removals.deletions.iter().map(|it| it.snapshot);
-        let listed = deleted.chain([removals.erased, removals.erasing]);
-        listed.filter(|&it| eras.is_before_all(it)).max().unwrap_or_default()
+        let listed = removals.get(&table).into_iter().flat_map(|removals| {
+            let deleted = removals.deletions.iter().map(|it| it.snapshot);
+            deleted.chain([removals.erased, removals.erasing])
+        });
+        eras.shared_with(reached, listed)
     }
 
     /// The number that tells this cluster from others, once this node belongs to one.

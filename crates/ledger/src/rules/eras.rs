@@ -115,20 +115,32 @@ impl Eras {
         earlier.map(|(&era, &end)| (era, end)).chain([(self.newest.era, self.newest.snapshot)])
     }
 
-    /// The number of the drawn era that ends soonest of those which reach a snapshot.
+    /// The number of the era that ends soonest of those which reach a snapshot.
     pub fn reaching(&self, snapshot: Snapshot) -> u32 {
-        let reaching = self.ends().filter(|&(era, end)| era != Era::default() && snapshot <= end);
+        let reaching = self.ends().filter(|&(_, end)| snapshot <= end);
         reaching.min_by_key(|&(_, end)| end).map_or(self.newest.era, |(era, _)| era).0
     }
 
-    /// How far this history is surely the same as one whose eras have reached these snapshots.
-    pub fn shared_with(&self, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
-        let shared = self.ends().filter_map(|(era, end)| Some(end.min(*reached.get(&era.0)?)));
+    /// How far this history, which lists these removals, is surely the same as one whose eras have reached
+    /// these snapshots. Whoever knows no era has had only erasures from before the upgrade.
+    pub fn shared_with(
+        &self,
+        reached: &BTreeMap<u32, Snapshot>,
+        listed: impl Iterator<Item = Snapshot>,
+    ) -> Snapshot {
+        // The last entries before the first era may be new ones, so only a removal shows how far it goes.
+        let old = listed.filter(|&it| self.is_before_all(it)).max().unwrap_or_default();
+        if reached.is_empty() {
+            return old;
+        }
+        let ends =
+            self.ends().map(|(era, end)| (era, if era == Era::default() { old } else { end }));
+        let shared = ends.filter_map(|(era, end)| Some(end.min(*reached.get(&era.0)?)));
         shared.max().unwrap_or_default()
     }
 
     /// Whether a snapshot is from before any era was drawn.
-    pub fn is_before_all(&self, snapshot: Snapshot) -> bool {
+    fn is_before_all(&self, snapshot: Snapshot) -> bool {
         self.ended.get(&Era::default()).is_none_or(|&end| snapshot <= end)
     }
 
@@ -164,5 +176,33 @@ impl Eras {
             }
             Appeal::Testify { .. } | Appeal::AcceptLoss { .. } => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn upgraded(at: u64, era: u64) -> Eras {
+        let mut eras = Eras::default();
+        eras.extend(Snapshot(at), Some(Era::drawn(era)));
+        eras
+    }
+
+    /// How far a ledger that lists one removal trusts a store which another has told to erase one.
+    fn shared(ledger: &Eras, listed: u64, former: &Eras, erased: u64) -> u64 {
+        let reached = BTreeMap::from([(former.reaching(Snapshot(erased)), Snapshot(erased))]);
+        ledger.shared_with(&reached, [Snapshot(listed)].into_iter()).0
+    }
+
+    #[test]
+    fn a_ledger_that_goes_back_to_before_the_upgrade_shares_the_erasures_of_that_time() {
+        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 50), 50);
+    }
+
+    #[test]
+    fn it_shares_no_removal_that_it_has_forgotten() {
+        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 101), 50);
+        assert_eq!(shared(&upgraded(104, 2), 90, &upgraded(60, 1), 60), 0);
     }
 }
