@@ -645,6 +645,19 @@ All 45 planted errors were caught in the record of seed 218437. P32 was not judg
 The change that asks each gateway before a give-up was reviewed: it is correct, and no less strict. Against a stub of the cluster, a short answer at any one gateway now breaks the check, and did not before.
 It asks nothing before a second give-up while the batches of the first have yet to be sent again. None of the runs above came to such a give-up.
 
+### After the last fixes
+
+A third independent check ran it on a release build of `8ad2d25`, four at a time, on fresh random seeds with nothing left out. No seed was run twice.
+
+| seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 464374 | 3 | 33 | 5,642 | 8,635 | none |
+| 758883 | 3 | 33 | 6,540 | 9,785 | none |
+| 312056 | 6 | 33 | 5,172 | 8,108 | none |
+| 602890 | 6 | 33 | 6,710 | 9,114 | none |
+
+Eight runs were planned. With up to six times more work than cores these took up to twelve minutes, so the other four were not started. P32 was judged in all four. No errors were planted, and the cases were not run.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
