@@ -672,6 +672,7 @@ Statements that PostgreSQL itself rejects are not counted.
 | --- | --- | --- | --- |
 | `b7bce3e` | 720100–19, 720200–19 | 40 | 0 |
 | `86b87c0` | 822100–09, and so on to 822600–09 | 60 | 0 |
+| `8c763dd` | 932100–09, side by side; one after another they had not ended within the runner's 15 minutes | 10 | 0 |
 
 Seed 710202 met [an internal error](bugs/sql/lookup-at-the-gateway.md), and 710210 [a constant key of a `CUBE`](bugs/sql/rollup-of-a-constant.md). Both forms are refused now.
 In 710306 it was PostgreSQL that [dropped a total's row](suspicions-queries.md#a-search-by-hand). So `differ.py` now asks it a second time where a statement with grouping sets differs, with the keys hidden in a function, and counts
@@ -708,6 +709,9 @@ Runs that were stopped count only as far as they had reported.
 | `679c621`+ | 500000; 1400000; 4400000; 5300000; 6200000 | 50; 25; 25; 20; 40 | none |
 | `ab8b054`, with the fix of `6f935b5` | 600000; 1500000; 4500000; 6300000 | 80; 60; 50; 70 | none |
 | `ab8b054`, with the fix of `6f935b5` | 7200000 | 60 | 7200043 (**8**) |
+| `6f70a2d` | 850000, and so on to 7850000 | 360 in all | none |
+| `cacd232` | 860000, and so on to 7860000 | 760 in all | none |
+| `8ad2d25` | 870000, and so on to 7870000; 3001254; 7200043 | 800 in all; 1; 1 | none |
 
 1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
 2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
@@ -733,3 +737,12 @@ Power was cut on loop-mounted ext4 images, which were shut down without a flush:
 | --- | --- | --- | --- | --- | --- | --- |
 | `b7bce3e` | 730001 | 6 | 13 | 2,141 | 4,044 | none |
 | `86b87c0` | 730002 | 3 | 8 | 1,288 | 2,383 | **P32**: an erasure was called done while a deleted name was in one worker's `delta-bases.1`. It has [a fix](bugs/store/bases-outlive-their-shard.md). No write was lost. |
+
+## The last runs
+
+| commit | what ran | result |
+| --- | --- | --- |
+| `8c763dd` | all the cases | 310 of 314 hold, and the others are in `open-bugs.txt` |
+| `8ad2d25` | `bench --differential 600 --seed 940003` | every promise kept, over 75 faults and 87,936 answers |
+| `8ad2d25` | `bench --faults --seconds 600 --seed 940001` | stopped in its first fault, since the seconds are for each of 28 |
+| `8c763dd` | `bench --faults --seconds 22 --seed 940001` | **failed**: 36 [renames were refused](bugs/sql/renames-wear-out-a-view.md), which is a new case. Nothing else broke, over 69,304 batches and 50,324 answers |
