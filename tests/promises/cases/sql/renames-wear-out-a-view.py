@@ -1,4 +1,4 @@
-"""P45: a column that a materialized view reads can be renamed, however often that has been done before.
+"""P40: a column that a materialized view reads can be renamed, however often that has been done before.
 
 CONTROL=1 renames it there and back only once.
 """
