@@ -51,12 +51,21 @@ impl Table {
     }
 
     /// Fails if a client has read its rows by another [version](Self::version) than the present one.
+    /// After a colon it may add the most columns that the table may have.
     pub fn require_version(&self, version: Option<&str>) -> Result<()> {
-        if version.is_none_or(|version| version == self.version()) {
-            return Ok(());
-        }
+        let Some(version) = version else { return Ok(()) };
+        let (version, widest) = version
+            .split_once(':')
+            .map_or((version, None), |(version, widest)| (version, Some(widest)));
+        let fits = |widest: &str| widest.parse().is_ok_and(|it| self.spec.columns.len() <= it);
         let name = &self.spec.name;
-        let message = format!("{name:?} is another table by now, or a column has been renamed");
+        let message = if version != self.version() {
+            format!("{name:?} is another table by now, or a column has been renamed")
+        } else if !widest.is_none_or(fits) {
+            format!("a column has been added to {name:?}")
+        } else {
+            return Ok(());
+        };
         Err(Error::new(Code::BadRow, message))
     }
 

@@ -5,7 +5,7 @@
 **Cause.** The copy was compared with the first row that was left in the file's first batch.
 
 **Fix.** If a file that still has rows has lost any from its first batch, there is nothing to compare with, and a file of one row without its line break is refused.
-A file of which all rows were removed is forgotten, as before, and so is a first batch that has expired.
+So it is [if all of that file is removed, or its first batch has expired](load-copy-after-truncate.md).
 
 **Test.** The case of this name, and `load::again::a_cut_copy_does_not_bring_back_half_of_a_deleted_row` in `end_to_end`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It asks whether any spelling of the saved value could begin as the new row ends. For a number that is so if more digits or an exponent can reach it, and for a time if it is within two days and has no whole offset. Equal rows are refused too.
 Pipes are compared, and so are files of one unended row that was longer.
-No loader can tell a cut row from a whole one if the row that it was cut from was never loaded, or has been removed or has expired.
+No loader can tell a cut row from a whole one if the row that it was cut from was never loaded.
 
 **Test.** `load::again::a_cut_copy_is_known_however_its_last_value_is_spelled_and_also_in_a_pipe`, end to end, which tries every cut of six rows.
 

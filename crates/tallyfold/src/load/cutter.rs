@@ -4,6 +4,8 @@
 //! batch begins or ends, as one does where the file once ended. Two runs that overlap in time therefore
 //! send the same batches, or collide on a `seq` and are refused. They never save a row twice, provided
 //! that a batch which begins at no regular place is sent only once the one before it is saved.
+//! In a wide table the regular places also depend on the number of columns, so no batch is saved once
+//! that has grown.
 //!
 //! A last line without its line break may be half of one. It is a batch of its own, so that it alone
 //! can be replaced once the line has grown.
@@ -19,6 +21,11 @@ pub const MOST_ROWS: usize = 1 << 16;
 /// With [`MOST_BYTES`], keeps the batch of a wide table well below the 64 MiB that a gateway takes.
 const MOST_VALUES: usize = 1 << 20;
 const MOST_BYTES: usize = 8 << 20;
+
+/// The most columns with which a table has the regular places that it has with so many.
+pub fn widest_alike(columns: usize) -> usize {
+    columns.max(MOST_VALUES / MOST_ROWS)
+}
 
 /// A file's pieces, in order, up to the first error. Each comes with whether its end is regular.
 pub struct Cutter {

@@ -9,8 +9,9 @@
 //! without rows, which never expires, marks the *cut*. Another such batch marks a line that is saved
 //! without its line break, since no other row may ever be replaced.
 //!
-//! Two runs that see a first row at different lengths give one file two identities, whose batches never
-//! collide. So a new file is first *claimed* by a batch without rows, and the later claim gives way.
+//! Two runs that see a file under different names, or its first row at different lengths, give it two
+//! identities, whose batches never collide. So a new file is first *claimed* by a batch without rows, and
+//! the later claim gives way.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -71,6 +72,13 @@ impl Source {
     fn hashing(name: &str, first_row: &[u8]) -> Self {
         let hash = blake3::keyed_hash(blake3::hash(name.as_bytes()).as_bytes(), first_row);
         Self { label: plain(name), hash: hash.to_hex()[..16].into() }
+    }
+
+    /// Whether it has this first row, or began as half of it.
+    fn begins_like(&self, first_row: &[u8]) -> bool {
+        let mut halves = (1..=first_row.len()).take(LONGEST_HALF_LINE);
+        Self::hashing(&self.label, first_row) == *self
+            || halves.any(|end| Self::of_open_line(&self.label, &first_row[..end]) == *self)
     }
 
     /// The batch that begins after so many rows.
@@ -249,12 +257,37 @@ impl Saved {
         self.files.contains_key(source)
     }
 
-    /// Fails unless a new file may be begun, going by what is saved `now` that it has been claimed.
-    pub fn check_claim(&self, now: &Self, source: &Source, first_row: &FirstRow) -> Result<()> {
-        if now.knows(source) {
-            return Ok(());
+    /// The files that had been claimed before this one.
+    fn claimed_before(&self, source: &Source) -> Result<Vec<&Source>> {
+        let claimed = self.claims.get(source).context("the table does not list what was saved")?;
+        let earlier = self.claims.iter().filter(|&(other, at)| (at, other) < (claimed, source));
+        Ok(earlier.map(|(other, _)| other).collect())
+    }
+
+    /// Fails if, going by what is saved `now` that a new file has been claimed, it may be a copy of one
+    /// with which it has not been compared. A stub may have been cut from any first row.
+    pub fn check_other_names(
+        &self,
+        now: &Self,
+        source: &Source,
+        first_row: &[u8],
+        may_be_stub: bool,
+    ) -> Result<()> {
+        let begun = now.claimed_before(source)?.into_iter().chain(now.files.keys());
+        let mut unseen = begun.filter(|other| other.label != source.label && !self.knows(other));
+        match unseen.find(|other| may_be_stub || other.begins_like(first_row)) {
+            Some(other) => Err(in_doubt(
+                "another load is at work, or was stopped; run this again once it has ended.\n\
+                 This may be a copy of",
+                other,
+            )),
+            None => Ok(()),
         }
-        let claimed = now.claims.get(source).context("the table does not list what was saved")?;
+    }
+
+    /// Fails if, going by what is saved `now` that a new file has been claimed, another run may have
+    /// begun it under this name with another first row.
+    pub fn check_own_name(&self, now: &Self, source: &Source, first_row: &FirstRow) -> Result<()> {
         // Those that had rows at the start have been compared with it already.
         let is_rival = |other: &Source| {
             other.label == source.label
@@ -262,11 +295,7 @@ impl Saved {
                 && self.files.get(other).is_none_or(|record| record.spans.is_empty())
         };
         // A hash does not tell whether its row begins with this one.
-        let may_be_same = |other: &Source| {
-            let FirstRow { text, is_open } = first_row;
-            let mut halves = (1..=text.len()).take(LONGEST_HALF_LINE);
-            *is_open || halves.any(|end| Source::of_open_line(&other.label, &text[..end]) == *other)
-        };
+        let may_be_same = |other: &Source| first_row.is_open || other.begins_like(&first_row.text);
         // All pipes share one name, so for them another first row alone means nothing.
         let is_in_the_way = |(other, record): (&Source, &Record)| {
             is_rival(other) && record.counts() && (source.label != STDIN || may_be_same(other))
@@ -275,9 +304,10 @@ impl Saved {
             !now.files.iter().any(is_in_the_way),
             "another load has just saved a file of this name, which may be this one. Run this again."
         );
-        let mut earlier = now.claims.iter().filter(|&(other, at)| (at, other) < (claimed, source));
         ensure!(
-            !earlier.any(|(other, _)| is_rival(other) && may_be_same(other)),
+            !now.claimed_before(source)?
+                .into_iter()
+                .any(|other| is_rival(other) && may_be_same(other)),
             "another load has begun a file of this name, and may yet save this first row at another length.\n\
              Run this again once that load has ended. If you then get this message again, add --another."
         );
@@ -309,34 +339,41 @@ impl Saved {
         if self.files.contains_key(source) {
             return Vec::new();
         }
-        let others = self.files.iter().filter(|(_, it)| it.counts() || it.spans.is_empty());
-        let namesakes = others.filter_map(|(other, record)| {
+        let namesakes = self.files.iter().filter_map(|(other, record)| {
             let first = record.spans.get(&0);
             let namings = [Source::hashing, Source::of_open_line];
             if namings.iter().any(|named| named(&other.label, first_row) == *other) {
                 return Some((other, first));
             }
             // Half a line is a batch of its own, so few files need to be tried.
-            let has_lone_row = first.map_or(record.cuts.contains(&1), |it| it.end <= 1);
-            let mut halves = (1..first_row.len()).take(LONGEST_HALF_LINE);
-            let is_half = |end| Source::of_open_line(&other.label, &first_row[..end]) == *other;
+            let has_lone_row = record.open_lines.contains_key(&0)
+                || first.map_or(record.cuts.contains(&1), |it| it.end <= 1);
             let grown = first.filter(|it| it.batch != other.batch(0));
-            (has_lone_row && halves.any(is_half)).then_some((other, grown))
+            (has_lone_row && other.begins_like(first_row)).then_some((other, grown))
         });
         namesakes.collect()
     }
 
-    /// The first batches of the files that a new one, of a single row without its line break, may have
-    /// been cut from. One of that same kind must have been longer than its so many bytes.
-    pub fn first_batches(&self, source: &Source, bytes: usize) -> Vec<(&Source, &Span)> {
-        let others = self.files.iter().filter(|_| !self.files.contains_key(source));
-        let firsts = others.filter_map(|(other, record)| {
-            let first = record.spans.get(&0).filter(|_| record.counts())?;
-            let is_as_saved = first.batch == other.batch(0);
-            let length = record.halves(0).iter().max().filter(|_| is_as_saved);
-            length.is_none_or(|&length| length > bytes).then_some((other, first))
+    /// The first batches of the files that a new one cannot be compared with by its first row, since
+    /// an earlier version, which made no claims, may have hashed that with a name that is lost.
+    pub fn nameless(&self, source: &Source) -> Vec<(&Source, &Span)> {
+        let others = self.files.iter().filter(|(other, _)| {
+            let may_be_altered = other.label.contains('_') || other.label.len() == LONGEST_LABEL;
+            may_be_altered && !self.claims.contains_key(other) && !self.met.contains(other)
         });
-        firsts.collect()
+        let firsts = others.filter_map(|(other, record)| Some((other, record.spans.get(&0)?)));
+        if self.knows(source) { Vec::new() } else { firsts.collect() }
+    }
+
+    /// The files that a new one, of a single row without its line break, may have been cut from. One
+    /// that began in the same way must have been longer than its so many bytes. Each comes with its
+    /// first batch, unless that has expired or is yet to be saved.
+    pub fn first_batches(&self, source: &Source, bytes: usize) -> Vec<(&Source, Option<&Span>)> {
+        let others = self.files.iter().filter(|_| !self.knows(source));
+        let longer = others.filter(|(_, record)| {
+            record.open_lines.get(&0).into_iter().flatten().all(|&length| length > bytes)
+        });
+        longer.map(|(other, record)| (other, record.spans.get(&0))).collect()
     }
 }
 

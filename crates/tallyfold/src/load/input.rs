@@ -135,6 +135,10 @@ impl Content {
                 Box::new(MultiGzDecoder::new(progress.wrap_read(file.try_clone()?.take(length))));
             opening = read_opening(&mut rest)?;
         }
+        // A first row that lacked its line break must be saved as it is known, though it grows.
+        if opening.len() < OPENING_BYTES {
+            rest = Box::new(io::empty());
+        }
         let unmarked = opening.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&opening);
         let format = format.unwrap_or(match unmarked.trim_ascii_start() {
             [b'P', b'A', b'R', b'1', ..] => Format::Parquet,

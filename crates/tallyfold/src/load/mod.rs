@@ -21,7 +21,7 @@ mod text;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::{compute::concat_batches, ipc::reader::StreamReader};
+use arrow::{array::RecordBatch, compute::concat_batches, ipc::reader::StreamReader};
 use indicatif::ProgressDrawTarget;
 use tallyfold_model::BatchId;
 use tallyfold_workload::{client::Client, gateways::Gateways};
@@ -105,7 +105,7 @@ impl Loader {
         };
         let name = self.alias.as_deref().unwrap_or(&input.name);
         let source = self.identify(&input, name, &first_row, saved).await.context(shown.clone())?;
-        let must_claim = !saved.knows(&source) && !self.may_share_names;
+        let must_claim = !saved.knows(&source);
         let (rows, progress) = input.rows().context(shown.clone())?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
@@ -141,6 +141,7 @@ impl Loader {
         if let Some(other) = self.first_alike(input, &saved.namesakes(&source, &first_row.text))? {
             return Err(in_doubt("it begins like", other));
         }
+        self.check_is_none_of(input, &saved.nameless(&source))?;
         if first_row.is_open && !self.may_share_names {
             let firsts = saved.first_batches(&source, first_row.text.len());
             self.check_is_no_stub(input, &String::from_utf8_lossy(&first_row.text), &firsts)
@@ -149,12 +150,33 @@ impl Loader {
         Ok(source)
     }
 
+    /// Fails unless a new file may be begun, going by what is saved `now` that it has been claimed.
+    fn check_claim(
+        &self,
+        before: &Saved,
+        now: &Saved,
+        source: &Source,
+        first_row: &FirstRow,
+    ) -> Result<()> {
+        if now.knows(source) {
+            return Ok(());
+        }
+        if !self.may_share_names {
+            before.check_own_name(now, source, first_row)?;
+        }
+        if self.alias.is_none() {
+            let may_be_stub = first_row.is_open && !self.may_share_names;
+            before.check_other_names(now, source, &first_row.text, may_be_stub)?;
+        }
+        Ok(())
+    }
+
     /// Fails if a file's only row may be the first of another, cut short. No hash can tell that.
     async fn check_is_no_stub(
         &self,
         input: &Input,
         line: &str,
-        firsts: &[(&Source, &Span)],
+        firsts: &[(&Source, Option<&Span>)],
     ) -> Result<()> {
         let spec = &self.table.spec;
         let mut rows = input.opening_rows()?;
@@ -162,10 +184,11 @@ impl Loader {
         let row = rows.take(0..1)?.read(spec)?;
         for (other, span) in firsts {
             let lacks_rows = || {
-                let why = "its line has no end, and it may have been cut from a deleted row of";
+                let why = "its line has no end, and it may have been cut from an expired or deleted row of";
                 in_doubt(why, other)
             };
-            ensure!(!span.is_removed && !span.may_be_longer(), lacks_rows());
+            let span = span.filter(|it| !it.is_removed && !it.may_be_longer());
+            let span = span.ok_or_else(lacks_rows)?;
             let BatchId { producer, seq } = &span.batch;
             let fetch = |to: &Client| {
                 let to = to.clone();
@@ -185,7 +208,7 @@ impl Loader {
     }
 
     /// One of some files whose first batch this one begins with, or may, as that batch is not
-    /// there to compare, or has more rows than this file.
+    /// there to compare, or may have more rows than this file.
     fn first_alike<'a>(
         &self,
         input: &Input,
@@ -194,18 +217,44 @@ impl Loader {
         if files.is_empty() {
             return Ok(None);
         }
+        let rows = self.first_rows(input, files.iter().filter_map(|(_, first)| *first))?;
+        let is_alike = |it: &Span| {
+            it.may_be_longer() || (rows.num_rows() as u64) < it.end || it.length_in(&rows).is_some()
+        };
+        Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
+    }
+
+    /// Fails if a file begins with the very rows of one of some first batches.
+    fn check_is_none_of(&self, input: &Input, firsts: &[(&Source, &Span)]) -> Result<()> {
+        if firsts.is_empty() {
+            return Ok(());
+        }
+        let rows = self.first_rows(input, firsts.iter().map(|(_, first)| *first))?;
+        for (Source { label, .. }, first) in firsts {
+            let length = if first.may_be_longer() { usize::MAX } else { first.end as usize };
+            ensure!(
+                !first.was_saved_with(&rows.slice(0, length.min(rows.num_rows()))),
+                "it begins like a file that was loaded under a name such as {label}.\n\
+                 If it is that file, give its former name with --as. If not, give it a new one."
+            );
+        }
+        Ok(())
+    }
+
+    /// As many of a file's whole and sound rows as a first batch could have.
+    fn first_rows<'a>(
+        &self,
+        input: &Input,
+        firsts: impl Iterator<Item = &'a Span>,
+    ) -> Result<RecordBatch> {
         let spec = &self.table.spec;
         // A bad row then hides only the batches that would have had it.
-        let cuts = files.iter().filter_map(|(_, first)| Some((*first)?.end)).collect();
-        let record = Record { cuts, ..Record::default() };
+        let record = Record { cuts: firsts.map(|it| it.end).collect(), ..Record::default() };
         let pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), record);
         let pieces = pieces.map_while(Result::ok).map(|(piece, _)| piece);
         let pieces = pieces.take_while(|piece| piece.rows.start < MOST_ROWS as u64);
         let pieces = pieces.take_while(|piece| !piece.ends_in_open_line());
         let checked = Vec::from_iter(pieces.map_while(|piece| piece.read(spec).ok()));
-        let rows = concat_batches(&spec.arrow_schema(), &checked)?;
-        let is_alike =
-            |it: &Span| (rows.num_rows() as u64) < it.end || it.length_in(&rows).is_some();
-        Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
+        Ok(concat_batches(&spec.arrow_schema(), &checked)?)
     }
 }

@@ -15,7 +15,7 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{
     Loader, MOST_JOBS,
-    cutter::Cutter,
+    cutter::{Cutter, widest_alike},
     identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
     input::FirstRow,
     piece::{Batch, Rows},
@@ -85,7 +85,7 @@ impl<'a> Load<'a> {
         // Half a row that cannot be saved must leave no claim in the way of the whole one.
         if let (Some(first_row), Some(Ok(first))) = (to_claim, batches.as_mut().peek().await) {
             self.put(&self.source.claim(), None, &first.batch.values.slice(0, 0)).await?.outcome?;
-            saved.check_claim(&self.list().await?, &self.source, first_row)?;
+            self.loader.check_claim(saved, &self.list().await?, &self.source, first_row)?;
         }
         let saved = saved.record_mut(&self.source);
 
@@ -225,6 +225,10 @@ impl<'a> Load<'a> {
                 }
             }
             Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
+                // Half a line may lack its time, and must not outlive the whole one.
+                if let Some(half) = &replaced {
+                    self.retract(half).await?;
+                }
                 &self.expired_rows
             }
             Err(Failure::Refused(refusal)) if refusal.code == Code::Conflict.name() => {
@@ -246,8 +250,9 @@ impl<'a> Load<'a> {
         let name = &table.spec.name;
         let BatchId { producer, seq } = batch;
         let body = &arrow_stream(rows)?;
+        let version = &format!("{}:{}", table.version, widest_alike(table.spec.columns.len()));
         let attempt = |client: &Client| {
-            let client = client.with_timeout(BATCH_TIMEOUT).for_version(&table.version);
+            let client = client.with_timeout(BATCH_TIMEOUT).for_version(version);
             async move {
                 match replaced {
                     Some(old) => {
@@ -263,6 +268,18 @@ impl<'a> Load<'a> {
             }
         };
         Ok(gateways.save(name, producer, attempt).await)
+    }
+
+    async fn retract(&self, BatchId { producer, seq }: &BatchId) -> Result<()> {
+        let Loader { table, gateways, .. } = self.loader;
+        let attempt = |client: &Client| {
+            let client = client.with_timeout(BATCH_TIMEOUT);
+            async move { client.retract(&table.spec.name, producer, *seq).await }
+        };
+        match gateways.request(attempt).await.outcome {
+            Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => Ok(()),
+            outcome => Ok(outcome.map(drop)?),
+        }
     }
 
     fn tally(&self, tally: &Cell<u64>, rows: u64) {

@@ -29,6 +29,8 @@ pub struct Text<R> {
     ahead: Option<usize>,
     /// Where in the body the row begins that was last passed over.
     last_row_at: usize,
+    /// Whatever is written after the end has been seen may begin in the middle of a line.
+    has_ended: bool,
 }
 
 /// Where in a field of CSV a byte stands. A quote opens only at a field's start.
@@ -69,6 +71,7 @@ impl<R: BufRead> Text<R> {
             lines,
             ahead,
             last_row_at: 0,
+            has_ended: false,
         };
         if format == Format::Csv {
             text.read_record()?;
@@ -100,7 +103,7 @@ impl<R: BufRead> Text<R> {
     /// Adds a line to the body, and more while a quote is open. Gives their length, 0 at the end.
     fn read_record(&mut self) -> Result<usize> {
         let (start, line, mut within) = (self.body.len(), self.lines.end, Within::Start);
-        loop {
+        while !self.has_ended {
             let mut bounded = (&mut self.reader).take(LONGEST_ROW_BYTES as u64);
             let read = bounded.read_until(b'\n', &mut self.body)?;
             let length = self.body.len() - start;
@@ -110,13 +113,15 @@ impl<R: BufRead> Text<R> {
             );
             self.lines.end += u64::from(read > 0);
             let added = &self.body[self.body.len() - read..];
+            self.has_ended = !added.ends_with(b"\n");
             if self.format == Format::Csv && added.contains(&b'"') {
                 within = added.iter().fold(within, |within, &byte| within.after(byte));
             }
-            if within != Within::Quotes || read == 0 {
-                return Ok(length);
+            if within != Within::Quotes {
+                break;
             }
         }
+        Ok(self.body.len() - start)
     }
 
     fn read_row(&mut self) -> Result<Option<usize>> {
@@ -178,6 +183,20 @@ mod tests {
         let rows = ["1,\"a\nb\"\n", "2,5\" nail\r\n", "\"\"\"\n\n\",\"\"\n", "4,last"];
         let csv = format!("\u{feff}\"n\n\",s\n\n{}", rows.concat());
         assert_eq!(row_lengths(&csv), rows.map(str::len));
+    }
+
+    #[test]
+    fn the_rest_of_a_line_that_is_written_later_is_no_row() {
+        /// An empty part is an end of the file, after which it grows.
+        struct Growing(std::array::IntoIter<&'static [u8], 3>);
+        impl Read for Growing {
+            fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+                self.0.next().unwrap_or_default().read(buffer)
+            }
+        }
+        let file = Growing([&b"n\n25"[..], b"", b"00\n"].into_iter());
+        let mut text = Text::new(std::io::BufReader::new(file), Format::Csv).unwrap();
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| text.advance().unwrap())), [2]);
     }
 
     #[test]

@@ -365,3 +365,155 @@ async fn a_cut_copy_does_not_bring_back_half_of_a_deleted_row() {
     load(&cluster, "b.csv", b"n\n13\n", &[]).unwrap();
     assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[8], [13]]));
 }
+
+#[tokio::test]
+async fn a_file_and_its_copy_that_are_begun_at_once_are_not_both_loaded() {
+    let (half, whole) = ("n\n12", "n\n1250\n8\n");
+    let cluster = Cluster::start(1);
+    let copies = [(whole, whole, None), (whole, whole, Some("--another"))];
+    for (mine, rivals, flag) in copies.into_iter().chain([(half, whole, None), (whole, half, None)])
+    {
+        // The rival runs after the first listing, or after the one that follows the claim.
+        for listings in [1, 2] {
+            cluster.ask("CREATE TABLE t (n BIGINT)").await;
+            std::fs::write(cluster.local.dir().join("a.bak"), rivals).unwrap();
+            let mut rival = cluster.command(&["load", "t", "a.bak"]);
+            rival.args(flag);
+            let mut seen = 0;
+            let url = relay(cluster.node(0).http, move |request| {
+                if request.contains("?identities=true") {
+                    seen += 1;
+                    if seen == listings {
+                        rival.output().unwrap();
+                    }
+                }
+                true
+            });
+            let flags = Vec::from_iter(["--url", &url].into_iter().chain(flag));
+            let outcome = load(&cluster, "a.csv", mine.as_bytes(), &flags);
+            assert_eq!(outcome.is_ok(), listings == 2, "{outcome:?}");
+            let rows = if outcome.is_ok() { mine } else { rivals }.lines().count() - 1;
+            assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[rows]]));
+            load(&cluster, "b.csv", b"n\n7\n", &[]).unwrap();
+            cluster.ask("DROP TABLE t").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_copy_brings_back_the_rows_that_a_truncate_has_removed() {
+    let cluster = Cluster::start(1);
+    let whole = b"n\n1250\n8\n9\n";
+    load(&cluster, "a.csv", whole, &[]).unwrap();
+    cluster.ask("TRUNCATE t").await;
+    for length in 3..=whole.len() {
+        says(load(&cluster, "a.bak", &whole[..length], &[]).unwrap_err(), "--as a.csv");
+    }
+    load(&cluster, "b.csv", b"n\n1250\n6\n7\n", &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[6], [7], [1250]]));
+}
+
+#[tokio::test]
+async fn a_shorter_copy_is_known_after_a_restore_that_lacks_some_rows() {
+    let cluster = Cluster::start(1);
+    load(&cluster, "a.csv", csv(0..10).as_bytes(), &[]).unwrap();
+    cluster.ask("DELETE FROM t WHERE n > 4").await;
+    assert!(cluster.run(&["backup", "--to", "backup"], b"").status.success());
+    cluster.ask("DROP TABLE t").await;
+    assert!(cluster.run(&["restore", "--from", "backup"], b"").status.success());
+    says(load(&cluster, "a.bak", csv(0..7).as_bytes(), &[]).unwrap_err(), "--as a.csv");
+    holds_once_each(&cluster, 5).await;
+}
+
+#[tokio::test]
+async fn half_of_a_row_that_has_expired_is_neither_saved_nor_kept() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n INT, day DATE) WITH (time_column = 'day')").await;
+    load(&cluster, "a.csv", b"n,day\n7,2020-01-01\n", &[]).unwrap();
+    load(&cluster, "b.csv", b"n,day\n1,9999-01-01\n2,", &[]).unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '3 days')").await;
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t WHERE n = 7"];
+    eventually("the row expired", || text(&cluster.run(&count, b"").stdout) == "count\n0\n");
+    for _ in 0..2 {
+        load(&cluster, "b.csv", b"n,day\n1,9999-01-01\n2,2020-01-01\n", &[]).unwrap();
+        assert_eq!(cluster.rows("SELECT n FROM t").await, json!([[1]]));
+    }
+    says(load(&cluster, "a.bak", b"n,day\n7,", &[]).unwrap_err(), "--as a.csv");
+}
+
+#[tokio::test]
+async fn a_first_row_is_saved_at_the_length_that_the_file_is_known_by() {
+    let cluster = Cluster::start(1);
+    let whole = b"n\n1250\n8\n";
+    let file = cluster.local.dir().join("a.csv");
+    let url = relay(cluster.node(0).http, move |_| std::fs::write(&file, whole).is_ok());
+    load(&cluster, "a.csv", &whole[..4], &["--url", &url]).unwrap();
+    says(load(&cluster, "a.csv.1", whole, &[]).unwrap_err(), "--as a.csv");
+    load(&cluster, "a.csv.1", whole, &["--as", "a.csv"]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[8], [1250]]));
+}
+
+#[tokio::test]
+async fn two_runs_that_know_a_table_at_different_widths_save_no_row_twice() {
+    let cluster = Cluster::start(1);
+    let unused = String::from_iter((2..16).map(|at| format!(", c{at} INT")));
+    cluster.ask(&format!("CREATE TABLE t (n BIGINT, s TEXT{unused})")).await;
+    let widening = cluster.command(&["sql", "-c", "ALTER TABLE t ADD COLUMN c16 INT"]);
+    let mut rivals = vec![widening, cluster.command(&["load", "t", "a.csv"])];
+    let url = relay(cluster.node(0).http, move |request| {
+        if request.contains("?identities=true") {
+            rivals.drain(..).for_each(|mut it| assert!(it.output().unwrap().status.success()));
+        }
+        true
+    });
+    load(&cluster, "a.csv", csv(0..BATCH + 10).as_bytes(), &["--url", &url]).unwrap_err();
+    // The relay has now carried all that the run has sent.
+    raw(url.parse().unwrap(), "GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n", false);
+    holds_once_each(&cluster, BATCH + 10).await;
+}
+
+/// Saves a file of one column as 516628f did, with no claim and no mark.
+async fn load_as_before(cluster: &Cluster, name: &str, label: &str, csv: &str) {
+    let first_row = csv.lines().nth(1).unwrap().as_bytes();
+    let hash = blake3::keyed_hash(blake3::hash(name.as_bytes()).as_bytes(), first_row);
+    let producer = format!("load~{label}~{}~0", &hash.to_hex()[..16]);
+    cluster.client(0).put("t", &producer, 0, Format::Csv, csv.to_owned().into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_file_whose_name_an_earlier_version_has_mangled_is_known_under_another() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT)").await;
+    load_as_before(&cluster, "my log", "my_log", "n\n0\n1\n").await;
+    says(load(&cluster, "my log.1", b"n\n0\n1\n2\n", &[]).unwrap_err(), "its former name");
+    load(&cluster, "my log.1", b"n\n0\n1\n2\n", &["--as", "my log"]).unwrap();
+    load(&cluster, "b.csv", b"n\n3\n4\n", &[]).unwrap();
+    holds_once_each(&cluster, 5).await;
+}
+
+/// Open: journal/bugs/tools/load-before-the-upgrade.md.
+#[tokio::test]
+#[should_panic(expected = "a row counts twice")]
+async fn a_shorter_copy_of_a_file_whose_name_an_earlier_version_has_mangled_is_known() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (n BIGINT)").await;
+    load_as_before(&cluster, "my log", "my_log", "n\n0\n1\n").await;
+    load(&cluster, "copy", b"n\n0\n", &[]).ok();
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[2]]), "a row counts twice");
+}
+
+/// Open: journal/bugs/tools/load-before-the-upgrade.md.
+#[tokio::test]
+#[should_panic(expected = "an expired row is back")]
+async fn rows_that_an_earlier_version_has_loaded_and_that_have_expired_do_not_come_back() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    load_as_before(&cluster, "a.csv", "a.csv", "day\n2020-01-01\n").await;
+    cluster.put(0, 1, "day\n9999-01-01\n").await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '3 days')").await;
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t WHERE day < '2021-01-01'"];
+    let is_gone = || text(&cluster.run(&count, b"").stdout) == "count\n0\n";
+    eventually("the file's row expired", is_gone);
+    load(&cluster, "a.csv", b"day\n2020-01-01\n9999-01-02\n", &[]).ok();
+    assert!(is_gone(), "an expired row is back");
+}
