@@ -8,6 +8,7 @@ use arrow::{
     datatypes::{TimestampMicrosecondType, UInt64Type},
     util::display::array_value_to_string,
 };
+use chrono::NaiveDateTime;
 use datafusion::common::ScalarValue;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -28,6 +29,11 @@ pub enum Cell {
 /// Its own inverse.
 fn flip(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
+}
+
+/// How many places after its point a number or a time needs.
+fn decimals(text: &str) -> usize {
+    text.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches(['0', 'Z']).len())
 }
 
 impl Cell {
@@ -91,6 +97,16 @@ impl Cell {
                     .iter()
                     .map(|field| Self::of_json(&value[field.name()], field.data_type()));
                 Self::Many(fields.collect::<Result<_>>()?)
+            }
+            // A cast would round these. As texts they equal no true value.
+            DataType::Decimal128(_, scale) if decimals(&text) > *scale as usize => Self::Text(text),
+            DataType::Date32 if text.contains(':') => Self::Text(text),
+            DataType::Timestamp(..) if decimals(&text) > 6 => Self::Text(text),
+            // A cast takes only years of four digits.
+            DataType::Timestamp(..)
+                if let Ok(time) = NaiveDateTime::parse_from_str(&text, "%FT%T%.fZ") =>
+            {
+                Self::Whole(time.and_utc().timestamp_micros().into())
             }
             _ if data_type.is_integer() || ColumnType::from_arrow(data_type).is_some() => {
                 let strict = CastOptions { safe: false, ..Default::default() };

@@ -15,8 +15,12 @@ const FETCHES_AT_ONCE: usize = 16;
 /// Each table's batches, by the table's name.
 pub type Rows = BTreeMap<String, Vec<RecordBatch>>;
 
-pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
+/// Each table's version, by its name.
+pub type Versions = BTreeMap<String, String>;
+
+pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Versions)> {
     let tables = client.tables().await.with_context(|| client.url().to_owned())?;
+    let versions = tables.iter().map(|it| (it.name.clone(), it.version.clone())).collect();
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let mut catalog = Catalog::default();
     for (id, table) in (0..).map(TableId).zip(tables) {
@@ -39,7 +43,7 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<Catalog> {
         let view = PlainView { id: ViewId(0), select: select.to_owned() };
         catalog.plain_views.insert(name.to_owned(), Arc::new(view));
     }
-    Ok(catalog)
+    Ok((catalog, versions))
 }
 
 /// Whether an answer that lacks what is `missing` still holds this batch of a table.

@@ -27,15 +27,17 @@ use std::{ops::ControlFlow, process::ExitCode};
 use anyhow::{Context, Result, ensure};
 use chrono::Utc;
 use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
+use tallyfold_model::Catalog;
 use tallyfold_sql::{Planner, Statement};
 use tallyfold_workload::{
-    client::{OnUnreachable, Question},
+    client::{Client, OnUnreachable, Question},
     credentials::Credentials,
 };
 pub use verdict::Verdict;
 
 /// Not 2, which is for a mistake on the command line.
 const EXIT_IN_PART: u8 = 3;
+const MOST_TRIES: usize = 3;
 
 /// What to check.
 #[derive(clap::Args)]
@@ -67,12 +69,38 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(if verdict.unchecked.is_empty() { ExitCode::SUCCESS } else { EXIT_IN_PART.into() })
 }
 
-/// Asks, recomputes and compares.
+/// Asks, recomputes and compares. An answer is not called wrong if its names changed their meaning
+/// meanwhile, but is asked for again.
 pub async fn verify(args: &Args) -> Result<Verdict> {
     let (client, planner) = (args.credentials.client(&args.url), Planner::default());
-    let catalog = fetch::catalog(&client, &planner).await?;
+    let meaning = |(catalog, versions): &(Catalog, fetch::Versions)| {
+        let plan = planner.whole_plan(&args.sql, catalog, 0).ok()?;
+        let tables = recompute::tables(&plan).ok()?;
+        let versions = Vec::from_iter(tables.iter().map(|name| versions.get(name).cloned()));
+        Some((plan.display_indent_schema().to_string(), versions))
+    };
+    let mut before = fetch::catalog(&client, &planner).await?;
+    for _ in 0..MOST_TRIES {
+        let outcome = verify_by(&before.0, args, &client, &planner).await;
+        if outcome.as_ref().is_ok_and(Verdict::holds) {
+            return outcome;
+        }
+        match fetch::catalog(&client, &planner).await {
+            Ok(after) if meaning(&after) != meaning(&before) => before = after,
+            _ => return outcome,
+        }
+    }
+    anyhow::bail!("the query's tables or views keep changing, so no answer could be checked")
+}
+
+async fn verify_by(
+    catalog: &Catalog,
+    args: &Args,
+    client: &Client,
+    planner: &Planner,
+) -> Result<Verdict> {
     // Planned before it is sent, so that a check can never drop a table.
-    let Statement::Query(query) = planner.plan(&args.sql, &catalog, 0)? else {
+    let Statement::Query(query) = planner.plan(&args.sql, catalog, 0)? else {
         anyhow::bail!("only a SELECT can be verified");
     };
     let sql = with_the_clock_stopped(&args.sql)?;
@@ -88,12 +116,12 @@ pub async fn verify(args: &Args) -> Result<Verdict> {
         "the answer is of snapshot {}, and not of the one that was asked for",
         answer.snapshot
     );
-    let plan = planner.whole_plan(&sql, &catalog, 0)?;
+    let plan = planner.whole_plan(&sql, catalog, 0)?;
     ensure!(
-        plan == planner.whole_plan(&sql, &catalog, Utc::now().timestamp_micros())?,
+        plan == planner.whole_plan(&sql, catalog, Utc::now().timestamp_micros())?,
         "a view that reads the clock cannot be verified; write its query out"
     );
-    let rows = fetch::rows(&client, &recompute::tables(&plan)?, &answer).await?;
+    let rows = fetch::rows(client, &recompute::tables(&plan)?, &answer).await?;
     compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
 }
 

@@ -44,6 +44,9 @@ const RULES: [&str; 5] = [
     "extract_equijoin_predicate",
 ];
 
+/// With these, a value that the query does not need is not computed, and so cannot fail.
+const SPARING_RULES: [&str; 2] = ["push_down_filter", "optimize_projections"];
+
 /// The names of the tables that a plan reads.
 pub fn tables(plan: &LogicalPlan) -> Result<Vec<String>> {
     let mut names = BTreeSet::new();
@@ -96,8 +99,22 @@ fn with_sort_keys(plan: &LogicalPlan) -> Result<LogicalPlan> {
 
 /// The plan's rows, with this side of each estimate.
 pub async fn run(plan: &LogicalPlan, rows: &Rows, side: Side) -> Result<Vec<Vec<Cell>>> {
+    match run_by(&RULES, plan, rows, side).await {
+        Err(error) => {
+            run_by(&[&RULES[..], &SPARING_RULES].concat(), plan, rows, side).await.or(Err(error))
+        }
+        done => done,
+    }
+}
+
+async fn run_by(
+    names: &[&str],
+    plan: &LogicalPlan,
+    rows: &Rows,
+    side: Side,
+) -> Result<Vec<Vec<Cell>>> {
     let mut rules = Optimizer::new().rules;
-    rules.retain(|rule| RULES.contains(&rule.name()));
+    rules.retain(|rule| names.contains(&rule.name()));
     let config = SessionConfig::new()
         .with_target_partitions(1)
         .set_bool("datafusion.execution.skip_physical_aggregate_schema_check", true);

@@ -296,3 +296,31 @@ fn the_clock_is_written_out() {
         "{sql}"
     );
 }
+
+#[tokio::test]
+async fn a_value_is_not_rounded_before_it_is_compared() {
+    let sql = "SELECT 2.25, DATE '2026-02-07', TIMESTAMP '2026-02-07 10:00:00.5'";
+    let right = ["2.25", "2026-02-07", "2026-02-07T10:00:00.500Z"];
+    let wrong = ["2.254", "2026-02-07T10:00:00", "2026-02-07T10:00:00.5000004Z"];
+    let wrong = [0, 1, 2].map(|at| {
+        let mut row = right;
+        row[at] = wrong[at];
+        json!([row])
+    });
+    accepts_only(sql, &[json!([right])], &wrong).await;
+}
+
+#[tokio::test]
+async fn a_time_outside_the_years_of_four_digits_is_compared() {
+    let sql = "SELECT TIMESTAMP '9999-12-31 12:00' + INTERVAL '1 day'";
+    let [right, wrong] = ["12", "13"].map(|it| json!([[format!("+10000-01-01T{it}:00:00Z")]]));
+    accepts_only(sql, &[right], &[wrong]).await;
+}
+
+#[tokio::test]
+async fn a_value_that_the_query_does_not_need_may_be_one_that_fails() {
+    let unread = "SELECT count(*) FROM (SELECT 6 / k FROM t) s";
+    accepts_only(unread, &[json!([[1000]])], &[json!([[999]])]).await;
+    let guarded = "SELECT max(q) FROM (SELECT k, 6 / k AS q FROM t) s WHERE k <> 0";
+    accepts_only(guarded, &[json!([[6]])], &[json!([[3]])]).await;
+}

@@ -6,7 +6,7 @@ use serde_json::{Map, Value, json};
 
 use crate::{
     harness::{BINARY, Cluster, text},
-    relay::forging_relay,
+    relay::{forging_relay, relay},
 };
 
 const QUERIES: [&str; 9] = [
@@ -88,5 +88,27 @@ async fn an_answer_to_another_question_is_not_verified() {
         let asked = ["verify", "SELECT count(*) FROM t", "--snapshot", &second.to_string()];
         let run = cluster.command(&asked).args(["--url", &url]).output().unwrap();
         assert!(!run.status.success() && text(&run.stderr).contains(complaint), "{run:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_right_answer_is_not_judged_by_names_that_have_changed_meanwhile() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (a INT, b INT)").await;
+    cluster.put(0, 1, "a,b\n1,2\n").await.unwrap();
+    cluster.ask("CREATE VIEW v AS SELECT 1 AS n").await;
+    for (sql, change) in [
+        ("SELECT sum(a) FROM t", "ALTER TABLE t RENAME a TO z, RENAME b TO a, RENAME z TO b"),
+        ("SELECT n FROM v", "CREATE OR REPLACE VIEW v AS SELECT 2 AS n"),
+    ] {
+        let mut change = Some(cluster.command(&["sql", "-c", change]));
+        let url = relay(cluster.node(0).http, move |request| {
+            if let Some(mut change) = change.take_if(|_| request.contains("pg_views")) {
+                assert!(change.output().unwrap().status.success());
+            }
+            true
+        });
+        let run = cluster.command(&["verify", sql, "--url", &url]).output().unwrap();
+        assert!(run.status.success(), "{run:?}");
     }
 }
