@@ -50,6 +50,8 @@ const OFFSETS_AT_ONCE: usize = 256;
 const IDENTITY_BLOCKS_AT_ONCE: usize = 512;
 /// A batch may have been sent compressed, and be too large for a request without.
 const COMPRESS_FROM_BYTES: usize = 4 << 20;
+const DISTURBED: &str =
+    "a table was changed while it was being restored, perhaps by another restore";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -132,6 +134,20 @@ fn names_in(manifest: &Manifest) -> BTreeSet<String> {
     tables.chain(views.map(|view| &view.name)).cloned().collect()
 }
 
+/// The ids that a backup's tables have in a cluster, under some names.
+fn ids_in(
+    present: &Manifest,
+    tables: &[&TableManifest],
+    name: impl Fn(&TableManifest) -> String,
+) -> Result<Vec<TableId>> {
+    let id = |table: &&TableManifest| {
+        let name = name(table);
+        let found = present.tables.iter().find(|it| it.spec.name == name);
+        Some(found.filter(|it| it.former_columns == table.former_columns)?.id)
+    };
+    tables.iter().map(id).collect::<Option<_>>().context(DISTURBED)
+}
+
 impl Restore {
     async fn run(&self) -> Result<()> {
         let present = self.admin.outline().await?.manifest;
@@ -143,8 +159,9 @@ impl Restore {
         waiting.retain(|table| present.tables.iter().all(|it| it.spec.name != table.spec.name));
         self.check_files().await?;
         let finishing = async {
-            self.fill_tables(&waiting, &present).await?;
-            self.publish(&waiting).await
+            let ids = self.declare_tables(&waiting, &present).await?;
+            self.fill_tables(&waiting).await?;
+            self.publish(&waiting, &ids).await
         };
         match finishing.await {
             Err(error) => {
@@ -198,7 +215,12 @@ impl Restore {
         Ok(())
     }
 
-    async fn fill_tables(&self, tables: &[&TableManifest], present: &Manifest) -> Result<()> {
+    /// Gives the ids that the tables have in this cluster.
+    async fn declare_tables(
+        &self,
+        tables: &[&TableManifest],
+        present: &Manifest,
+    ) -> Result<Vec<TableId>> {
         for table in tables {
             let name = self.temporary_name(table);
             // An earlier run may have stopped between the statements that declare it, before any row.
@@ -211,6 +233,11 @@ impl Restore {
                 self.execute(&statement).await?;
             }
         }
+        let present = self.admin.outline().await?.manifest;
+        ids_in(&present, tables, |table| self.temporary_name(table))
+    }
+
+    async fn fill_tables(&self, tables: &[&TableManifest]) -> Result<()> {
         for table in tables {
             self.restore_state(table)
                 .await
@@ -327,9 +354,11 @@ impl Restore {
         }
     }
 
-    /// Gives the tables their own names, and creates the views.
-    async fn publish(&self, tables: &[&TableManifest]) -> Result<()> {
+    /// Gives the tables their own names, and creates the views. Batches and statements go by name, and
+    /// a rival run may have made a table anew, so each must still have the id that it was `filled` under.
+    async fn publish(&self, tables: &[&TableManifest], filled: &[TableId]) -> Result<()> {
         let present = self.admin.outline().await?.manifest;
+        ensure!(ids_in(&present, tables, |it| self.temporary_name(it))? == filled, DISTURBED);
         let mut own = self.published(&present);
         own.extend(tables.iter().map(|table| self.temporary_name(table)));
         let ids = present.tables.iter().filter(|table| own.contains(&table.spec.name));
@@ -342,6 +371,8 @@ impl Restore {
             let name = identifier(&table.spec.name);
             self.execute(&format!("ALTER TABLE {temporary} RENAME TO {name}")).await?;
         }
+        let renamed = self.admin.outline().await?.manifest;
+        ensure!(ids_in(&renamed, tables, |it| it.spec.name.clone())? == filled, DISTURBED);
         let is_missing = |view: &&ViewManifest| !own.contains(&view.name);
         for view in self.manifest.materialized_views.iter().filter(is_missing) {
             self.execute(&declarations::materialized_view(view)).await?;

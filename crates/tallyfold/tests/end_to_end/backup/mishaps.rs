@@ -351,3 +351,24 @@ async fn a_backup_of_the_first_format_is_restored() {
     );
     assert!(cluster.put(0, 1, "n\n1\n2\n3\n").await.unwrap().duplicate);
 }
+
+#[tokio::test]
+async fn a_table_that_a_rival_restore_has_begun_anew_is_not_called_restored() {
+    let (cluster, folder) = small(1, &[]).await;
+    back_up(&cluster, folder.path());
+    cluster.ask("DROP TABLE t").await;
+    let mut rival = cluster.command(&["sql", "-c"]);
+    let url = relay(cluster.node(0).http, move |request| {
+        if let Some((_, rest)) = request.split_once("CREATE TABLE \\\"") {
+            let name = rest.split_once('\\').unwrap().0;
+            rival.arg(format!("DROP TABLE {name} PURGE; CREATE TABLE {name} (n INT)"));
+        } else if request.starts_with("PUT /v1/restore/batch") {
+            assert!(rival.output().unwrap().status.success());
+        }
+        true
+    });
+    let mut first = cluster.command(&["restore", "--url", &url, "--from"]);
+    assert!(!first.arg(folder.path()).output().unwrap().status.success());
+    restore(&cluster, folder.path()).unwrap();
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[3]]));
+}
