@@ -112,6 +112,12 @@ impl Record {
             match &input[at..] {
                 [b'\\'] if !is_last => return Ok(None),
                 [b'\\'] => return Err(malformed("the data ends with a backslash")),
+                [b'\\', b'.'] | [b'\\', b'.', b'\r'] if !is_last => return Ok(None),
+                [b'\\', b'.', ..] => {
+                    return Err(malformed(
+                        "the mark that ends the data must have a line of its own",
+                    ));
+                }
                 [b'\\', escape @ ..] => {
                     let (byte, length) = unescaped(escape);
                     self.bytes.push(byte);
