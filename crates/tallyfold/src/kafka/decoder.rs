@@ -34,6 +34,8 @@ pub struct Decoder {
     format: RecordFormat,
     /// What stands before the records in a body.
     header: String,
+    /// The header's names, if they were taken from the table because the fields go by place.
+    by_place: Vec<String>,
 }
 
 pub struct Decoded {
@@ -54,20 +56,34 @@ impl Decoder {
         columns: Option<Vec<String>>,
     ) -> Result<Self> {
         ensure!(columns.is_none() || format == RecordFormat::Csv, "--columns is only for CSV");
-        let all = || table.spec.columns.iter().map(|column| column.name.clone()).collect();
-        let quoted = |name: String| format!("\"{}\"", name.replace('"', "\"\""));
+        let goes_by_place = format == RecordFormat::Csv && columns.is_none();
+        let all = table.spec.columns.iter().map(|column| column.name.clone());
+        let by_place = Vec::from_iter(all.filter(|_| goes_by_place));
+        let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
         let header = match format {
             RecordFormat::Json => String::new(),
             RecordFormat::Csv => {
-                Vec::from_iter(columns.unwrap_or_else(all).into_iter().map(quoted)).join(",") + "\n"
+                Vec::from_iter(columns.as_ref().unwrap_or(&by_place).iter().map(quoted)).join(",")
+                    + "\n"
             }
         };
-        Self { table, format, header }.checked()
+        Self { table, format, header, by_place }.checked()
     }
 
     /// The same for a table whose columns may have changed.
     pub fn for_table(&self, table: KnownTable) -> Result<Self> {
-        Self { table, format: self.format, header: self.header.clone() }.checked()
+        let mut pairs = table.spec.columns.iter().zip(&self.by_place);
+        ensure!(
+            !pairs.any(|(now, was)| now.name != *was && self.by_place.contains(&now.name)),
+            "the table's columns have swapped names; say which field is which with --columns"
+        );
+        Self {
+            table,
+            format: self.format,
+            header: self.header.clone(),
+            by_place: self.by_place.clone(),
+        }
+        .checked()
     }
 
     /// A header that does not fit is no record's fault.
@@ -214,6 +230,19 @@ mod tests {
     fn an_open_quote_does_not_reach_into_the_next_record() {
         let values = ["1,\"open", "2,shut\"", "3,\"a\nb\"", "4,\n5,\n", "6", "7,\"x\"\r\n"];
         check_every_cut(RecordFormat::Csv, &values, &[2, 3, 4, 5, 7], &[0, 4]);
+    }
+
+    #[test]
+    fn fields_that_go_by_place_do_not_follow_names_that_are_swapped() {
+        for columns in [None, Some(vec!["n".into(), "note".into()])] {
+            let are_named = columns.is_some();
+            let decoder = decoder(RecordFormat::Csv, columns).unwrap();
+            let mut spec = decoder.table.spec.clone();
+            spec.columns[0].name = "note".into();
+            spec.columns[1].name = "n".into();
+            let swapped = KnownTable { spec, version: String::new(), has_times: false };
+            assert_eq!(decoder.for_table(swapped).is_ok(), are_named);
+        }
     }
 
     #[test]

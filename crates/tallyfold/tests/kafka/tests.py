@@ -199,6 +199,13 @@ def offsets_that_kafka_has_filled_anew_are_not_passed_over():
     for _ in range(2):
         says(it.drain(), "Kafka has truncated it to 5")
     same(it.numbers(), list(range(10)))
+
+    # Open: journal/bugs/tools/kafka-refilled-before-the-upgrade.md. Without an epoch, 100 to 104 are expected to be lost.
+    offsets = json.loads(cluster.call("GET", "/v1/tables/refilled/offsets", "", {})[1])["offsets"]
+    producer, = (listed["producer"] for listed in offsets if listed["producer"].endswith(":0"))
+    cluster.call("POST", f"/v1/tables/refilled/offsets/{producer.replace('kafka:refilled', 'old')}", '{"from": 0, "to": 10}', {})
+    same(it.drain("--name=old"), None)
+    same(it.numbers(), [*range(10), 105, 106, 107])
     own.stop()
 
 
