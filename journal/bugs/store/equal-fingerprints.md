@@ -8,4 +8,4 @@
 
 **Test.** `a_segment_with_fewer_rows_has_another_fingerprint_even_if_it_is_as_long_and_as_heavy`, in `store/src/segment/index.rs`.
 
-**Cost.** Eight bytes in each segment. Older segments are read as they are, and two of those may still pass for each other.
+**Cost.** Eight bytes in each segment. Older segments are read as they are, and two of those [may still pass for each other](old-fingerprints-equal.md).

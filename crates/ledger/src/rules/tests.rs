@@ -485,6 +485,27 @@ fn a_name_that_may_have_passed_before_an_upgrade_is_not_taken_for_a_fresh_one() 
     assert_eq!(passed_after(&[view("v")]), ["v"]);
 }
 
+/// Open: journal/bugs/txn/as-of-misses-a-combined-rename.md.
+#[test]
+#[should_panic(expected = "the name is taken for a fresh one")]
+fn a_rename_that_came_with_another_change_before_an_upgrade_is_noticed() {
+    let mut story = Story::new();
+    story.state.is_upgraded = false;
+    story.change(transact(&[Step::CreateTable(spec("next"))])).unwrap();
+    let before = story.at;
+    let mut wider = spec("t");
+    wider.columns.push(Column {
+        name: "added".into(),
+        column_type: ColumnType::Int,
+        nullable: true,
+    });
+    let alter = AlterTable { id: TableId(1), alterations: 0, spec: wider, views: Vec::new() };
+    story.change(transact(&[drop_table(TableId(0)), Step::AlterTable(alter)])).unwrap();
+    story.apply(Command::Upgrade).unwrap();
+    let has_passed = story.state.catalog.names.has_passed_since("t", before);
+    assert!(has_passed, "the name is taken for a fresh one");
+}
+
 #[test]
 fn the_catalog_grows_only_as_far_as_it_can_be_sent() {
     let mut story = Story::new();

@@ -345,22 +345,31 @@ mod tests {
 
     use super::*;
 
+    fn outline(rows: u32) -> Outline {
+        let entry = Entry {
+            batch: BatchId { producer: "p".into(), seq: 1 },
+            snapshot: Snapshot(1),
+            attempt: Attempt { writer: WriterId(1), serial: 1 },
+            digest: Digest([1; 16]),
+            rows,
+            extent: Extent::default(),
+        };
+        let batches = Batch::from_entries([entry].iter());
+        let listing = Listing { span: Span::through(Snapshot(1)), batches };
+        let contents = Contents { listing, weights: vec![1000], stored_order: vec![0] };
+        Index::new(&contents, [1].into_iter(), true).outline
+    }
+
     #[test]
     fn a_segment_with_fewer_rows_has_another_fingerprint_even_if_it_is_as_long_and_as_heavy() {
-        let fingerprint = |rows| {
-            let entry = Entry {
-                batch: BatchId { producer: "p".into(), seq: 1 },
-                snapshot: Snapshot(1),
-                attempt: Attempt { writer: WriterId(1), serial: 1 },
-                digest: Digest([1; 16]),
-                rows,
-                extent: Extent::default(),
-            };
-            let batches = Batch::from_entries([entry].iter());
-            let listing = Listing { span: Span::through(Snapshot(1)), batches };
-            let contents = Contents { listing, weights: vec![1000], stored_order: vec![0] };
-            Index::new(&contents, [1].into_iter(), true).outline.fingerprint()
-        };
-        assert_ne!(fingerprint(800), fingerprint(700));
+        assert_ne!(outline(800).fingerprint(), outline(700).fingerprint());
+    }
+
+    /// Open: journal/bugs/store/old-fingerprints-equal.md.
+    #[test]
+    #[should_panic(expected = "one passes for the other")]
+    fn so_has_one_of_format_3() {
+        let old = |rows| Outline { contents_checksum: None, seal: None, ..outline(rows) };
+        assert_ne!(old(800).fingerprint(), old(700).fingerprint(), "one passes for the other");
     }
 }
