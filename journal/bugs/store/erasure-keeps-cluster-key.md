@@ -14,7 +14,7 @@
 
 Taking single values out of records and manifests at each erasure was the other design. It needs a new digest for each epoch that is touched, agreed through the ledger, at every round.
 
-Some things stay. The hash lets somebody with the folder test a guess, as the batch's digest already does, and for a small number a search of all guesses is easy. The tombstones of an epoch that 516628f had closed and not yet sealed when it stopped keep their values until they expire, since their manifest is made from them. That is [open](closed-tombstones-keep-cluster-key.md). What [a clash of hashes](clashing-key-unnamed.md) did to the list in a partial answer is mended.
+Some things stay. The hash lets somebody with the folder test a guess, as the batch's digest already does, and for a small number a search of all guesses is easy. The tombstones of an epoch that 516628f had closed and not yet sealed when it stopped were [mended later](closed-tombstones-keep-cluster-key.md). What [a clash of hashes](clashing-key-unnamed.md) did to the list in a partial answer is mended.
 
 **Test.** `removals::once_an_erasure_is_done_no_folder_has_a_removed_value_of_any_column`, `upgrade::an_erasure_takes_a_cluster_by_value_out_of_all_that_format_3_has_written` and `upgrade::a_cluster_by_value_whose_rows_format_3_has_erased_goes_after_the_upgrade`, in `end_to_end`; the unit tests of `model/src/batch.rs`; and the case `store/erasure-keeps-cluster-key`.
 

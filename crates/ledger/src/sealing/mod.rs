@@ -29,6 +29,9 @@ mod sealer;
 pub(crate) use archive::{Archive, Epochs};
 pub(crate) use given_up::AfterLoss;
 pub use losses::{Inventory, Lost, SetAside};
-#[cfg(test)]
-pub(crate) use sealer::closing;
 pub(crate) use sealer::start;
+#[cfg(test)]
+pub(crate) use {
+    manifest::{digest, prove},
+    sealer::closing,
+};

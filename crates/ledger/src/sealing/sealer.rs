@@ -180,7 +180,7 @@ fn closable_through(state: &State, shard: Shard, closed: u64, epoch_batches: u64
 
 impl View {
     /// The epochs that are closed and not sealed, and need a manifest.
-    fn pending_epochs(&self, shard: Shard) -> Result<Vec<Epoch>> {
+    pub(crate) fn pending_epochs(&self, shard: Shard) -> Result<Vec<Epoch>> {
         let seals = self.head.state.seals(shard);
         let span = Span { after: seals.sealed, through: seals.closed };
         self.with_manifests(shard, self.epochs(shard, span)).collect()
@@ -216,7 +216,7 @@ impl View {
     }
 
     /// An epoch's manifest, unless some of its records are not here yet, or no longer.
-    pub(super) fn manifest(&self, shard: Shard, epoch: &Epoch) -> Result<Option<Bytes>> {
+    pub(crate) fn manifest(&self, shard: Shard, epoch: &Epoch) -> Result<Option<Bytes>> {
         let records = self.records(shard, epoch.span).map(|record| Ok(record?.entry));
         let mut entries: Vec<_> = records.collect::<Result<_>>()?;
         entries.retain(|entry| !epoch.floor.is_above(entry.extent.times));

@@ -9,14 +9,15 @@ use tallyfold_model::*;
 use super::{
     Head, Index, Replica, Salvage, View,
     frame::{self, Salt},
+    keys,
     lsm_index::LsmIndex,
     salvage::Run,
 };
 use crate::{
     Commit, Step, Storage,
     consensus::{Ballot, Commands, LogEntry, LogId},
-    rules::{Change, Command, Retraction, Staged, founding_layout},
-    sealing::closing,
+    rules::{Change, Command, Record, Retraction, Staged, founding_layout},
+    sealing::{closing, digest, prove},
 };
 
 fn id((term, index): (u64, u64)) -> LogId {
@@ -106,8 +107,16 @@ fn apply(view: &mut View, command: Command) {
     *view = view.apply(vec![LogEntry { log_id, payload }]).unwrap().0;
 }
 
-/// Whether a sweep after the upgrade leaves the `cluster_by` value in a tombstone of format 3.
-fn keeps_value_of_old_tombstone(is_closed: bool) -> bool {
+fn tombstones() -> Shard {
+    Shard { table: TableId(0).tombstones(), partition: PartitionId(0) }
+}
+
+fn records(view: &View, shard: Shard) -> Vec<Record> {
+    view.records(shard, Span::through(view.head.snapshot())).map(Result::unwrap).collect()
+}
+
+/// A ledger just after the upgrade, in which format 3 has retracted a batch with the `cluster_by` value `ann`.
+fn with_old_tombstone(is_closed: bool) -> (Replica, View) {
     let replica = Replica::new(Host::new(MemoryMachine::new(0)), Storage::Plain, "l".into());
     let view = &mut replica.empty_view().unwrap();
     let roles = Roles { ledger: true, gateway: true, worker: true };
@@ -138,29 +147,47 @@ fn keeps_value_of_old_tombstone(is_closed: bool) -> bool {
         extent: Extent { times: None, keys },
     };
     apply(view, Command::Commit(commit));
-    let records = |view: &View, shard| {
-        let all = view.records(shard, Span::through(view.head.snapshot()));
-        all.collect::<Result<Vec<_>>>().unwrap()
-    };
     let tombstone = Tombstone::of(&records(view, shard)[0].entry, 0);
     apply(view, Command::Retract(Retraction { shard, tombstone, checked: view.head.snapshot() }));
-    let shard = Shard { table: shard.table.tombstones(), ..shard };
     if is_closed {
-        let closing = closing(&view.head.state, shard, Snapshot::EMPTY, &records(view, shard));
-        apply(view, Command::Close(closing.unwrap()));
+        let records = records(view, tombstones());
+        let mut closing =
+            closing(&view.head.state, tombstones(), Snapshot::EMPTY, &records).unwrap();
+        closing.epoch.digest = digest([&records[0].entry]);
+        apply(view, Command::Close(closing));
     }
     apply(view, Command::Upgrade);
-    replica.sweep(view).unwrap();
-    assert!(!replica.may_hold_erased_keys(view));
-    records(view, shard)[0].entry.extent.keys.has_plain()
+    assert!(spells_out_value(view) && replica.may_hold_erased_keys(view));
+    (replica, view.clone())
 }
 
-/// Open: journal/bugs/store/closed-tombstones-keep-cluster-key.md.
+fn spells_out_value(view: &View) -> bool {
+    view.index.all().any(|pair| pair.unwrap().1.windows(3).any(|it| it == b"ann"))
+}
+
 #[test]
-#[should_panic(expected = "of a closed epoch")]
 fn an_erasure_waits_until_no_tombstone_of_format_3_spells_out_a_value() {
-    assert!(!keeps_value_of_old_tombstone(false));
-    assert!(!keeps_value_of_old_tombstone(true), "a tombstone of a closed epoch has its value");
+    for is_closed in [false, true] {
+        let (replica, view) = with_old_tombstone(is_closed);
+        replica.sweep(&view).unwrap();
+        assert!(!replica.may_hold_erased_keys(&view) && !spells_out_value(&view));
+        assert_eq!(records(&view, tombstones()).len(), 1);
+    }
+}
+
+#[test]
+fn closed_tombstones_that_were_passed_over_are_concealed_and_keep_their_manifest() {
+    let (_, view) = with_old_tombstone(true);
+    let epoch = view.pending_epochs(tombstones()).unwrap()[0];
+    // The second round is that of a life which has stopped short of the note.
+    for _round in 0..2 {
+        view.index.write([(keys::CONCEALED.into(), Some(Bytes::new()))].into()).unwrap();
+        assert!(view.conceal_records().unwrap() && !spells_out_value(&view));
+        let kept = view.resealing(tombstones(), epoch.span.through).unwrap().unwrap();
+        assert_eq!(kept.epoch, epoch);
+        let tombstone = records(&view, tombstones()).remove(0).entry;
+        assert_eq!(prove(&epoch, &kept.manifest).unwrap(), [tombstone]);
+    }
 }
 
 fn add_key(index: &LsmIndex, key: &'static str) -> tallyfold_model::Result<()> {
