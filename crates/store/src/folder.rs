@@ -219,6 +219,12 @@ impl Folder {
     /// The attempts of the good copies in the log, and in the segments that overlap a span.
     pub fn attempts(self: &Arc<Self>, span: Span) -> Result<BTreeSet<Attempt>> {
         let holdings = self.holdings.lock();
+        let unopened = holdings.aside.logs.iter().find(|(_, log)| log.is_unopened);
+        if let Some((path, _)) = unopened.filter(|_| !span.is_empty()) {
+            return Err(Error::unavailable(format!(
+                "{path} cannot be opened, and may have any batch"
+            )));
+        }
         let mut attempts = BTreeSet::from_iter(holdings.copies().keys().map(|name| name.0));
         // A copy that has missed an erasure is kept, but does not serve.
         attempts.retain(|&attempt| holdings.awaited(attempt).is_none());

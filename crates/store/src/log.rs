@@ -262,7 +262,7 @@ impl Log {
         Self { folder: folder.into(), files: Vec::new(), end: None }
     }
 
-    /// Takes in a file of an earlier life.
+    /// Takes in a file of an earlier life, ahead of any that this one appends to.
     pub fn recover(&mut self, host: &Host, path: String) -> Result<Salvage> {
         let file = LogFile::new(host.open(&path)?, path);
         // A killed process leaves writes that can be read but are not yet durable. Should the sync
@@ -274,7 +274,7 @@ impl Log {
         if let bytes @ 1.. = salvage.skipped_bytes {
             tracing::warn!(path = file.path, bytes, "skipped torn, damaged or unreadable records");
         }
-        self.files.push(file);
+        self.files.insert(0, file);
         Ok(salvage)
     }
 

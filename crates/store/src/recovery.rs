@@ -6,7 +6,8 @@
 //! hundred bytes however much it holds.
 //!
 //! Nothing that may have the only copy of a batch is deleted here. A segment that cannot be read,
-//! overlaps another or has missed an erasure is set aside, and so is a log with bad records.
+//! overlaps another or has missed an erasure is set aside, and so is a log that has bad records or
+//! cannot be opened.
 
 use std::{
     cmp::Reverse,
@@ -17,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use tallyfold_host::Host;
-use tallyfold_model::{PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{Code, PartitionId, Result, Shard, Snapshot, TableId};
 
 use crate::{
     batch::{Batch, CopyName, Listing},
@@ -129,9 +130,17 @@ impl Folder {
         let mut listings = Vec::new();
         let mut log_bytes = 0;
         for path in logs {
-            let salvage =
-                self.log.lock().recover(host, path.clone()).map_err(|error| error.at(&path))?;
+            let recovered = self.log.lock().recover(host, path.clone());
             let mut holdings = self.holdings.lock();
+            let salvage = match recovered {
+                Ok(salvage) => salvage,
+                Err(error) if error.code == Code::Unsupported => return Err(error.at(&path)),
+                Err(error) => {
+                    tracing::warn!(path, %error, "a log file cannot be opened, and is set aside");
+                    holdings.aside.logs.entry(path).or_default().is_unopened = true;
+                    continue;
+                }
+            };
             salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
             listings.extend(salvage.listings);
             log_bytes += salvage.bytes + self.around.config.clutter_bytes();

@@ -5,6 +5,7 @@
 //! | has no batch that is not also in another, which has just been read | deleted |
 //! | can be read again, if need be with the help of its parity | put back to use |
 //! | can be read in part, or overlaps a segment in use | searched for the lacking batches |
+//! | is of the log, and has not been opened | kept until it opens, or an operator removes it |
 //! | may have rows that have been erased | kept, and used only on an operator's word |
 //!
 //! Repair from peers goes on meanwhile, and whichever is first wins. All that is here blocks, and its
@@ -202,22 +203,38 @@ impl Folder {
     /// Takes in what can be read of a file of the log now, and lets it go if the rest is not needed.
     fn retry_log(&self, path: &str) -> Result<()> {
         let Some(doubt) = self.holdings.lock().aside.logs.get(path).cloned() else { return Ok(()) };
-        let (mut found, failed): (Vec<_>, Vec<_>) =
+        if doubt.is_unopened && !self.files()?.iter().any(|file| file == path) {
+            self.holdings.lock().aside.logs.remove(path);
+            return Ok(());
+        }
+        let (mut found, mut failed): (Vec<_>, Vec<_>) =
             doubt.failed.iter().cloned().partition(|(_, place)| place.read().is_some());
-        let file = self.log.lock().files.iter().find(|file| file.path == path).cloned();
-        let salvage = file.filter(|_| doubt.is_partly_unread).map(|file| Salvage::of(&file));
-        let salvage = salvage.transpose()?.unwrap_or_default();
+        let salvage = if doubt.is_unopened {
+            let recovered = self.log.lock().recover(&self.around.host, path.into());
+            let mut salvage = recovered.map_err(|error| error.at(path))?;
+            failed.append(&mut salvage.damaged);
+            salvage
+        } else {
+            let file = self.log.lock().files.iter().find(|file| file.path == path).cloned();
+            let salvage = file.filter(|_| doubt.is_partly_unread).map(|file| Salvage::of(&file));
+            salvage.transpose()?.unwrap_or_default()
+        };
         found.extend(salvage.copies);
         let is_refused = salvage.is_partly_unread || failed.iter().any(|it| it.1.is_refused());
 
         let mut holdings = self.holdings.lock();
+        let mut late = doubt.late;
         for (name, place) in found {
             if !holdings.copies().contains_key(&name) {
                 holdings.add_copy(name, place);
+                late.push(name);
             }
         }
         salvage.listings.into_iter().for_each(|listing| holdings.learn(listing));
-        let is_needless = holdings.is_whole() && (!is_refused || doubt.refusals >= MOST_REFUSALS);
+        late.retain(|&name| holdings.is_unclaimed(name));
+        let is_needless = holdings.is_whole()
+            && late.is_empty()
+            && (!is_refused || doubt.refusals >= MOST_REFUSALS);
         let Some(log) = holdings.aside.logs.get_mut(path) else { return Ok(()) };
         // More of its copies may have failed meanwhile.
         let later = log.failed.split_off(doubt.failed.len());
@@ -226,6 +243,8 @@ impl Folder {
             holdings.rewrites_ordered += 1;
         } else {
             log.failed = [failed, later].concat();
+            log.late = late;
+            log.is_unopened = false;
             log.is_partly_unread = salvage.is_partly_unread;
             log.refusals += u32::from(is_refused);
         }

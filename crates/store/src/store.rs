@@ -133,8 +133,8 @@ impl OpenShard {
 }
 
 impl Store {
-    /// Opens the store on the host's disk. Damage never makes this fail; files that may not be
-    /// opened, or that are in an unknown format, do.
+    /// Opens the store on the host's disk. Damage never makes this fail; folders that cannot be
+    /// listed, and files in an unknown format, do.
     pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
         let put_budget = Arc::new(Semaphore::new(config.put_budget_bytes as usize));
         let around = Arc::new(Surroundings {
@@ -303,7 +303,7 @@ impl Store {
     }
 
     /// The attempts of which there is a good copy here: all those in a span, and perhaps others. It
-    /// does not matter whether their entries are known.
+    /// does not matter whether their entries are known. It fails while a file of the log is unopened.
     pub async fn attempts(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
         let Ok(folder) = self.folder(shard) else { return Ok(BTreeSet::new()) };
         self.around.host.io(move || folder.attempts(span)).await

@@ -1,14 +1,16 @@
 # store/unopenable-log-stops-start
 
-**Open.** The treatment of [a segment](unopenable-segment-stops-start.md) was considered, and does not carry over. A segment's name says which snapshots it has, so it is known when it may go. A log file's name says nothing, and the review, the rewriting of the log and erasures all reach it through its open handle.
-To start without that handle could leave erased rows on the disk, or give up a batch whose only copy is in the file. No fix was built.
+**Showed.** A worker did not start while one file of its write log could not be opened.
 
-**Showed.** A worker does not start while one file of its write log cannot be opened. The error names the file.
+**Cause.** `Log::recover` passed up an error in opening a file, though it bore errors in reading one.
 
-**Cause.** `Log::recover` passes up an error in opening a file, though it bears errors in reading one.
+**Fix.** The file is set aside by its path, and the review tries it every few seconds. Its batches are lacking meanwhile, and are fetched. Once it opens, it is treated as one that could not be read.
 
-**Fix.** None yet. Nothing is deleted, and the node starts once the file can be opened.
+- The name of [a segment](unopenable-segment-stops-start.md) says which snapshots it has, so it is known when it may go. That of a log file says nothing, so it is never deleted unopened. An operator may remove it.
+- The store refuses to list its copies for the search for lost batches, which then fails as if the worker were away. That holds for a store under `set-aside` too.
+- No erasure is done while any file is set aside.
+- A relative: a copy that a file gave late, when a read worked again, could have removed rows and belong to no entry. An erasure that had ended meanwhile had not waited for it. The file now stays set aside until each such copy is committed or fenced.
 
-**Test.** `doubts::a_log_file_that_cannot_be_opened_keeps_no_store_from_starting`, in the store's suite, which is expected to fail.
+**Test.** `doubts::a_log_file_that_cannot_be_opened_keeps_no_store_from_starting`, `doubts::a_log_file_that_never_opens_stays_until_an_operator_removes_it` and `erasure::no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_copies_are_gone`, in the store's suite.
 
-**Cost.** None.
+**Cost.** A file that never opens holds up its table's erasures, and any giving up in its shard, until an operator removes it.

@@ -46,6 +46,10 @@ pub struct AsideLog {
     pub is_partly_unread: bool,
     /// How often the disk has refused a read of it since.
     pub refusals: u32,
+    /// Whether this life has yet to open it. Nothing is known of such a file, so it is never let go.
+    pub is_unopened: bool,
+    /// The copies that it has given late. An erasure may have ended without waiting for their fate.
+    pub late: Vec<CopyName>,
 }
 
 impl Aside {

@@ -1,6 +1,9 @@
 //! A file that is in doubt stops serving, but stays on the disk until its batches are held again.
 
+use std::time::Duration;
+
 use tallyfold_host::{Disk, DiskImage};
+use tallyfold_model::Span;
 
 use crate::world::*;
 
@@ -74,17 +77,48 @@ fn a_segment_that_cannot_be_opened_keeps_no_store_from_starting() {
     });
 }
 
-/// Open: journal/bugs/store/unopenable-log-stops-start.md.
+#[test]
+fn a_log_file_that_cannot_be_opened_keeps_no_store_from_starting() {
+    for_seeds(4, async |mut world| {
+        world.save(2).await;
+        world.send(1).await;
+        let path = world.files(".log").remove(0);
+        world.machine.fail_opens(Some(&path));
+        world.begin_life(world.machine.restart()).await;
+        world.commit();
+        world.save(9).await;
+        go_on_alone(&world).await;
+        assert_eq!(world.lost().await, [0, 1, 2]);
+        assert_eq!(world.store.files_set_aside(SHARD), 1);
+        let refusal = world.store.attempts(SHARD, Span::through(world.newest)).await.unwrap_err();
+        assert!(refusal.message.contains(&path), "{refusal}");
+
+        world.machine.fail_opens(None);
+        go_on_alone(&world).await;
+        world.save(1).await;
+        assert_whole(&world).await;
+        assert_eq!(world.store.files_set_aside(SHARD), 0);
+        world.check_recovers().await;
+    });
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = ".log")]
-async fn a_log_file_that_cannot_be_opened_keeps_no_store_from_starting() {
-    let mut world = World::of(APART, 0).await;
+async fn a_log_file_that_never_opens_stays_until_an_operator_removes_it() {
+    let mut world = World::new(0).await;
     world.save(2).await;
-    world.machine.fail_opens(Some(".log"));
+    let path = world.files(".log").remove(0);
+    world.machine.fail_opens(Some(&path));
     world.begin_life(world.machine.restart()).await;
-    world.machine.fail_opens(None);
-    go_on_alone(&world).await;
+    world.repair().await;
+    world.save(9).await;
+    tokio::time::sleep(Duration::from_secs(3600)).await;
     assert_whole(&world).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 1);
+
+    world.machine.remove(&path).unwrap();
+    go_on_alone(&world).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 0);
+    world.check_recovers().await;
 }
 
 #[test]

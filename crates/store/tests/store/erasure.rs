@@ -264,6 +264,27 @@ async fn a_late_copy_of_erased_rows_leaves_the_disk_once_it_is_fenced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_copies_are_gone() {
+    let mut world = World::new(0).await;
+    world.save(3).await;
+    world.machine.fail_opens(Some(&world.files(".log")[0]));
+    world.begin_life(world.machine.restart()).await;
+    world.repair().await;
+    let delete = Delete::order(&mut world);
+    delete.tell(&world);
+    go_on_alone(&world).await;
+    assert_eq!(answer(&world), Some(rows_left(&world)));
+    assert!(!delete.is_erased(&world) && is_on_disk(&world, VICTIM));
+
+    world.machine.fail_opens(None);
+    rest().await;
+    assert_eq!(answer(&world), Some(rows_left(&world)));
+    assert!(!delete.is_erased(&world), "no fence has passed its copies");
+    go_on_alone(&world).await;
+    assert!(delete.is_erased(&world) && !is_on_disk(&world, VICTIM));
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_life_hears_of_an_erasure_even_if_the_last_has_marked_the_folder() {
     let mut world = World::new(0).await;
     world.save(3).await;
