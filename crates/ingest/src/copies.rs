@@ -54,13 +54,23 @@ pub fn expand(
     coded: &[u8],
     check: DigestPrefix,
 ) -> Result<Expanded> {
-    let (rows, next) = context.decode(&table.spec.arrow_schema(), coded)?;
-    let rows = table.stored_form(rows);
-    let digest = tallyfold_codec::digest(&rows);
-    if DigestPrefix::of(digest) != check {
-        return Err(Error::corrupt("a delta does not give the rows that it was coded from"));
-    }
-    Ok(Expanded { copy: encode(&rows)?, digest, next })
+    Error::instead_of_panic(|| {
+        #[cfg(test)]
+        plant_bug(table);
+        let (rows, next) = context.decode(&table.spec.arrow_schema(), coded)?;
+        let rows = table.stored_form(rows);
+        let digest = tallyfold_codec::digest(&rows);
+        if DigestPrefix::of(digest) != check {
+            return Err(Error::corrupt("a delta does not give the rows that it was coded from"));
+        }
+        Ok(Expanded { copy: encode(&rows)?, digest, next })
+    })
+}
+
+/// Panics for a table named `cursed`, since no input is known that makes the coding of deltas panic.
+#[cfg(test)]
+pub fn plant_bug(table: &Table) {
+    assert_ne!(table.spec.name, "cursed", "a planted bug");
 }
 
 /// Half of a digest, which is ample to catch a delta that was decoded in the wrong context. The

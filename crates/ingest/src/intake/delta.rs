@@ -237,6 +237,51 @@ impl Coder {
 
 /// The rows of a copy, unless they are too many to be coded as a delta.
 pub fn unpack(table: &Table, copy: &[u8]) -> Option<RecordBatch> {
+    #[cfg(test)]
+    copies::plant_bug(table);
     let reader = Reader::with_limit(copy, DeltaContext::LARGEST_BYTES);
     copies::read(&table.spec, reader).ok().filter(DeltaContext::takes)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use tallyfold_host::MemoryMachine;
+    use tallyfold_model::{Code, Column, ColumnType, Placement, Snapshot, TableId, TableSpec};
+
+    use super::*;
+
+    fn table(name: &str) -> Table {
+        let column = Column { name: "v".into(), column_type: ColumnType::BigInt, nullable: false };
+        let spec = TableSpec {
+            name: name.into(),
+            columns: vec![column],
+            time_column: None,
+            cluster_by: None,
+            retention: None,
+            placement: Placement::Packed,
+        };
+        Table::new(TableId(0), Snapshot::EMPTY, spec)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_panic_in_coding_or_decoding_a_delta_costs_only_that_delta() {
+        let schema = table("t").spec.arrow_schema();
+        let values = Int64Array::from_iter_values((0..500).map(|it| it * it * it % 100_003));
+        let rows = RecordBatch::try_new(schema.clone(), vec![Arc::new(values)]).unwrap();
+        let coder = |name| Coder {
+            host: Host::new(MemoryMachine::new(0)),
+            table: table(name).into(),
+            labels: Labels::guess(&schema),
+            copy: copies::encode(&rows).unwrap(),
+            rows: rows.num_rows(),
+        };
+        assert!(coder("cursed").encode(Arc::default()).await.is_none());
+        let (coded, _) = coder("t").encode(Arc::default()).await.unwrap();
+
+        let check = DigestPrefix::of(tallyfold_codec::digest(&rows));
+        let expand = |name| copies::expand(&table(name), &DeltaContext::default(), &coded, check);
+        assert_eq!(expand("cursed").err().map(|error| error.code), Some(Code::Internal));
+        assert!(expand("t").is_ok());
+    }
 }

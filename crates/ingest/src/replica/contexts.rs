@@ -87,3 +87,33 @@ impl Drop for Announced<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_model::WriterId;
+
+    use super::*;
+
+    const ATTEMPT: Attempt = Attempt { writer: WriterId(1), serial: 0 };
+
+    #[test]
+    fn no_chain_can_be_taken_up_between_the_forgetting_of_bases_and_that_of_chains() {
+        let contexts = Contexts::new(1 << 20);
+        contexts.announce(ATTEMPT).put_if(Arc::default(), || true);
+        let mut was_locked = false;
+        contexts.clear(|| was_locked = contexts.shelf.is_locked());
+        assert!(was_locked && contexts.shelf.lock().take(&ATTEMPT).is_none());
+    }
+
+    #[test]
+    fn no_erasure_can_come_between_the_judging_of_a_chain_and_its_keeping() {
+        for is_current in [false, true] {
+            let contexts = Contexts::new(1 << 20);
+            contexts.announce(ATTEMPT).put_if(Arc::default(), || {
+                assert!(contexts.shelf.is_locked());
+                is_current
+            });
+            assert_eq!(contexts.shelf.lock().take(&ATTEMPT).is_some(), is_current);
+        }
+    }
+}

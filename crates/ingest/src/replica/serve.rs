@@ -101,9 +101,7 @@ impl Replica {
                 };
                 let rows = DeltaContext::rows_in(&coded).unwrap_or(0);
                 let work_bytes = copies::delta_work_bytes(&table.spec, rows, &last);
-                let expand = move || {
-                    Error::instead_of_panic(|| copies::expand(&table, &last, &coded, check))
-                };
+                let expand = move || copies::expand(&table, &last, &coded, check);
                 let Ok(Expanded { copy, digest, next }) =
                     self.host.bulk_of(work_bytes, expand).await
                 else {
