@@ -148,13 +148,13 @@ impl Follower {
         })))
     }
 
-    /// The era that vouches for a removal. A ledger that goes back gives snapshots out again, but not eras.
-    pub fn era_of(&self, removal: Snapshot) -> u32 {
-        self.0.known.lock().eras.reaching(removal)
+    /// How far each era had come at a removal. A ledger that goes back gives snapshots out again, but not eras.
+    pub fn eras_leading_to(&self, removal: Snapshot) -> BTreeMap<u32, Snapshot> {
+        self.0.known.lock().eras.leading_to(removal)
     }
 
-    /// How far the ledger surely has the same removals from a table as one that had these, each in
-    /// [its era](Self::era_of).
+    /// How far the ledger surely has the same removals from a table as one whose
+    /// [eras](Self::eras_leading_to) had come so far.
     pub fn shared_with(&self, table: TableId, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
         let Known { eras, removals, .. } = &*self.0.known.lock();
         let listed = removals.get(&table).into_iter().flat_map(|removals| {

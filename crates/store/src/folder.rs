@@ -57,6 +57,8 @@ pub struct Folder {
     pub former_paths: Vec<String>,
     /// Held through an fsync, so only blocking jobs may take it, and before `holdings`.
     pub log: Mutex<Log>,
+    /// Held while the file of an era is written, and taken before `holdings`.
+    pub recording_eras: Mutex<()>,
     /// Never held through I/O.
     pub holdings: Mutex<Holdings>,
     /// The span that is being flushed or compacted. Whoever gives a segment its name, or empties the
@@ -90,6 +92,7 @@ impl Folder {
             log: Mutex::new(Log::new(&path)),
             path,
             former_paths,
+            recording_eras: Mutex::default(),
             holdings: Mutex::default(),
             span_in_compaction: tokio::sync::Mutex::default(),
             advanced: Notify::new(),

@@ -6,7 +6,8 @@
 //! ever added to, since one that cannot be read now may be sound.
 //!
 //! Rows go long before the mark says so. The name of an empty file, the *notice*, says how far they may have.
-//! A ledger that goes back gives snapshots out again, so others say in which of its eras they were.
+//! A ledger that goes back gives snapshots out again, so the name of another says in which of its eras
+//! that was. It may forget that era altogether, so that file lists where the earlier ones ended.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,14 +15,19 @@ use std::{
     sync::Arc,
 };
 
+use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Result, Snapshot};
 
-use crate::{folder::Folder, log, segment::Outline, shipping::INCOMING_SUFFIX};
+use crate::{
+    folder::Folder, frame::Framing, holdings::ErasureState, log, segment::Outline,
+    shipping::INCOMING_SUFFIX,
+};
 
 /// The snapshot is in the name, where no flipped bit of data can reach it.
 const PREFIX: &str = "erased-";
 const NOTICE_PREFIX: &str = "erasing-";
 const ERA_PREFIX: &str = "era-";
+const ERAS_FORMAT: u8 = 1;
 const FINGERPRINT_BYTES: usize = size_of::<u64>();
 
 /// The highest mark among the names of some files.
@@ -34,14 +40,18 @@ pub fn last_notice(paths: &[String]) -> Snapshot {
     highest(paths, NOTICE_PREFIX)
 }
 
-/// The same of each era.
-pub fn eras(paths: &[String]) -> BTreeMap<u32, Snapshot> {
-    let era = |path: &String| path.rsplit_once(ERA_PREFIX)?.1.split_once('-')?.0.parse().ok();
-    paths.iter().filter_map(era).map(|era| (era, highest(paths, &era_prefix(era)))).collect()
+/// The era and the snapshot that a file's name records, if it is such a one.
+fn era_in(path: &str) -> Option<(u32, Snapshot)> {
+    let (era, removal) = path.rsplit_once(ERA_PREFIX)?.1.split_once('-')?;
+    Some((era.parse().ok()?, Snapshot(removal.parse().ok()?)))
 }
 
-fn era_prefix(era: u32) -> String {
-    format!("{ERA_PREFIX}{era}-")
+/// Raises each era to the snapshot that is given for it.
+fn include(eras: &mut BTreeMap<u32, Snapshot>, more: impl IntoIterator<Item = (u32, Snapshot)>) {
+    for (era, reached) in more {
+        let known = eras.entry(era).or_default();
+        *known = reached.max(*known);
+    }
 }
 
 fn highest(paths: &[String], prefix: &str) -> Snapshot {
@@ -83,39 +93,68 @@ impl Folder {
         let holdings = self.holdings.lock();
         let (noticed, erasing) = (holdings.erasure.noticed, holdings.erasure().erasing);
         drop(holdings);
-        self.record_era()?;
+        self.record_eras()?;
         if erasing <= noticed {
             return Ok(());
         }
-        self.raise(NOTICE_PREFIX, noticed, erasing)?;
+        let path = |snapshot| format!("{}/{NOTICE_PREFIX}{snapshot}", self.path);
+        self.around.host.create(&path(erasing))?;
+        self.around.host.sync_folder(&self.path)?;
+        // Only the highest counts, so one that stays does no harm.
+        let _ = self.delete(&path(noticed));
         let mut holdings = self.holdings.lock();
         holdings.erasure.noticed = holdings.erasure.noticed.max(erasing);
         Ok(())
     }
 
-    /// Records the era of the last removal that is to be erased.
-    fn record_era(&self) -> Result<()> {
-        let holdings = self.holdings.lock();
-        let (era, removal) = holdings.erasure.ordered;
-        let recorded = holdings.erasure.eras.get(&era).copied().unwrap_or_default();
-        drop(holdings);
-        if removal <= recorded {
-            return Ok(());
+    /// See [`crate::Store::eras`]. A list that cannot be read only makes the shard vouch for less.
+    pub fn eras(&self, paths: &[String]) -> BTreeMap<u32, Snapshot> {
+        let mut eras = BTreeMap::new();
+        for (path, named) in paths.iter().filter_map(|path| Some((path, era_in(path)?))) {
+            include(&mut eras, [named]);
+            include(&mut eras, self.eras_listed_in(path).unwrap_or_default());
         }
-        self.raise(&era_prefix(era), recorded, removal)?;
-        let mut holdings = self.holdings.lock();
-        let recorded = holdings.erasure.eras.entry(era).or_default();
-        *recorded = removal.max(*recorded);
-        Ok(())
+        eras
     }
 
-    /// Puts an empty file with a higher snapshot in its name in the place of another.
-    fn raise(&self, prefix: &str, from: Snapshot, to: Snapshot) -> Result<()> {
-        let path = |snapshot| format!("{}/{prefix}{snapshot}", self.path);
-        self.around.host.create(&path(to))?;
-        self.around.host.sync_folder(&self.path)?;
+    fn eras_listed_in(&self, path: &str) -> Option<Vec<(u32, Snapshot)>> {
+        let file = self.around.host.read(path).ok()?;
+        let list = Framing::new(path, ERAS_FORMAT).payload(&file, 0).ok()??;
+        let mut input = Reader::new(list);
+        let mut eras = Vec::new();
+        while input.remaining() > 0 {
+            eras.push((input.varint().ok()?.try_into().ok()?, Snapshot(input.varint().ok()?)));
+        }
+        Some(eras)
+    }
+
+    /// Records the eras that have led to the last removal that is to be erased.
+    fn record_eras(&self) -> Result<()> {
+        let _alone = self.recording_eras.lock();
+        let holdings = self.holdings.lock();
+        let ErasureState { ordered, eras: recorded, .. } = &holdings.erasure;
+        let is_new =
+            |(era, &end): (&u32, &Snapshot)| end > recorded.get(era).copied().unwrap_or_default();
+        let last =
+            ordered.iter().max_by_key(|(_, end)| **end).filter(|_| ordered.iter().any(is_new));
+        let Some((&era, &removal)) = last else { return Ok(()) };
+        let (ordered, former) = (ordered.clone(), recorded.get(&era).copied());
+        drop(holdings);
+
+        let mut list = Writer::new();
+        for (&era, end) in &ordered {
+            list.varint(era.into());
+            list.varint(end.0);
+        }
+        let path = |removal| format!("{}/{ERA_PREFIX}{era}-{removal}", self.path);
+        let mut file = Vec::new();
+        Framing::new(&path(removal), ERAS_FORMAT).append(&mut file, 0, &[&list.into_bytes()]);
+        self.around.host.replace(&path(removal), &file)?;
         // Only the highest counts, so one that stays does no harm.
-        let _ = self.delete(&path(from));
+        if let Some(former) = former.filter(|&former| former < removal) {
+            let _ = self.delete(&path(former));
+        }
+        include(&mut self.holdings.lock().erasure.eras, ordered);
         Ok(())
     }
 
@@ -129,7 +168,7 @@ impl Folder {
         }
         let contents = contents(&holdings.clean_fingerprints());
         drop(holdings);
-        self.record_era()?;
+        self.record_eras()?;
         self.tidy_log(true)?;
         let (marks, others): (Vec<_>, Vec<_>) =
             self.files()?.into_iter().partition(|path| path.contains(PREFIX));

@@ -156,9 +156,10 @@ impl Folder {
         }
         let marked = mark::last_mark(&others);
         let vouchers = self.vouchers(marked);
+        let eras = self.eras(&others);
         let mut holdings = self.holdings.lock();
         holdings.erasure.restore(marked, mark::last_notice(&others));
-        holdings.erasure.eras = mark::eras(&others);
+        holdings.erasure.eras = eras;
         // An old file of the log may have been copied in, with erased rows among its dead bytes.
         holdings.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
         holdings.dead_bytes = log_bytes - holdings.live_bytes();

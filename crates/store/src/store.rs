@@ -274,12 +274,13 @@ impl Store {
         self.inspect(shard, |holdings| holdings.erasure.noticed).unwrap_or_default()
     }
 
-    /// Takes in the ledger's era of the last removal that is to be erased, before the order itself.
-    pub fn note_era(&self, shard: Shard, era: u32, removal: Snapshot) {
-        self.make(shard).folder.holdings.lock().erasure.ordered = (era, removal);
+    /// Takes in how far each of the ledger's eras had come at the last removal that is to be erased,
+    /// before the order itself.
+    pub fn note_eras(&self, shard: Shard, eras: BTreeMap<u32, Snapshot>) {
+        self.make(shard).folder.holdings.lock().erasure.ordered = eras;
     }
 
-    /// For each era, the last removal through which a shard's files show that it was told to erase.
+    /// How far each era had come, by a shard's files, at the last removal that it was told to erase.
     pub fn eras(&self, shard: Shard) -> BTreeMap<u32, Snapshot> {
         self.inspect(shard, |holdings| holdings.erasure.eras.clone()).unwrap_or_default()
     }

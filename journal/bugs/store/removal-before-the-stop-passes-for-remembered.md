@@ -15,4 +15,4 @@ The witness's landmark would not have done, since its era is forgotten altogethe
 `a_trimmed_batch_comes_back_though_its_erasure_was_in_an_era_that_is_forgotten` shows that sound ones still do. No story sets aside a store from before the upgrade.
 
 **Cost.** One more sync of a shard's folder for each erasure, and one empty file for each era in which it has had one. The feed sends the list of eras with each change of the catalog or of removals.
-A shard that has known only forgotten removals from eras that are forgotten altogether, as on a worker that got it late, gives no batch from before the ledger's last finished erasure, not even a whole one.
+A shard that had known only eras that were forgotten altogether gave no old batch, which has been [mended](forgotten-era-holds-old-batches.md).

@@ -77,7 +77,7 @@ impl Replica {
         self.store.expire(shard, table.floor);
         self.store.give_up(shard, table.losses_in(shard.partition).cloned().collect());
         let Some(removals) = self.follower.removals(table.id) else { return };
-        self.store.note_era(shard, self.follower.era_of(removals.erasing), removals.erasing);
+        self.store.note_eras(shard, self.follower.eras_leading_to(removals.erasing));
         let news = RemovalNews {
             removals,
             schema: table.spec.arrow_schema(),

@@ -146,14 +146,7 @@ async fn a_forgotten_erasure_does_not_pass_for_a_later_one() {
     let machine = cluster.kill(3);
     cluster.start(3, machine.restart_from(whole)).await;
     cluster.heal().await;
-    let shard = cluster.store(3).shards()[0];
-    let retracted = retract(&cluster, 0).await;
-    erase(&cluster, retracted).await;
-    for store in REPLICAS.map(|worker| cluster.store(worker)) {
-        store.local_reader(shard).unwrap().note_summaries_erased();
-    }
-    seconds(10).await;
-    assert_eq!(cluster.ledger(0).removals(shard.table).state().unwrap().erased, retracted);
+    erase_and_forget(&cluster, retract(&cluster, 0).await).await;
 
     for worker in REPLICAS {
         cluster.kill(worker);
@@ -345,7 +338,6 @@ async fn a_trimmed_batch_comes_back_though_its_erasure_was_in_an_era_that_is_for
 #[tokio::test(start_paused = true)]
 async fn a_forgotten_mark_does_not_bring_back_what_a_ledger_erased_before_it_stopped() {
     let mut cluster = past_with_negative_row().await;
-    let shard = cluster.store(3).shards()[0];
     let (voters, whole) = (back_up(&cluster), REPLICAS.map(|it| cluster.machine(it).image()));
     cluster.save(200..260).await;
     erase(&cluster, retract(&cluster, 200).await).await;
@@ -356,15 +348,39 @@ async fn a_forgotten_mark_does_not_bring_back_what_a_ledger_erased_before_it_sto
         cluster.start(node, machine.restart_from(image)).await;
     }
     cluster.heal().await;
-    let deleted = delete_negatives(&cluster).await;
-    erase(&cluster, deleted).await;
-    for store in REPLICAS.map(|worker| cluster.store(worker)) {
-        store.local_reader(shard).unwrap().note_summaries_erased();
-    }
-    seconds(10).await;
-    assert_eq!(cluster.ledger(0).removals(shard.table).state().unwrap().erased, deleted);
+    erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
     let voters = back_up(&cluster);
     go_back(&mut cluster, voters).await;
     start_outsider(&mut cluster, disk).await;
     assert_eq!(rows_taken_back(&cluster).await, None);
+}
+
+/// Has the workers erase the removals so far, and the ledger forget them.
+async fn erase_and_forget(cluster: &Cluster, through: Snapshot) {
+    let shard = cluster.store(3).shards()[0];
+    erase(cluster, through).await;
+    for store in REPLICAS.map(|worker| cluster.store(worker)) {
+        store.local_reader(shard).unwrap().note_summaries_erased();
+    }
+    seconds(10).await;
+    assert_eq!(cluster.ledger(0).removals(shard.table).state().unwrap().erased, through);
+}
+
+/// The only erasure in which the store has taken part is of an era that the ledger forgets altogether.
+#[tokio::test(start_paused = true)]
+async fn old_batches_come_back_from_a_store_that_got_them_in_a_forgotten_era() {
+    let (mut cluster, _) = past().await;
+    erase_and_forget(&cluster, retract(&cluster, 0).await).await;
+    let voters = back_up(&cluster);
+    begin_era(&mut cluster).await;
+    cluster.save(200..201).await;
+    erase_and_forget(&cluster, retract(&cluster, 200).await).await;
+    cluster.kill(3);
+    cluster.start(3, MemoryMachine::new(33)).await;
+    seconds(20).await;
+    cluster.heal().await;
+
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_come_back(&cluster, 1..BATCHES).await;
 }

@@ -116,9 +116,15 @@ impl Eras {
     }
 
     /// The number of the era that ends soonest of those which reach a snapshot.
-    pub fn reaching(&self, snapshot: Snapshot) -> u32 {
+    fn reaching(&self, snapshot: Snapshot) -> u32 {
         let reaching = self.ends().filter(|&(_, end)| snapshot <= end);
         reaching.min_by_key(|&(_, end)| end).map_or(self.newest.era, |(era, _)| era).0
+    }
+
+    /// How far each era had come when a removal was made. A ledger may forget the last ones altogether.
+    pub fn leading_to(&self, removal: Snapshot) -> BTreeMap<u32, Snapshot> {
+        let earlier = self.ends().filter(|&(_, end)| end < removal).map(|(era, end)| (era.0, end));
+        earlier.chain([(self.reaching(removal), removal)]).collect()
     }
 
     /// How far this history, which lists these removals, is surely the same as one whose eras have reached
@@ -133,6 +139,9 @@ impl Eras {
         if reached.is_empty() {
             return old;
         }
+        // If the other had drawn an era by then, they parted before the upgrade, and nothing shows when.
+        let has_parted = reached.iter().any(|(&era, &end)| era != Era::default().0 && end <= old);
+        let old = if has_parted { Snapshot::EMPTY } else { old };
         let ends =
             self.ends().map(|(era, end)| (era, if era == Era::default() { old } else { end }));
         let shared = ends.filter_map(|(era, end)| Some(end.min(*reached.get(&era.0)?)));
@@ -191,7 +200,7 @@ mod tests {
 
     /// How far a ledger that lists one removal trusts a store which another has told to erase one.
     fn shared(ledger: &Eras, listed: u64, former: &Eras, erased: u64) -> u64 {
-        let reached = BTreeMap::from([(former.reaching(Snapshot(erased)), Snapshot(erased))]);
+        let reached = former.leading_to(Snapshot(erased));
         ledger.shared_with(&reached, [Snapshot(listed)].into_iter()).0
     }
 
@@ -204,5 +213,10 @@ mod tests {
     fn it_shares_no_removal_that_it_has_forgotten() {
         assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 101), 50);
         assert_eq!(shared(&upgraded(104, 2), 90, &upgraded(60, 1), 60), 0);
+    }
+
+    #[test]
+    fn a_store_that_knows_only_a_later_erasure_shares_those_too() {
+        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 300), 50);
     }
 }

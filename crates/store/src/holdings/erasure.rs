@@ -25,8 +25,8 @@ pub struct ErasureState {
     pub summaries: Snapshot,
     /// See [`crate::Store::trimmed_through`].
     pub noticed: Snapshot,
-    /// See [`crate::Store::note_era`].
-    pub ordered: (u32, Snapshot),
+    /// See [`crate::Store::note_eras`].
+    pub ordered: BTreeMap<u32, Snapshot>,
     /// See [`crate::Store::eras`].
     pub eras: BTreeMap<u32, Snapshot>,
     pass: Option<Pass>,

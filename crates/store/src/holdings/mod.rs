@@ -26,8 +26,8 @@ use std::{
 
 use tallyfold_model::{Attempt, Extent, Floor, Loss, Snapshot, Span, WriterId};
 
-pub use self::losses::is_given_up;
-use self::{aside::Aside, erasure::ErasureState, removals::KnownRemovals};
+use self::{aside::Aside, removals::KnownRemovals};
+pub use self::{erasure::ErasureState, losses::is_given_up};
 use crate::{
     Wanted,
     batch::{Batch, CopyName, Listing, Position},

@@ -1,0 +1,14 @@
+# store/forgotten-era-holds-old-batches
+
+**Showed.** In a story, after [a fix](removal-before-the-stop-passes-for-remembered.md) had named it as a cost. A table has had an erasure. Under a later leader it has another, and then a worker gets the shard. The ledger goes back to before that leader, and the loss is accepted.
+That worker had the last copies under `set-aside`, and gave back no batch from before the first erasure, not even a whole one. The only way on was to give those confirmed batches up.
+
+**Cause.** A shard recorded only the era of each removal that it was told to erase. The ledger knew none of those, so nothing showed that the store had taken in the erasure which it remembers.
+
+**Fix.** The file `era-E-N` also lists where each earlier era ended. So a ledger that has any of them knows how far it shares the store's history. An empty file, or one that cannot be read, counts by its name as before, and is written again when the shard next hears of its erasure.
+
+Era zero is among them. It does not count if the ledger lists a removal from before the upgrade that is later than one of the store's eras. Other histories that parted under 516628f cannot be told apart, here as in the witness.
+
+**Test.** `old_batches_come_back_from_a_store_that_got_them_in_a_forgotten_era`, in ingest's `set_aside.rs`, and `a_store_that_knows_only_a_later_erasure_shares_those_too`, in the ledger's `rules/eras.rs`.
+
+**Cost.** That file takes about ten bytes for each leader that the ledger has had, and one more sync for each erasure. So it needs room on the disk, as the rows and the mark that follow it do. The reply to a fetch from `set-aside` grows as much.
