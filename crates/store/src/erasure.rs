@@ -63,6 +63,8 @@ impl Erasure {
 impl Folder {
     /// Searches segments until one has to be written anew, or none is left.
     pub fn vet_for_erasure(self: &Arc<Self>) -> Result<()> {
+        // An idle shard must record them too. Should it fail, so does whatever stores rows next.
+        let _ = self.record_eras();
         while !self.removed.is_cancelled() {
             let Some(segment) = self.holdings.lock().next_unvetted() else { break };
             let is_clean = self.is_clean(&segment)?;

@@ -90,10 +90,13 @@ impl Folder {
 
     /// Makes the notice catch up with the ledger's order, which must be done before any rows are stored.
     pub fn give_notice(&self) -> Result<()> {
-        let holdings = self.holdings.lock();
-        let (noticed, erasing) = (holdings.erasure.noticed, holdings.erasure().erasing);
-        drop(holdings);
+        let erasing = self.holdings.lock().erasure().erasing;
         self.record_eras()?;
+        self.raise_notice(erasing)
+    }
+
+    fn raise_notice(&self, erasing: Snapshot) -> Result<()> {
+        let noticed = self.holdings.lock().erasure.noticed;
         if erasing <= noticed {
             return Ok(());
         }
@@ -129,7 +132,7 @@ impl Folder {
     }
 
     /// Records the eras that have led to the last removal that is to be erased.
-    fn record_eras(&self) -> Result<()> {
+    pub fn record_eras(&self) -> Result<()> {
         let _alone = self.recording_eras.lock();
         let holdings = self.holdings.lock();
         let ErasureState { ordered, eras: recorded, .. } = &holdings.erasure;
@@ -139,7 +142,12 @@ impl Folder {
             ordered.iter().max_by_key(|(_, end)| **end).filter(|_| ordered.iter().any(is_new));
         let Some((&era, &removal)) = last else { return Ok(()) };
         let (ordered, former) = (ordered.clone(), recorded.get(&era).copied());
+        let is_first = recorded.is_empty();
         drop(holdings);
+        // Format 3 gave no notice, and whoever finds an era trusts that there is one.
+        if is_first {
+            self.raise_notice(removal)?;
+        }
 
         let mut list = Writer::new();
         for (&era, end) in &ordered {

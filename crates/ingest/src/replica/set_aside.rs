@@ -142,7 +142,9 @@ impl Sweep<'_> {
                 let clean = page.clean.min(shared);
                 copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
                 // After an erasure that the ledger has forgotten, only whole batches are the right ones.
-                let is_remembered = page.trimmed <= erasure.erasing.min(shared);
+                // A store that knows no era may be in the midst of one, of which format 3 gave no notice.
+                let is_remembered =
+                    !page.eras.is_empty() && page.trimmed <= erasure.erasing.min(shared);
                 let erasing = if is_remembered { erasure.erasing } else { Snapshot::EMPTY };
                 self.prove_and_put(worker, copies, Erasure { erasing, ..erasure }).await?;
                 if worker != replica.net.me() {

@@ -191,24 +191,59 @@ async fn a_batch_that_a_remembered_erasure_has_trimmed_comes_back() {
     assert_eq!(rows_taken_back(&cluster).await, Some(1));
 }
 
-/// The store's mark is still that of an erasure which the ledger remembers.
-#[tokio::test(start_paused = true)]
-async fn a_batch_that_an_unfinished_and_forgotten_erasure_has_trimmed_is_not_taken_back() {
-    let mut cluster = past_with_negative_row().await;
+/// Has the ledger forget a deletion, and gives a disk on which its erasure had begun.
+async fn forget_unfinished_erasure(cluster: &mut Cluster, remembered: Snapshot) -> DiskImage {
     let shard = cluster.store(3).shards()[0];
-    let remembered = retract(&cluster, 0).await;
-    erase(&cluster, remembered).await;
-    let voters = back_up(&cluster);
-    let forgotten = delete_negatives(&cluster).await;
+    let voters = back_up(cluster);
+    let forgotten = delete_negatives(cluster).await;
     let removals = cluster.ledger(0).removals(shard.table);
     removals.erase(ErasureStep::Schedule(0)).await.unwrap();
     // An erasure cannot end beside a copy of which nobody knows whether it will be committed.
     let undecided = Attempt { writer: WriterId(u64::MAX), serial: 0 };
     cluster.store(3).put(shard, undecided, Digest([0; 16]), vec![0].into()).await.unwrap();
-    erase(&cluster, forgotten).await;
+    erase(cluster, forgotten).await;
     assert_eq!(cluster.store(3).erasure(shard), Erasure { clean: remembered, erasing: forgotten });
+    go_back(cluster, voters).await
+}
 
-    let disk = go_back(&mut cluster, voters).await;
+/// Takes away what format 3 did not write.
+fn forget_notices(disk: &mut DiskImage) {
+    disk.files.retain(|path, _| !path.contains("/erasing-") && !path.contains("/era-"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_format_3_was_erasing_at_the_upgrade_is_not_taken_back_unless_whole() {
+    let mut cluster = past_with_negative_row().await;
+    let mut disk = forget_unfinished_erasure(&mut cluster, Snapshot::EMPTY).await;
+    forget_notices(&mut disk);
+    start_outsider(&mut cluster, disk).await;
+    erase(&cluster, retract(&cluster, BATCHES - 1).await).await;
+    assert_eq!(rows_taken_back(&cluster).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trimmed_batch_comes_back_from_a_store_that_has_been_idle_since_the_upgrade() {
+    let mut cluster = past_with_negative_row().await;
+    erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+    let voters = back_up(&cluster);
+    let mut upgraded = cluster.machine(3).image();
+    forget_notices(&mut upgraded);
+    let machine = cluster.kill(3);
+    cluster.start(3, machine.restart_from(upgraded)).await;
+    seconds(5).await;
+    let disk = cluster.machine(3).image();
+    go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    assert_eq!(rows_taken_back(&cluster).await, Some(1));
+}
+
+/// The store's mark is still that of an erasure which the ledger remembers.
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_an_unfinished_and_forgotten_erasure_has_trimmed_is_not_taken_back() {
+    let mut cluster = past_with_negative_row().await;
+    let remembered = retract(&cluster, 0).await;
+    erase(&cluster, remembered).await;
+    let disk = forget_unfinished_erasure(&mut cluster, remembered).await;
     start_outsider(&mut cluster, disk).await;
     assert_eq!(rows_taken_back(&cluster).await, None);
 
