@@ -11,6 +11,6 @@
 - No erasure is done while any file is set aside.
 - A relative: a copy that a file gave late, when a read worked again, could have removed rows and belong to no entry. An erasure that had ended meanwhile had not waited for it. The file now stays set aside until each such copy is committed or fenced.
 
-**Test.** `doubts::a_log_file_that_cannot_be_opened_keeps_no_store_from_starting`, `doubts::a_log_file_that_never_opens_stays_until_an_operator_removes_it` and `erasure::no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_copies_are_gone`, in the store's suite.
+**Test.** `doubts::a_log_file_that_cannot_be_opened_keeps_no_store_from_starting`, `doubts::a_log_file_that_never_opens_stays_until_an_operator_removes_it` and `erasure::no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_copies_are_gone`, in the store's suite, and the case `store/unopenable-log-stops-start`.
 
 **Cost.** A file that never opens holds up its table's erasures, and any giving up in its shard, until an operator removes it.

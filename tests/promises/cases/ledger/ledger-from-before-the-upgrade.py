@@ -4,6 +4,7 @@ The folder has six batches, each of which has lost one of its two rows.
 """
 import pathlib
 import shutil
+import time
 
 from lab import Cluster, case, demand, until
 from _ledger import count, put_back, stop, try_start
@@ -21,6 +22,7 @@ def _():
         before = c.rows("SELECT * FROM t ORDER BY 1, 2")
         for _ in range(20):
             c.sql("INSERT INTO t SELECT * FROM t LIMIT 1")
+        time.sleep(5)
         stop(c, "n0")
         shutil.rmtree(c.data("n0") / "ledger")
         shutil.copytree(FOLDER / "ledger", c.data("n0") / "ledger")
