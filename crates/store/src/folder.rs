@@ -57,6 +57,8 @@ pub struct Folder {
     pub former_paths: Vec<String>,
     /// Held through an fsync, so only blocking jobs may take it, and before `holdings`.
     pub log: Mutex<Log>,
+    /// Held while the file of an era is written, and taken before `holdings`.
+    pub recording_eras: Mutex<()>,
     /// Never held through I/O.
     pub holdings: Mutex<Holdings>,
     /// The span that is being flushed or compacted. Whoever gives a segment its name, or empties the
@@ -90,6 +92,7 @@ impl Folder {
             log: Mutex::new(Log::new(&path)),
             path,
             former_paths,
+            recording_eras: Mutex::default(),
             holdings: Mutex::default(),
             span_in_compaction: tokio::sync::Mutex::default(),
             advanced: Notify::new(),
@@ -219,6 +222,12 @@ impl Folder {
     /// The attempts of the good copies in the log, and in the segments that overlap a span.
     pub fn attempts(self: &Arc<Self>, span: Span) -> Result<BTreeSet<Attempt>> {
         let holdings = self.holdings.lock();
+        let unopened = holdings.aside.logs.iter().find(|(_, log)| log.is_unopened);
+        if let Some((path, _)) = unopened.filter(|_| !span.is_empty()) {
+            return Err(Error::unavailable(format!(
+                "{path} cannot be opened, and may have any batch"
+            )));
+        }
         let mut attempts = BTreeSet::from_iter(holdings.copies().keys().map(|name| name.0));
         // A copy that has missed an erasure is kept, but does not serve.
         attempts.retain(|&attempt| holdings.awaited(attempt).is_none());

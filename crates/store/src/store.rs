@@ -133,8 +133,8 @@ impl OpenShard {
 }
 
 impl Store {
-    /// Opens the store on the host's disk. Damage never makes this fail; files that may not be
-    /// opened, or that are in an unknown format, do.
+    /// Opens the store on the host's disk. Damage never makes this fail; folders that cannot be
+    /// listed, and files in an unknown format, do.
     pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
         let put_budget = Arc::new(Semaphore::new(config.put_budget_bytes as usize));
         let around = Arc::new(Surroundings {
@@ -274,12 +274,13 @@ impl Store {
         self.inspect(shard, |holdings| holdings.erasure.noticed).unwrap_or_default()
     }
 
-    /// Takes in the ledger's era of the last removal that is to be erased, before the order itself.
-    pub fn note_era(&self, shard: Shard, era: u32, removal: Snapshot) {
-        self.make(shard).folder.holdings.lock().erasure.ordered = (era, removal);
+    /// Takes in how far each of the ledger's eras had come at the last removal that is to be erased,
+    /// before the order itself.
+    pub fn note_eras(&self, shard: Shard, eras: BTreeMap<u32, Snapshot>) {
+        self.make(shard).folder.holdings.lock().erasure.ordered = eras;
     }
 
-    /// For each era, the last removal through which a shard's files show that it was told to erase.
+    /// How far each era had come, by a shard's files, at the last removal that it was told to erase.
     pub fn eras(&self, shard: Shard) -> BTreeMap<u32, Snapshot> {
         self.inspect(shard, |holdings| holdings.erasure.eras.clone()).unwrap_or_default()
     }
@@ -303,7 +304,7 @@ impl Store {
     }
 
     /// The attempts of which there is a good copy here: all those in a span, and perhaps others. It
-    /// does not matter whether their entries are known.
+    /// does not matter whether their entries are known. It fails while a file of the log is unopened.
     pub async fn attempts(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
         let Ok(folder) = self.folder(shard) else { return Ok(BTreeSet::new()) };
         self.around.host.io(move || folder.attempts(span)).await
