@@ -6,12 +6,14 @@
 
 mod aside;
 mod backlog;
+mod budget;
 mod disk;
 pub mod job;
 mod local;
 mod memory;
 mod reserve;
 mod room;
+mod share;
 
 use std::{
     panic::AssertUnwindSafe,
@@ -23,10 +25,12 @@ use tokio_util::sync::CancellationToken;
 
 pub use aside::{MOST_ASIDE, aside};
 pub use backlog::{Admitted, Backlog};
+pub use budget::{Budget, Reservation};
 pub use disk::{Disk, File};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
 pub use reserve::Reserve;
+pub use share::Share;
 
 /// The most bytes of rows that a job in [`Lane::Brief`] handles.
 const BRIEF_BYTES: usize = 192 << 10;

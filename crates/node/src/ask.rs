@@ -7,24 +7,19 @@ use futures::{
     FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use tallyfold_host::aside;
+use tallyfold_host::{Reservation, aside};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, CachedRows, EncodedRows, Question, Stats};
 use tallyfold_sql::{
     LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
     with_statement_time,
 };
-use tokio::{
-    sync::SemaphorePermit,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Facts, Front, Writes, expiring::expiring, system, writes::RowsSoFar};
 
 /// Queries about the system that may run at once.
 pub(crate) const MOST_OF_SYSTEM: usize = 256;
-/// The texts of long statements that may be in hand at once. Each is copied a few times.
-pub(crate) const LONG_TEXTS_BYTES: usize = 32 << 20;
 /// Few enough that writing one piece does not hold up other tasks.
 const ROWS_A_PIECE: usize = 1024;
 /// Only a single row can be larger, since a sandbox sends its rows in smaller pieces.
@@ -154,10 +149,10 @@ impl Front {
     }
 
     /// Long statements wait for a sandbox before they have a place, so this is what bounds their queue.
-    fn charge_text(&self, question: &Question) -> Result<Option<SemaphorePermit<'_>>> {
+    fn charge_text(&self, question: &Question) -> Result<Option<Reservation>> {
         let bytes = question.sql.len() + question.session.as_ref().map_or(0, String::len);
-        let full = |_| Error::new(Code::Overloaded, "this gateway holds too many long statements");
-        let charge = || self.long_texts.try_acquire_many(bytes as u32).map_err(full);
+        let full = || Error::new(Code::Overloaded, "this gateway holds too many long statements");
+        let charge = || self.long_texts.try_reserve(bytes).ok_or_else(full);
         (bytes > LONG_TEXT_BYTES).then(charge).transpose()
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_backup::Backups;
-use tallyfold_host::Host;
+use tallyfold_host::{Budget, Host};
 use tallyfold_ingest::{Fetcher, Intake, Original, Receipt, Steward};
 use tallyfold_ledger::{Advance, IdentitySet, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
@@ -39,7 +39,7 @@ pub struct Front {
     pub(crate) host: Host,
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) running: Running,
-    pub(crate) long_texts: Arc<Semaphore>,
+    pub(crate) long_texts: Budget,
     pub(crate) system_places: Arc<Semaphore>,
 }
 

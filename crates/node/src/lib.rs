@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tallyfold_backup::{Backups, PartWorker};
-use tallyfold_host::Host;
+use tallyfold_host::{Budget, Host, Share};
 use tallyfold_ingest::{
     DeltaBases, Fetcher, Intake, PredicateCompiler, ProbeKeyErasure, Relay, Replica, Steward,
 };
@@ -163,7 +163,7 @@ impl Node {
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
-                    long_texts: Arc::new(Semaphore::new(ask::LONG_TEXTS_BYTES)),
+                    long_texts: Budget::new(Share::LONG_TEXTS_BYTES),
                     system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
                 }
             });

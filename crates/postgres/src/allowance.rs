@@ -1,8 +1,6 @@
 //! The memory that a session holds, out of one budget for all of them.
 
-use std::sync::Arc;
-
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tallyfold_host::{Budget, Reservation};
 
 use crate::report::{Report, Result};
 
@@ -12,18 +10,18 @@ const FREE_BYTES: usize = 64 << 10;
 /// The default has no limit. A client that has not logged in can send only a little anyway.
 #[derive(Default)]
 pub struct Allowance {
-    charge: Option<OwnedSemaphorePermit>,
+    charge: Option<Reservation>,
     kept_bytes: usize,
     /// The last part of the budget is only for rows, so that idle sessions cannot stop a `COPY`.
     reserve_bytes: usize,
 }
 
 impl Allowance {
-    pub fn within(budget: Arc<Semaphore>, budget_bytes: usize) -> Self {
+    pub fn within(budget: &Budget) -> Self {
         Self {
-            charge: budget.try_acquire_many_owned(0).ok(),
+            charge: Some(budget.empty_reservation()),
             kept_bytes: 0,
-            reserve_bytes: budget_bytes / 2,
+            reserve_bytes: budget.total_bytes() / 2,
         }
     }
 
@@ -46,17 +44,9 @@ impl Allowance {
     fn hold(&mut self, bytes: usize, spared_bytes: usize) -> Result<()> {
         let Some(charge) = &mut self.charge else { return Ok(()) };
         let wanted = (self.kept_bytes + bytes).saturating_sub(FREE_BYTES);
-        let held = charge.num_permits();
-        if wanted <= held {
-            drop(charge.split(held - wanted));
-            return Ok(());
-        }
-        let budget = charge.semaphore().clone();
-        let has_room = budget.available_permits() >= wanted - held + spared_bytes;
-        let more = has_room.then(|| budget.try_acquire_many_owned((wanted - held) as u32).ok());
         let full =
             || Report::error("53200", "this gateway's sessions hold too much memory").fatal();
-        more.flatten().map(|more| charge.merge(more)).ok_or_else(full)
+        charge.try_resize(wanted, spared_bytes).then_some(()).ok_or_else(full)
     }
 }
 
@@ -66,8 +56,8 @@ mod tests {
 
     #[test]
     fn statements_and_messages_leave_room_for_the_rows_of_a_copy() {
-        let budget = Arc::new(Semaphore::new(8 << 20));
-        let mut sessions = [(); 16].map(|()| Allowance::within(budget.clone(), 8 << 20));
+        let budget = Budget::new(8 << 20);
+        let mut sessions = [(); 16].map(|()| Allowance::within(&budget));
         assert!(sessions[1..].iter_mut().any(|session| session.keep(1 << 20).is_err()));
         assert!(sessions[0].work_on_rows(2 << 20).is_ok());
     }

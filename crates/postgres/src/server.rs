@@ -8,11 +8,11 @@ use pgwire::messages::{
     response::{GssEncResponse, SslResponse},
     startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
 };
+use tallyfold_host::Budget;
 use tallyfold_net::{Lobby, Visitor};
 use tallyfold_node::Bearer;
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
     time::timeout,
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -43,15 +43,14 @@ type Key = (i32, i32);
 struct Server {
     door: Arc<Door>,
     closing: CancellationToken,
-    /// The bytes that sessions may still take.
-    memory: Arc<Semaphore>,
+    memory: Budget,
     sessions: Mutex<BTreeMap<Key, Cancel>>,
 }
 
 /// Serves clients until `closing` is cancelled, and then until the statements in hand have ended.
 pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken) {
     let most_strangers = door.budget_bytes.div_ceil(BUDGET_FOR_A_STRANGER_BYTES);
-    let memory = Arc::new(Semaphore::new(door.budget_bytes));
+    let memory = Budget::new(door.budget_bytes);
     let server =
         Arc::new(Server { door: Arc::new(door), closing, memory, sessions: Mutex::default() });
     let lobby =
@@ -92,7 +91,7 @@ impl Server {
         let Some(Ok(Some((mut link, session, _seat)))) = visitor.stay(opening).await else {
             return;
         };
-        link.allowance = Allowance::within(self.memory.clone(), self.door.budget_bytes);
+        link.allowance = Allowance::within(&self.memory);
         visitor.stay(Connection::new(link, session).run(&self.closing)).await;
     }
 

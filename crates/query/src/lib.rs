@@ -47,6 +47,7 @@ pub use memory::Memory;
 pub use messages::Edge;
 pub use predicate::compile_predicate;
 pub use rounds::RoundsConfig;
+use tallyfold_host::Share;
 pub use tallyfold_sql::{JoinLimits, JoinSite};
 pub use worker::{Passing, ScanConfig, SummaryConfig, Worker};
 
@@ -86,26 +87,26 @@ pub struct QueryConfig {
 impl QueryConfig {
     /// The limits for a node with this much memory, which they share out among them.
     pub fn within(memory_bytes: usize) -> Self {
-        let sixteenth = memory_bytes / 16;
+        let of = |share: Share| share.of(memory_bytes);
         Self {
             fan_in: 64,
             most_running: 256,
-            groups_budget_bytes: 6 * sixteenth,
-            gather_bytes: 3 * sixteenth,
+            groups_budget_bytes: of(Share::Groups),
+            gather_bytes: of(Share::Groups) / 2,
             // A larger one would keep a core from other work for too long.
             slice_bytes: (memory_bytes / 48).min(16 << 20),
             passing: Passing::default(),
-            rollups_budget_bytes: 3 * sixteenth,
-            dictionaries_budget_bytes: 2 * sixteenth,
-            cache_budget_bytes: sixteenth,
+            rollups_budget_bytes: of(Share::Rollups),
+            dictionaries_budget_bytes: of(Share::Dictionaries),
+            cache_budget_bytes: of(Share::Cache),
             joins: JoinLimits {
-                small_bytes: sixteenth as u64 / 4,
-                budget_bytes: 3 * sixteenth as u64,
+                small_bytes: of(Share::JoinSides) as u64 / 12,
+                budget_bytes: of(Share::JoinSides) as u64,
                 own_keys_from_rows: 20_000,
             },
             join_site: None,
             rounds: RoundsConfig::default(),
-            scans: ScanConfig::with_budgets(sixteenth, 2 * sixteenth),
+            scans: ScanConfig::with_budgets(of(Share::Forks), of(Share::Tiles)),
             summaries: SummaryConfig::default(),
         }
     }

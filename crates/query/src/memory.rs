@@ -4,11 +4,10 @@
 //! with `TooLarge`, which its gateway takes as the sign to shuffle. The other half is for shuffles,
 //! whose steps are all of a known size, and so simply take turns.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+use tallyfold_host::{Budget, Reservation};
 use tallyfold_model::{Code, Error, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -23,8 +22,7 @@ const MOST_PLENTY: usize = 4;
 
 /// What the roles of one node share.
 pub struct Memory {
-    pool_bytes: usize,
-    granted_bytes: AtomicUsize,
+    pool: Budget,
     /// For folding rows into runs on disk.
     pub(crate) spilling: Turns,
     /// For reading a slice back. Whoever has such a turn waits for no other node.
@@ -36,30 +34,38 @@ pub struct Memory {
 impl Memory {
     /// All of the budget is free.
     pub fn new(config: &QueryConfig) -> Arc<Self> {
-        let (pool_bytes, granted_bytes) = (config.groups_budget_bytes / 2, AtomicUsize::new(0));
+        let pool_bytes = config.groups_budget_bytes / 2;
         let plenty =
             (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
         let [spilling, serving, merging] = [2, 2 * plenty, 4 * plenty]
             .map(|turns| Turns { free: Semaphore::new(turns), count: turns });
-        Arc::new(Self { pool_bytes, granted_bytes, spilling, serving, merging })
+        Arc::new(Self { pool: Budget::new(pool_bytes), spilling, serving, merging })
     }
 
     pub(crate) fn grant(self: &Arc<Self>) -> Grant {
-        Grant { memory: self.clone(), bytes: AtomicUsize::new(0) }
+        Grant { memory: self.clone(), held: self.pool.empty_reservation().into() }
     }
 
     /// A slice is far smaller than this unless a single group is huge, and that cannot be cut.
     pub(crate) fn check_slice(&self, heap_bytes: usize) -> Result<()> {
-        if heap_bytes <= self.pool_bytes { Ok(()) } else { Err(self.too_large("one group needs")) }
+        if heap_bytes <= self.pool.total_bytes() {
+            Ok(())
+        } else {
+            Err(self.too_large("one group needs"))
+        }
     }
 
     /// The rows that a merge has in hand are far smaller than this, unless single ones are huge.
     pub(crate) fn check_rows(&self, heap_bytes: usize) -> Result<()> {
-        if heap_bytes <= self.pool_bytes { Ok(()) } else { Err(self.too_large("a few rows need")) }
+        if heap_bytes <= self.pool.total_bytes() {
+            Ok(())
+        } else {
+            Err(self.too_large("a few rows need"))
+        }
     }
 
     fn too_large(&self, who_needs: &str) -> Error {
-        let pool = self.pool_bytes >> 20;
+        let pool = self.pool.total_bytes() >> 20;
         Error::new(Code::TooLarge, format!("{who_needs} more than the {pool} MiB of one node"))
     }
 }
@@ -84,15 +90,15 @@ impl Turns {
 /// Some of the pool, which goes back when this is dropped.
 pub struct Grant {
     memory: Arc<Memory>,
-    bytes: AtomicUsize,
+    held: Mutex<Reservation>,
 }
 
 impl Grant {
     /// Notes how much its holder now uses, and fails if that is more than the pool has left.
     pub fn resize(&self, bytes: usize) -> Result<()> {
-        let more = bytes.wrapping_sub(self.bytes.swap(bytes, Relaxed));
-        let granted = self.memory.granted_bytes.fetch_add(more, Relaxed).wrapping_add(more);
-        if granted <= self.memory.pool_bytes || bytes <= ALWAYS_GRANTED_BYTES {
+        self.held.lock().set(bytes);
+        let pool = &self.memory.pool;
+        if pool.reserved_bytes() <= pool.total_bytes() || bytes <= ALWAYS_GRANTED_BYTES {
             return Ok(());
         }
         Err(self.memory.too_large("this query and those beside it need"))
@@ -102,14 +108,8 @@ impl Grant {
     /// client likes. It says whether the pool is at most half full, which leaves the rest to groups.
     pub fn resize_modestly(&self, bytes: usize) -> bool {
         let is_granted = self.resize(bytes).is_ok();
-        let is_plenty = self.memory.granted_bytes.load(Relaxed) <= self.memory.pool_bytes / 2;
+        let is_plenty = self.memory.pool.reserved_bytes() <= self.memory.pool.total_bytes() / 2;
         is_granted && (is_plenty || bytes <= ALWAYS_GRANTED_BYTES)
-    }
-}
-
-impl Drop for Grant {
-    fn drop(&mut self) {
-        self.memory.granted_bytes.fetch_sub(*self.bytes.get_mut(), Relaxed);
     }
 }
 

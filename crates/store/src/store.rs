@@ -7,11 +7,11 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_host::Host;
+use tallyfold_host::{Budget, Host, Share};
 use tallyfold_model::{
     Attempt, Code, Digest, Entry, Error, Floor, Loss, Result, Shard, Snapshot, Span, Tombstone,
 };
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     CopyHash, Erasure, RemovalNews, ShardReader, Status, Wanted,
@@ -33,7 +33,7 @@ const CODING_BYTES_PER_ROW: usize = 128;
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
     /// Copies that wait for the disk may take this much memory. A larger one is taken alone.
-    pub put_budget_bytes: u32,
+    pub put_budget_bytes: usize,
     /// Committed batches are flushed to a segment once there are this many,
     pub segment_batches: usize,
     /// or once they take this much,
@@ -57,10 +57,10 @@ pub struct StoreConfig {
 }
 
 impl StoreConfig {
-    /// The sizes for a node with this much memory, of which compaction takes about an eighth at most.
+    /// The sizes for a node with this much memory.
     pub fn within(memory_bytes: usize) -> Self {
         let usual = Self::default();
-        let rows = memory_bytes / 8 / CODING_BYTES_PER_ROW;
+        let rows = Share::Compaction.of(memory_bytes) / CODING_BYTES_PER_ROW;
         Self {
             block_rows: rows.clamp(usual.block_rows / 16, usual.block_rows),
             blocks_at_once: (rows / usual.block_rows).clamp(1, usual.blocks_at_once),
@@ -78,7 +78,7 @@ impl StoreConfig {
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
-            put_budget_bytes: 64 << 20,
+            put_budget_bytes: Share::PUTS_BYTES,
             segment_batches: 2048,
             segment_bytes: 16 << 20,
             quiet_segment_bytes: 64 << 10,
@@ -106,7 +106,7 @@ pub struct Scrubbed {
 #[derive(Clone)]
 pub struct Store {
     pub(crate) around: Arc<Surroundings>,
-    put_budget: Arc<Semaphore>,
+    put_budget: Budget,
     shards: Arc<Mutex<Shards>>,
 }
 
@@ -136,7 +136,7 @@ impl Store {
     /// Opens the store on the host's disk. Damage never makes this fail; files that may not be
     /// opened, or that are in an unknown format, do.
     pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
-        let put_budget = Arc::new(Semaphore::new(config.put_budget_bytes as usize));
+        let put_budget = Budget::new(config.put_budget_bytes);
         let around = Arc::new(Surroundings {
             host,
             config,
@@ -182,10 +182,13 @@ impl Store {
         hash: Option<CopyHash>,
     ) -> Result<()> {
         let all = self.around.config.put_budget_bytes;
-        let share = (rows.len() + PUT_OVERHEAD_BYTES).min(all as usize) as u32;
-        let budget = self.put_budget.clone().try_acquire_many_owned(share).map_err(|_| {
-            Error::new(Code::Overloaded, format!("{all} bytes of copies already wait for the disk"))
-        })?;
+        let budget =
+            self.put_budget.try_reserve(rows.len() + PUT_OVERHEAD_BYTES).ok_or_else(|| {
+                Error::new(
+                    Code::Overloaded,
+                    format!("{all} bytes of copies already wait for the disk"),
+                )
+            })?;
         let copy = LogCopy { name: (attempt, digest.0), bytes: rows, hash };
         let (done, saved) = oneshot::channel();
         // If the shard's task has ended, `done` is dropped, and that is the answer.

@@ -11,9 +11,9 @@ use std::{
     time::Duration,
 };
 
-use tallyfold_host::File;
+use tallyfold_host::{File, Reservation};
 use tallyfold_model::{Floor, Result, Snapshot, Span};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     StoreConfig,
@@ -36,7 +36,7 @@ pub struct Put {
     pub copy: LogCopy,
     pub done: oneshot::Sender<Result<()>>,
     /// Its share of the store's budget, which is what bounds the queue.
-    pub budget: OwnedSemaphorePermit,
+    pub budget: Reservation,
 }
 
 /// Serves a shard until it is removed, and then deletes its files.

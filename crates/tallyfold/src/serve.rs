@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{FutureExt, OptionFuture, join};
-use tallyfold_host::{Host, LocalMachine, MOST_ASIDE, job};
+use tallyfold_host::{Host, LocalMachine, MOST_ASIDE, Share, job};
 use tallyfold_ledger::Storage;
 use tallyfold_model::{Member, NodeId};
 use tallyfold_net::Net;
@@ -101,7 +101,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     let mut pg_server = None;
     if let Some(listener) = pg_clients {
         tracing::info!("{} serves PostgreSQL's clients at {}", me.id, listener.local_addr()?);
-        let door = door(node.front()?.clone(), guard, settings.memory_bytes / 8);
+        let door = door(node.front()?.clone(), guard, Share::Sessions.of(settings.memory_bytes));
         pg_server = Some(tokio::spawn(tallyfold_postgres::serve(listener, door, closing.clone())));
     }
 
@@ -133,7 +133,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ingest.largest_batch_bytes = settings.max_batch_bytes;
     config.ingest.budget_bytes = settings.upload_budget_bytes();
     config.ingest.unpacked_bytes = settings.unpacked_bytes();
-    config.ingest.delta_contexts_budget_bytes = settings.memory_bytes / 12;
+    config.ingest.delta_contexts_budget_bytes = Share::DeltaContexts.of(settings.memory_bytes);
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
     config.ledger.reserved_bytes = Some(tallyfold_ledger::Config::USUAL_RESERVED_BYTES);
     config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);

@@ -4,6 +4,7 @@ use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfold_host::Share;
 use tallyfold_model::{Member, Roles};
 use tallyfold_query::{DEFAULT_MEMORY_BYTES, Passing, QueryConfig};
 
@@ -228,12 +229,13 @@ impl Settings {
     }
 
     pub fn upload_budget_bytes(&self) -> usize {
-        self.upload_budget_bytes.unwrap_or(self.max_batch_bytes.max(self.memory_bytes / 16))
+        let share = Share::Uploads.of(self.memory_bytes);
+        self.upload_budget_bytes.unwrap_or(self.max_batch_bytes.max(share))
     }
 
     /// The most memory that the rows of a new batch may take.
     pub fn unpacked_bytes(&self) -> usize {
-        self.max_batch_bytes.max(self.memory_bytes / 16)
+        self.max_batch_bytes.max(Share::Unpacking.of(self.memory_bytes) / 2)
     }
 
     pub fn query(&self) -> QueryConfig {

@@ -24,7 +24,7 @@ mod writer;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_host::{Backlog, Host};
+use tallyfold_host::{Backlog, Budget, Host};
 use tallyfold_ledger::{Clause, Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
@@ -34,7 +34,7 @@ use self::{
     stage::SqlProducer, window::Window, write::Parcel, writer::Writer,
 };
 pub use self::{restore::Original, stage::StagedBatch};
-use crate::{Config, DeltaBases, Format, Relay, budget::ByteBudget};
+use crate::{Config, DeltaBases, Format, Relay, budget::admit};
 
 /// The name is in every ledger record of the producer's.
 const LONGEST_PRODUCER_BYTES: usize = 256;
@@ -73,12 +73,12 @@ struct Shared {
     /// and as rows.
     restorer: Packer,
     deltas: DeltaEncoder,
-    budget: ByteBudget,
+    budget: Budget,
     backlog: Backlog,
     window: Window,
-    stragglers: ByteBudget,
+    stragglers: Budget,
     /// For the rows that open transactions have yet to stage.
-    buffers: ByteBudget,
+    buffers: Budget,
     sql_producer: SqlProducer,
 }
 
@@ -123,11 +123,11 @@ impl Intake {
             packer: Packer::new(host.clone(), config.unpacked_bytes),
             restorer: Packer::new(host.clone(), 3 * config.unpacked_bytes),
             deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes, bases),
-            budget: ByteBudget::new(config.budget_bytes),
+            budget: Budget::new(config.budget_bytes),
             backlog: Backlog::default(),
             window: Window::new(),
-            stragglers: ByteBudget::new(config.budget_bytes / 4),
-            buffers: ByteBudget::new(config.budget_bytes / 2),
+            stragglers: Budget::new(config.budget_bytes / 4),
+            buffers: Budget::new(config.budget_bytes / 2),
             sql_producer: SqlProducer::new(net.me(), &host),
             host,
             net,
@@ -176,7 +176,7 @@ impl Intake {
             let message = format!("a batch has at most {} bytes", config.largest_batch_bytes);
             return Err(Error::new(Code::TooLarge, message));
         }
-        let _room = budget.admit(body.len())?;
+        let _room = admit(budget, body.len())?;
         let behind = || {
             Error::new(Code::Overloaded, "earlier batches are still waiting; send this one again")
         };

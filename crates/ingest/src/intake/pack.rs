@@ -7,12 +7,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyfold_host::Host;
+use tallyfold_host::{Budget, Host, Reservation};
 use tallyfold_model::{BatchId, Code, Error, Result, Table};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
-};
+use tokio::time::timeout;
 
 use super::write::Parcel;
 use crate::{Format, check};
@@ -27,14 +24,14 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 pub struct Packer {
     host: Host,
     largest_bytes: usize,
-    free: Arc<Semaphore>,
+    budget: Budget,
 }
 
 impl Packer {
     /// One batch's rows may take `largest_bytes`, and all together twice that.
     pub fn new(host: Host, largest_bytes: usize) -> Self {
         let largest_bytes = largest_bytes.min(i32::MAX as usize);
-        Self { host, largest_bytes, free: Arc::new(Semaphore::new(2 * largest_bytes)) }
+        Self { host, largest_bytes, budget: Budget::new(2 * largest_bytes) }
     }
 
     /// The batch, and the room that its copy still takes.
@@ -44,17 +41,19 @@ impl Packer {
         batch: &BatchId,
         format: Format,
         body: &Bytes,
-    ) -> Result<(Parcel, Option<OwnedSemaphorePermit>)> {
+    ) -> Result<(Parcel, Option<Reservation>)> {
         let mut limit_bytes = body.len().max(LEAST_BYTES / GROWTH);
         loop {
             limit_bytes = (limit_bytes * GROWTH).min(self.largest_bytes);
-            let room = self.room_for(limit_bytes).await?;
+            let mut room = self.room_for(limit_bytes).await?;
             let (table, batch, body) = (table.clone(), batch.clone(), body.clone());
             // The job has the room, since it runs on even if the client has gone.
             let job = move || -> Result<_> {
                 let rows = check(&table.spec, format, &body, limit_bytes)?;
                 let parcel = Parcel::of(&table, batch, rows)?;
-                let room = room.and_then(|mut it| it.split(parcel.copy.len().min(limit_bytes)));
+                if let Some(room) = &mut room {
+                    room.shrink_to(parcel.copy.len());
+                }
                 Ok((parcel, room))
             };
             match self.host.bulk_of(limit_bytes / GROWTH, job).await {
@@ -64,13 +63,13 @@ impl Packer {
         }
     }
 
-    async fn room_for(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>> {
+    async fn room_for(&self, bytes: usize) -> Result<Option<Reservation>> {
         if bytes <= UNCOUNTED_BYTES {
             return Ok(None);
         }
-        let room = timeout(LONGEST_WAIT, self.free.clone().acquire_many_owned(bytes as u32)).await;
+        let room = timeout(LONGEST_WAIT, self.budget.reserve(bytes)).await;
         let busy = "too many large batches are being unpacked; send this one again";
-        room.ok().and_then(Result::ok).map(Some).ok_or_else(|| Error::new(Code::Overloaded, busy))
+        room.map(Some).map_err(|_| Error::new(Code::Overloaded, busy))
     }
 }
 
@@ -110,6 +109,6 @@ mod tests {
         drop(others);
         assert_eq!(pack(&packer, 10_000).await, Ok(10_000));
         assert_eq!(pack(&packer, 30_000).await.unwrap_err().code, Code::TooLarge);
-        assert_eq!(packer.free.available_permits(), 2 * LARGEST_BYTES);
+        assert_eq!(packer.budget.reserved_bytes(), 0);
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{BatchId, Digest, Entry, Result, Table, TimeSpan};
 
 use super::{Intake, Receipt};
-use crate::Format;
+use crate::{Format, budget};
 
 /// What a backup keeps of a batch besides its identity and the rows that remain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ impl Intake {
         original: Option<Original>,
         body: Bytes,
     ) -> Result<Receipt> {
-        let _room = self.0.budget.admit(body.len())?;
+        let _room = budget::admit(&self.0.budget, body.len())?;
         self.0.ledger.newest().await?;
         let table = self.0.ledger.catalog().table(table)?.clone();
         let turn = self.0.window.enter().await?;

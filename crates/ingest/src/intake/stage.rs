@@ -10,20 +10,19 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tallyfold_host::Host;
+use tallyfold_host::{Host, Reservation};
 use tallyfold_ledger::{Commit, Inventory};
 use tallyfold_model::{
     Attempt, BatchId, Code, Error, NodeId, Result, Shard, Snapshot, Span, Table, TableId,
 };
 use tallyfold_store::{Erasure, Wanted};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
     Intake, Shared,
     write::{Copier, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::{Format, Turn, copies::Fetch, steward::losses::TakeInventory};
+use crate::{Format, Turn, budget, copies::Fetch, steward::losses::TakeInventory};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -76,8 +75,8 @@ impl SqlProducer {
 impl Intake {
     /// Memory for rows that a transaction holds back, to make fewer and larger batches of them.
     /// If there is none, it must stage them at once.
-    pub fn reserve_buffer(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.0.buffers.admit_exactly(bytes).ok()
+    pub fn reserve_buffer(&self, bytes: usize) -> Option<Reservation> {
+        self.0.buffers.try_reserve(bytes)
     }
 
     /// Makes some rows durable on the replicas of a partition. The table may have columns that only
@@ -88,7 +87,7 @@ impl Intake {
             batch = self.0.sql_producer.next_batch(table.id);
         }
         let size_bytes = rows.get_array_memory_size();
-        let _room = self.0.budget.wait_for(size_bytes).await;
+        let _room = budget::wait_for(&self.0.budget, size_bytes).await;
         let packed_table = table.clone();
         let pack = move || Parcel::of(&packed_table, batch, rows);
         let parcel = self.0.host.bulk_of(size_bytes, pack).await?;
@@ -101,7 +100,7 @@ impl Intake {
     /// The same for a client's Arrow stream, which is checked and bounded as a batch is.
     pub async fn stage_stream(&self, table: &Arc<Table>, body: &Bytes) -> Result<StagedBatch> {
         let batch = self.0.sql_producer.next_batch(table.id);
-        let _room = self.0.budget.admit(body.len())?;
+        let _room = budget::admit(&self.0.budget, body.len())?;
         let (parcel, _room) = self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
         let (attempt, commit) = copier.copy().await?;

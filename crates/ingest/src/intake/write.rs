@@ -21,7 +21,10 @@ use super::{
     window::Turn,
     writer::OpenAttempt,
 };
-use crate::copies::{self, Form, Keep, Kept, until};
+use crate::{
+    budget,
+    copies::{self, Form, Keep, Kept, until},
+};
 
 const MOST_TRIES: u32 = 6;
 /// How long replicas that answer, but are slow to sync, are waited for at the first try.
@@ -255,7 +258,7 @@ impl Shared {
         }
         // The last copy has a budget of its own, so that a stalled worker cannot use up the room of
         // new batches. If it is dropped here, its replica fetches it from the others.
-        if let Ok(room) = self.stragglers.admit(bytes) {
+        if let Ok(room) = budget::admit(&self.stragglers, bytes) {
             self.host.spawn(replies.count().map(|_| drop(room)));
         }
         Ok(())

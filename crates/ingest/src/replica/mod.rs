@@ -28,7 +28,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_host::Host;
+use tallyfold_host::{Budget, Host};
 use tallyfold_ledger::{Cursor, Fences, Follower};
 use tallyfold_model::{Attempt, Catalog, Digest, Layout, Result, Shard, Snapshot};
 use tallyfold_net::Net;
@@ -39,9 +39,7 @@ use tokio::{
 };
 
 use self::{contexts::Contexts, disk::DiskHealth, throttle::Throttle};
-use crate::{
-    Config, DeltaBases, PredicateCompiler, budget::ByteBudget, steward::restart::AnnounceStart,
-};
+use crate::{Config, DeltaBases, PredicateCompiler, steward::restart::AnnounceStart};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -59,7 +57,7 @@ pub struct Replica {
     former_stores: Vec<Store>,
     follower: Follower,
     view: watch::Sender<View>,
-    budget: ByteBudget,
+    budget: Budget,
     /// What the last delta of each producer, from each sender, has left for the next.
     contexts: Contexts,
     bases: DeltaBases,
@@ -122,7 +120,7 @@ impl Replica {
             former_stores,
             follower,
             view: watch::Sender::default(),
-            budget: ByteBudget::new(config.budget_bytes),
+            budget: Budget::new(config.budget_bytes),
             contexts: Contexts::new(config.delta_contexts_budget_bytes),
             bases,
             compiler,

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
 use crate::{
+    budget,
     copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
     steward::{
         erasure::ProbeErasure,
@@ -63,7 +64,7 @@ impl Replica {
     }
 
     async fn keep(self: Arc<Self>, from: NodeId, keep: Keep) -> Result<Kept> {
-        let _room = self.budget.admit(keep.form.bytes().len())?;
+        let _room = budget::admit(&self.budget, keep.form.bytes().len())?;
         let attempt = keep.attempt;
         self.arriving.lock().insert(attempt);
         let kept = self.check_and_put(from, keep).await;
@@ -113,7 +114,7 @@ impl Replica {
                 self.bases.note_delta(generation, shard, attempt, against, renews_base, &next);
                 // A chain that an erasure has overtaken would hand the erased values on to a later base.
                 announced.put_if(next, || self.bases.generation() == generation);
-                let room = self.budget.admit(copy.len())?;
+                let room = budget::admit(&self.budget, copy.len())?;
                 (copy, digest, Some(room))
             }
         };

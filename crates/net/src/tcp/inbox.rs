@@ -1,10 +1,10 @@
 //! Puts large messages together again, within a budget of memory that all connections share.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
+use tallyfold_host::{Budget, Reservation};
 use tallyfold_model::{Code, Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     frame::{CallId, Leg, violation},
@@ -13,26 +13,25 @@ use super::{
 use crate::MAX_MESSAGE_BYTES;
 
 pub struct Inbox {
-    budget_bytes: Arc<Semaphore>,
+    budget: Budget,
     /// `None` is a message that went over the budget, and whose pieces are being thrown away.
     under_way: BTreeMap<(CallId, Leg), Option<Growing>>,
 }
 
-#[derive(Default)]
 struct Growing {
     body: Vec<u8>,
-    charge: Option<OwnedSemaphorePermit>,
+    charge: Reservation,
 }
 
 /// A whole message. It counts against the budget until `charge` is dropped.
 pub struct Message {
     pub body: Bytes,
-    pub charge: Option<OwnedSemaphorePermit>,
+    pub charge: Option<Reservation>,
 }
 
 impl Inbox {
-    pub fn new(budget_bytes: Arc<Semaphore>) -> Self {
-        Self { budget_bytes, under_way: BTreeMap::new() }
+    pub fn new(budget: Budget) -> Self {
+        Self { budget, under_way: BTreeMap::new() }
     }
 
     /// Takes a piece, and after the last gives the message or the reason why it was not kept.
@@ -45,13 +44,15 @@ impl Inbox {
         let so_far = match self.under_way.remove(&name) {
             // Messages in one piece go uncharged, so that copies never crowd out heartbeats.
             None if last => return Ok(Some(Ok(Message { body: piece, charge: None }))),
-            None => Some(Growing::default()),
+            None => Some(Growing { body: Vec::new(), charge: self.budget.empty_reservation() }),
             Some(so_far) => so_far,
         };
-        let grown = so_far.and_then(|so_far| so_far.grow(&piece, &self.budget_bytes));
+        let grown = so_far.and_then(|so_far| so_far.grow(&piece));
         if last {
-            let message =
-                grown.map(|Growing { body, charge }| Message { body: body.into(), charge });
+            let message = grown.map(|Growing { body, charge }| Message {
+                body: body.into(),
+                charge: Some(charge),
+            });
             let full = || Error::new(Code::Overloaded, "too many large messages are arriving");
             return Ok(Some(message.ok_or_else(full)));
         }
@@ -64,11 +65,9 @@ impl Inbox {
 }
 
 impl Growing {
-    fn grow(mut self, piece: &[u8], budget_bytes: &Arc<Semaphore>) -> Option<Self> {
-        let more = budget_bytes.clone().try_acquire_many_owned(piece.len() as u32).ok()?;
-        match &mut self.charge {
-            Some(charge) => charge.merge(more),
-            None => self.charge = Some(more),
+    fn grow(mut self, piece: &[u8]) -> Option<Self> {
+        if !self.charge.try_resize(self.body.len() + piece.len(), 0) {
+            return None;
         }
         self.body.extend_from_slice(piece);
         (self.body.len() <= MAX_MESSAGE_BYTES).then_some(self)
@@ -81,12 +80,12 @@ mod tests {
 
     #[test]
     fn a_message_over_the_budget_is_refused_and_gives_its_share_back() {
-        let budget_bytes = Arc::new(Semaphore::new(10));
-        let mut inbox = Inbox::new(budget_bytes.clone());
+        let budget = Budget::new(10);
+        let mut inbox = Inbox::new(budget.clone());
         let mut add = |last| inbox.add((0, Leg::Reply), Bytes::from_static(b"123456"), last);
         assert!(add(false).unwrap().is_none());
         assert!(add(false).unwrap().is_none());
-        assert_eq!(budget_bytes.available_permits(), 10);
+        assert_eq!(budget.reserved_bytes(), 0);
         assert_eq!(add(true).unwrap().unwrap().err().unwrap().code, Code::Overloaded);
     }
 }

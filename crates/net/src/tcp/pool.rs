@@ -11,10 +11,10 @@ use std::{collections::BTreeMap, fmt, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tallyfold_host::{Budget, Share};
 use tallyfold_model::{Error, NodeId, Result};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
 
@@ -45,14 +45,12 @@ const LONGEST_IDLE: Duration = Duration::from_secs(600);
 const MAX_ACCEPTED: usize = 8192;
 /// Besides those, for connections that have yet to greet. Each may hold about 85 KiB.
 const MAX_ARRIVING: usize = 1024;
-/// Memory for large messages that are arriving or being handled, on all connections together.
-const INBOX_BUDGET_BYTES: usize = 512 << 20;
 
 pub struct Pool {
     endpoint: Arc<Endpoint>,
     hello: Mutex<Hello>,
     tls: Option<PeerTls>,
-    inbox_budget: Arc<Semaphore>,
+    inbox_budget: Budget,
     links: Mutex<BTreeMap<NodeId, Vec<Link>>>,
     /// Who last answered at each address that was called without a name.
     seeds: Mutex<BTreeMap<Arc<str>, NodeId>>,
@@ -120,7 +118,7 @@ impl Pool {
             .into(),
             endpoint,
             tls,
-            inbox_budget: Arc::new(Semaphore::new(INBOX_BUDGET_BYTES)),
+            inbox_budget: Budget::new(Share::INBOX_BYTES),
             links: Mutex::default(),
             seeds: Mutex::default(),
             quiet_until: Instant::now().into(),

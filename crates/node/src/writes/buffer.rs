@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use arrow::{array::RecordBatch, compute::concat_batches};
+use tallyfold_host::Reservation;
 use tallyfold_ingest::Intake;
 use tallyfold_model::{Code, Error, Result, TableSpec};
 use tallyfold_sql::batch_bytes;
-use tokio::sync::OwnedSemaphorePermit;
 
 /// A batch of this size amortises its commit and its syncs, and is still quick to send again.
 const FULL_BYTES: usize = 8 << 20;
@@ -25,7 +25,7 @@ pub(super) struct Buffer {
 struct Piece {
     rows: RecordBatch,
     bytes: usize,
-    _reservation: Option<OwnedSemaphorePermit>,
+    _reservation: Option<Reservation>,
 }
 
 impl Buffer {

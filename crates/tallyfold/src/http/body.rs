@@ -4,7 +4,6 @@ use std::{
     collections::VecDeque,
     convert::Infallible,
     pin::Pin,
-    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
@@ -24,9 +23,10 @@ use futures::{
 };
 use hyper::body::{Frame, SizeHint};
 use serde::de::DeserializeOwned;
+use tallyfold_host::{Budget, Reservation, Share};
 use tallyfold_model::{Code, Error, Result};
 use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    sync::Notify,
     time::{Instant, sleep_until, timeout},
 };
 
@@ -52,23 +52,23 @@ const WHOLE_BYTES: usize = 1 << 20;
 /// only what it has sent, and that only until another needs the room.
 pub struct Uploads {
     largest_batch_bytes: usize,
-    batches: Budget,
+    batches: Bodies,
     /// Apart, so that a flood of batches does not shut out queries.
-    questions: Budget,
+    questions: Bodies,
 }
 
 /// A whole body, which counts against the budget until this is dropped.
 pub struct Upload {
     pub bytes: Bytes,
-    _charge: OwnedSemaphorePermit,
+    _charge: Reservation,
 }
 
 impl Uploads {
     pub fn new(largest_batch_bytes: usize, budget_bytes: usize) -> Self {
         Self {
             largest_batch_bytes,
-            batches: Budget::new(budget_bytes),
-            questions: Budget::new(64 << 20),
+            batches: Bodies::new(budget_bytes),
+            questions: Bodies::new(Share::QUESTIONS_BYTES),
         }
     }
 
@@ -84,32 +84,33 @@ impl Uploads {
     }
 }
 
-struct Budget {
-    free: Arc<Semaphore>,
+/// The memory for one kind of body.
+struct Bodies {
+    budget: Budget,
     /// What only small bodies may take, so that large ones cannot shut them out.
     reserve_bytes: usize,
     /// Tells the unfinished uploads that a request has found no room.
     ran_out: Notify,
 }
 
-impl Budget {
+impl Bodies {
     fn new(bytes: usize) -> Self {
         let reserve_bytes = bytes / 8;
-        let free = Semaphore::new(bytes + reserve_bytes + REQUEST_BYTES).into();
-        Self { free, reserve_bytes, ran_out: Notify::new() }
+        let budget = Budget::new(bytes + reserve_bytes + REQUEST_BYTES);
+        Self { budget, reserve_bytes, ran_out: Notify::new() }
     }
 
-    /// Takes `bytes` for a body of some size, if there is room for `needed_bytes`.
+    /// Adds `bytes` to the charge for a body of some size, if there is room for `needed_bytes`.
     fn claim(
         &self,
+        charge: &mut Reservation,
         bytes: usize,
         needed_bytes: usize,
         body_bytes: usize,
-    ) -> Result<OwnedSemaphorePermit> {
+    ) -> Result<()> {
         let out_of_bounds = if body_bytes > SMALL_BYTES { self.reserve_bytes } else { 0 };
-        let has_room = self.free.available_permits() >= needed_bytes + out_of_bounds;
-        let claim = has_room.then(|| self.free.clone().try_acquire_many_owned(bytes as u32).ok());
-        claim.flatten().ok_or_else(|| {
+        let spared_bytes = (needed_bytes + out_of_bounds).saturating_sub(bytes);
+        charge.try_resize(charge.bytes() + bytes, spared_bytes).then_some(()).ok_or_else(|| {
             self.ran_out.notify_waiters();
             Error::new(Code::Overloaded, "this gateway holds too many requests already")
         })
@@ -122,17 +123,17 @@ impl Budget {
     }
 }
 
-async fn receive(request: Request, limit_bytes: usize, budget: &Budget) -> Result<Upload> {
+async fn receive(request: Request, limit_bytes: usize, bodies: &Bodies) -> Result<Upload> {
     let too_large = || Error::new(Code::TooLarge, format!("the body is over {limit_bytes} bytes"));
     let announced_bytes = request.body().size_hint().lower() as usize;
+    let mut charge = bodies.budget.empty_reservation();
     let admitted = match announced_bytes {
         bytes if bytes > limit_bytes => Err(too_large()),
-        bytes => budget.claim(REQUEST_BYTES, bytes, bytes),
+        bytes => bodies.claim(&mut charge, REQUEST_BYTES, bytes, bytes),
     };
-    let mut charge = match admitted {
-        Ok(charge) => charge,
-        Err(why) => return Err(decline(request, why).await),
-    };
+    if let Err(why) = admitted {
+        return Err(decline(request, why).await);
+    }
 
     let mut chunks = request.into_body().into_data_stream();
     let gather = async {
@@ -144,7 +145,7 @@ async fn receive(request: Request, limit_bytes: usize, budget: &Budget) -> Resul
             let chunk = tokio::select! {
                 biased;
                 chunk = within(TIMEOUT, "the body stalled", next) => chunk?,
-                () = budget.runs_out_after(slow_from) => {
+                () = bodies.runs_out_after(slow_from) => {
                     return Err(Error::new(Code::Overloaded, "the body is slow, and others need its room"));
                 }
             };
@@ -153,11 +154,8 @@ async fn receive(request: Request, limit_bytes: usize, budget: &Budget) -> Resul
             if needed_bytes > limit_bytes {
                 return Err(too_large());
             }
-            charge.merge(budget.claim(
-                chunk.len(),
-                chunk.len(),
-                needed_bytes.max(announced_bytes),
-            )?);
+            let body_bytes = needed_bytes.max(announced_bytes);
+            bodies.claim(&mut charge, chunk.len(), chunk.len(), body_bytes)?;
             if needed_bytes > bytes.capacity() {
                 // Most bodies then never move, and one that is only announced takes no memory.
                 let room_bytes = announced_bytes.min(GROWTH * needed_bytes).max(needed_bytes);
@@ -166,7 +164,7 @@ async fn receive(request: Request, limit_bytes: usize, budget: &Budget) -> Resul
             bytes.extend_from_slice(&chunk);
             if bytes.len() >= next_stride_bytes {
                 slow_from = Instant::now() + STRIDE_TIME;
-                next_stride_bytes = bytes.len() + charge.num_permits() / STRIDES;
+                next_stride_bytes = bytes.len() + charge.bytes() / STRIDES;
             }
         }
         Ok(Upload { bytes: bytes.into(), _charge: charge })

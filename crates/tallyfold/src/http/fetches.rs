@@ -3,7 +3,7 @@
 //! The size of a batch is known only once it is decoded. So only a few are decoded at once, and each then
 //! counts against the budget until its client has read it. Its reply is written a slice at a time.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use arrow::{
     array::RecordBatch, datatypes::DataType, error::ArrowError, ipc::writer::StreamWriter,
@@ -11,14 +11,11 @@ use arrow::{
 };
 use bytes::Bytes;
 use futures::{Stream, stream};
-use tallyfold_host::Host;
+use tallyfold_host::{Budget, Host, Reservation, Share};
 use tallyfold_ingest::{Turn, Turns};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::batch_bytes;
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
-};
+use tokio::time::timeout;
 
 /// The largest batch takes about a quarter of this while it is decoded.
 const MEMORY_FOR_A_TURN_BYTES: usize = 512 << 20;
@@ -26,24 +23,22 @@ const MEMORY_FOR_A_TURN_BYTES: usize = 512 << 20;
 const PATIENCE: Duration = Duration::from_secs(3);
 const SLICE_BYTES: usize = 256 << 10;
 /// A connection may buffer as much anyway.
-const FREE_KIB: usize = 64;
+const FREE_BYTES: usize = 64 << 10;
 
 pub struct Fetches {
     turns: Turns,
-    budget: Arc<Semaphore>,
-    budget_kib: usize,
+    budget: Budget,
 }
 
 pub struct Fetched {
     rows: RecordBatch,
-    _charge: OwnedSemaphorePermit,
+    _charge: Reservation,
 }
 
 impl Fetches {
     pub fn within(memory_bytes: usize) -> Self {
-        let budget_kib = (memory_bytes / 8) >> 10;
         let turns = Turns::new(memory_bytes / MEMORY_FOR_A_TURN_BYTES);
-        Self { turns, budget: Arc::new(Semaphore::new(budget_kib)), budget_kib }
+        Self { turns, budget: Budget::new(Share::Fetches.of(memory_bytes)) }
     }
 
     pub fn turn(&self) -> Turn<'_> {
@@ -53,10 +48,9 @@ impl Fetches {
     /// Trades the turn in which rows were fetched for room. A batch that is larger than the budget is
     /// given all of it.
     pub async fn hold(&self, rows: RecordBatch, _turn: Turn<'_>) -> Result<Fetched> {
-        let kib = (batch_bytes(&rows) >> 10).saturating_sub(FREE_KIB).min(self.budget_kib);
-        let charge = timeout(PATIENCE, self.budget.clone().acquire_many_owned(kib as u32)).await;
-        let full = || Error::new(Code::Overloaded, "this gateway is sending too many batches");
-        let charge = charge.ok().and_then(Result::ok).ok_or_else(full)?;
+        let bytes = batch_bytes(&rows).saturating_sub(FREE_BYTES);
+        let full = |_| Error::new(Code::Overloaded, "this gateway is sending too many batches");
+        let charge = timeout(PATIENCE, self.budget.reserve(bytes)).await.map_err(full)?;
         Ok(Fetched { rows, _charge: charge })
     }
 }

@@ -7,7 +7,7 @@
 use std::{
     collections::BTreeMap,
     pin::Pin,
-    sync::{Arc, Weak},
+    sync::Arc,
     task::{Context, Poll},
     time::Duration,
 };
@@ -19,10 +19,11 @@ use axum::{
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
+use tallyfold_host::{Budget, Reservation, Share};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_net::Visitor;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit},
+    sync::{Semaphore, SemaphorePermit},
     time::{Instant, timeout},
 };
 
@@ -41,15 +42,14 @@ pub struct OnlyRead;
 
 pub struct Replies {
     listings: Semaphore,
-    free_kib: Arc<Semaphore>,
-    budget_kib: usize,
-    /// What is left of the half of each token that has responses.
-    shares: Mutex<BTreeMap<u64, Weak<Semaphore>>>,
+    budget: Budget,
+    /// The half of each token that has responses.
+    halves: Mutex<BTreeMap<u64, Budget>>,
     unread: Arc<Mutex<Unread>>,
 }
 
 /// A response's part of its token's share, and of the whole budget.
-type Charge = (Option<OwnedSemaphorePermit>, OwnedSemaphorePermit);
+type Charge = (Option<Reservation>, Reservation);
 
 /// The pieces that connections have been handed, oldest first.
 #[derive(Default)]
@@ -60,39 +60,29 @@ struct Unread {
 
 impl Replies {
     pub fn within(memory_bytes: usize) -> Self {
-        let budget_kib = (memory_bytes / 8) >> 10;
         let listings = Semaphore::new((memory_bytes / MEMORY_FOR_A_LISTING_BYTES).max(8));
         Self {
             listings,
-            free_kib: Semaphore::new(budget_kib).into(),
-            budget_kib,
-            shares: Mutex::default(),
+            budget: Budget::new(Share::Replies.of(memory_bytes)),
+            halves: Mutex::default(),
             unread: Arc::default(),
         }
     }
 
     /// What is larger than a token's share, or than the budget, is given all of it.
     fn claim(&self, bytes: usize, token: Option<u64>) -> Result<Charge> {
-        let kib =
-            (bytes >> 10).min(if token.is_some() { self.share_kib() } else { self.budget_kib });
-        let take = |room: Arc<Semaphore>| room.try_acquire_many_owned(kib as u32);
-        let of_token = token.map(|token| take(self.share_of(token))).transpose();
-        let of_token = of_token.map_err(|_| self.refuse(token))?;
-        Ok((of_token, take(self.free_kib.clone()).map_err(|_| self.refuse(None))?))
+        let of_token = token.map(|token| self.claim_of(token, bytes)).transpose()?;
+        let bytes = of_token.as_ref().map_or(bytes, Reservation::bytes);
+        Ok((of_token, self.budget.try_reserve(bytes).ok_or_else(|| self.refuse(None))?))
     }
 
-    fn share_kib(&self) -> usize {
-        self.budget_kib / 2
-    }
-
-    fn share_of(&self, token: u64) -> Arc<Semaphore> {
-        let mut shares = self.shares.lock();
-        shares.get(&token).and_then(Weak::upgrade).unwrap_or_else(|| {
-            shares.retain(|_, share| share.strong_count() > 0);
-            let share = Arc::new(Semaphore::new(self.share_kib()));
-            shares.insert(token, Arc::downgrade(&share));
-            share
-        })
+    fn claim_of(&self, token: u64, bytes: usize) -> Result<Reservation> {
+        let mut halves = self.halves.lock();
+        halves.retain(|_, half| half.reserved_bytes() > 0);
+        let new_half = || Budget::new(self.budget.total_bytes() / 2);
+        let reservation = halves.entry(token).or_insert_with(new_half).try_reserve(bytes);
+        drop(halves);
+        reservation.ok_or_else(|| self.refuse(Some(token)))
     }
 
     /// Sends away the clients that have stopped reading: those of one token, or all.

@@ -19,11 +19,11 @@ use std::{
 
 use futures::FutureExt;
 use tallyfold_codec::Tile;
-use tallyfold_host::Host;
+use tallyfold_host::{Budget, Host};
 use tallyfold_model::{Result, Snapshot, Span};
 use tallyfold_store::Morsels;
 
-use self::{forks::Forks, reservation::TileBudget};
+use self::{forks::Forks, reservation::TileRoom};
 
 /// A fold takes this many rows at a time, which keeps their columns in the CPU's cache.
 const SLICE_ROWS: usize = 1 << 16;
@@ -100,7 +100,7 @@ pub trait Fold: Sized + Send + 'static {
 pub struct Scanner {
     host: Host,
     config: ScanConfig,
-    tiles: TileBudget,
+    tiles: Budget,
     steps: Arc<AtomicU16>,
     /// Whether the last scan from a beginning was long, so that the next is taken to be.
     was_long: Arc<AtomicBool>,
@@ -114,7 +114,7 @@ impl Scanner {
         Self {
             host,
             config,
-            tiles: TileBudget::new(config.tiles_budget_bytes),
+            tiles: Budget::new(config.tiles_budget_bytes),
             steps,
             was_long,
             long_scans,
@@ -142,7 +142,7 @@ impl Scanner {
         let (config, is_whole) = (self.config, span.after == Snapshot::EMPTY);
         let long_work = if self.was_long.load(Ordering::Relaxed) { 1 } else { config.long_work };
         let mut forks = Forks::new(self, morsels.clone());
-        let mut room = self.tiles.reservation();
+        let mut room = TileRoom::new(&self.tiles);
         loop {
             forks.beside(room.wait().map(Ok)).await?;
             let is_long = is_whole && forks.done.work >= long_work;

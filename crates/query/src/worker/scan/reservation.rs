@@ -5,61 +5,43 @@
 //! holds nothing while it waits, and a tile that is larger than the budget is read alone. Forks
 //! reserve nothing, since they are no more than the cores.
 
-use std::sync::Arc;
-
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tallyfold_host::{Budget, Reservation};
 
 /// The budget is counted in these, and less than one is free, so that new batches never wait.
 const UNIT_BYTES: usize = 1 << 20;
 
-/// What all the scans of a node share.
-#[derive(Clone)]
-pub struct TileBudget {
-    free: Arc<Semaphore>,
-    units: usize,
-}
-
-impl TileBudget {
-    pub fn new(bytes: usize) -> Self {
-        let units = (bytes / UNIT_BYTES).clamp(1, u32::MAX as usize);
-        Self { free: Arc::new(Semaphore::new(units)), units }
-    }
-
-    pub fn reservation(&self) -> Reservation {
-        Reservation { budget: self.clone(), held: None, lacking: None, has_waited: false }
-    }
-}
-
-/// One scan's part of the budget.
-pub struct Reservation {
-    budget: TileBudget,
-    held: Option<OwnedSemaphorePermit>,
-    lacking: Option<u32>,
+/// One scan's part of the budget that all the scans of a node share.
+pub struct TileRoom {
+    held: Reservation,
+    lacking_bytes: Option<usize>,
     /// Whether what it holds is for a tile that has yet to be opened.
     has_waited: bool,
 }
 
-impl Reservation {
+impl TileRoom {
+    pub fn new(budget: &Budget) -> Self {
+        Self { held: budget.empty_reservation(), lacking_bytes: None, has_waited: false }
+    }
+
     /// Moves on to a tile of this size, and says whether there is room. Those who wait come first.
     pub fn try_resize(&mut self, bytes: usize) -> bool {
-        let units = (bytes / UNIT_BYTES).min(self.budget.units);
-        let has_enough = self.held.as_ref().is_some_and(|held| held.num_permits() >= units);
-        if !(std::mem::take(&mut self.has_waited) && has_enough) {
-            self.held = None;
-            self.held = self.budget.free.clone().try_acquire_many_owned(units as u32).ok();
+        let bytes = (bytes - bytes % UNIT_BYTES).min(self.held.budget().total_bytes());
+        if !(std::mem::take(&mut self.has_waited) && self.held.bytes() >= bytes) {
+            self.held.shrink_to(0);
         }
-        self.lacking = self.held.is_none().then_some(units as u32);
-        self.held.is_some()
+        let has_room = self.held.try_resize(bytes, 0);
+        self.lacking_bytes = (!has_room).then_some(bytes);
+        has_room
     }
 
     pub fn is_lacking(&self) -> bool {
-        self.lacking.is_some()
+        self.lacking_bytes.is_some()
     }
 
     /// Waits for the room that was last refused.
     pub async fn wait(&mut self) {
-        if let Some(units) = self.lacking.take() {
-            self.held = self.budget.free.clone().acquire_many_owned(units).await.ok();
+        if let Some(bytes) = self.lacking_bytes.take() {
+            self.held = self.held.budget().reserve(bytes).await;
             self.has_waited = true;
         }
     }

@@ -1,0 +1,220 @@
+//! How memory that grows with a client's input is reserved and released.
+//!
+//! Each use has a [`Budget`] of its own, whose size is a [share](crate::Share) of the node's memory, so
+//! that scans cannot starve batches. Three rules hold for all of them. What is larger than its budget
+//! goes alone, so that whatever has been confirmed can be read. Those who wait come first, in order of
+//! arrival. And a [`Reservation`] never waits to grow, so that two cannot block each other.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// A cheap handle on the memory for one use.
+#[derive(Clone)]
+pub struct Budget(Arc<Shared>);
+
+struct Shared {
+    total_bytes: usize,
+    books: Mutex<Books>,
+    /// Held by the one who has waited longest.
+    head_of_line: tokio::sync::Mutex<()>,
+    freed: Notify,
+}
+
+#[derive(Default)]
+struct Books {
+    reserved_bytes: usize,
+    waiting: usize,
+}
+
+/// Some of a budget, which goes back when this is dropped.
+pub struct Reservation {
+    budget: Budget,
+    bytes: usize,
+}
+
+/// Counts a waiter, also one that is cancelled, for just as long as it waits.
+struct Waiting<'a>(&'a Shared);
+
+impl Budget {
+    /// All of it is free.
+    pub fn new(total_bytes: usize) -> Self {
+        let (books, head_of_line, freed) = Default::default();
+        Self(Arc::new(Shared { total_bytes: total_bytes.max(1), books, head_of_line, freed }))
+    }
+
+    /// Its size.
+    pub fn total_bytes(&self) -> usize {
+        self.0.total_bytes
+    }
+
+    /// What all its reservations add up to.
+    pub fn reserved_bytes(&self) -> usize {
+        self.0.books.lock().reserved_bytes
+    }
+
+    /// A reservation of nothing, which may grow.
+    pub fn empty_reservation(&self) -> Reservation {
+        Reservation { budget: self.clone(), bytes: 0 }
+    }
+
+    /// Refuses at once if there is no room. What is larger than the budget is given all of it.
+    pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
+        let mut reservation = self.empty_reservation();
+        reservation.try_resize(bytes.min(self.total_bytes()), 0).then_some(reservation)
+    }
+
+    /// The same, but waits for room. The caller must hold nothing of this budget meanwhile.
+    pub async fn reserve(&self, bytes: usize) -> Reservation {
+        if let Some(reservation) = self.try_reserve(bytes) {
+            return reservation;
+        }
+        let bytes = bytes.min(self.total_bytes());
+        let _waiting = Waiting::at(&self.0);
+        let _head = self.0.head_of_line.lock().await;
+        loop {
+            let freed = self.0.freed.notified();
+            if self.0.books.lock().take(bytes, self.total_bytes()) {
+                return Reservation { budget: self.clone(), bytes };
+            }
+            freed.await;
+        }
+    }
+}
+
+impl Books {
+    fn take(&mut self, bytes: usize, limit_bytes: usize) -> bool {
+        let has_room = bytes <= limit_bytes.saturating_sub(self.reserved_bytes);
+        if has_room {
+            self.reserved_bytes += bytes;
+        }
+        has_room
+    }
+}
+
+impl Reservation {
+    /// How much it holds.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// What it is a part of.
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    /// Says whether it now has that size. It grows only if that leaves `spared_bytes` to others.
+    #[must_use]
+    pub fn try_resize(&mut self, bytes: usize, spared_bytes: usize) -> bool {
+        if bytes <= self.bytes {
+            self.set(bytes);
+            return true;
+        }
+        let limit_bytes = self.budget.total_bytes().saturating_sub(spared_bytes);
+        let mut books = self.budget.0.books.lock();
+        let has_grown = books.waiting == 0 && books.take(bytes - self.bytes, limit_bytes);
+        if has_grown {
+            self.bytes = bytes;
+        }
+        has_grown
+    }
+
+    /// Gives back what it has beyond this.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        self.set(bytes.min(self.bytes));
+    }
+
+    /// Records memory that could be measured only once it was taken, even if that overdraws the budget.
+    pub fn set(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.bytes, bytes);
+        let mut books = self.budget.0.books.lock();
+        books.reserved_bytes = books.reserved_bytes - before + bytes;
+        let is_awaited = bytes < before && books.waiting > 0;
+        drop(books);
+        if is_awaited {
+            self.budget.0.freed.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+impl<'a> Waiting<'a> {
+    fn at(budget: &'a Shared) -> Self {
+        budget.books.lock().waiting += 1;
+        Self(budget)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.books.lock().waiting -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+
+    use super::*;
+
+    #[test]
+    fn what_is_larger_than_the_budget_goes_alone() {
+        let budget = Budget::new(10);
+        let small = budget.try_reserve(1).unwrap();
+        assert!(budget.try_reserve(usize::MAX).is_none());
+        drop(small);
+        let _large = budget.try_reserve(usize::MAX).unwrap();
+        assert!(budget.try_reserve(1).is_none());
+        assert!(budget.try_reserve(0).is_some());
+    }
+
+    #[test]
+    fn a_reservation_grows_only_into_what_is_neither_taken_nor_spared() {
+        let budget = Budget::new(10);
+        let mut first = budget.try_reserve(4).unwrap();
+        let mut second = budget.empty_reservation();
+        assert!(!second.try_resize(7, 0) && !second.try_resize(4, 3) && second.try_resize(3, 3));
+        first.set(20);
+        assert!(!second.try_resize(4, 0) && second.try_resize(2, 0));
+        first.shrink_to(1);
+        assert_eq!(budget.reserved_bytes(), 3);
+        drop((first, second));
+        assert_eq!(budget.reserved_bytes(), 0);
+    }
+
+    #[tokio::test]
+    async fn those_who_wait_come_first_and_in_order() {
+        let budget = Budget::new(10);
+        let mut held = budget.reserve(8).await;
+        let mut large = pin!(budget.reserve(9));
+        let mut small = pin!(budget.reserve(2));
+        assert!(poll!(&mut large).is_pending() && poll!(&mut small).is_pending());
+        assert!(budget.try_reserve(1).is_none() && !held.try_resize(9, 0));
+        held.shrink_to(1);
+        assert!(poll!(&mut small).is_pending());
+        let large = large.await;
+        assert!(poll!(&mut small).is_pending());
+        drop(large);
+        assert_eq!(small.await.bytes(), 2);
+    }
+
+    #[tokio::test]
+    async fn one_who_stops_waiting_holds_up_nobody() {
+        let budget = Budget::new(10);
+        let _held = budget.reserve(5).await;
+        let mut large = Box::pin(budget.reserve(9));
+        let mut small = pin!(budget.reserve(2));
+        assert!(poll!(&mut large).is_pending() && poll!(&mut small).is_pending());
+        drop(large);
+        let _small = small.await;
+        assert!(budget.try_reserve(3).is_some());
+    }
+}
