@@ -26,6 +26,7 @@ pub use budget::Reservation;
 use bytes::Bytes;
 pub use child::serve;
 use futures::future::BoxFuture;
+pub use os::own_resident_bytes;
 pub use pool::{Pool, Sandbox, Slot, Totals};
 pub use process::{Config, Usage};
 

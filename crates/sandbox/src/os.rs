@@ -31,6 +31,11 @@ pub(crate) fn resident(process: impl Display) -> Option<Resident> {
     })
 }
 
+/// The memory that this process holds, where the system says.
+pub fn own_resident_bytes() -> Option<usize> {
+    resident("self").map(|it| it.total_bytes)
+}
+
 /// The time that all the threads of a process have spent on a core.
 pub(crate) fn cpu_time(pid: u32) -> Option<Duration> {
     let ticks_a_second = sysconf(SysconfVar::CLK_TCK).ok()?? as u32;

@@ -80,8 +80,7 @@ impl Pool {
     pub fn of_processes(config: Config) -> Arc<Self> {
         let limit_bytes = config.memory_bytes;
         // Where the system does not say, the node is taken to use half of its limit.
-        let resident_bytes =
-            move || os::resident("self").map_or(limit_bytes / 2, |it| it.total_bytes);
+        let resident_bytes = move || os::own_resident_bytes().unwrap_or(limit_bytes / 2);
         let node =
             NodeMemory { resident_bytes: Box::new(resident_bytes), trim: Box::new(config.trim) };
         let slots = config.slots;

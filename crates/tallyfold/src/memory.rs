@@ -3,10 +3,11 @@
 //! jemalloc keeps freed pages for ten seconds, in case they are wanted again. But it looks at the
 //! clock only while it is being used, so a node that falls idle after large batches would keep
 //! their memory for ever. Its own remedy is one more thread for each process; a timer does as well.
+//! Nor does it always use those pages again, so a busy node returns them early when it is nearly full.
 
 use std::{ffi::CStr, ptr::null_mut, time::Duration};
 
-use tallyfold_sandbox::Metered;
+use tallyfold_sandbox::{Metered, own_resident_bytes};
 use tikv_jemallocator::Jemalloc;
 
 #[global_allocator]
@@ -20,12 +21,28 @@ static ALLOCATOR: Metered<Jemalloc> = Metered(Jemalloc);
 static OPTIONS: &[u8; 10] = b"narenas:2\0";
 
 const EVERY: Duration = Duration::from_secs(4);
+/// About the fastest that a node's memory grows.
+const GROWTH_BYTES_PER_MS: usize = 2 << 20;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 
 /// Returns the pages that have been free for long enough to the system, for as long as it runs.
 pub async fn give_back() {
     loop {
         tokio::time::sleep(EVERY).await;
         control(c"arena.4096.decay");
+    }
+}
+
+/// Returns all free pages whenever the node holds over three quarters of its memory. It looks again
+/// before the node can have grown to that, and so seldom while there is plenty.
+pub async fn keep_within(memory_bytes: usize) {
+    while let Some(resident_bytes) = own_resident_bytes() {
+        let room_bytes = (memory_bytes / 4 * 3).saturating_sub(resident_bytes);
+        if room_bytes == 0 {
+            tokio::task::spawn_blocking(trim).await.ok();
+        }
+        let pause = Duration::from_millis((room_bytes / GROWTH_BYTES_PER_MS) as u64);
+        tokio::time::sleep(pause.max(SHORTEST_PAUSE)).await;
     }
 }
 

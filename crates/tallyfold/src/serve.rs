@@ -50,6 +50,7 @@ pub fn run(args: Args) -> Result<()> {
         .enable_all()
         .build()?;
     runtime.spawn(crate::memory::give_back());
+    runtime.spawn(crate::memory::keep_within(settings.memory_bytes));
     let outcome = runtime.block_on(serve(&settings));
     // All that was acknowledged is durable already, so nothing is worth waiting for.
     std::mem::forget(runtime);

@@ -27,6 +27,20 @@ fn peak_mib(cluster: &Cluster) -> usize {
 }
 
 #[tokio::test]
+async fn pages_that_batches_have_freed_do_not_pile_up() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=268435456", "cores=2"]);
+    let columns = String::from_iter((1..1600).map(|n| format!(", c{n} DECIMAL(38,2)")));
+    cluster.ask(&format!("CREATE TABLE t (k INT{columns})")).await;
+    let before_mib = peak_mib(&cluster);
+    // Each is 4 KB, and 50 MB with its NULLs.
+    for seq in 0..20 {
+        cluster.put(0, seq, &format!("k\n{}", "1\n".repeat(2000))).await.unwrap();
+    }
+    let grown_mib = peak_mib(&cluster) - before_mib;
+    assert!(grown_mib < 320, "it has grown by {grown_mib} MiB");
+}
+
+#[tokio::test]
 async fn scans_of_one_large_batch_take_turns() {
     let cluster = small("erase_within_ms=86400000");
     cluster.ask("CREATE TABLE t (s TEXT)").await;
