@@ -14,4 +14,4 @@
 
 **Cost.** A token that is no admin's meets the 429 at half the load. An error of over 32 KiB may be a 429 while the budget is full.
 
-**Not mended.** A streamed answer counts as 2 MiB even if one of its rows is larger. In the check, further queries got a 413 before that took the node past its limit.
+A streamed answer still counted as 2 MiB even if one of its rows was larger, which is [large-row-counts-as-small](large-row-counts-as-small.md).

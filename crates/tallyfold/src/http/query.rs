@@ -1,22 +1,27 @@
 //! Questions, and the tables that they can be about.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use arrow::array::RecordBatch;
 use axum::{
     Extension, Json,
     extract::{Query, Request, State},
     response::IntoResponse,
 };
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyfold_model::{Catalog, Column, Error, Rights, Snapshot, Table};
+use tallyfold_model::{Catalog, Column, Error, Right, Rights, Snapshot, Table};
 use tallyfold_node::{Bearer, Caller};
 use tallyfold_query::{OnUnreachable, Question};
-use tallyfold_sql::query_keyword;
+use tallyfold_sql::{batch_bytes, query_keyword};
 use tokio::time::Instant;
 
 use super::{
-    Reply, Shared, TIMEOUT, forms::Form, replies::OnlyRead, server::SharedCadence, within,
+    App, Reply, Shared, TIMEOUT, forms::Form, replies::OnlyRead, server::SharedCadence, within,
 };
 
 /// An unknown field is refused: a misspelt `as_of` would otherwise answer another question.
@@ -47,6 +52,7 @@ pub async fn ask(
     let asked: Asked = bearer.while_honoured(app.uploads.json(request)).await??;
     let may_change = query_keyword(&asked.sql).is_none();
     let arrived = Instant::now();
+    let token = bearer.digest().filter(|_| rights.require(Right::Admin).is_err());
     let question = Question {
         session: asked.session.filter(|session| !session.is_empty()),
         as_of: asked.as_of,
@@ -59,8 +65,11 @@ pub async fn ask(
         ..Question::new(asked.sql)
     };
     let answering = async {
-        let (answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
+        let (mut answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
         let is_read = answer.is_read;
+        if is_read {
+            answer.rows = within_budget(answer.rows, app.clone(), token);
+        }
         let mut response = form.respond(answer, arrived, asked.trace).await?;
         if is_read {
             response.extensions_mut().insert(OnlyRead);
@@ -71,6 +80,22 @@ pub async fn ask(
     let response = bearer.while_honoured(Box::pin(answering)).await.map_err(cut_short)??;
     cadence.lock().note_answer();
     Ok(response)
+}
+
+/// Counts each large row against the budget of responses until the next is asked for.
+fn within_budget(
+    rows: BoxStream<'static, Result<RecordBatch, Error>>,
+    app: Arc<App>,
+    token: Option<u64>,
+) -> BoxStream<'static, Result<RecordBatch, Error>> {
+    let charged =
+        stream::try_unfold((rows, app, None), move |(mut rows, app, last_charge)| async move {
+            drop(last_charge);
+            let Some(batch) = rows.try_next().await? else { return Ok(None) };
+            let charge = app.replies.claim_rows(batch_bytes(&batch), token)?;
+            Ok(Some((batch, (rows, app, charge))))
+        });
+    charged.boxed()
 }
 
 #[derive(Deserialize)]

@@ -49,7 +49,7 @@ pub struct Replies {
 }
 
 /// A response's part of its token's share, and of the whole budget.
-type Charge = (Option<Reservation>, Reservation);
+pub type Charge = (Option<Reservation>, Reservation);
 
 /// The pieces that connections have been handed, oldest first.
 #[derive(Default)]
@@ -74,6 +74,14 @@ impl Replies {
         let of_token = token.map(|token| self.claim_of(token, bytes)).transpose()?;
         let bytes = of_token.as_ref().map_or(bytes, Reservation::bytes);
         Ok((of_token, self.budget.try_reserve(bytes).ok_or_else(|| self.refuse(None))?))
+    }
+
+    /// What a stream holds besides [`STREAM_BYTES`] while it has a batch of this size in hand: the rows
+    /// and their copy. It leaves room for the stream itself, so that any row can be read alone.
+    pub fn claim_rows(&self, bytes: usize, token: Option<u64>) -> Result<Option<Charge>> {
+        let most_bytes = self.budget.total_bytes() / 2 - STREAM_BYTES;
+        let bytes = (2 * bytes).saturating_sub(STREAM_BYTES).min(most_bytes);
+        (bytes > 0).then(|| self.claim(bytes, token)).transpose()
     }
 
     fn claim_of(&self, token: u64, bytes: usize) -> Result<Reservation> {
@@ -192,5 +200,14 @@ mod tests {
         drop(greedy);
         assert_eq!([room_mib(Some(1)), room_mib(None)], [4, 8]);
         assert!(replies.claim(1 << 30, Some(1)).is_ok());
+    }
+
+    #[test]
+    fn the_largest_row_leaves_room_for_its_own_stream() {
+        let replies = Replies::within(256 << 20);
+        let _row = replies.claim_rows(1 << 30, Some(1)).unwrap();
+        let _stream = replies.claim(STREAM_BYTES, Some(1)).unwrap();
+        assert!(replies.claim_rows(2 << 20, Some(1)).is_err());
+        assert!(replies.claim_rows(1 << 20, Some(1)).is_ok());
     }
 }

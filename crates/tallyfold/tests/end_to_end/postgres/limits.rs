@@ -263,6 +263,20 @@ async fn unread_answers_count_however_their_query_begins_and_so_do_errors() {
 }
 
 #[tokio::test]
+async fn an_unread_row_counts_with_its_whole_size() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=1073741824"]);
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    // As JSON it is six times as long, and more than the kernel takes off the gateway's hands.
+    cluster.put(0, 0, &format!("s\n{}\n", "\u{1}".repeat(10_000_000))).await.unwrap();
+    let mut idle = Vec::new();
+    let is_refused = (0..14).any(|_| {
+        let socket = idle.push_mut(TcpStream::connect(cluster.node(0).http).unwrap());
+        ask_without_reading(socket, "SELECT s FROM t", 1) == "429"
+    });
+    assert!(is_refused, "140 MB of rows are in a budget of 128 MiB");
+}
+
+#[tokio::test]
 async fn the_answer_to_a_query_without_columns_counts_too() {
     let cluster = Cluster::with_settings(1, &["memory_bytes=536870912"]);
     cluster.ask("CREATE TABLE t (s TEXT)").await;
