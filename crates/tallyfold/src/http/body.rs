@@ -23,7 +23,8 @@ use futures::{
 };
 use hyper::body::{Frame, SizeHint};
 use serde::de::DeserializeOwned;
-use tallyfold_host::{Budget, Reservation, Share};
+use serde_json::Value;
+use tallyfold_host::{Budget, Host, Reservation, Share};
 use tallyfold_model::{Code, Error, Result};
 use tokio::{
     sync::Notify,
@@ -47,6 +48,8 @@ const STRIDES: usize = 16;
 const SMALL_BYTES: usize = 1 << 20;
 /// A response up to this size is sent whole, and so with a status that knows how it ended.
 const WHOLE_BYTES: usize = 1 << 20;
+/// About so much of a list is written at a time.
+const SLICE_BYTES: usize = 256 << 10;
 
 /// The memory for request bodies. Each is charged as its bytes arrive, so that a slow client holds
 /// only what it has sent, and that only until another needs the room.
@@ -208,6 +211,34 @@ pub async fn respond(
         }
     };
     Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+}
+
+/// `{"name": [...]}`, of which only a slice is made at a time: as a tree, JSON is many times its text.
+pub async fn respond_with_list(
+    host: &Host,
+    name: &'static str,
+    items: impl Iterator<Item = Value> + Send + 'static,
+) -> Result<Response> {
+    let host = host.clone();
+    let opening = format!(r#"{{"{name}":["#);
+    let slices = stream::unfold(Some((items.enumerate(), opening)), move |state| {
+        let host = host.clone();
+        async move {
+            let (mut items, mut text) = state?;
+            let write = move || {
+                for (at, item) in items.by_ref() {
+                    text += if at > 0 { "," } else { "" };
+                    text += &item.to_string();
+                    if text.len() >= SLICE_BYTES {
+                        return (Ok(text.into()), Some((items, String::new())));
+                    }
+                }
+                (Ok((text + "]}").into()), None)
+            };
+            Some(host.compute(write).await)
+        }
+    });
+    respond("application/json", slices).await
 }
 
 /// The last byte of each piece waits for the next, so what has been sent never ends where a message or

@@ -1,9 +1,12 @@
 //! The offsets of producers that copy from a log: listing them, and moving one without a batch or
 //! with batches of two tables.
 
+use std::ops::Bound;
+
 use axum::{
     Extension, Json,
     extract::{Path, Query, Request, State},
+    response::IntoResponse,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -12,7 +15,7 @@ use tallyfold_model::{Code, Error, Rights};
 use tallyfold_node::Append;
 use tallyfold_query::Question;
 
-use super::{Reply, Shared, TIMEOUT, within};
+use super::{Reply, Shared, TIMEOUT, body, within};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,14 +27,21 @@ pub async fn list(
     State(app): Shared,
     Path(table): Path<String>,
     Query(filter): Query<Filter>,
-) -> Reply<Json<Value>> {
+) -> Reply {
     let offsets = within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.offsets(&table)).await?;
     let describe = |(producer, offset): (&String, &Offset)| json!({"producer": producer, "offset": offset.next, "snapshot": offset.snapshot});
-    let listed: Value = match &filter.producer {
-        Some(producer) => offsets.get_key_value(producer).into_iter().map(describe).collect(),
-        None => offsets.iter().map(describe).collect(),
-    };
-    Ok(Json(json!({"offsets": listed})))
+    if let Some(producer) = &filter.producer {
+        let listed = Value::from_iter(offsets.get_key_value(producer).map(describe));
+        return Ok(Json(json!({"offsets": listed})).into_response());
+    }
+    let _turn = app.replies.turn_to_list().await?;
+    let mut after = Bound::<String>::Unbounded;
+    let listed = std::iter::from_fn(move || {
+        let next = offsets.range((after.clone(), Bound::Unbounded)).next()?;
+        after = Bound::Excluded(next.0.clone());
+        Some(describe(next))
+    });
+    Ok(body::respond_with_list(app.node.host(), "offsets", listed).await?)
 }
 
 #[derive(Deserialize)]

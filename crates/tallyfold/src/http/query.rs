@@ -4,9 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use axum::{
-    Extension, Json,
+    Extension,
     extract::{Query, Request, State},
-    response::IntoResponse,
 };
 use futures::{
     StreamExt, TryStreamExt,
@@ -21,7 +20,8 @@ use tallyfold_sql::{batch_bytes, query_keyword};
 use tokio::time::Instant;
 
 use super::{
-    App, Reply, Shared, TIMEOUT, forms::Form, replies::OnlyRead, server::SharedCadence, within,
+    App, Reply, Shared, TIMEOUT, body, forms::Form, replies::OnlyRead, server::SharedCadence,
+    within,
 };
 
 /// An unknown field is refused: a misspelt `as_of` would otherwise answer another question.
@@ -112,19 +112,16 @@ pub async fn tables(
 ) -> Reply {
     let catalog = within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.catalog()).await?;
     let catalog = rights.visible(catalog);
-    // A large catalog would hold up the sockets.
-    let write = move || {
-        let tables = catalog.visible_tables().map(|table| {
-            let mut described = describe(table, &catalog);
-            if wanted.versions {
-                described["version"] = table.version().into();
-            }
-            described
-        });
-        Json(json!({"tables": Value::from_iter(tables)})).into_response()
-    };
     let _turn = app.replies.turn_to_list().await?;
-    Ok(app.node.host().compute(write).await)
+    let tables = Vec::from_iter(catalog.visible_tables().cloned());
+    let tables = tables.into_iter().map(move |table| {
+        let mut described = describe(&table, &catalog);
+        if wanted.versions {
+            described["version"] = table.version().into();
+        }
+        described
+    });
+    Ok(body::respond_with_list(app.node.host(), "tables", tables).await?)
 }
 
 fn describe(table: &Table, catalog: &Catalog) -> Value {

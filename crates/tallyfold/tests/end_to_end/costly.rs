@@ -1,10 +1,14 @@
 //! Scans and views that are costly because of the rows or the columns that their table has.
 #![cfg(target_os = "linux")]
 
-use std::time::{Duration, Instant};
+use std::{
+    io::Write,
+    net::TcpStream,
+    time::{Duration, Instant},
+};
 
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyfold_workload::{
     client::{Answer, Failure, Question},
     greedy::MEMORY_BYTES,
@@ -38,6 +42,23 @@ async fn pages_that_batches_have_freed_do_not_pile_up() {
     }
     let grown_mib = peak_mib(&cluster) - before_mib;
     assert!(grown_mib < 320, "it has grown by {grown_mib} MiB");
+}
+
+#[tokio::test]
+async fn a_large_catalog_is_listed_a_slice_at_a_time() {
+    let cluster = small("erase_within_ms=86400000");
+    let columns = String::from_iter((1..1600).map(|n| format!(", c{n} INT")));
+    for table in 0..60 {
+        patiently(&cluster, &format!("CREATE TABLE t{table} (k INT{columns})")).await.unwrap();
+    }
+    let before_mib = peak_mib(&cluster);
+    let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
+    socket.write_all(b"GET /v1/tables HTTP/1.0\r\n\r\n").unwrap();
+    let response = std::io::read_to_string(socket).unwrap();
+    let listed: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert_eq!(listed["tables"].as_array().unwrap().len(), 60);
+    let grown_mib = peak_mib(&cluster) - before_mib;
+    assert!(grown_mib < 40, "4.5 MB of JSON took {grown_mib} MiB");
 }
 
 #[tokio::test]
