@@ -1,6 +1,6 @@
 # One statement, all of a node's memory
 
-The room described here has been replaced by [sandboxes](isolation.md). What it says of batches still holds.
+The room described here has been replaced by [sandboxes](isolation.md). What it says of batches still holds, and [the last section](#one-type-for-budgets) is about the budgets as they are now.
 
 **The problem.** Queues and groups had budgets, but what a query *computes* had none. We wrote 54 greedy statements and two floods of Parquet,
 and sent each to a node with `memory_bytes` of 1 GiB and a hard limit of 5 GB. 24 killed it, and 12 more ended in a panic.
@@ -41,3 +41,29 @@ A worker looked at its budget for groups only between batches, so 600 sketches f
 - Whether a statement near the limit fits depends on how its rows are batched, and on the queries beside it. Its answer never does.
 - The room bounds memory, not time. A different regular expression for each of 50,000 rows keeps a core long after its query has timed out.
 - A join's claim is for 8,192 of its widest rows, even if only one is wide.
+
+## One type for budgets
+
+Ten places counted memory with a semaphore or a counter of their own, in bytes, KiB or MiB, and the fractions of `memory_bytes` were written in six files.
+Now there is one [`Budget`](../crates/host/src/budget.rs), and one table of [shares](../crates/host/src/share.rs). No share changed.
+
+| memory | how it is kept | when it is full |
+| --- | --- | --- |
+| bodies, batches on their way, copies that wait for the disk, peers' large messages, long statements, sessions | `Budget`, before it is taken | a refusal |
+| rows that a transaction holds back | `Budget`, once they are made | they are staged |
+| batches being unpacked, and scans' tiles | `Budget`, before it is taken | a wait |
+| fetched batches and unread responses | `Budget`, once they are made; only so many are made at once | a refusal, for a fetch after a wait |
+| groups and sorted rows | `Budget`, after each step of their growth | they spill |
+| sandboxes, and rows that come from them | not a `Budget`: they get what the node is [measured](isolation.md) not to use | the largest is killed |
+| rollups, dictionaries, the cache, delta contexts, sides of joins | a share, which each counts for itself | eviction, or a refusal |
+| forks, compactions, slices of a shuffle, connections | a number of pieces that follows from `memory_bytes` | a wait, or the oldest gives way |
+| the ledger's state and cache, the catalog, small messages | nothing that follows `memory_bytes`; some have limits of their own | |
+
+### Why the shares are more than the whole
+
+They add up to 2.1 times `memory_bytes`. Four more budgets have a fixed size, a node that is both gateway and worker has some twice, and restored batches have their own.
+That is [an open bug](bugs/safety/budgets-add-up-to-more.md). The ways out all cost more than it does:
+
+1. **Halve every share.** The largest batch, group and side of a join are documented fractions. What a node answers today would be refused, and so would the restore of some backups.
+2. **Let all budgets draw on one.** A batch is counted as a body, on its way, unpacked and as a copy, so the largest would never fit a small node. Caches would have to give way to it, and scans could starve batches.
+3. **Refuse by the node's measured size.** That would cover everything, but a node whose caches are full would refuse large batches for good.

@@ -59,3 +59,20 @@ impl Share {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::Share::*;
+
+    /// The known issue `safety/budgets-add-up-to-more`.
+    #[test]
+    #[should_panic(expected = "the shares add up to")]
+    fn the_shares_fit_into_the_whole() {
+        let of_clients = [Uploads, Unpacking, Sessions, Replies, Fetches];
+        let of_queries = [Tiles, Groups, Forks, JoinSides];
+        let of_upkeep = [Compaction, Rollups, Dictionaries, Cache, DeltaContexts];
+        let all = [&of_clients[..], &of_queries, &of_upkeep].concat();
+        let mib: usize = all.iter().map(|share| share.of(4 << 30) >> 20).sum();
+        assert!(mib <= 4096, "the shares add up to {mib} MiB of 4,096");
+    }
+}
