@@ -9,3 +9,6 @@
 [Three other ways](../../memory.md#why-the-shares-are-more-than-the-whole) were weighed and not built.
 
 **Test.** `share::tests::the_shares_fit_into_the_whole` in `tallyfold-host`, which is expected to fail.
+
+**Related.** The catalog's limit does not follow the memory either. Before freed pages were returned early, an admin's 1,200 tables of 1,600 columns took a node of 512 MiB to 855 MiB, and eight outlines of a backup at once to 1,036 MiB.
+That was not measured again. A node of 256 MiB refused more tables after about 300, and still answered and dropped them, also after a restart.
