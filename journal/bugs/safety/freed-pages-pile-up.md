@@ -6,6 +6,6 @@
 
 **Fix.** A node that holds over three quarters of `memory_bytes` returns all free pages. It looks at its size the more often the nearer it is to that, at most every 25 ms.
 
-**Test.** `costly::pages_that_batches_have_freed_do_not_pile_up` in `end_to_end`.
+**Test.** `costly::pages_that_batches_have_freed_do_not_pile_up` in `end_to_end`. The 59 batches now leave a debug build at 313 MiB.
 
 **Cost.** An idle node of 4 GiB wakes every 1.5 s, and one of 256 MiB every 70 ms. A node that is nearly full has more page faults. Only Linux tells a node its size.
