@@ -1,10 +1,14 @@
 //! Scans and views that are costly because of the rows or the columns that their table has.
 #![cfg(target_os = "linux")]
 
-use std::time::{Duration, Instant};
+use std::{
+    io::Write,
+    net::TcpStream,
+    time::{Duration, Instant},
+};
 
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyfold_workload::{
     client::{Answer, Failure, Question},
     greedy::MEMORY_BYTES,
@@ -24,6 +28,37 @@ fn peak_mib(cluster: &Cluster) -> usize {
     let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.node(0).pid)).unwrap();
     let kib = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
     kib.parse::<usize>().unwrap() >> 10
+}
+
+#[tokio::test]
+async fn pages_that_batches_have_freed_do_not_pile_up() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=268435456", "cores=2"]);
+    let columns = String::from_iter((1..1600).map(|n| format!(", c{n} DECIMAL(38,2)")));
+    cluster.ask(&format!("CREATE TABLE t (k INT{columns})")).await;
+    let before_mib = peak_mib(&cluster);
+    // Each is 4 KB, and 50 MB with its NULLs.
+    for seq in 0..20 {
+        cluster.put(0, seq, &format!("k\n{}", "1\n".repeat(2000))).await.unwrap();
+    }
+    let grown_mib = peak_mib(&cluster) - before_mib;
+    assert!(grown_mib < 320, "it has grown by {grown_mib} MiB");
+}
+
+#[tokio::test]
+async fn a_large_catalog_is_listed_a_slice_at_a_time() {
+    let cluster = small("erase_within_ms=86400000");
+    let columns = String::from_iter((1..1600).map(|n| format!(", c{n} INT")));
+    for table in 0..60 {
+        patiently(&cluster, &format!("CREATE TABLE t{table} (k INT{columns})")).await.unwrap();
+    }
+    let before_mib = peak_mib(&cluster);
+    let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
+    socket.write_all(b"GET /v1/tables HTTP/1.0\r\n\r\n").unwrap();
+    let response = std::io::read_to_string(socket).unwrap();
+    let listed: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+    assert_eq!(listed["tables"].as_array().unwrap().len(), 60);
+    let grown_mib = peak_mib(&cluster) - before_mib;
+    assert!(grown_mib < 40, "4.5 MB of JSON took {grown_mib} MiB");
 }
 
 #[tokio::test]
