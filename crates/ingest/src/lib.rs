@@ -34,7 +34,7 @@ pub use bases::DeltaBases;
 pub use check::{Format, check, conform};
 pub use copies::ask_holder;
 pub use fetcher::{CopyDecoder, Fetcher};
-pub use intake::{Intake, Original, Receipt, StagedBatch};
+pub use intake::{Intake, Original, Receipt, StagedBatch, with_token};
 pub use relay::Relay;
 pub use replica::Replica;
 pub use steward::{

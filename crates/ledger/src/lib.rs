@@ -42,5 +42,5 @@ pub use rules::{
 };
 pub use sealing::{Inventory, Lost, SetAside};
 pub use storage::IdentitySet;
-pub use ticks::TOKEN_RECHECK;
+pub use ticks::{TOKEN_RECHECK, unless_revoked};
 pub use witness::Outdated;

@@ -24,7 +24,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, NodeId, Result, Snapshot};
+use tallyfold_model::{Code, Error, NodeId, Result, Snapshot, TokenHash};
 use tokio::{
     sync::{Notify, OnceCell, Semaphore, mpsc, oneshot},
     time::{Instant, sleep, sleep_until, timeout},
@@ -213,6 +213,16 @@ impl Ticks {
 tokio::task_local! {
     /// Whether the request that [`Node::unless_resent`] runs has submitted any command.
     static HAS_SUBMITTED: Cell<bool>;
+    static TOKEN: Option<TokenHash>;
+}
+
+/// Runs a request that another node has let in and may be unable to call back. It sends no command
+/// once its token is revoked.
+pub fn unless_revoked<F: Future>(
+    token: Option<TokenHash>,
+    request: F,
+) -> impl Future<Output = F::Output> {
+    TOKEN.scope(token, request)
 }
 
 impl Node {
@@ -257,6 +267,13 @@ impl Node {
                 return Err(stopped);
             }
             let last_revocation = self.state(|state| state.last_revocation);
+            // After that, so that no revocation falls between the two.
+            if let Ok(Some(token)) = TOKEN.try_with(|it| *it)
+                && !self.state(|state| state.tokens.contains_key(&token))
+            {
+                // It is no refusal: an earlier try may have taken effect, or this replica may lag.
+                return Err(unavailable("the token is unknown here, or has been revoked"));
+            }
             // The requests of that token are dropped meanwhile. Nothing could call their commands back.
             let rechecked = self.heard_revocation.lock().map(|at| at + TOKEN_RECHECK * 3 / 2);
             if let Some(until) = rechecked.filter(|&it| !commands.is_empty() && Instant::now() < it)

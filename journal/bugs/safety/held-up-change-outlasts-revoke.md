@@ -4,7 +4,7 @@
 
 **Cause.** A revocation stops a request at its gateway, but nothing called back what that had sent.
 
-**Fix.** Commands travel with the last revocation that their sender knew of, and the leader turns them away if there has been another. The sender tries again only while its request is still honoured. What remains is a batch or a retraction that a worker has checked and already handed to its gateway.
+**Fix.** Commands travel with the last revocation that their sender knew of, and the leader turns them away if there has been another. The sender tries again only while its request is still honoured. What a worker has already handed to its gateway has [a fix of its own](relayed-change-outlasts-revoke.md).
 
 **Test.** `resending::a_request_that_a_revocation_overtakes_takes_effect_only_if_it_is_still_wanted`, in the suite `stories` of `tallyfold-ingest`.
 

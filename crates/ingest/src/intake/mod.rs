@@ -33,7 +33,7 @@ use self::{
     delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
     stage::SqlProducer, window::Window, write::Parcel, writer::Writer,
 };
-pub use self::{restore::Original, stage::StagedBatch};
+pub use self::{relayed::with_token, restore::Original, stage::StagedBatch};
 use crate::{Config, DeltaBases, Format, Relay, budget::ByteBudget};
 
 /// The name is in every ledger record of the producer's.

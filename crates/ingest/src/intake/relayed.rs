@@ -11,10 +11,10 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Clause, Commit, Ledger, Outcome};
+use tallyfold_ledger::{Clause, Commit, Ledger, Outcome, unless_revoked};
 use tallyfold_model::{
     Attempt, BatchId, Entry, Extent, KeySet, PartitionId, Placement, Result, Shard, Snapshot,
-    TableId,
+    TableId, TokenHash,
 };
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
@@ -33,6 +33,23 @@ const REMIND_EVERY: Duration = Duration::from_secs(1);
 /// that leaves with them spares its own packet, and the acknowledgement that two in a row would draw.
 const COMMIT_LINGER: Linger = Linger { request: Duration::ZERO, reply: Duration::from_millis(3) };
 
+tokio::task_local! {
+    static TOKEN: Option<TokenHash>;
+}
+
+/// Runs a client's request. The changes that a worker hands to a gateway meanwhile name this token,
+/// and so do not outlast it.
+pub fn with_token<F: Future>(
+    token: Option<TokenHash>,
+    request: F,
+) -> impl Future<Output = F::Output> {
+    TOKEN.scope(token, request)
+}
+
+fn token() -> Option<TokenHash> {
+    TOKEN.try_with(|it| *it).ok().flatten()
+}
+
 /// Asks for the versions of the newest catalog and layout.
 #[derive(Serialize, Deserialize)]
 struct Newest;
@@ -41,7 +58,7 @@ struct Newest;
 struct Find(TableId, BatchId);
 
 #[derive(Serialize, Deserialize)]
-struct Retract(TableId, BatchId);
+struct Retract(TableId, BatchId, Option<TokenHash>);
 
 #[derive(Serialize, Deserialize)]
 struct Place {
@@ -61,6 +78,7 @@ struct RelayCommit {
     clause: Option<Clause>,
     /// Whether the reply may wait for a query's request to this worker.
     may_linger: bool,
+    token: Option<TokenHash>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +128,9 @@ impl Request for RelayCommit {
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
-    net.serve_with(ledger.clone(), |ledger, _, request: RelayCommit| relay_commit(ledger, request));
+    net.serve_with(ledger.clone(), |ledger, _, request: RelayCommit| {
+        unless_revoked(request.token, relay_commit(ledger, request))
+    });
     net.serve_with(writer.clone(), |writer, worker, TakeLease(count)| writer.lease(worker, count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
         ledger.newest().await?;
@@ -119,8 +139,8 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     net.serve_with(ledger.clone(), |ledger, _, Find(table, batch)| async move {
         ledger.find(table, &batch).await
     });
-    net.serve_with(ledger.clone(), |ledger, _, Retract(table, batch)| async move {
-        ledger.removals(table).retract(&batch).await
+    net.serve_with(ledger.clone(), |ledger, _, Retract(table, batch, token)| async move {
+        unless_revoked(token, ledger.removals(table).retract(&batch)).await
     });
     net.serve_with(ledger.clone(), |ledger, _, place: Place| async move {
         ledger.home(place.table, &place.batch, &place.extent, place.rows).await
@@ -230,7 +250,7 @@ impl Relayed {
     }
 
     pub async fn retract(&self, table: TableId, batch: &BatchId) -> Result<Snapshot> {
-        self.relay.change(&Retract(table, batch.clone())).await
+        self.relay.change(&Retract(table, batch.clone(), token())).await
     }
 
     pub async fn home(
@@ -255,7 +275,8 @@ impl Relayed {
     }
 
     pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
-        let request = RelayCommit { commit, clause, may_linger: self.relay.net.is_being_queried() };
+        let may_linger = self.relay.net.is_being_queried();
+        let request = RelayCommit { commit, clause, may_linger, token: token() };
         let Committed { outcome, home } = self.relay.change(&request).await?;
         let Commit { shard, batch, extent, .. } = request.commit;
         let key = (shard.table, batch.producer);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
+use tallyfold_ingest::with_token;
 use tallyfold_ledger::{Advance, AlterTable, Ledger, Step, TOKEN_RECHECK};
 use tallyfold_model::{Code, Column, NodeId, Rights, Token};
 use tallyfold_net::{Method, Weather};
@@ -163,4 +164,27 @@ async fn a_refusal_is_not_final_if_another_gateway_has_failed_in_any_way() {
         let error = reply.unwrap_err();
         assert!(error.code.is_retryable() || tombstone.is_none(), "{error}");
     }
+}
+
+/// Nothing drops these requests, as if their worker were frozen once it has handed them on.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_carries_out_a_workers_changes_only_while_their_token_lasts() {
+    let cluster = Cluster::of(3).await;
+    seconds(5).await;
+    let (ledger, hash) = (cluster.ledger(0), [7; 32]);
+    ledger.add_token(hash, Token { name: "stolen".into(), rights: Rights::ALL }).await.unwrap();
+    let save = async |seq| with_token(Some(hash), cluster.save_csv(3, seq, "v\n0")).await;
+    let retract =
+        async |seq| with_token(Some(hash), cluster.intake(3).retract("t", &batch(seq))).await;
+    save(0).await.unwrap();
+    save(1).await.unwrap();
+    retract(0).await.unwrap();
+
+    ledger.revoke_token("stolen".into()).await.unwrap();
+    assert!(retract(1).await.unwrap_err().code.is_retryable());
+    assert!(save(2).await.unwrap_err().code.is_retryable());
+    seconds(10).await;
+    let table = ledger.catalog().table("t").unwrap().id;
+    assert!(ledger.find(table.tombstones(), &batch(1)).await.unwrap().is_none());
+    assert!(ledger.find(table, &batch(2)).await.unwrap().is_none());
 }

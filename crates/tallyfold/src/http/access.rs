@@ -16,6 +16,7 @@ use axum::{
 use futures::stream;
 use http_body_util::{BodyExt, StreamBody};
 use serde_json::{Value, json};
+use tallyfold_ingest::with_token;
 use tallyfold_model::{Code, Error, Result, Right, Rights};
 use tallyfold_net::Visitor;
 use tallyfold_node::Bearer;
@@ -77,7 +78,10 @@ pub async fn run(app: &App, route: &str, mut request: Request, next: Next) -> Re
         "/v1/query" => next.run(request).await,
         // Its handler must be able to outlast a token that revokes itself.
         "/v1/tokens/{name}/revoke" => next.run(request).await,
-        _ => bearer.while_honoured(next.run(request)).await?,
+        _ => {
+            let token = app.guard.revocable(token(request.headers()));
+            bearer.while_honoured(with_token(token, next.run(request))).await?
+        }
     };
     if bearer.digest().is_none() || response.body().size_hint().exact().is_some() {
         return Ok(response);

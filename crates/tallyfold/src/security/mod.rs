@@ -58,6 +58,12 @@ impl Guard {
         rights.ok_or_else(|| refusal("the token is unknown, or has been revoked"))
     }
 
+    /// What the ledger knows this token by, unless it is one that cannot be revoked.
+    pub fn revocable(&self, token: Option<&str>) -> Option<TokenHash> {
+        let keys = self.keys.as_ref()?;
+        token.map(hash).filter(|hash| *hash != keys.root)
+    }
+
     /// The client that has shown this token, for as long as its request runs.
     pub fn bearer(&self, token: Option<&str>) -> Bearer {
         let Some(token) = token.filter(|_| self.keys.is_some()) else { return Bearer::default() };
