@@ -171,6 +171,10 @@ impl Session {
         }
         let (answer, facts) = outcome.map_err(|error| Report::located(error, sql, original))?;
         self.cadence.note_answer();
+        // From here on, to have no columns is to give no rows.
+        if answer.is_read && answer.columns.is_empty() {
+            return Err(Report::error("0A000", "a query must have a column; write SELECT 1"));
+        }
         self.transaction.statements_run += 1;
         // An answer about the system, or a look back, does not say what the newest snapshot is.
         let is_newest = facts.is_some() && !self.settings.looks_back();

@@ -169,3 +169,17 @@ fn copy_reads_values_as_insert_does() {
     assert_eq!(copy("2026-01-01\ta\\000b\n"), "G 22021 Z");
     assert_eq!(client.ask("SELECT DISTINCT ts FROM t"), "T N 2026-01-01 10:00:00+00 C Z");
 }
+
+#[test]
+fn a_query_without_columns_is_refused_and_not_called_empty() {
+    let cluster = Cluster::start(1);
+    expect(
+        &mut Client::ready(&cluster),
+        &[
+            ("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)", "C C Z"),
+            ("SELECT FROM t", "0A000 Z"),
+            ("SELECT 7 WHERE EXISTS (SELECT FROM t)", "T N 7 C Z"),
+            ("BEGIN; DECLARE k CURSOR FOR SELECT FROM t", "C 0A000 ZE"),
+        ],
+    );
+}
