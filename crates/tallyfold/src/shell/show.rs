@@ -86,7 +86,7 @@ pub fn csv(answer: &Answer) -> String {
 pub fn footer(answer: &Answer) -> String {
     let (snapshot, stats) = (answer.snapshot, &answer.stats);
     let mut cost = format!("snapshot {snapshot} · {:.1} ms", stats.elapsed_ms);
-    if answer.columns.is_empty() {
+    if answer.columns.is_empty() && answer.rows.is_empty() {
         return format!("done · {cost}");
     }
     cost += &format!(" · {} moved", DecimalBytes(stats.bytes_moved));

@@ -74,3 +74,9 @@ async fn a_script_that_was_not_run_to_its_end_is_a_failure() {
     let open_comment = b"/* data/*.csv */ SELECT 1; /* done */";
     assert!(!cluster.run(&["sql"], open_comment).status.success());
 }
+
+#[tokio::test]
+async fn rows_without_columns_are_counted() {
+    let run = Cluster::start(1).run(&["sql", "-c", "SELECT FROM generate_series(1, 2)"], b"");
+    assert!(text(&run.stdout).starts_with("2 rows"), "{}", text(&run.stdout));
+}
