@@ -658,6 +658,47 @@ A third independent check ran it on a release build of `8ad2d25`, four at a time
 
 Eight runs were planned. With up to six times more work than cores these took up to twelve minutes, so the other four were not started. P32 was judged in all four. No errors were planted, and the cases were not run.
 
+## The fifteenth check
+
+On 2 January 2027 an independent check ran the history check on a release build of `5e3f0b5`, against the same [list of promises](../docs/promises.md). The seeds were fresh, and no fault or request was left out.
+Three ran at a time, on a machine with up to two and a half times more work than cores. No seed was run twice.
+
+| seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 27010201 | 3 | 33 | 7,972 | 14,022 | none |
+| 27010202 | 6 | 33 | 7,864 | 13,728 | none |
+| 27010203 | 3 | 33 | 7,578 | 13,718 | none |
+| 27010204 | 6 | 33 | 7,821 | 14,196 | none |
+| 27010205 | 3 | 33 | 8,581 | 14,999 | none |
+| 27010206 | 6 | 33 | 7,847 | 13,514 | none |
+| 27010207, with `--faults power,power:all,failing-disk` on loop-mounted disks | 6 | 12 | 2,852 | 5,191 | none; P43 and P47 to P50 not judged |
+
+The six whole runs had 198 faults, 47,663 confirmed writes and 84,177 recomputed answers. From 45 to 119 more answers in each could not be judged, mostly since a write had no known outcome. P32 was judged in all seven. The cases were not run.
+
+**Only 44 of 45 planted errors were caught** in the record of seed 27010202. Half a transaction had been planted in an answer over `debits` and `credits`, at a snapshot after a give-up at which the record does not tell the rows of `credits`.
+The judge counts such an answer as not judged, and the planter had looked only at a query's first table. It now looks at all of them, and all 45 are caught in the same record. The judge is unchanged. No second reader has checked that change.
+
+### Attacks on late fixes
+
+All were on running processes of the same build.
+
+| fix | attack | result |
+| --- | --- | --- |
+| `7f89de4`, `efa5e9a` | 12 times, a token was revoked amid its saves, statements, moves of offsets, new tokens and revocations at a gateway that was frozen. Tokens revoked each other and themselves. | Nothing changed after `revoke` had returned, and each 200 was true. |
+| the same | 160 revocations by 20 clients, beside saves | All succeeded, and no save took over 0.7 s. |
+| the same | A worker and its gateway were frozen amid retractions, and amid saves. | **1** |
+| `6bfa3dc`, `8aaa3ce` | 1,629 races of a save with its retraction or with two replacements, at gateways and workers, under 38 pauses and kills of gateways. No reply was spoilt. | None of 1,474 refusals took effect, and all that was confirmed did. |
+| `7b404a4` | 500 clients that do not read, half of them with seven forms of query without columns, beside 50 inserts | The peak was 387 MiB with a budget of 512, no query outlived its timeout, and each insert counted. Over the PostgreSQL port: **2** |
+| `481b9d4` | 16 times, a segment of format 3 on a lone node had a bit flipped or failed its reads around its first scan, and was then whole again. | Right or refused, and then right without a restart. It is not known that any hit the moment between the two proofs. |
+| `582ac29` | A partition was moved off all three replicas, which lost their rows. The voters went back, the loss was accepted, and the workers with rows set aside were killed once more. | All 120 batches were answered and listed within 8 s, and none was called lost. |
+
+1. **A revoked token [still retracted and saved](bugs/safety/relayed-change-outlasts-revoke.md)** what a worker had handed to its gateway (P59). The documents warned of that, but it was not among the known issues.
+2. **A query without columns [gave no rows](bugs/txn/no-columns-no-rows.md)** over the PostgreSQL port, and no error (P19, P21).
+
+Both are mended, by the check that found them, and nobody else has yet tried to break those fixes. On a debug build with them their cases hold, as do the attack with saves and 1,466 more races. The history check was not run on that build.
+
+Two attacks failed to reach their aim at first. One froze the gateway before a lone retraction, which asks for the catalog first, and so held. The other killed three of six voters by mistake, and could then save nothing.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
