@@ -10,8 +10,8 @@ use bytes::Bytes;
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        self, AlterTableOperation as Operation, Ident, RenameTableNameKind, TableFactor, VisitMut,
-        VisitorMut,
+        self, AlterTableOperation as Operation, Expr, Ident, RenameTableNameKind, SelectItem,
+        SetExpr, TableFactor, VisitMut, VisitorMut,
     },
 };
 use tallyfold_model::{Catalog, Code, Error, Table, TableSpec, View};
@@ -146,7 +146,8 @@ fn meaning(select: &str, table: &Table) -> Result<(Bytes, Vec<String>)> {
     Ok((ddl::view_fragment(plan)?.encode(table).map_err(carry)?, names))
 }
 
-/// A query with another source in the place of a table, under that table's name.
+/// A query with another source in the place of a table, under that table's name. Subqueries that only
+/// give names to columns are merged, so that the text does not grow with each rename.
 pub(crate) fn reading_from(select: &str, table: &str, source: &str) -> Result<String> {
     let mut query = syntax::parse_query(select)?;
     let sample = syntax::parse_query(&format!("SELECT 1 FROM {source} AS source"))?;
@@ -175,7 +176,52 @@ impl VisitorMut for Substitution<'_> {
                 alias.name = Ident::with_quote('"', self.table);
                 *alias = given.unwrap_or_else(|| alias.clone());
             }
+        } else if let TableFactor::Derived { subquery, .. } = factor
+            && let Some(merged) = merged(subquery)
+        {
+            **subquery = merged;
         }
         ControlFlow::Continue(())
     }
+}
+
+/// One query for two that do nothing but pick and name columns, if one reads the other.
+fn merged(outer: &ast::Query) -> Option<ast::Query> {
+    let (picked, source) = picked_columns(outer)?;
+    let TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: None } =
+        source
+    else {
+        return None;
+    };
+    let (offered, _) = picked_columns(subquery).filter(|_| alias.columns.is_empty())?;
+    let item = |(column, name): (&Ident, &Ident)| {
+        // A name that the inner query lacks is that of a column of some query around both.
+        let mut matches = offered.iter().filter(|(_, offer)| name_of(offer) == name_of(column));
+        let (origin, _) = matches.next().filter(|_| matches.next().is_none())?;
+        let expr = Expr::Identifier(Ident::clone(origin));
+        Some(match name_of(origin) == name_of(name) {
+            true => SelectItem::UnnamedExpr(expr),
+            false => SelectItem::ExprWithAlias { expr, alias: name.clone() },
+        })
+    };
+    let mut merged = ast::Query::clone(subquery);
+    let SetExpr::Select(select) = &mut *merged.body else { return None };
+    select.projection = picked.into_iter().map(item).collect::<Option<_>>()?;
+    Some(merged)
+}
+
+/// Each column with its new name, and their source, if a query is `SELECT a, b AS c FROM source` and no more.
+fn picked_columns(query: &ast::Query) -> Option<(Vec<(&Ident, &Ident)>, &TableFactor)> {
+    let select = query.body.as_select()?;
+    let columns = select.projection.iter().map(|item| match item {
+        SelectItem::UnnamedExpr(Expr::Identifier(column)) => Some((column, column)),
+        SelectItem::ExprWithAlias { expr: Expr::Identifier(column), alias } => {
+            Some((column, alias))
+        }
+        _ => None,
+    });
+    let columns = columns.collect::<Option<_>>()?;
+    let source = &select.from.first()?.relation;
+    let items = Vec::from_iter(select.projection.iter().map(SelectItem::to_string)).join(", ");
+    (query.to_string() == format!("SELECT {items} FROM {source}")).then_some((columns, source))
 }

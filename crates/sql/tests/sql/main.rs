@@ -3,5 +3,6 @@
 mod answers;
 mod fragments;
 mod harness;
+mod renames;
 mod reuse;
 mod statements;
