@@ -189,7 +189,8 @@ impl Front {
     pub async fn parameter_types(&self, question: Question) -> Result<Vec<Option<DataType>>> {
         let deadline = question.deadline();
         let catalog = question.catalog(before(deadline, self.catalog()).await?)?;
-        before(deadline, self.sandboxed.parameter_types(&question.sql, &catalog)).await
+        let now_micros = self.host.wall_clock_micros();
+        before(deadline, self.sandboxed.parameter_types(&question.sql, &catalog, now_micros)).await
     }
 
     /// Fails if the question cannot be parsed.

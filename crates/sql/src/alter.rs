@@ -4,14 +4,14 @@
 //! each materialized view is planned over the altered table, and must yield the same fragment and columns
 //! as before. `plain_view` sees to the others.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         self, AlterTableOperation as Operation, Expr, Ident, RenameTableNameKind, SelectItem,
-        SetExpr, TableFactor, VisitMut, VisitorMut,
+        SetExpr, TableFactor,
     },
 };
 use tallyfold_model::{Catalog, Code, Error, Table, TableSpec, View};
@@ -23,13 +23,17 @@ use crate::{
     plain_view,
     planner::typed,
     quoted_name,
-    syntax::{self, name_of},
+    syntax::{self, name_of, visit_sources},
 };
 
 const WHAT_CAN_BE_DONE: &str =
     "ALTER TABLE can ADD COLUMN, RENAME COLUMN, RENAME TO, and SET (retention = '...')";
 
-pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog) -> Result<Statement> {
+pub(crate) fn plan(
+    alter: &ast::AlterTable,
+    catalog: &Catalog,
+    now_micros: i64,
+) -> Result<Statement> {
     if alter.location.is_some() || alter.on_cluster.is_some() || alter.table_type.is_some() {
         return Err(unsupported(WHAT_CAN_BE_DONE));
     }
@@ -49,7 +53,7 @@ pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog) -> Result<Stateme
         Ok((view.name.clone(), view.select.clone(), rewritten(view, table, &altered)?))
     };
     let mut views = catalog.views_of(table.id).map(rewrite).collect::<Result<Vec<_>>>()?;
-    views.extend(plain_view::following(catalog, table, &altered, &views)?);
+    views.extend(plain_view::following(catalog, table, &altered, &views, now_micros)?);
     Ok(Statement::AlterTable {
         id: table.id,
         alterations: table.history.alterations.len(),
@@ -112,7 +116,7 @@ fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Resu
 /// The plainest text that means over the altered table what the view meant over the former one.
 fn rewritten(view: &View, former: &Table, altered: &Table) -> Result<String> {
     let name = quoted_name(&altered.spec.name);
-    let as_before = as_before(&former.spec, &altered.spec, &name);
+    let as_before = as_before(&former.spec, &altered.spec);
     let meant = meaning(&view.select, former)?;
     let candidates = [
         view.select.clone(),
@@ -127,14 +131,19 @@ pub(crate) fn cannot_follow(view: &str) -> DataFusionError {
     bad_sql(format!("the view \"{view}\" cannot follow this change; drop it first"))
 }
 
-/// A subquery that gives the former columns of an altered table, which `source` names.
-pub(crate) fn as_before(former: &TableSpec, altered: &TableSpec, source: &str) -> String {
+/// A table's name with its schema, so that it cannot be taken for that of a `WITH` query.
+pub(crate) fn full_name(table: &TableSpec) -> String {
+    format!("public.{}", quoted_name(&table.name))
+}
+
+/// A subquery that gives the former columns of an altered table.
+pub(crate) fn as_before(former: &TableSpec, altered: &TableSpec) -> String {
     let pairs = former.columns.iter().zip(&altered.columns);
     let columns = pairs.map(|(former, altered)| match former.name == altered.name {
         true => quoted_name(&former.name),
         false => format!("{} AS {}", quoted_name(&altered.name), quoted_name(&former.name)),
     });
-    format!("(SELECT {} FROM {source})", Vec::from_iter(columns).join(", "))
+    format!("(SELECT {} FROM {})", Vec::from_iter(columns).join(", "), full_name(altered))
 }
 
 /// A view's fragment, in which columns go by their positions, and the names of its own columns.
@@ -152,37 +161,24 @@ pub(crate) fn reading_from(select: &str, table: &str, source: &str) -> Result<St
     let mut query = syntax::parse_query(select)?;
     let sample = syntax::parse_query(&format!("SELECT 1 FROM {source} AS source"))?;
     let source = &sample.body.as_select().expect("it was written as a SELECT").from[0].relation;
-    let _ = query.visit(&mut Substitution { table, source });
-    Ok(syntax::sql_of(&query))
-}
-
-struct Substitution<'a> {
-    table: &'a str,
-    source: &'a TableFactor,
-}
-
-impl VisitorMut for Substitution<'_> {
-    type Break = ();
-
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
-        if let TableFactor::Table { name, alias: given, .. } = factor
-            && relation_name(name).is_ok_and(|name| name == self.table)
-        {
-            let given = given.take();
-            *factor = self.source.clone();
-            if let TableFactor::Table { alias: Some(alias), .. }
-            | TableFactor::Derived { alias: Some(alias), .. } = factor
+    visit_sources(&mut query, |factor, relation| {
+        if relation == Some(table) {
+            let mut source = source.clone();
+            if let TableFactor::Table { alias: given, .. } = factor
+                && let TableFactor::Table { alias: Some(alias), .. }
+                | TableFactor::Derived { alias: Some(alias), .. } = &mut source
             {
-                alias.name = Ident::with_quote('"', self.table);
-                *alias = given.unwrap_or_else(|| alias.clone());
+                alias.name = Ident::with_quote('"', table);
+                *alias = given.take().unwrap_or_else(|| alias.clone());
             }
+            *factor = source;
         } else if let TableFactor::Derived { subquery, .. } = factor
             && let Some(merged) = merged(subquery)
         {
             **subquery = merged;
         }
-        ControlFlow::Continue(())
-    }
+    });
+    Ok(syntax::sql_of(&query))
 }
 
 /// One query for two that do nothing but pick and name columns, if one reads the other.

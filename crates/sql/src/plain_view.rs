@@ -4,13 +4,13 @@
 //! The names in that text must go on meaning what they did. So `ALTER TABLE` rewrites it, and what it
 //! reads cannot be dropped.
 
-use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::{
     error::Result,
     sql::sqlparser::{
-        ast::{self, Visit, Visitor},
+        ast,
         tokenizer::{Span, Token},
     },
 };
@@ -18,13 +18,12 @@ use tallyfold_model::{Catalog, Code, Error, PlainView, Table, TableSpec, ViewId}
 
 use crate::{
     Statement,
-    alter::{as_before, cannot_follow, reading_from},
+    alter::{as_before, cannot_follow, full_name, reading_from},
     ddl::relation_name,
     error::{bad_sql, carry, unsupported},
     names::Names,
     planner::typed,
-    quoted_name,
-    syntax::{self, name_of, shown_name},
+    syntax::{self, name_of, shown_name, visit_sources},
     text::STATEMENT_TIME,
     types::canonical,
 };
@@ -68,7 +67,12 @@ pub(crate) fn create(
     }
     if create.or_replace {
         let types = fields.iter().map(|field| canonical(field.data_type()));
-        check_replacement(&name, &Vec::from_iter(columns.iter().cloned().zip(types)), catalog)?;
+        check_replacement(
+            &name,
+            &Vec::from_iter(columns.iter().cloned().zip(types)),
+            catalog,
+            now_micros,
+        )?;
     }
     if !create.columns.is_empty() {
         let quoted = columns.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\"")));
@@ -84,10 +88,16 @@ pub(crate) fn create(
 }
 
 /// Refuses new columns for a view if they could give another meaning to a view that reads it.
-fn check_replacement(name: &str, columns: &[(String, DataType)], catalog: &Catalog) -> Result<()> {
+fn check_replacement(
+    name: &str,
+    columns: &[(String, DataType)],
+    catalog: &Catalog,
+    now_micros: i64,
+) -> Result<()> {
     let Some(former) = catalog.plain_views.get(name) else { return Ok(()) };
     // A view that cannot be read has no meaning to keep.
-    let former = syntax::parse_query(&former.select).and_then(|it| typed(it, catalog, Some(0)));
+    let former =
+        syntax::parse_query(&former.select).and_then(|it| typed(it, catalog, Some(now_micros)));
     let Ok(former) = former else { return Ok(()) };
     let column =
         |field: &FieldRef| (shown_name(field.name()).to_owned(), canonical(field.data_type()));
@@ -107,9 +117,7 @@ fn check_replacement(name: &str, columns: &[(String, DataType)], catalog: &Catal
 /// The name and the text of each plain view that reads the table or the view with this name.
 fn readers<'a>(name: &'a str, catalog: &'a Catalog) -> impl Iterator<Item = (&'a str, &'a str)> {
     let naming = catalog.plain_views_naming(name).map(|(reader, view)| (&**reader, &*view.select));
-    naming.filter(move |&(reader, select)| {
-        reader != name && Uses::of(select, name).is_ok_and(|uses| uses.reads)
-    })
+    naming.filter(move |&(reader, select)| reader != name && reads(select, name))
 }
 
 /// Refuses to drop what a plain view reads, or something of another kind than the statement says.
@@ -146,10 +154,11 @@ pub(crate) fn following(
     former: &Table,
     altered: &Table,
     materialized: &[(String, String, String)],
+    now_micros: i64,
 ) -> Result<Vec<(String, String, String)>> {
     let mut texts = Vec::new();
     for (name, view) in catalog.plain_views_naming(&former.spec.name) {
-        let select = rewritten(&view.select, catalog, former, altered);
+        let select = rewritten(&view.select, catalog, former, altered, now_micros);
         texts.push((name.clone(), view.select.clone(), select.ok_or_else(|| cannot_follow(name))?));
     }
     let mut after = with_table(catalog, altered.clone());
@@ -162,7 +171,8 @@ pub(crate) fn following(
             .and_modify(|view| Arc::make_mut(view).select = select.clone());
     }
     for (name, was, is) in texts.iter().filter(|(_, was, is)| was != is) {
-        if outline(was, catalog).is_some() && outline(is, &after).is_none() {
+        if outline(was, catalog, now_micros).is_some() && outline(is, &after, now_micros).is_none()
+        {
             return Err(cannot_follow(name));
         }
     }
@@ -170,24 +180,35 @@ pub(crate) fn following(
 }
 
 /// A text that means over the altered table what this one meant over the former.
-fn rewritten(select: &str, catalog: &Catalog, former: &Table, altered: &Table) -> Option<String> {
+fn rewritten(
+    select: &str,
+    catalog: &Catalog,
+    former: &Table,
+    altered: &Table,
+    now_micros: i64,
+) -> Option<String> {
     let name = &former.spec.name;
-    let uses = Uses::of(select, name).ok();
-    let Some(uses) = uses.filter(|uses| uses.reads) else { return Some(select.into()) };
+    if !reads(select, name) {
+        return Some(select.into());
+    }
     let words = words_of(select).ok()?;
     let mut columns = former.spec.columns.iter().zip(&altered.spec.columns);
     let spec = TableSpec { name: name.clone(), ..altered.spec.clone() };
     let with_columns = with_table(catalog, Table { spec, ..altered.clone() });
     // A new column may show in a `*`, or take a name that stood for a column of an outer query.
+    // Of a view that has no plan just now, that cannot be ruled out.
+    let is_planned_alike = || {
+        let before = outline(select, catalog, now_micros);
+        before.is_some() && before == outline(select, &with_columns, now_micros)
+    };
     let meets_columns = columns.any(|(was, is)| was.name != is.name && words.contains(&was.name))
-        || outline(select, catalog) != outline(select, &with_columns);
-    if !meets_columns && *name == altered.spec.name {
-        return Some(select.into());
-    }
-    // With its schema, the new name cannot be taken for that of a `WITH` query.
-    let table = format!("public.{}", quoted_name(&altered.spec.name));
-    let source = if meets_columns { as_before(&former.spec, &altered.spec, &table) } else { table };
-    reading_from(select, name, &source).ok().filter(|_| !uses.is_shadowed)
+        || former.spec.columns != altered.spec.columns && !is_planned_alike();
+    let source = match meets_columns {
+        true => as_before(&former.spec, &altered.spec),
+        false if *name == altered.spec.name => return Some(select.into()),
+        false => full_name(&altered.spec),
+    };
+    reading_from(select, name, &source).ok()
 }
 
 fn with_table(catalog: &Catalog, table: Table) -> Catalog {
@@ -197,40 +218,18 @@ fn with_table(catalog: &Catalog, table: Table) -> Catalog {
 }
 
 /// A query's plan as text, in which each column has its table. `None` if it has no plan.
-fn outline(select: &str, catalog: &Catalog) -> Option<String> {
-    let plan = Names::new(catalog, None, Some(0)).plan(syntax::parse_query(select).ok()?).ok()?;
+fn outline(select: &str, catalog: &Catalog, now_micros: i64) -> Option<String> {
+    let names = Names::new(catalog, None, Some(now_micros));
+    let plan = names.plan(syntax::parse_query(select).ok()?).ok()?;
     Some(plan.display_indent().to_string())
 }
 
-/// What a query does with the name of a table or a view.
-struct Uses<'a> {
-    name: &'a str,
-    reads: bool,
-    /// Whether it also gives that name to a `WITH` query, so that it need not always mean the same.
-    is_shadowed: bool,
-}
-
-impl<'a> Uses<'a> {
-    fn of(select: &str, name: &'a str) -> Result<Self> {
-        let mut uses = Self { name, reads: false, is_shadowed: false };
-        let _ = syntax::parse_query(select)?.visit(&mut uses);
-        Ok(uses)
-    }
-}
-
-impl Visitor for Uses<'_> {
-    type Break = ();
-
-    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
-        let mut named = query.with.iter().flat_map(|with| &with.cte_tables);
-        self.is_shadowed |= named.any(|named| name_of(&named.alias.name) == self.name);
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_relation(&mut self, relation: &ast::ObjectName) -> ControlFlow<()> {
-        self.reads |= relation_name(relation).is_ok_and(|name| name == self.name);
-        ControlFlow::Continue(())
-    }
+/// Whether a query reads the table or the view with this name.
+fn reads(select: &str, name: &str) -> bool {
+    let Ok(mut query) = syntax::parse_query(select) else { return false };
+    let mut is_read = false;
+    visit_sources(&mut query, |_, relation| is_read |= relation == Some(name));
+    is_read
 }
 
 /// All the names and keywords in a text.

@@ -217,11 +217,16 @@ impl Planner {
     }
 
     /// The type of each `$n`, where its place in a query shows one.
-    pub fn parameter_types(&self, sql: &str, catalog: &Catalog) -> Result<Vec<Option<DataType>>> {
+    pub fn parameter_types(
+        &self,
+        sql: &str,
+        catalog: &Catalog,
+        now_micros: i64,
+    ) -> Result<Vec<Option<DataType>>> {
         let mut types = vec![None; parameter_count(sql)?];
         // Whatever is wrong with the statement will be said when it is planned with values.
         for system in [None, Some(&System::default())] {
-            let names = Names::new(catalog, system, Some(0));
+            let names = Names::new(catalog, system, Some(now_micros));
             let infer = || {
                 let query = match syntax::parse(sql)? {
                     ast::Statement::Query(query) => query,
@@ -363,7 +368,7 @@ impl Planner {
                 let if_not_exists = create.if_not_exists;
                 Statement::CreateView { name, table, alterations, select, if_not_exists }
             }
-            ast::Statement::AlterTable(alter) => alter::plan(&alter, catalog)?,
+            ast::Statement::AlterTable(alter) => alter::plan(&alter, catalog, now_micros)?,
             ast::Statement::Insert(insert) => insert::plan(self, insert, catalog, now_micros)?,
             ast::Statement::Drop {
                 object_type: kind @ (Table | View | MaterializedView),

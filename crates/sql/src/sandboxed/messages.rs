@@ -65,6 +65,7 @@ pub(super) enum Request {
     ParameterTypes {
         sql: String,
         catalog: u64,
+        now_micros: i64,
     },
     Plan(Arc<Source>),
     IsBoundAnew(Arc<Source>, FormerColumns),

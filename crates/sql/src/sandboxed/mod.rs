@@ -212,9 +212,11 @@ impl Sandboxed {
         &self,
         sql: &str,
         catalog: &Arc<Catalog>,
+        now_micros: i64,
     ) -> Result<Vec<Option<DataType>>> {
         let catalog = self.numbered(catalog);
-        let request = Request::ParameterTypes { sql: sql.into(), catalog: catalog.number };
+        let request =
+            Request::ParameterTypes { sql: sql.into(), catalog: catalog.number, now_micros };
         match call_with(&mut self.pool.lease(None).await?, &request, &catalog).await? {
             (Reply::ParameterTypes { are_known }, schema) => {
                 let (schema, _) = messages::read_rows(schema)?;

@@ -98,8 +98,8 @@ impl SqlService {
             }
             Request::Subject(sql) => Reply::Subject(self.planner.subject(&sql)?),
             Request::CheckSyntax(sql) => self.planner.check_syntax(&sql).map(|()| Reply::Done)?,
-            Request::ParameterTypes { sql, catalog } => match self.catalog(catalog) {
-                Some(catalog) => return self.parameter_types(&sql, &catalog),
+            Request::ParameterTypes { sql, catalog, now_micros } => match self.catalog(catalog) {
+                Some(catalog) => return self.parameter_types(&sql, &catalog, now_micros),
                 None => Reply::NeedsCatalog,
             },
             Request::Plan(source) => match self.catalog(source.catalog) {
@@ -142,8 +142,8 @@ impl SqlService {
         self.catalogs.iter().find(|known| known.number == wanted).map(|known| known.catalog.clone())
     }
 
-    fn parameter_types(&self, sql: &str, catalog: &Catalog) -> Result<Answer> {
-        let types = self.planner.parameter_types(sql, catalog)?;
+    fn parameter_types(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<Answer> {
+        let types = self.planner.parameter_types(sql, catalog, now_micros)?;
         let are_known = types.iter().map(Option::is_some).collect();
         let schema = nameless(types.into_iter().map(|given| given.unwrap_or(DataType::Null)));
         Ok((Reply::ParameterTypes { are_known }, write_rows(&schema, &[])?))

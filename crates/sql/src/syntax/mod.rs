@@ -16,6 +16,7 @@ mod print;
 mod rows;
 mod scope;
 mod sorting;
+mod sources;
 mod windows;
 
 use std::ops::ControlFlow;
@@ -36,6 +37,7 @@ pub(crate) use dialect::{call, number, spell_out};
 pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};
 pub use print::sql_of;
+pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
 
 use crate::error::{bad_sql, unsupported};

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use tallyfold_model::{Catalog, PlainView, ViewId};
 use tallyfold_sql::Statement;
 
-use crate::harness::Database;
+use crate::harness::{Database, NOW_MICROS};
 
 /// Each round leaves the names as it found them, except for a new column.
 const ROUND: [&str; 7] = [
@@ -87,4 +88,64 @@ fn a_view_that_earlier_renames_have_nested_is_mended_by_the_next() {
     for view in ["hours", "plain"] {
         check_rounds(view, &format!("SELECT feeder, sum(kwh), max(id) FROM {source} GROUP BY 1"));
     }
+}
+
+fn with_plain_view(select: &str) -> Database {
+    let mut database = Database::new();
+    set_text(Arc::make_mut(&mut database.catalog), "plain", select.into());
+    database
+}
+
+#[test]
+fn a_view_follows_a_table_that_it_names_with_its_database() {
+    let select = "SELECT feeder, max(id) FROM tallyfold.public.r GROUP BY 1";
+    check_rounds("plain", select);
+    check_rounds("hours", select);
+    assert!(with_plain_view(select).plan("DROP TABLE r").is_err());
+}
+
+#[test]
+fn a_with_query_is_not_taken_for_the_table_of_its_name() {
+    for select in [
+        "WITH r AS (SELECT id, feeder FROM r WHERE ok) SELECT feeder, max(id) FROM r GROUP BY 1",
+        "WITH s AS (SELECT id AS n FROM r), t AS (SELECT n FROM s) SELECT max(n) FROM t",
+        "WITH t AS (SELECT id FROM r), r AS (SELECT id FROM t) SELECT max(id) FROM r",
+    ] {
+        check_rounds("plain", select);
+        check_rounds("hours", select);
+    }
+    let inner = "WITH r AS (SELECT 1 AS id) SELECT id FROM r";
+    check_rounds(
+        "plain",
+        &format!("SELECT id FROM ({inner}) AS a UNION ALL SELECT max(id) FROM r"),
+    );
+    assert!(with_plain_view(inner).plan("DROP TABLE r").is_ok());
+}
+
+#[test]
+fn a_function_is_not_taken_for_the_table_of_its_name() {
+    let mut database = with_plain_view("SELECT max(n) FROM generate_series(1, 3) AS s (n)");
+    let meant = meaning(&database, "plain");
+    alter(&mut database, "r RENAME TO generate_series");
+    alter(&mut database, "generate_series RENAME TO r");
+    assert_eq!(meaning(&database, "plain"), meant);
+}
+
+#[test]
+fn a_view_that_depends_on_the_time_keeps_its_columns() {
+    let series = "generate_series(1, 1 / extract(epoch FROM now())::int) AS s (n)";
+    let select = format!("SELECT * FROM (SELECT * FROM r LIMIT 9) AS t, {series}");
+    check_rounds("plain", &select);
+
+    let mut database = with_plain_view(&select);
+    let asked = "SELECT id FROM plain WHERE feeder = $1";
+    let types = database.planner.parameter_types(asked, &database.catalog, NOW_MICROS);
+    assert_eq!(types.unwrap(), [Some(DataType::Int32)]);
+    set_text(Arc::make_mut(&mut database.catalog), "reader", "SELECT * FROM plain".into());
+    assert!(database.plan("CREATE OR REPLACE VIEW plain AS SELECT 1 AS other").is_err());
+
+    // At this time it has no plan, so nothing shows what a new column would do to it.
+    let added = database.planner.plan("ALTER TABLE r ADD c INT", &database.catalog, 0);
+    let Ok(Statement::AlterTable { views, .. }) = added else { panic!("{added:?}") };
+    assert!(views.iter().any(|(name, was, is)| name == "plain" && was != is));
 }
