@@ -243,6 +243,7 @@ impl Front {
             session: question.session.unwrap_or_default(),
             stats: Stats::default(),
             uncommitted: None,
+            dependencies: Default::default(),
             insert: None,
             rows_affected: None,
             counted_through: None,

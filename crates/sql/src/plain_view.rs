@@ -26,6 +26,7 @@ use crate::{
     syntax::{self, name_of, shown_name, visit_sources},
     text::STATEMENT_TIME,
     types::canonical,
+    typing,
 };
 
 /// Checks that the view could be read now, and that its columns have different names.
@@ -51,7 +52,8 @@ pub(crate) fn create(
     if let Some(replaced) = with_view.plain_views.get_mut(&name).filter(|_| create.or_replace) {
         *replaced = Arc::new(PlainView { id: ViewId(0), select: select.clone() });
     }
-    let plan = typed(syntax::parse_query(&select)?, &with_view, Some(now_micros))?;
+    let names = Names::new(&with_view, None, Some(now_micros));
+    let plan = typing::typed(names.plan(syntax::parse_query(&select)?)?, Some(now_micros))?;
     let fields = plan.schema().fields();
 
     if create.columns.len() > fields.len() {
@@ -82,6 +84,7 @@ pub(crate) fn create(
     Ok(Statement::CreatePlainView {
         name,
         select,
+        reads: names.relations.take(),
         or_replace: create.or_replace,
         if_not_exists: create.if_not_exists,
     })

@@ -1,6 +1,7 @@
 //! The door to this crate.
 
 use std::{
+    collections::BTreeSet,
     ops::ControlFlow,
     path::PathBuf,
     sync::{Arc, OnceLock},
@@ -86,6 +87,8 @@ pub enum Statement {
         name: String,
         /// Its query.
         select: String,
+        /// The tables and views that it reads, also by way of other views.
+        reads: BTreeSet<String>,
         /// Whether it takes the place of a plain view of that name.
         or_replace: bool,
         /// Whether a view of that name is no error.

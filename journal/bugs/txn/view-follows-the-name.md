@@ -4,7 +4,7 @@
 
 **Cause.** Its text was looked up anew each time, and `ALTER TABLE` rewrote only materialized views.
 
-**Fix.** `ALTER TABLE` rewrites each plain view that it would give another meaning, also through a `*`, and the ledger fails it if such a view has come or changed meanwhile. What a plain view reads cannot be dropped, nor, as an independent check showed to be needed, replaced by a view whose columns would change its meaning. `DROP` also refuses a name of another kind than it says. A transaction's `DROP` fails at its commit if such a view has come meanwhile. A view that an earlier version has left without its table still reads the next table of that name.
+**Fix.** `ALTER TABLE` rewrites each plain view that it would give another meaning, also through a `*`, and the ledger fails it if such a view has come or changed meanwhile. What a plain view reads cannot be dropped, nor, as an independent check showed to be needed, replaced by a view whose columns would change its meaning. `DROP` also refuses a name of another kind than it says. A transaction's `DROP` fails at its commit if such a view [has come meanwhile](view-races-what-it-reads.md). A view that an earlier version has left without its table still reads the next table of that name.
 
 **Test.** `views.slt` in `queries`, and `postgres::transactions::a_rename_or_a_drop_fails_if_a_view_of_its_table_was_made_meanwhile` in `end_to_end`.
 

@@ -23,7 +23,7 @@ use tallyfold_model::{
     Catalog, Code, Error, Floor, Predicate, Result, Snapshot, Table, TableId, TableSpec, ViewId,
 };
 
-use super::{Advance, AlterTable, Records, Staged, State};
+use super::{Advance, AlterTable, Dependencies, Records, Staged, State};
 
 /// Far above any id that the ledger gives, and low enough to make a positive PostgreSQL oid.
 const FIRST_PENDING_ID: u32 = 1 << 29;
@@ -156,6 +156,9 @@ pub enum Step {
         /// The floor.
         floor: Floor,
     },
+    /// Changes nothing, but fails if what a new plain view reads has changed, or if a plain view has
+    /// been made that may read what is dropped or replaced.
+    SameDependencies(Dependencies),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -232,7 +235,8 @@ impl Transaction {
     /// Adds a step, unless the transaction would grow too large.
     pub fn push(&mut self, step: Step) -> Result<()> {
         let bytes = postcard::to_stdvec(&(&self.steps, &step)).expect("steps are plain data").len();
-        if self.steps.len() >= MOST_STEPS || bytes > MOST_BYTES {
+        let counted = self.steps.iter().filter(|it| !matches!(it, Step::SameDependencies(_)));
+        if counted.count() >= MOST_STEPS || bytes > MOST_BYTES {
             let limit = format!("{MOST_STEPS} changes, of {} MiB in all", MOST_BYTES >> 20);
             return Err(Error::new(Code::TooLarge, format!("a transaction may make {limit}")));
         }
@@ -256,6 +260,22 @@ impl Transaction {
         self.push(Step::SameNames { names, since })?;
         Arc::make_mut(&mut self.steps).rotate_right(1);
         Ok(())
+    }
+
+    /// Lets it go on only while the dependencies of its latest statement hold, too.
+    pub fn depend_on(&mut self, mut dependencies: Dependencies) {
+        if dependencies.is_empty() {
+            return;
+        }
+        let steps = Arc::make_mut(&mut self.steps);
+        steps.retain_mut(|step| {
+            let Step::SameDependencies(earlier) = step else { return true };
+            dependencies.add_earlier(std::mem::take(earlier));
+            false
+        });
+        // The check comes before the transaction's own changes.
+        steps.insert(0, Step::SameDependencies(dependencies));
+        self.applied = Arc::default();
     }
 
     /// Whether it has added rows to a table.
@@ -386,6 +406,7 @@ impl State {
                     }
                 }
                 Step::SameNames { names, since } => self.require_same_names(&names, since)?,
+                Step::SameDependencies(dependencies) => dependencies.check(&self.catalog)?,
                 Step::Insert { id, name } => {
                     self.require_visible(TableId(resolve(id.0)), &name)?;
                 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tallyfold_ledger::Staged;
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table};
+use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
 use tallyfold_query::{Question, authorize_step, check_renames};
 
 use super::{PendingRows, Writes};
@@ -19,9 +19,6 @@ impl Front {
         steps.iter().try_for_each(|step| authorize_step(&question.rights, step))?;
         let deadline = question.deadline();
         before(deadline, self.stage_all(&mut writes)).await?;
-        if !writes.dropped_under.is_empty() {
-            writes.check_drops(&*before(deadline, self.catalog()).await?)?;
-        }
         loop {
             check_renames(&self.ledger, writes.steps.steps())?;
             let committing = self.ledger.transact_with(writes.steps.clone(), writes.staged());
@@ -61,21 +58,6 @@ impl PendingRows {
 }
 
 impl Writes {
-    /// Fails if a plain view that may read a table has been made since the transaction dropped that.
-    fn check_drops(&self, committed: &Catalog) -> Result<()> {
-        for (table, earlier) in &self.dropped_under {
-            let mut views = committed.plain_views_naming(table);
-            if let Some((view, _)) =
-                views.find(|(name, it)| earlier.plain_views.get(*name) != Some(it))
-            {
-                let message =
-                    format!("the view {view:?} has been made meanwhile, and may read {table:?}");
-                return Err(Error::new(Code::SerializationFailure, message));
-            }
-        }
-        Ok(())
-    }
-
     /// To purge a table, or to drop it and give its name to another, is like a `TRUNCATE`: it must not
     /// take the batches that were confirmed after its statement had answered.
     fn guard_later_batches(&mut self, committed: Arc<Catalog>) -> Result<()> {

@@ -21,7 +21,7 @@ use std::{
 
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{AlterTable, Step, Transaction};
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table, TableId};
+use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId};
 use tallyfold_query::{Answer, Question};
 use tokio::time::Instant;
 
@@ -41,8 +41,6 @@ pub struct Writes {
     rows: BTreeMap<TableId, PendingRows>,
     /// The snapshot at which it first altered or dropped each table.
     claimed: BTreeMap<TableId, Snapshot>,
-    /// For the name of each table that it has dropped, the catalog in which no plain view read that.
-    dropped_under: BTreeMap<String, Arc<Catalog>>,
 }
 
 /// The rows that a transaction has added to one table.
@@ -102,10 +100,8 @@ impl Front {
             {
                 writes.claimed.entry(id).or_insert(answer.snapshot);
             }
-            if let Step::DropTable { name, .. } | Step::SoftDropTable { name, .. } = &step {
-                writes.dropped_under.entry(name.clone()).or_insert_with(|| self.ledger.catalog());
-            }
             writes.steps.push(step)?;
+            writes.steps.depend_on(std::mem::take(&mut answer.dependencies));
         }
         if let Some(insert) = answer.insert.take() {
             let table = answer.tables.pop().ok_or_else(Error::met_a_bug)?;

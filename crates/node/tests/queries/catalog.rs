@@ -21,6 +21,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_worker_reads_one_column_across_a_rename", || renamed_during_a_recall().boxed_local()),
     ("a_pinned_snapshot_refuses_a_name_that_has_passed", || pinned().boxed_local()),
     ("a_side_is_not_shared_between_transactions", || own_sides().boxed_local()),
+    ("a_view_and_what_it_reads_do_not_change_past_each_other", || rival_views().boxed_local()),
+    ("a_lone_drop_and_a_lone_view_do_not_both_succeed", || lone_rivals().boxed_local()),
 ];
 
 const THREE: Setup = Setup { name: "three", nodes: 3, sites: 3, tune: |_| {} };
@@ -38,6 +40,76 @@ async fn begin(cluster: &Cluster, gateway: usize, statements: &[&str]) -> Result
 async fn transact(cluster: &Cluster, gateway: usize, statements: &[&str]) -> Result<()> {
     let writes = begin(cluster, gateway, statements).await?;
     cluster.nth_front(gateway).commit(writes, &Question::new("COMMIT")).await?;
+    Ok(())
+}
+
+async fn rival_views() -> Result<()> {
+    let cluster = Cluster::start(&THREE).await;
+    let declarations = [
+        "CREATE TABLE t# (a INT, b INT)",
+        "CREATE MATERIALIZED VIEW m# AS SELECT sum(a) FROM t#",
+        "CREATE VIEW v# AS SELECT 1 AS a",
+        "CREATE VIEW w# AS SELECT 2 AS a",
+    ];
+    let over_table = "CREATE VIEW new# AS SELECT * FROM t#";
+    let over_view = "CREATE VIEW new# AS SELECT * FROM v#";
+    let pairs = [
+        (over_table, "ALTER TABLE t# RENAME a TO c, RENAME b TO a, RENAME c TO b", true),
+        (over_table, "ALTER TABLE t# ADD c INT", true),
+        (over_table, "ALTER TABLE t# RENAME TO u#", true),
+        (over_table, "DROP TABLE t#", true),
+        ("CREATE VIEW new# AS SELECT * FROM m#", "DROP TABLE t#", true),
+        ("CREATE VIEW new# AS SELECT * FROM m#", "DROP MATERIALIZED VIEW m#", true),
+        (over_view, "DROP VIEW v#", true),
+        (over_view, "CREATE OR REPLACE VIEW v# AS SELECT 3 AS b, 1 AS a", true),
+        (
+            "CREATE OR REPLACE VIEW v# AS SELECT a FROM w#",
+            "CREATE OR REPLACE VIEW w# AS SELECT a FROM v#",
+            true,
+        ),
+        (over_view, "DROP TABLE t#", false),
+        (over_table, "CREATE OR REPLACE VIEW v# AS SELECT a FROM t#", false),
+    ];
+    let orders = pairs.into_iter().flat_map(|(a, b, clash)| [(a, b, clash), (b, a, clash)]);
+    for (round, (open, rival, clash)) in orders.enumerate() {
+        let numbered = |sql: &str| sql.replace('#', &round.to_string());
+        transact(&cluster, 0, &declarations.map(numbered).each_ref().map(String::as_str)).await?;
+        // A later statement must not make the transaction forget what an earlier one needs.
+        let writes = begin(
+            &cluster,
+            0,
+            &[&numbered(open), &numbered("CREATE OR REPLACE VIEW other# AS SELECT 1")],
+        )
+        .await?;
+        cluster.ask(&numbered(rival), None).await?;
+        let outcome = cluster.nth_front(0).commit(writes, &Question::new("COMMIT")).await;
+        let code = outcome.err().map(|error| error.code);
+        ensure!(code == clash.then_some(Code::SerializationFailure), "{open}; {rival}: {code:?}");
+    }
+
+    // Its own changes are no rivals.
+    let own = [
+        "CREATE VIEW own AS SELECT * FROM t0",
+        "ALTER TABLE t0 ADD own INT",
+        "CREATE VIEW outer_own AS SELECT * FROM own",
+        "DROP VIEW outer_own",
+        "DROP VIEW own",
+        "DROP TABLE t0",
+    ];
+    transact(&cluster, 0, &own).await
+}
+
+async fn lone_rivals() -> Result<()> {
+    let cluster = Cluster::start(&THREE).await;
+    for round in 0..6 {
+        cluster.ask(&format!("CREATE TABLE t{round} (a INT)"), None).await?;
+        let ask = |nth: usize, sql: String| cluster.put_at((round + nth) % 3, Question::new(sql));
+        let (made, dropped) = tokio::join!(
+            ask(0, format!("CREATE VIEW v{round} AS SELECT a FROM t{round}")),
+            ask(1, format!("DROP TABLE t{round}")),
+        );
+        ensure!(made.is_ok() != dropped.is_ok(), "{:?}, {:?}", made.err(), dropped.err());
+    }
     Ok(())
 }
 

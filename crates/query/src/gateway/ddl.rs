@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyfold_ledger::{AlterTable, Step};
+use tallyfold_ledger::{AlterTable, Dependencies, Step};
 use tallyfold_model::{Catalog, Code, Error, Result};
 use tallyfold_sql::Statement;
 
@@ -31,7 +31,7 @@ pub fn step_of(
             };
             Ok(is_free(name, *if_not_exists)?.then_some(step))
         }
-        Statement::CreatePlainView { name, select, or_replace, if_not_exists } => {
+        Statement::CreatePlainView { name, select, or_replace, if_not_exists, .. } => {
             let or_replace = *or_replace;
             let replaces = or_replace && catalog.plain_views.contains_key(name);
             let step =
@@ -74,6 +74,19 @@ pub fn step_of(
         | Statement::Delete(_)
         | Statement::Query(_)
         | Statement::Explain { .. } => Ok(None),
+    }
+}
+
+/// What a statement's checks of plain views rest on.
+pub fn dependencies_of(statement: &Statement, committed: &Catalog) -> Dependencies {
+    match statement {
+        Statement::CreatePlainView { name, reads, or_replace, .. } => {
+            Dependencies::new(committed, reads, or_replace.then_some(name))
+        }
+        Statement::DropTable { name, .. } | Statement::DropView { name, .. } => {
+            Dependencies::new(committed, [], Some(name))
+        }
+        _ => Dependencies::default(),
     }
 }
 

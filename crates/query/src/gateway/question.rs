@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Step, Transaction};
+use tallyfold_ledger::{Dependencies, Step, Transaction};
 use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
 use tallyfold_sql::{Caveat, Insert, NamesRead, OutputColumn};
 use tokio::time::Instant;
@@ -174,6 +174,8 @@ pub struct Answer {
     pub stats: Stats,
     /// What the statement changes, for the caller to add to the question's transaction.
     pub uncommitted: Option<Step>,
+    /// What must still hold when that is committed.
+    pub dependencies: Dependencies,
     /// An `INSERT` into the only one of `tables`. The caller must carry it out, since a gateway's
     /// side of a question does not know how batches are saved.
     pub insert: Option<Insert>,
@@ -201,6 +203,7 @@ impl Answer {
             session,
             stats,
             uncommitted: None,
+            dependencies: Dependencies::default(),
             insert: None,
             rows_affected: None,
             counted_through: None,

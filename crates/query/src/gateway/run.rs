@@ -113,6 +113,7 @@ impl<'a> Run<'a> {
             session: session.to_string(),
             stats: self.stats,
             uncommitted: None,
+            dependencies: Default::default(),
             insert: None,
             rows_affected: None,
             counted_through: None,

@@ -187,12 +187,15 @@ impl<'a> Statement<'a> {
                 let stats = self.stats.clone();
                 Answer {
                     uncommitted,
+                    dependencies: super::ddl::dependencies_of(&change, &self.committed),
                     ..Answer::without_rows(self.newest(), session.to_string(), stats)
                 }
             }
         };
         if let Some(step) = answer.uncommitted.take_if(|_| self.question.transaction.is_none()) {
-            answer.snapshot = Box::pin(self.commit(step.into())).await?;
+            let mut change = Transaction::from(step);
+            change.depend_on(std::mem::take(&mut answer.dependencies));
+            answer.snapshot = Box::pin(self.commit(change)).await?;
         }
         Ok(self.hand_over(answer))
     }

@@ -224,6 +224,7 @@ impl CachedQuery {
             session: statement.session.after(snapshot, std::iter::empty()).to_string(),
             stats,
             uncommitted: None,
+            dependencies: Default::default(),
             insert: None,
             rows_affected: None,
             counted_through: None,
