@@ -8,4 +8,4 @@
 
 **Test.** `rules::tests::a_name_that_may_have_passed_before_an_upgrade_is_not_taken_for_a_fresh_one` in the ledger.
 
-**Cost.** Some names that never had another holder are refused for snapshots before their holder got them. The rows can still be read, from the view's tables or after renaming the table to a fresh name. A `RENAME TO` that shared one `ALTER TABLE` with another change, which PostgreSQL does not allow, has left no trace and is not noticed.
+**Cost.** Some names that never had another holder are refused for snapshots before their holder got them. The rows can still be read, from the view's tables or after renaming the table to a fresh name. A `RENAME TO` that shared one `ALTER TABLE` with another change, which PostgreSQL does not allow, has left no trace and [is not noticed](combined-rename-before-the-upgrade.md).

@@ -485,6 +485,33 @@ fn a_name_that_may_have_passed_before_an_upgrade_is_not_taken_for_a_fresh_one() 
     assert_eq!(passed_after(&[view("v")]), ["v"]);
 }
 
+/// Open: journal/bugs/txn/combined-rename-before-the-upgrade.md.
+#[test]
+#[should_panic(expected = "has passed unnoticed")]
+fn a_name_that_passed_along_with_a_new_column_before_an_upgrade_is_noticed() {
+    let widen = |id, name| {
+        let mut spec = spec(name);
+        spec.columns.push(Column {
+            name: "added".into(),
+            column_type: ColumnType::Int,
+            nullable: true,
+        });
+        Step::AlterTable(AlterTable { id: TableId(id), alterations: 0, spec, views: Vec::new() })
+    };
+    let history = |names: [&str; 2]| {
+        let mut story = Story::new();
+        story.state.is_upgraded = false;
+        story.change(transact(&names.map(|name| Step::CreateTable(spec(name))))).unwrap();
+        let before = story.at;
+        story.change(transact(&[widen(1, "old"), widen(2, "prices")])).unwrap();
+        story.apply(Command::Upgrade).unwrap();
+        (story.state.catalog, before)
+    };
+    let (renamed, before) = history(["prices", "next"]);
+    assert_eq!(renamed, history(["old", "prices"]).0, "the renames have left a trace");
+    assert!(renamed.names.has_passed_since("prices", before), "the name has passed unnoticed");
+}
+
 #[test]
 fn the_catalog_grows_only_as_far_as_it_can_be_sent() {
     let mut story = Story::new();
