@@ -8,4 +8,4 @@
 
 **Test.** `renames` in the suite of `sql`, and the case of this name.
 
-**Cost.** None.
+**Cost.** None. A table's history still gains an entry with each `ALTER TABLE`, since replays and looks back need it. After 900 statements that each renamed 1,600 columns, about 100 MB of it, the node still answered, and such a statement took ten times as long as at first.
