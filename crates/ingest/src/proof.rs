@@ -43,6 +43,14 @@ impl Evidence {
     }
 }
 
+/// Whether a copy has rows that an erasure has taken, as one of a file that was put back may. Between
+/// two passes, all holders that suit one erasure have the same rows. It takes two to say which.
+pub fn has_erased_rows(own: &Evidence, others: &[Evidence], erasure: Erasure) -> bool {
+    let is_seconded = |it: &Evidence| others.iter().filter(|&other| other == it).count() > 1;
+    erasure.erasing <= erasure.clean
+        && others.iter().any(|it| it.rows < own.rows && is_seconded(it))
+}
+
 /// The rows of a committed batch's copy, from a holder that suits an erasure, unless they are seen to be
 /// wrong. `saved_rows` is the ledger's count, which a store no longer has once it may have trimmed them.
 pub fn examine(

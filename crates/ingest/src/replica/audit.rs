@@ -70,7 +70,10 @@ impl Replica {
             let compared = sweep.compare(self.net.me(), copies, erasure).await;
             let mut wrong = Vec::new();
             for batch in batches {
-                let Some((own, others)) = compared.get(&batch.attempt) else {
+                let Some((own, others)) = compared
+                    .get(&batch.attempt)
+                    .filter(|(own, others)| !crate::proof::has_erased_rows(own, others, erasure))
+                else {
                     wrong.push(batch);
                     continue;
                 };

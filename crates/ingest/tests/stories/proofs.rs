@@ -168,6 +168,29 @@ async fn assert_all_right(cluster: &Cluster, shard: Shard, batch: Wanted) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rows_that_the_other_holders_have_erased_do_not_stay_in_a_segment_that_is_vouched_for() {
+    let (mut cluster, shard, batch) = cluster_with_trimmed_batch("v\n0\n-1\n-2").await;
+    // The ledger forgets the predicate, so no worker can erase by it again.
+    let removals = cluster.ledger(0).removals(shard.table);
+    let layout = cluster.ledger(0).layout().version;
+    removals.erase(ErasureStep::Finish { through: removals.erasing(), layout }).await.unwrap();
+    cluster.kill(3);
+    [4, 5].into_iter().for_each(|peer| cluster.wires.cut(NodeId(3), NodeId(peer)));
+    cluster.store_config.segment_batches = 1;
+    cluster.start(3, MemoryMachine::new(33)).await;
+    seconds(10).await;
+    let mut earlier = Writer::new();
+    earlier.columns(2, &[Arc::new(Int64Array::from(vec![0, -1]))]).unwrap();
+    let digest = cluster.store(3).erasure(shard).digest_of(&batch);
+    cluster.store(3).put(shard, batch.attempt, digest, earlier.into_bytes().into()).await.unwrap();
+    seconds(40).await;
+    assert_eq!(cluster.store(3).status(shard).unwrap().segments, 1);
+    cluster.wires.heal();
+    seconds(90).await;
+    assert_all_right(&cluster, shard, batch).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_audit_that_nobody_could_confirm_is_repeated() {
     let (cluster, shard, batch) = cluster_with_wrong_trimmed_batch().await;
     cluster.wires.heal();
