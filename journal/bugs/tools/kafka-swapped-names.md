@@ -9,3 +9,5 @@
 **Test.** `fields_that_go_by_place_do_not_follow_names_that_are_swapped` in `kafka/decoder.rs`.
 
 **Cost.** Such a consumer must be started again.
+
+**Attack.** An independent check read it, and found that an added column or a plain rename is treated as before.

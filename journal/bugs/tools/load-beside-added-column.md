@@ -9,3 +9,5 @@
 **Test.** `load::again::two_runs_that_know_a_table_at_different_widths_save_no_row_twice`, end to end.
 
 **Cost.** An `ADD COLUMN` that leaves a table with over 16 columns stops a running load, which can be run again. `table_version` has an optional suffix.
+
+**Attack.** An independent check read the rule for the cuts against the limit that a load names, and found no gap.

@@ -9,3 +9,5 @@
 **Test.** `load::again::no_copy_brings_back_the_rows_that_a_truncate_has_removed` and `half_of_a_row_that_has_expired_is_neither_saved_nor_kept`, end to end.
 
 **Cost.** After a `TRUNCATE`, a renamed file needs `--as` as the file itself does. In such a table, and in one whose loaded batches expire, a file of one row needs its line break, `--as` or `--another`.
+
+**Attack.** A daily job that truncates a table and loads a file of a new name now needs `--as` whenever that file begins with an earlier one's first batch, or has its first row and is shorter. This is kept: such a file cannot be told from a rotated log, whose rows must not come back. Files that differ within the first batch, and are no shorter, load as before.

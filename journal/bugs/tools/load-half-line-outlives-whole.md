@@ -9,3 +9,5 @@
 **Test.** `load::again::half_of_a_row_that_has_expired_is_neither_saved_nor_kept`, end to end.
 
 **Cost.** None.
+
+**Attack.** An independent check read it and found nothing. The retraction takes the right `remove`, as the replacement does.

@@ -9,3 +9,5 @@
 **Test.** `load::again::a_first_row_is_saved_at_the_length_that_the_file_is_known_by`, end to end, and `the_rest_of_a_line_that_is_written_later_is_no_row` in `load/text.rs`.
 
 **Cost.** Rows that are written just after that wait for the next run.
+
+**Attack.** Files and pipes with and without a last line break were loaded whole.

@@ -9,3 +9,5 @@
 **Test.** `load::again::a_shorter_copy_is_known_after_a_restore_that_lacks_some_rows`, end to end.
 
 **Cost.** A different file with that first row needs `--as`.
+
+**Attack.** An independent check read it, and found no other path that trusts a restored batch's length to call a file new.

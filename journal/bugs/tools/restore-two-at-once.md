@@ -9,3 +9,5 @@
 **Test.** `backup::mishaps::a_table_that_a_rival_restore_has_begun_anew_is_not_called_restored`, end to end.
 
 **Cost.** Two more requests.
+
+**Attack.** A restore of tables with swapped and added columns, and of views, was killed after each of its requests and run again. Each time the rows were there once.

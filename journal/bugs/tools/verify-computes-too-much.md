@@ -9,3 +9,5 @@
 **Test.** `a_value_that_the_query_does_not_need_may_be_one_that_fails`, in the tests of `verify`.
 
 **Cost.** For such a query the check shares two more of DataFusion's rules with the engine.
+
+**Attack.** An independent check read it: the second run is made only after an error, and its rows are judged like any others.

@@ -9,3 +9,5 @@
 **Test.** `verify::a_right_answer_is_not_judged_by_names_that_have_changed_meanwhile`, end to end.
 
 **Cost.** One more look at the catalog for a failure.
+
+**Attack.** An independent check read it: only an answer that holds by one catalog passes, and a failure stands if the names are unchanged.

@@ -9,3 +9,5 @@
 **Test.** `a_value_is_not_rounded_before_it_is_compared` and `a_time_outside_the_years_of_four_digits_is_compared`, in the tests of `verify`.
 
 **Cost.** None.
+
+**Attack.** Right answers of every column type all passed, with extreme years, NaN, arrays, decimal arithmetic, windows and estimates.

@@ -9,3 +9,5 @@
 **Test.** `a_bad_row_is_named` in `postgres/src/copy/read.rs`.
 
 **Cost.** None.
+
+**Attack.** Through `psql`, the mark still ends the data before LF, CRLF or nothing. `\\.`, `\056` and `\.` within a line of CSV are values, and what `COPY TO` writes of them is read back. A value that spells a full stop as `\.` is refused, as PostgreSQL never saves it so.

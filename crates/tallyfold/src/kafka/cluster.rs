@@ -6,12 +6,15 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use anyhow::Result;
 use bytes::Bytes;
 use tallyfold_workload::{
-    client::{Client, Failure, Format, Question},
+    client::{Client, Failure, Format, Identity, Question},
     gateways::Gateways,
 };
 
 use super::persist;
-use crate::connect::{self, Connection, KnownTable};
+use crate::{
+    connect::{self, Connection, KnownTable},
+    load::LISTING_TIMEOUT,
+};
 
 /// All partitions wait while a request to a frozen node does, so this is shorter than a client's usual.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -55,6 +58,14 @@ impl Cluster {
     pub async fn offset(&self, table: &str, producer: &str) -> Result<u64> {
         let list = |client: Client| async move { client.offsets(table, Some(producer)).await };
         Ok(self.request(list).await?.first().map_or(0, |listed| listed.offset))
+    }
+
+    /// All of a table's batches, also those that have been removed.
+    pub async fn identities(&self, table: &str) -> Result<Vec<Identity>> {
+        let list = |client: Client| async move {
+            client.with_timeout(LISTING_TIMEOUT).identities(table).await
+        };
+        Ok(self.request(list).await?)
     }
 
     /// Saves the rows of a range of offsets, given as an Arrow stream.

@@ -18,6 +18,7 @@
 mod cluster;
 mod dead_letters;
 mod decoder;
+mod old_offsets;
 mod progress;
 mod reader;
 mod security;
@@ -107,6 +108,7 @@ async fn consume(args: Args) -> Result<()> {
     let name = args.name.unwrap_or_else(|| format!("kafka:{}", args.topic));
     let topic = Topic::connect(&args.brokers, args.security.config()?, args.topic, name).await?;
     let topic = Arc::new(topic);
+    old_offsets::check(&cluster, &topic, &decoder, args.reading.partitions.as_deref()).await?;
     let writer = Writer {
         cluster: cluster.clone(),
         topic: topic.clone(),

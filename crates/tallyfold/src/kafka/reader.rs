@@ -39,10 +39,10 @@ const PARTITION_FETCH_BYTES: i32 = 4 << 20;
 /// Bounds what a highly compressed fetch is unpacked to.
 const MOST_RECORDS_IN_A_POLL: i32 = 131_072;
 /// A fetch waits this long for records. Requests for offsets wait behind it on the same connection.
-const POLL_WAIT: Duration = Duration::from_millis(100);
+pub const POLL_WAIT: Duration = Duration::from_millis(100);
 /// Brokers that are up are read on while the list of partitions is out of reach.
 const METADATA_PATIENCE: Duration = Duration::from_secs(1);
-const UNREADABLE: &str = "undecodable record batch";
+pub const UNREADABLE: &str = "undecodable record batch";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -52,7 +52,7 @@ pub struct Args {
     linger_ms: u64,
     /// Read only these partitions, to share a topic among consumers [default: all, and new ones]
     #[arg(long, value_delimiter = ',')]
-    partitions: Option<Vec<Partition>>,
+    pub partitions: Option<Vec<Partition>>,
     /// Go on if Kafka has deleted records that were never saved, instead of stopping
     #[arg(long)]
     skip_deleted: bool,
@@ -93,6 +93,22 @@ pub struct Reader {
     first_partitions: Option<u64>,
 }
 
+/// One that reads committed records from where it is told to.
+pub async fn consumer_of(topic: &Topic) -> Result<Consumer> {
+    let consumer = (topic.kafka.consumer_without_group())
+        .isolation_level(IsolationLevel::ReadCommitted)
+        .auto_offset_reset(AutoOffsetReset::None)
+        .enable_auto_commit(false)
+        .metrics_push(false)
+        .fetch_max_bytes(FETCH_BYTES)
+        .max_partition_fetch_bytes(PARTITION_FETCH_BYTES)
+        .max_poll_records(MOST_RECORDS_IN_A_POLL)
+        .max_buffered_records(MOST_RECORDS_IN_A_POLL)
+        .build()
+        .await?;
+    Ok(consumer)
+}
+
 impl Reader {
     pub async fn new(
         args: Args,
@@ -102,17 +118,7 @@ impl Reader {
         progress: Arc<Progress>,
     ) -> Result<Self> {
         topic.check_is_topic_of(cluster.offsets(&table).await?.keys())?;
-        let consumer = (topic.kafka.consumer_without_group())
-            .isolation_level(IsolationLevel::ReadCommitted)
-            .auto_offset_reset(AutoOffsetReset::None)
-            .enable_auto_commit(false)
-            .metrics_push(false)
-            .fetch_max_bytes(FETCH_BYTES)
-            .max_partition_fetch_bytes(PARTITION_FETCH_BYTES)
-            .max_poll_records(MOST_RECORDS_IN_A_POLL)
-            .max_buffered_records(MOST_RECORDS_IN_A_POLL)
-            .build()
-            .await?;
+        let consumer = consumer_of(&topic).await?;
         Ok(Self {
             args,
             topic,

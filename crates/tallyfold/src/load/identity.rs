@@ -126,25 +126,25 @@ impl Span {
         self.digest.is_of_remains()
     }
 
-    /// Whether it was saved with these very rows. Columns that were added since are all NULL.
-    pub fn was_saved_with(&self, rows: &RecordBatch) -> bool {
-        let narrower = |rows: &RecordBatch| {
-            let last = rows.num_columns().checked_sub(1).filter(|&last| last > 0)?;
-            let is_unused = rows.column(last).null_count() == rows.num_rows();
-            is_unused.then(|| rows.project(&Vec::from_iter(0..last)).ok())?
-        };
-        std::iter::successors(Some(rows.clone()), narrower)
-            .any(|rows| self.digest.is_replayed_by(tallyfold_codec::digest(&rows)))
-    }
-
     /// How many rows it was saved with, if they were the first of these.
     pub fn length_in(&self, rows: &RecordBatch) -> Option<usize> {
         let least = (self.end - self.batch.seq) as usize;
         let most = if self.may_be_longer() { rows.num_rows() } else { least };
         let lengths = [most].into_iter().chain(least..most);
         let mut lengths = lengths.filter(|length| (1..=rows.num_rows()).contains(length));
-        lengths.find(|&length| self.was_saved_with(&rows.slice(0, length)))
+        lengths.find(|&length| was_saved_with(self.digest, &rows.slice(0, length)))
     }
+}
+
+/// Whether a batch was saved with these very rows. Columns that were added since are all NULL.
+pub fn was_saved_with(digest: Digest, rows: &RecordBatch) -> bool {
+    let narrower = |rows: &RecordBatch| {
+        let last = rows.num_columns().checked_sub(1).filter(|&last| last > 0)?;
+        let is_unused = rows.column(last).null_count() == rows.num_rows();
+        is_unused.then(|| rows.project(&Vec::from_iter(0..last)).ok())?
+    };
+    std::iter::successors(Some(rows.clone()), narrower)
+        .any(|rows| digest.is_replayed_by(tallyfold_codec::digest(&rows)))
 }
 
 /// What a table remembers of one file.
@@ -257,32 +257,29 @@ impl Saved {
         self.files.contains_key(source)
     }
 
-    /// The files that had been claimed before this one.
+    /// The files that had been claimed before this one, in that order.
     fn claimed_before(&self, source: &Source) -> Result<Vec<&Source>> {
         let claimed = self.claims.get(source).context("the table does not list what was saved")?;
-        let earlier = self.claims.iter().filter(|&(other, at)| (at, other) < (claimed, source));
-        Ok(earlier.map(|(other, _)| other).collect())
+        let mut earlier = Vec::from_iter(self.claims.iter().map(|(other, at)| (at, other)));
+        earlier.retain(|&it| it < (claimed, source));
+        earlier.sort();
+        Ok(earlier.into_iter().map(|(_, other)| other).collect())
     }
 
-    /// Fails if, going by what is saved `now` that a new file has been claimed, it may be a copy of one
-    /// with which it has not been compared. A stub may have been cut from any first row.
-    pub fn check_other_names(
+    /// A file of another name that a new one may be a copy of, and that has been begun but has no first
+    /// batch to compare with, `now` that the new one is claimed. A stub may be cut from any first row.
+    pub fn awaited<'a>(
         &self,
-        now: &Self,
+        now: &'a Self,
         source: &Source,
         first_row: &[u8],
         may_be_stub: bool,
-    ) -> Result<()> {
+    ) -> Result<Option<&'a Source>> {
+        let has_first = |it: &Source| now.files.get(it).is_some_and(|it| it.spans.contains_key(&0));
         let begun = now.claimed_before(source)?.into_iter().chain(now.files.keys());
-        let mut unseen = begun.filter(|other| other.label != source.label && !self.knows(other));
-        match unseen.find(|other| may_be_stub || other.begins_like(first_row)) {
-            Some(other) => Err(in_doubt(
-                "another load is at work, or was stopped; run this again once it has ended.\n\
-                 This may be a copy of",
-                other,
-            )),
-            None => Ok(()),
-        }
+        let mut unseen =
+            begun.filter(|it| it.label != source.label && !self.knows(it) && !has_first(it));
+        Ok(unseen.find(|other| may_be_stub || other.begins_like(first_row)))
     }
 
     /// Fails if, going by what is saved `now` that a new file has been claimed, another run may have

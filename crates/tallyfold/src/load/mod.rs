@@ -18,15 +18,20 @@ mod send;
 mod stub;
 mod text;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, iter, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::{array::RecordBatch, compute::concat_batches, ipc::reader::StreamReader};
+use arrow::{
+    array::{RecordBatch, UInt32Array},
+    compute::{concat_batches, take_record_batch},
+    ipc::reader::StreamReader,
+};
 use indicatif::ProgressDrawTarget;
 use tallyfold_model::BatchId;
 use tallyfold_workload::{client::Client, gateways::Gateways};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
+pub use self::identity::{LISTING_TIMEOUT, was_saved_with};
 use self::{
     cutter::{Cutter, MOST_ROWS},
     identity::{Record, Saved, Source, Span, in_doubt},
@@ -37,6 +42,9 @@ use self::{
 use crate::connect::{self, Connection, KnownTable};
 
 const MOST_JOBS: usize = 32;
+/// A load that has claimed a file is taken to have stopped if so many listings lack its first batch.
+const MOST_LOOKS: u32 = 12;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 #[command(after_help = "A file is known by its name and its first row. Loading it again adds \
@@ -81,6 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
         jobs: args.jobs.into(),
         alias: args.alias,
         may_share_names: args.another,
+        fetched: RefCell::default(),
     };
     for input in [Ok(first)].into_iter().chain(inputs) {
         loader.load(input?, &mut saved).await?;
@@ -94,6 +103,8 @@ struct Loader {
     jobs: usize,
     alias: Option<String>,
     may_share_names: bool,
+    /// What [`Self::first_row_of`] has found.
+    fetched: RefCell<BTreeMap<BatchId, (Option<RecordBatch>, u64)>>,
 }
 
 impl Loader {
@@ -105,12 +116,14 @@ impl Loader {
         };
         let name = self.alias.as_deref().unwrap_or(&input.name);
         let source = self.identify(&input, name, &first_row, saved).await.context(shown.clone())?;
-        let must_claim = !saved.knows(&source);
+        if !saved.knows(&source) {
+            self.claim(&input, &source, &first_row, saved).await.context(shown.clone())?;
+        }
         let (rows, progress) = input.rows().context(shown.clone())?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
         let load = Load::new(self, source.clone(), saved.record(&source), progress.clone());
-        let outcome = load.send_all(rows, must_claim.then_some(&first_row), saved).await;
+        let outcome = load.send_all(rows, saved.record_mut(&source)).await;
         progress.finish_and_clear();
         let summary = load.summary();
         if let Err(error) = outcome {
@@ -135,40 +148,95 @@ impl Loader {
             "a file of this name, but with another first row, was loaded before.\n\
              If this is not that file changed, but has other rows, add --another."
         );
-        if self.alias.is_some() {
-            return Ok(source);
-        }
-        if let Some(other) = self.first_alike(input, &saved.namesakes(&source, &first_row.text))? {
-            return Err(in_doubt("it begins like", other));
-        }
-        self.check_is_none_of(input, &saved.nameless(&source))?;
-        if first_row.is_open && !self.may_share_names {
-            let firsts = saved.first_batches(&source, first_row.text.len());
-            self.check_is_no_stub(input, &String::from_utf8_lossy(&first_row.text), &firsts)
-                .await?;
+        if self.alias.is_none() {
+            self.check_is_no_copy(input, &source, first_row, saved, |_| true).await?;
+            self.check_is_none_of(input, &saved.nameless(&source)).await?;
         }
         Ok(source)
     }
 
-    /// Fails unless a new file may be begun, going by what is saved `now` that it has been claimed.
-    fn check_claim(
+    /// Fails if a new file may be a copy of one of the saved ones that are `wanted`.
+    async fn check_is_no_copy(
         &self,
-        before: &Saved,
-        now: &Saved,
+        input: &Input,
         source: &Source,
         first_row: &FirstRow,
+        saved: &Saved,
+        wanted: impl Fn(&Source) -> bool,
     ) -> Result<()> {
-        if now.knows(source) {
-            return Ok(());
+        let mut namesakes = saved.namesakes(source, &first_row.text);
+        namesakes.retain(|(other, _)| wanted(other));
+        if let Some(other) = self.first_alike(input, &namesakes)? {
+            return Err(in_doubt("it begins like", other));
         }
-        if !self.may_share_names {
-            before.check_own_name(now, source, first_row)?;
-        }
-        if self.alias.is_none() {
-            let may_be_stub = first_row.is_open && !self.may_share_names;
-            before.check_other_names(now, source, &first_row.text, may_be_stub)?;
+        if first_row.is_open && !self.may_share_names {
+            let mut firsts = saved.first_batches(source, first_row.text.len());
+            firsts.retain(|(other, _)| wanted(other));
+            self.check_is_no_stub(input, &String::from_utf8_lossy(&first_row.text), &firsts)
+                .await?;
         }
         Ok(())
+    }
+
+    /// Claims a new file, and compares it with those that others have begun since `before`.
+    async fn claim(
+        &self,
+        input: &Input,
+        source: &Source,
+        first_row: &FirstRow,
+        before: &Saved,
+    ) -> Result<()> {
+        let spec = &self.table.spec;
+        let mut pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), Record::default());
+        // A first batch that cannot be saved must leave no claim in the way of a mended one.
+        let Some(first) = pieces.next() else { return Ok(()) };
+        let no_rows = first?.0.check(spec)?.values.slice(0, 0);
+        self.put(&source.claim(), None, &no_rows).await?.outcome?;
+
+        let may_be_stub = first_row.is_open && !self.may_share_names;
+        let mut looks = BTreeMap::new();
+        loop {
+            let now = self.list().await?;
+            if now.knows(source) {
+                return Ok(());
+            }
+            if !self.may_share_names {
+                before.check_own_name(&now, source, first_row)?;
+            }
+            if self.alias.is_some() {
+                return Ok(());
+            }
+            let Some(other) = before.awaited(&now, source, &first_row.text, may_be_stub)? else {
+                let is_new = |it: &Source| it.label != source.label && !before.knows(it);
+                return self.check_is_no_copy(input, source, first_row, &now, is_new).await;
+            };
+            let looks = looks.entry(other.clone()).or_insert(0);
+            *looks += 1;
+            let why = "another load is at work, or was stopped; run this again once it has ended.\n\
+                       This may be a copy of";
+            ensure!(*looks < MOST_LOOKS, in_doubt(why, other));
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// The first row that is left of a saved batch, and how many are.
+    async fn first_row_of(&self, batch: &BatchId) -> Result<(Option<RecordBatch>, u64)> {
+        if let Some(known) = self.fetched.borrow().get(batch) {
+            return Ok(known.clone());
+        }
+        let fetch = |to: &Client| {
+            let to = to.clone();
+            async move { to.fetch(&self.table.spec.name, &batch.producer, batch.seq).await }
+        };
+        let body = self.gateways.request(fetch).await.outcome?;
+        let parts: Vec<_> = StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
+        let rows = parts.iter().map(|part| part.num_rows() as u64).sum();
+        let first = parts.iter().find(|part| part.num_rows() > 0);
+        // A slice would keep all the rows in memory.
+        let first = first.map(|it| take_record_batch(it, &UInt32Array::from(vec![0])));
+        let found = (first.transpose()?, rows);
+        self.fetched.borrow_mut().insert(batch.clone(), found.clone());
+        Ok(found)
     }
 
     /// Fails if a file's only row may be the first of another, cut short. No hash can tell that.
@@ -189,18 +257,9 @@ impl Loader {
             };
             let span = span.filter(|it| !it.is_removed && !it.may_be_longer());
             let span = span.ok_or_else(lacks_rows)?;
-            let BatchId { producer, seq } = &span.batch;
-            let fetch = |to: &Client| {
-                let to = to.clone();
-                async move { to.fetch(&spec.name, producer, *seq).await }
-            };
-            let body = self.gateways.request(fetch).await.outcome?;
-            let parts: Vec<_> =
-                StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
-            let rows: usize = parts.iter().map(|part| part.num_rows()).sum();
-            ensure!(rows as u64 >= span.end, lacks_rows());
-            let first = parts.iter().find(|part| part.num_rows() > 0);
-            if first.is_some_and(|first| may_be_cut_from(line, &row, first)) {
+            let (first, rows) = self.first_row_of(&span.batch).await?;
+            ensure!(rows >= span.end, lacks_rows());
+            if first.is_some_and(|first| may_be_cut_from(line, &row, &first)) {
                 return Err(in_doubt("it may have been cut from the first row of", other));
             }
         }
@@ -224,16 +283,31 @@ impl Loader {
         Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
     }
 
-    /// Fails if a file begins with the very rows of one of some first batches.
-    fn check_is_none_of(&self, input: &Input, firsts: &[(&Source, &Span)]) -> Result<()> {
+    /// Fails if a file begins with the very rows of one of some first batches, or is too short for
+    /// that and has its first row.
+    async fn check_is_none_of(&self, input: &Input, firsts: &[(&Source, &Span)]) -> Result<()> {
         if firsts.is_empty() {
             return Ok(());
         }
         let rows = self.first_rows(input, firsts.iter().map(|(_, first)| *first))?;
         for (Source { label, .. }, first) in firsts {
             let length = if first.may_be_longer() { usize::MAX } else { first.end as usize };
+            let mut is_alike =
+                was_saved_with(first.digest, &rows.slice(0, length.min(rows.num_rows())));
+            if !is_alike
+                && !first.is_removed
+                && (1..length).contains(&rows.num_rows())
+                && let (Some(saved), left) = self.first_row_of(&first.batch).await?
+            {
+                // The rows before it may have been deleted.
+                let mut places =
+                    0..rows.num_rows().min(length.saturating_sub(left as usize).saturating_add(1));
+                is_alike = places.any(|at| {
+                    iter::zip(saved.columns(), rows.slice(at, 1).columns()).all(|(a, b)| a == b)
+                });
+            }
             ensure!(
-                !first.was_saved_with(&rows.slice(0, length.min(rows.num_rows()))),
+                !is_alike,
                 "it begins like a file that was loaded under a name such as {label}.\n\
                  If it is that file, give its former name with --as. If not, give it a new one."
             );

@@ -16,8 +16,7 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 use super::{
     Loader, MOST_JOBS,
     cutter::{Cutter, widest_alike},
-    identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt},
-    input::FirstRow,
+    identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt, was_saved_with},
     piece::{Batch, Rows},
 };
 use crate::shell::show::count;
@@ -71,23 +70,11 @@ impl<'a> Load<'a> {
         }
     }
 
-    /// Notes in `saved` what it has saved, also if it then fails. A file whose first row is given is
-    /// claimed before any of it is saved.
-    pub async fn send_all(
-        &self,
-        rows: Box<dyn Rows>,
-        to_claim: Option<&FirstRow>,
-        saved: &mut Saved,
-    ) -> Result<()> {
+    /// Notes in `saved` what it has saved, also if it then fails.
+    pub async fn send_all(&self, rows: Box<dyn Rows>, saved: &mut Record) -> Result<()> {
         let known = &self.known.spans;
         let last_known = known.last_key_value().map_or(0, |(&start, _)| start);
-        let mut batches = pin!(self.batches(rows).fuse().peekable());
-        // Half a row that cannot be saved must leave no claim in the way of the whole one.
-        if let (Some(first_row), Some(Ok(first))) = (to_claim, batches.as_mut().peek().await) {
-            self.put(&self.source.claim(), None, &first.batch.values.slice(0, 0)).await?.outcome?;
-            self.loader.check_claim(saved, &self.list().await?, &self.source, first_row)?;
-        }
-        let saved = saved.record_mut(&self.source);
+        let mut batches = pin!(self.batches(rows).fuse());
 
         // An interrupted run leaves gaps, fewer than its jobs. They are filled only once the rows
         // after them have proved to be where they were.
@@ -106,15 +93,6 @@ impl<'a> Load<'a> {
         });
         self.send(earlier, saved).await?;
         self.send(stream::iter(gaps).map(Ok).chain(batches), saved).await
-    }
-
-    async fn list(&self) -> Result<Saved> {
-        let Loader { table, gateways, .. } = self.loader;
-        let attempt = |client: &Client| {
-            let client = client.with_timeout(LISTING_TIMEOUT);
-            async move { client.identities(&table.spec.name).await }
-        };
-        Saved::of(gateways.request(attempt).await.outcome?)
     }
 
     /// The file's batches, read and checked on other threads, in their order.
@@ -196,7 +174,7 @@ impl<'a> Load<'a> {
         let open_bytes = open_bytes.filter(|_| known.is_none() || has_grown);
         let open_line = open_bytes.map(|bytes| self.source.open_line(rows.start, bytes));
         for mark in is_cut.then(|| self.source.cut(rows.end)).into_iter().chain(open_line) {
-            if let Err(failure) = self.put(&mark, None, &values.slice(0, 0)).await?.outcome {
+            if let Err(failure) = self.loader.put(&mark, None, &values.slice(0, 0)).await?.outcome {
                 bail!("{place} may not be saved: {failure}");
             }
         }
@@ -212,7 +190,7 @@ impl<'a> Load<'a> {
             }
             None => None,
         };
-        let tried = self.put(&batch, replaced.as_ref(), &values).await?;
+        let tried = self.loader.put(&batch, replaced.as_ref(), &values).await?;
         let tally = match tried.outcome {
             Ok(Receipt { snapshot, duplicate, .. }) => {
                 self.snapshot.update(|newest| newest.max(snapshot));
@@ -238,36 +216,6 @@ impl<'a> Load<'a> {
         };
         self.tally(tally, rows.end - rows.start);
         Ok(Span { batch, end: rows.end, digest, is_removed })
-    }
-
-    async fn put(
-        &self,
-        batch: &BatchId,
-        replaced: Option<&BatchId>,
-        rows: &RecordBatch,
-    ) -> Result<Tried<Receipt>> {
-        let Loader { table, gateways, .. } = self.loader;
-        let name = &table.spec.name;
-        let BatchId { producer, seq } = batch;
-        let body = &arrow_stream(rows)?;
-        let version = &format!("{}:{}", table.version, widest_alike(table.spec.columns.len()));
-        let attempt = |client: &Client| {
-            let client = client.with_timeout(BATCH_TIMEOUT).for_version(version);
-            async move {
-                match replaced {
-                    Some(old) => {
-                        let old = (old.producer.as_str(), old.seq);
-                        client
-                            .replace_other(name, (producer, *seq), old, Format::Arrow, body.clone())
-                            .await
-                    }
-                    None => {
-                        client.put_for_hint(name, producer, *seq, Format::Arrow, body.clone()).await
-                    }
-                }
-            }
-        };
-        Ok(gateways.save(name, producer, attempt).await)
     }
 
     async fn retract(&self, BatchId { producer, seq }: &BatchId) -> Result<()> {
@@ -309,6 +257,47 @@ impl<'a> Load<'a> {
     }
 }
 
+impl Loader {
+    pub(super) async fn list(&self) -> Result<Saved> {
+        let Self { table, gateways, .. } = self;
+        let attempt = |client: &Client| {
+            let client = client.with_timeout(LISTING_TIMEOUT);
+            async move { client.identities(&table.spec.name).await }
+        };
+        Saved::of(gateways.request(attempt).await.outcome?)
+    }
+
+    pub(super) async fn put(
+        &self,
+        batch: &BatchId,
+        replaced: Option<&BatchId>,
+        rows: &RecordBatch,
+    ) -> Result<Tried<Receipt>> {
+        let Self { table, gateways, .. } = self;
+        let name = &table.spec.name;
+        let BatchId { producer, seq } = batch;
+        let body = &arrow_stream(rows)?;
+        let version = &format!("{}:{}", table.version, widest_alike(table.spec.columns.len()));
+        let attempt = |client: &Client| {
+            let client = client.with_timeout(BATCH_TIMEOUT).for_version(version);
+            async move {
+                match replaced {
+                    Some(old) => {
+                        let old = (old.producer.as_str(), old.seq);
+                        client
+                            .replace_other(name, (producer, *seq), old, Format::Arrow, body.clone())
+                            .await
+                    }
+                    None => {
+                        client.put_for_hint(name, producer, *seq, Format::Arrow, body.clone()).await
+                    }
+                }
+            }
+        };
+        Ok(gateways.save(name, producer, attempt).await)
+    }
+}
+
 impl Ready {
     /// A batch that begins where `span` does. It is cut if it goes on beyond that, and again before an open line.
     fn all_of(
@@ -324,7 +313,8 @@ impl Ready {
         let (first, rest) = batch.split(rows);
         let has_grown = span.is_some_and(|span| {
             let mut halves = halves.iter().filter_map(|&bytes| first.half_line(bytes, table));
-            halves.any(|half| span.was_saved_with(&half)) && !span.was_saved_with(&first.values)
+            halves.any(|half| was_saved_with(span.digest, &half))
+                && !was_saved_with(span.digest, &first.values)
         });
         let ready = |batch: Batch, has_regular_end, has_grown| Self {
             digest: tallyfold_codec::digest(&batch.values),

@@ -200,12 +200,25 @@ def offsets_that_kafka_has_filled_anew_are_not_passed_over():
         says(it.drain(), "Kafka has truncated it to 5")
     same(it.numbers(), list(range(10)))
 
-    # Open: journal/bugs/tools/kafka-refilled-before-the-upgrade.md. Without an epoch, 100 to 104 are expected to be lost.
     offsets = json.loads(cluster.call("GET", "/v1/tables/refilled/offsets", "", {})[1])["offsets"]
     producer, = (listed["producer"] for listed in offsets if listed["producer"].endswith(":0"))
+    def drain_after(name, *batches):
+        """Saves batches as 516628f did, with no epoch, and runs a consumer from their end."""
+        cluster.ask("TRUNCATE refilled")
+        own_producer, start = producer.replace("kafka:refilled", name), 0
+        for numbers in batches:
+            cluster.put("refilled", f"{own_producer}/{start + len(numbers)}?from_offset={start}", "n\n" + "".join(f"{n}\n" for n in numbers))
+            start += len(numbers)
+        return it.drain(f"--name={name}")
+    says(drain_after("lost", range(7), range(7, 10)), "before offset 10 are not those that were saved")
+    same(it.numbers(), list(range(10)))
+    same(drain_after("sound", range(3), [3, 4, 100, 101]), None)
+    same(it.numbers(), [*range(5), *range(100, 108)])
+
+    # Open: journal/bugs/tools/kafka-refilled-before-the-upgrade.md. Without a batch to compare, 100 to 104 are expected to be lost.
     cluster.call("POST", f"/v1/tables/refilled/offsets/{producer.replace('kafka:refilled', 'old')}", '{"from": 0, "to": 10}', {})
-    same(it.drain("--name=old"), None)
-    same(it.numbers(), [*range(10), 105, 106, 107])
+    same(drain_after("old"), None)
+    same(it.numbers(), [105, 106, 107])
     own.stop()
 
 

@@ -401,6 +401,30 @@ async fn a_file_and_its_copy_that_are_begun_at_once_are_not_both_loaded() {
 }
 
 #[tokio::test]
+async fn two_files_that_begin_alike_and_are_begun_at_once_are_both_loaded() {
+    let cluster = Cluster::start(1);
+    for (mine, rivals) in [("n\n0\n1\n", "n\n0\n2\n"), ("n\n3", "n\n0\n0\n0")] {
+        cluster.ask("CREATE TABLE t (n BIGINT)").await;
+        // The rival has claimed its file, and saves it only once that has been seen.
+        let hash = blake3::keyed_hash(blake3::hash(b"b.csv").as_bytes(), b"0");
+        let claim = format!("load~b.csv~{}~cuts", &hash.to_hex()[..16]);
+        cluster.client(0).put("t", &claim, 0, Format::Csv, "n\n".into()).await.unwrap();
+        std::fs::write(cluster.local.dir().join("b.csv"), rivals).unwrap();
+        let (mut rival, mut listings) = (cluster.command(&["load", "t", "b.csv"]), 0);
+        let url = relay(cluster.node(0).http, move |request| {
+            if request.contains("?identities=true") {
+                listings += 1;
+                assert!(listings != 3 || rival.output().unwrap().status.success());
+            }
+            true
+        });
+        load(&cluster, "a.csv", mine.as_bytes(), &["--url", &url]).unwrap();
+        assert_eq!(cluster.rows("SELECT count(*), sum(n) FROM t").await, json!([[4, "3"]]));
+        cluster.ask("DROP TABLE t").await;
+    }
+}
+
+#[tokio::test]
 async fn no_copy_brings_back_the_rows_that_a_truncate_has_removed() {
     let cluster = Cluster::start(1);
     let whole = b"n\n1250\n8\n9\n";
@@ -491,15 +515,16 @@ async fn a_file_whose_name_an_earlier_version_has_mangled_is_known_under_another
     holds_once_each(&cluster, 5).await;
 }
 
-/// Open: journal/bugs/tools/load-before-the-upgrade.md.
 #[tokio::test]
-#[should_panic(expected = "a row counts twice")]
 async fn a_shorter_copy_of_a_file_whose_name_an_earlier_version_has_mangled_is_known() {
     let cluster = Cluster::start(1);
     cluster.ask("CREATE TABLE t (n BIGINT)").await;
-    load_as_before(&cluster, "my log", "my_log", "n\n0\n1\n").await;
-    load(&cluster, "copy", b"n\n0\n", &[]).ok();
-    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[2]]), "a row counts twice");
+    load_as_before(&cluster, "my log", "my_log", "n\n0\n1\n2\n").await;
+    says(load(&cluster, "copy", b"n\n0\n", &[]).unwrap_err(), "its former name");
+    cluster.ask("DELETE FROM t WHERE n = 0").await;
+    says(load(&cluster, "copy", b"n\n0\n1\n", &[]).unwrap_err(), "its former name");
+    load(&cluster, "other", b"n\n3\n", &[]).unwrap();
+    assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[1], [2], [3]]));
 }
 
 /// Open: journal/bugs/tools/load-before-the-upgrade.md.
