@@ -291,8 +291,10 @@ pub(crate) fn serve(node: &Arc<Node>) {
             if node.state(|state| state.eras.find(seen)) != Finding::Held {
                 node.hear_witness(sender, seen).await.map_err(unavailable)?;
             }
-            // Here too, so that a gateway which lags fails no tick of others.
-            check_revocations(&node, last_revocation, &commands)?;
+            // The log would turn these away too, but with the whole tick of others that they join.
+            if !commands.is_empty() && last_revocation < node.state(|state| state.last_revocation) {
+                return Err(overtaken_by_revocation());
+            }
             if let Urgency::Hasty = urgency {
                 node.ticks.join_in();
             }
@@ -429,11 +431,15 @@ async fn send(
         } else {
             // Raft refuses writes until a quorum has answered a new leader, just as they all come back.
             life.get_in_touch().await;
-            check_revocations(node, last_revocation, commands)?;
-            let preamble = preamble(node, &life);
+            let mut preamble = preamble(node, &life);
+            // The leader cannot tell by itself, since its log may have a revocation that it has yet to apply.
+            preamble.push(Command::UnlessRevokedSince(last_revocation));
             let entry = Commands::of(&[&preamble, commands].concat());
             let mut written = life.raft.client_write(entry).await.map_err(unavailable)?;
-            Ok((Snapshot(written.log_id.index), written.data.split_off(preamble.len())))
+            match written.data.split_off(preamble.len()) {
+                answers if answers.is_empty() => Err(overtaken_by_revocation()),
+                answers => Ok((Snapshot(written.log_id.index), answers)),
+            }
         }
     };
     let pace = &node.ticks.pace;
@@ -466,9 +472,8 @@ async fn send(
 
 /// Turns away commands that were on their way while a token was revoked. Those whose requests are still
 /// honoured are sent again.
-fn check_revocations(node: &Node, known: Snapshot, commands: &[Command]) -> Result<()> {
-    let is_stale = !commands.is_empty() && known < node.state(|state| state.last_revocation);
-    if is_stale { Err(unavailable("a token has been revoked meanwhile")) } else { Ok(()) }
+fn overtaken_by_revocation() -> Error {
+    unavailable("a token has been revoked meanwhile")
 }
 
 /// What the leader puts before the commands of an entry, until it has seen that take effect.

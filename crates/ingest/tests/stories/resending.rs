@@ -119,6 +119,47 @@ async fn a_request_that_a_revocation_overtakes_takes_effect_only_if_it_is_still_
     }
 }
 
+/// The command is in the leader's log alone, behind a revocation that was not yet applied when it came.
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_elected_again_passes_no_command_from_before_a_revocation() {
+    let mut judged = 0;
+    for cut_after_ms in (280..520).step_by(40) {
+        let cluster = Cluster::of(3).await;
+        delay_all(&cluster, 80);
+        seconds(5).await;
+        let leader = cluster.ledger(0).leader().unwrap().0;
+        let [me, one, other] = [0, 1, 2].map(|nth| NodeId((leader + nth) % 3));
+        let leader = cluster.ledger(leader);
+        let token = Token { name: "stolen".into(), rights: Rights::ALL };
+        leader.add_token([7; 32], token).await.unwrap();
+        seconds(1).await;
+        let table = leader.catalog().table("t").unwrap().id;
+        let held_up = async {
+            tokio::time::sleep(Duration::from_millis(cut_after_ms)).await;
+            cluster.wires.cut(one, other);
+            cluster.wires.cut_one_way(me, one);
+            cluster.wires.cut_one_way(me, other);
+            let known = leader.applied();
+            let advance = leader.advance(Advance { table, producer: "p".into(), from: 0, to: 9 });
+            timeout(TOKEN_RECHECK, advance).await.unwrap_err();
+            known
+        };
+        let revoke = timeout(Duration::from_secs(1), leader.revoke_token("stolen".into()));
+        if !matches!(join(revoke, held_up).await, (Ok(Ok(revoked)), known) if known < revoked) {
+            continue;
+        }
+        seconds(10).await;
+
+        cluster.wires.heal();
+        cluster.wires.cut(one, other);
+        seconds(10).await;
+        leader.newest().await.unwrap();
+        assert!(leader.offsets(table).is_empty(), "cut after {cut_after_ms} ms");
+        judged += 1;
+    }
+    assert!(judged > 0);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_request_sends_nothing_between_a_revocation_and_the_next_check_of_its_token() {
     let cluster = Cluster::of(3).await;

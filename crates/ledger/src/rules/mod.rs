@@ -131,6 +131,8 @@ pub(crate) enum Command {
     /// See [`State::kept_taken`].
     KeepTaken(TableId, IdentitySet),
     Split(Split),
+    /// Ends its entry if a token has been revoked since this snapshot: the later commands get no answers.
+    UnlessRevokedSince(Snapshot),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -238,6 +240,10 @@ impl Command {
         )
     }
 
+    fn ends_entry(&self, state: &State) -> bool {
+        matches!(self, Self::UnlessRevokedSince(known) if *known < state.last_revocation)
+    }
+
     fn truncates(&self) -> bool {
         let Self::Once { change: Change::Transact { steps, .. }, .. } = self else { return false };
         steps.iter().any(|step| matches!(step, Step::Truncate { .. }))
@@ -252,9 +258,12 @@ impl State {
     pub fn apply_entry(
         &mut self,
         at: Snapshot,
-        commands: Vec<Command>,
+        mut commands: Vec<Command>,
         records: &mut impl Records,
     ) -> Result<Vec<Result<Done>>> {
+        if let Some(last) = commands.iter().position(|command| command.ends_entry(self)) {
+            commands.truncate(last + 1);
+        }
         let mut commands = Vec::from_iter(commands.into_iter().enumerate());
         // What the leader has put at the head of the entry stays there.
         let first = commands.iter().position(|(_, command)| command.may_add_batches());
@@ -281,7 +290,7 @@ impl State {
             (_, Ok(())) => self.eras.extend(at, None),
         }
         match command {
-            Command::Era(_) => {}
+            Command::Era(_) | Command::UnlessRevokedSince(_) => {}
             Command::Appeal(appeal) => {
                 let was_stopped = self.eras.check().is_err();
                 self.eras.hear(at, appeal);
