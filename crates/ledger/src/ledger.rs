@@ -197,7 +197,7 @@ impl Ledger {
         }
     }
 
-    /// A timeout that was meant for near nodes, with some round trips added if the voters are far apart.
+    /// A timeout that was meant for near nodes, with some round trips added if the voters are far from this one.
     pub fn stretched(&self, timeout: Duration) -> Duration {
         self.0.stretched(timeout)
     }

@@ -38,6 +38,8 @@ pub(crate) struct Node {
     pub hearsay: Hearsay,
     /// That of the running life, or of the next.
     pub lease: Mutex<Duration>,
+    /// The lease that its links call for, if it does without that since it only follows.
+    pub spared_lease: Mutex<Duration>,
     pub leader: watch::Sender<Option<NodeId>>,
     /// Goes back when a new life starts from a checkpoint.
     pub applied: watch::Sender<Snapshot>,
@@ -76,6 +78,7 @@ impl Node {
     pub fn new(config: Config, storage: Storage, cluster: Arc<Cluster>, ticks: Ticks) -> Self {
         Self {
             lease: Mutex::new(lease::least(&config)),
+            spared_lease: Mutex::default(),
             config,
             storage,
             host: cluster.host.clone(),
@@ -125,7 +128,8 @@ impl Node {
 
     /// See [`crate::Ledger::stretched`].
     pub fn stretched(&self, timeout: Duration) -> Duration {
-        timeout + self.lease.lock().saturating_sub(lease::least(&self.config))
+        let lease = (*self.lease.lock()).max(*self.spared_lease.lock());
+        timeout + lease.saturating_sub(lease::least(&self.config))
     }
 
     pub fn life(&self) -> Result<Arc<Life>> {

@@ -60,6 +60,7 @@ type Signals = BTreeMap<(NodeId, NodeId), CancellationToken>;
 struct Wires {
     chance: SmallRng,
     weather: Weather,
+    distances: BTreeMap<NodeId, Duration>,
     meddler: Box<dyn FnMut(Method, Bytes) -> Bytes + Send>,
     listeners: BTreeMap<Arc<str>, Life>,
     cuts: BTreeSet<(NodeId, NodeId)>,
@@ -97,6 +98,7 @@ impl MemoryNetwork {
         Self(Arc::new(Mutex::new(Wires {
             chance: SmallRng::seed_from_u64(seed),
             weather: Weather::default(),
+            distances: BTreeMap::new(),
             meddler: Box::new(|_, body| body),
             listeners: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -133,6 +135,11 @@ impl MemoryNetwork {
     /// Changes how messages fare from now on.
     pub fn set_weather(&self, weather: Weather) {
         self.0.lock().weather = weather;
+    }
+
+    /// Has each message to or from a node take so much longer from now on.
+    pub fn set_distance(&self, node: NodeId, one_way: Duration) {
+        self.0.lock().distances.insert(node, one_way);
     }
 
     /// Has every request and reply between two nodes pass through a function from now on.
@@ -240,7 +247,15 @@ impl Wires {
         if self.chance.random_bool(self.weather.stragglers) {
             delay += self.chance.random_range(Duration::ZERO..=self.weather.straggle);
         }
-        Some(delay)
+        Some(
+            delay
+                + self
+                    .distances
+                    .get(&from)
+                    .max(self.distances.get(&to))
+                    .copied()
+                    .unwrap_or_default(),
+        )
     }
 }
 

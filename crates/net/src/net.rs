@@ -1,6 +1,11 @@
 //! Typed calls with timeouts, over any transport.
 
-use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    panic::AssertUnwindSafe,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,6 +22,8 @@ use crate::{
 
 /// How long a failed call is held against a node that is not heard from again.
 const SUSPICION: Duration = Duration::from_secs(3);
+/// How much longer a [probe](Net::probe) waits for a node that seems far.
+const FAR: Duration = Duration::from_secs(1);
 const QUERIES_GO_ON_FOR: Duration = Duration::from_millis(500);
 
 /// One node's way to the others. Cheap to clone.
@@ -26,6 +33,8 @@ pub struct Net {
     transport: Arc<dyn Transport>,
     last_failures: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     last_queried: Arc<Mutex<Option<Instant>>>,
+    /// The nodes that were slow to answer their last probe.
+    far: Arc<Mutex<BTreeSet<NodeId>>>,
     losses: Losses,
 }
 
@@ -36,6 +45,7 @@ impl Net {
             transport,
             last_failures: Arc::default(),
             last_queried: Arc::default(),
+            far: Arc::default(),
             losses: Losses::default(),
         }
     }
@@ -146,6 +156,32 @@ impl Net {
         }
     }
 
+    /// A call that is made again and again, and whose silence is held against the node. It waits longer
+    /// for one whose last answer was slow, or came too late, so that distance is not taken for death.
+    pub async fn probe<R: Request>(
+        &self,
+        to: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Reply> {
+        let (call, far, sent) =
+            (self.call(to, request, timeout + FAR), self.far.clone(), Instant::now());
+        let mut call = Box::pin(call.inspect(move |reply| {
+            match reply.is_ok() && sent.elapsed() > timeout / 2 {
+                true => far.lock().insert(to),
+                false => far.lock().remove(&to),
+            };
+        }));
+        if self.far.lock().contains(&to) {
+            return call.await;
+        }
+        tokio::time::timeout(timeout, &mut call).await.unwrap_or_else(|_| {
+            self.suspect(to);
+            self.endpoint.host.spawn(call.map(drop));
+            Err(late(to, timeout))
+        })
+    }
+
     /// Asks whichever node listens at `address`: for a node that so far knows only its seeds.
     /// `AlreadyExists` if that node belongs to another cluster.
     pub fn call_address<R: Request>(
@@ -215,6 +251,10 @@ async fn within(
 ) -> Result<Bytes> {
     match tokio::time::timeout(timeout, call).await {
         Ok(reply) => reply.map_err(|error| error.at(who)),
-        Err(_) => Err(Error::new(Code::Timeout, format!("{who} did not answer in {timeout:?}"))),
+        Err(_) => Err(late(who, timeout)),
     }
+}
+
+fn late(who: impl std::fmt::Display, timeout: Duration) -> Error {
+    Error::new(Code::Timeout, format!("{who} did not answer in {timeout:?}"))
 }

@@ -8,8 +8,6 @@
 
 **Test.** `layout::round_trips_of_a_second_stop_no_upkeep`, in the suite `stories` of `tallyfold-ingest`, and `pulse::tests::an_idle_connection_does_not_supersede_one_that_waits_for_a_distant_node` in `tallyfold-net`.
 
-At a round trip of a whole second, which is the documented limit, `tallyfold bench --faults --round-trip-ms 1000 --seed 27` still cannot start its cluster: two nodes fail `/readyz`, which waits 1 s. That has not been traced.
-
-**Not mended.** The lease follows only the distance between voters. If those are close, a site of workers alone still has one second to answer a survey, of which a worker that awaits a batch spends 300 ms. So beyond a round trip of 700 ms it may look dead, and beyond 1 s it always does, and its workers are replaced where others can take over. This was found by reading, and has not been run. A fix needs a timeout for each node, from its own round trips.
+Two more kinds of distance were [mended later](far-nodes-look-dead.md).
 
 **Cost.** None on links under 200 ms, but that a worker which reaches no replica tries each for up to 4 s. The calls on a connection that has gone silent fail up to 2 s later, if the two nodes have a second one.

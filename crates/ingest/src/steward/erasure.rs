@@ -219,6 +219,6 @@ async fn survey(
     let asked = layout.members.values().filter(|member| is_asked(member.roles));
     let asked = Vec::from_iter(asked.map(|member| member.id));
     let limit = ledger.stretched(PROBE_TIMEOUT);
-    let replies = join_all(Vec::from_iter(asked.iter().map(|&node| net.call(node, probe, limit))));
+    let replies = join_all(Vec::from_iter(asked.iter().map(|&node| net.probe(node, probe, limit))));
     asked.into_iter().zip(replies.await.into_iter().map(Result::unwrap_or_default)).collect()
 }

@@ -202,9 +202,9 @@ impl Survey {
 
 async fn ask(net: &Net, member: &Member, probe: Probe, limit: Duration) -> Option<Answer> {
     let Member { id, roles, .. } = *member;
-    let worker = OptionFuture::from(roles.worker.then(|| net.call(id, &probe, limit)));
+    let worker = OptionFuture::from(roles.worker.then(|| net.probe(id, &probe, limit)));
     let keeper =
-        OptionFuture::from(roles.keeps_ledger().then(|| net.call(id, &ProbeLedger, limit)));
+        OptionFuture::from(roles.keeps_ledger().then(|| net.probe(id, &ProbeLedger, limit)));
     let (report, has_recovered) = futures::future::join(worker, keeper).await;
     let (report, has_recovered) = (report.transpose().ok()?, has_recovered.transpose().ok()?);
     let lacking = |at: usize| *report.as_ref()?.lacking.get(at)?;

@@ -234,6 +234,48 @@ async fn round_trips_of_a_second_stop_no_upkeep() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_far_site_of_workers_alone_is_not_taken_for_dead() {
+    let cluster = Cluster::of(6).await;
+    cluster.save(0..4).await;
+    seconds(20).await;
+    let layout = cluster.ledger(0).layout();
+    for worker in [5, 8] {
+        cluster.wires.set_distance(NodeId(worker), Duration::from_millis(520));
+    }
+    seconds(LONG_ENOUGH).await;
+    assert_eq!(cluster.ledger(0).layout().partitions, layout.partitions);
+    for gateway in 0..3 {
+        // Only the leader surveys unasked, so another learns of the distance from its first survey.
+        cluster.status(gateway).await;
+        seconds(1).await;
+        assert_eq!(cluster.status(gateway).await.problems, [""; 0]);
+    }
+
+    cluster.wires.isolate(NodeId(5));
+    seconds(LONG_ENOUGH).await;
+    let layout = cluster.ledger(0).layout();
+    assert!(layout.partitions.values().all(|it| !it.replicas.contains(&NodeId(5))));
+}
+
+/// It hears the leader all the time, and so has no need of a longer lease.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_is_far_from_the_other_voters_finds_their_leader() {
+    let cluster = Cluster::of(3).await;
+    seconds(5).await;
+    let far = (cluster.ledger(0).leader().unwrap().0 + 1) % 3;
+    for one_way in (20..=1020).step_by(100) {
+        cluster.wires.set_distance(NodeId(far), Duration::from_millis(one_way / 2));
+        seconds(1).await;
+    }
+    let ledger = cluster.ledger(far);
+    ledger.newest().await.unwrap();
+    seconds(10).await;
+    let ready_within = ledger.stretched(Duration::from_secs(1));
+    timeout(ready_within, ledger.newest()).await.expect("it is ready").unwrap();
+    assert_eq!(cluster.status(far).await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_retirement_that_cannot_finish_is_a_problem() {
     let mut cluster = Cluster::of(4).await;
     cluster.save(0..4).await;

@@ -32,14 +32,17 @@ pub(super) async fn outgrown(node: &Node, life: &Life) -> Error {
     loop {
         let ballot = life.log.ballot();
         sleep(LOOK_EVERY).await;
-        if life.lease == least && life.is_in_touch() && life.log.ballot() == ballot {
+        let is_enough = life.lease == least && life.is_in_touch() && life.log.ballot() == ballot;
+        // A follower hears a steady leader however far that is, but its own requests take longer.
+        if is_enough && !node.ticks.are_late() && node.stretched(Duration::ZERO).is_zero() {
             continue;
         }
         let Some(round_trip) = round_trip(node, life).await else { continue };
         let fitting = (4 * round_trip).clamp(least, LONGEST);
         let is_short = 5 * round_trip > 2 * life.lease;
         let is_long = 8 * round_trip < life.lease && life.is_sound() && life.is_in_touch();
-        if (is_short || is_long) && fitting != life.lease {
+        *node.spared_lease.lock() = if is_enough && is_short { fitting } else { least };
+        if !is_enough && (is_short || is_long) && fitting != life.lease {
             *node.lease.lock() = fitting;
             let _ = super::step_down(node, life).await;
             return Error::unavailable(format!(
