@@ -57,11 +57,13 @@ async fn round_trip(node: &Node, life: &Life) -> Option<Duration> {
     let voters = Vec::from_iter(life.raft.metrics().borrow_watched().membership_config.voter_ids());
     let mut others = node.cluster.other_replicas();
     others.retain(|other| voters.is_empty() || voters.contains(other));
-    let needed = voters.len().div_ceil(2).max(1).min(others.len());
+    let needed = voters.len().div_ceil(2).min(others.len());
     let times = join_all(others.into_iter().map(|other| quickest_answer(node, other))).await;
     let mut times = Vec::from_iter(times.into_iter().flatten());
     times.sort_unstable();
-    times.get(needed.checked_sub(1)?).copied()
+    // An empty log names no voters, but its replica must hear about half of the others all the same.
+    let nth = if voters.is_empty() { times.len() / 2 } else { needed.checked_sub(1)? };
+    times.get(nth).copied()
 }
 
 async fn quickest_answer(node: &Node, voter: NodeId) -> Option<Duration> {

@@ -91,3 +91,15 @@ async fn a_worker_and_a_wiped_voter_find_their_cluster_over_slow_links() {
     cluster.restart_from(2, Default::default()).await;
     cluster.check([2]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_voter_returns_though_only_its_neighbour_is_near() {
+    let mut cluster = Cluster::new(0, 6, 6, |_| {}).await;
+    for far in [0, 2, 3, 5] {
+        cluster.network.set_distance(NodeId(far), ms(500));
+    }
+    sleep(ms(30_000)).await;
+    cluster.restart_from(1, Default::default()).await;
+    sleep(ms(30_000)).await;
+    cluster.settle().await;
+}
