@@ -431,7 +431,7 @@ No answer was wrong from `4bf7955` on. The first three bugs were found by script
 2. **A cluster that was founded under fast clocks lost batches at their next jump**, and its first tables refused today's rows. That is mended too, and was seen to hold.
 3. **That fix failed if any table had a row from the future**, and a few seconds of slow clocks delayed retention for good. Both have cases and a second fix, and hold on `e7a2692`.
 4. **Disks that failed for five seconds cost the past.** The leader gave up retracted batches whose files were only set aside, and `as_of` got a 410 for good. `516628f` did not. It has a case and [a fix](bugs/ledger/failing-disks-cost-the-past.md), and holds there too.
-5. **After `accept-loss`, tables that had had an erasure stayed out of reach.** It has [a fix](bugs/ledger/accept-loss-after-erasure.md), which only the runs on `3909597` have. In seed 775393 a save also failed for 90 s, for a reason that the check did not record.
+5. **After `accept-loss`, tables that had had an erasure stayed out of reach.** It has [a fix](bugs/ledger/accept-loss-after-erasure.md), which only the runs on `3909597` have. In seed 775393 a save also failed for 90 s, for a reason that the check did not record; see [below](#seed-775393).
 6. **Twice, six voters were stuck after two had forgotten**, and `accept-loss` failed. A voter with every confirmed entry came to lead, and the four others would not follow it. Nothing was answered wrongly. It was [mended](bugs/ledger/two-forks-stop-accept-loss.md) only during the thirteenth check.
 7. The cluster called itself healthy just after `accept-loss`, before four workers stopped. Those are now stopped first.
 
@@ -465,6 +465,14 @@ These are as strict as before:
 - The tests of lost manifests, of give-ups, of tombstones, of plain views and of retiring an unknown node asserted the bugs themselves, and now assert the mended behaviour.
 - The Kafka test under faults compares the tables with the topic, and no longer with what the producer sent. That is the same where the topic repeats nothing.
   The [74 doubled rows](bugs/tests/kafka-judged-by-the-producer.md) that led to the change were later laid to that producer, which was shown to repeat records although it is idempotent.
+
+### Seed 775393
+
+This is a seed of the history check, which repeats its choices but not its timing, and the record is gone. So **the cause is inferred**, and it is the check's own mistake 9 of [the thirteenth check](#the-thirteenth-check).
+
+The save was one of the ten after `accept-loss`, as commit `a707a23` shows, which began to record their replies. The check sent other rows under the identities of *amnesia*'s batches, and tried each for 90 s until it got a 200.
+But such a batch can still reach the voter that was cut off, and then counts, so a 409 is right for good. Seeds 671783 and 610083 later ended in just that way, with their replies recorded.
+On `5e3f0b5` the seed was run once more, with six voters and all faults. Every promise held, over 33 faults, 8,814 writes and 15,460 answers. The simulation's seed of that number passes too.
 
 ## The thirteenth check
 
@@ -579,6 +587,12 @@ These are as strict as before:
 - The loader's tests leave its claims, which have no rows, out of their counts of batches, and one case makes only its first listing stale.
 - The Kafka tests' producer has one request in flight, and the simulation waits until its gateway knows the voters.
 - `differ.py` asks PostgreSQL a second time where that takes a key of grouping sets for a constant, and counts those apart.
+
+Two changes since `516628f` had not been named, and were judged later by someone who wrote neither:
+
+- `four_voters_become_three_and_stay_so` had a dead voter of three keep its seat. It now demands the opposite, as the price of [a fix](bugs/ledger/restart-with-one-voter-down.md): the voter stands by, and a spare takes its seat until it is back.
+  That is as strict. Each step demands the exact voters, a voter that only lags must still keep its seat, and there are never four.
+- The test of a producer's home had come to ignore all of the URL from `/c/` on, where [the cluster's id](bugs/saving/stale-home-saves-elsewhere.md) now stands. That was looser, and was made as strict again: the worker must name the same whole URL as the gateway, and that URL must take the batch.
 
 ## The fourteenth check
 

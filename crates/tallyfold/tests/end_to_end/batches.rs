@@ -106,18 +106,21 @@ async fn a_producer_is_told_its_home_and_goes_back_to_a_gateway_when_that_dies()
     // Each has a partition of its own, whose replica in that site is n1, n4 or n7. A reply does not
     // wait long for a node's URL, so on a busy machine the first ones may name the gateway.
     let mut producers = ["a", "b", "c"].into_iter().cycle().take(30);
-    let producer = loop {
+    let (producer, home) = loop {
         let producer = producers.next().expect("n7 is a home");
         let saved = gateway.put_for_hint("t", producer, 0, Format::Arrow, body.clone()).await;
-        if saved.unwrap().home.unwrap().split_once("/c/").unwrap().0 == worker.url() {
-            break producer;
+        let home = saved.unwrap().home.unwrap();
+        if home.split_once("/c/").unwrap().0 == worker.url() {
+            break (producer, home);
         }
     };
     for other in ["a", "b", "c"] {
         gateway.put("t", other, 0, Format::Arrow, body.clone()).await.unwrap();
     }
     let saved = worker.put_for_hint("t", producer, 1, Format::Arrow, body.clone()).await.unwrap();
-    assert_eq!(saved.home.as_deref().unwrap().split_once("/c/").unwrap().0, worker.url());
+    assert_eq!(saved.home.as_ref(), Some(&home));
+    let at_home = worker.sibling(&home).unwrap();
+    assert!(at_home.put("t", producer, 1, Format::Arrow, body.clone()).await.unwrap().duplicate);
     let put_csv = |csv: &'static str| worker.put("t", producer, 1, Format::Csv, csv.into());
     assert_eq!(put_csv("n\n1").await.unwrap(), Receipt { duplicate: true, ..saved.receipt });
     assert_eq!(refusal(put_csv("n\n2").await).status, 409);
