@@ -88,7 +88,7 @@ async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
         })
     };
     if let Some(split) = node.host.io(count).await? {
-        let (at, _) = node.submit(vec![Command::Split(split), Command::Expire(table, now)]).await?;
+        let (at, _) = node.submit(vec![split, Command::Expire(table, now)]).await?;
         node.reached(at).await;
     }
     Ok(())

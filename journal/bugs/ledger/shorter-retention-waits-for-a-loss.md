@@ -1,10 +1,12 @@
 # ledger/shorter-retention-waits-for-a-loss
 
-**Open.** What is left of [shorter-retention-holds-new-batches](shorter-retention-holds-new-batches.md). Nothing is lost, and no answer is wrong. A loss would have to be counted again with its cohort,
-and so would the part of it that had been removed, whose tombstones may be lost too. The timelines of format 3 would have to be made anew from the manifests. Neither has been built.
-
 **Showed.** A batch from later today was given up, and the table was then given a retention of 5 seconds. A batch that was saved afterwards still counted after 20 s, and would until midnight.
 
-**Cause.** A loss keeps its amounts by the cohorts that its batches were in, and a timeline of format 3 keeps each batch's cohort and not its second. Such a cohort is not split, so the floor waits until all of it is due, for a day at most.
+**Cause.** A loss keeps its amounts by the cohorts that its batches were in, and must expire with them. So [a cohort](shorter-retention-holds-new-batches.md) that had any was not split, and the floor waited until all of it was due.
 
-**Test.** The case, which CI expects to fail.
+**Fix.** The leader finds the loss's batches among those that it counts again, by its spans and its single batches. `Command::SplitWithLosses` then gives the loss the same narrow cohorts as the shard, in one step.
+Nothing is split unless they add up to just what the loss had. [Two kinds of cohort](shorter-retention-waits-for-a-removed-loss.md) are still not split.
+
+**Test.** The case; `given_up::a_loss_is_split_for_a_shorter_retention` and `given_up::a_loss_without_manifests_is_split_too` in the suite `queries` of `node`.
+
+**Cost.** A new command. A loss takes about a dozen bytes more of the catalog for each new step in which it has a batch.

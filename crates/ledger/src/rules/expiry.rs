@@ -13,8 +13,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Alteration, Code, Entry, Error, Extent, Floor, Result, Shard, Snapshot, Span, Table, TableId,
-    TimeSpan,
+    Alteration, Amount, Code, Entry, Error, Extent, Floor, Result, Shard, Snapshot, Span, Table,
+    TableId, TimeSpan,
 };
 
 use super::{ShardStatus, State};
@@ -32,6 +32,9 @@ pub(crate) struct Tally {
 
 /// By the highest floor that all their batches outlast.
 pub(crate) type Cohorts = BTreeMap<Floor, Tally>;
+
+/// All the cohorts of some of a table's losses, by their places in its list.
+pub(crate) type LossCohorts = BTreeMap<usize, BTreeMap<Floor, Amount>>;
 
 /// A request to tally some batches of a table in narrower cohorts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,7 +177,8 @@ impl State {
 
     /// Does nothing unless all that has happened to the cohorts since they were counted is that
     /// batches have joined them. Losses go by cohorts too, so a new one counts as a change.
-    pub(super) fn split(&mut self, at: Snapshot, Split { table, basis, shards }: Split) {
+    pub(super) fn split(&mut self, at: Snapshot, split: Split, losses: LossCohorts) {
+        let Split { table, basis, shards } = split;
         let is_unchanged = |(shard, wide, _): &(Shard, Cohorts, _)| {
             let Some(ShardStatus { ages, .. }) = self.status(*shard) else { return false };
             let is_there = |(floor, then): (_, &Tally)| {
@@ -187,6 +191,12 @@ impl State {
             return;
         }
         self.last_split = at;
+        for (nth, cohorts) in losses {
+            let table = self.catalog_mut(at).tables.get_mut(&table).map(Arc::make_mut);
+            if let Some(loss) = table.and_then(|table| table.losses.get_mut(nth)) {
+                Arc::make_mut(loss).cohorts = cohorts;
+            }
+        }
         for (shard, wide, narrow) in shards {
             let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
             let status = statuses.entry(shard.partition).or_default();

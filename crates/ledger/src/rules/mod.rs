@@ -50,7 +50,7 @@ pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, Resealing, Seals, TableSeals};
 pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark, forgotten};
 pub use expiry::too_old;
-pub(crate) use expiry::{Cohorts, Split, Tally};
+pub(crate) use expiry::{Cohorts, LossCohorts, Split, Tally};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
@@ -130,9 +130,12 @@ pub(crate) enum Command {
     Reseal(Resealing),
     /// See [`State::kept_taken`].
     KeepTaken(TableId, IdentitySet),
+    /// This is only read, from logs that were written before a loss could be split.
     Split(Split),
     /// Ends its entry if a token has been revoked since this snapshot: the later commands get no answers.
     UnlessRevokedSince(Snapshot),
+    /// A `Split`, with which some of the table's losses get other cohorts too.
+    SplitWithLosses(Split, LossCohorts),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -334,7 +337,8 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
             Command::Expire(table, now) => self.expire(at, table, now),
-            Command::Split(split) => self.split(at, split),
+            Command::Split(split) => self.split(at, split, LossCohorts::new()),
+            Command::SplitWithLosses(split, losses) => self.split(at, split, losses),
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => self.anchor(at, anchor),
             Command::Upgrade => self.upgrade(at),

@@ -1,11 +1,11 @@
 //! Counts the batches of cohorts again that are too wide for a retention that has been shortened.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use tallyfold_model::{Floor, Result, Shard, Span, Table};
+use tallyfold_model::{Amount, Floor, Loss, Result, Shard, Span, Table};
 
 use super::{Mark, View};
-use crate::rules::{Cohorts, Split, Tally};
+use crate::rules::{Cohorts, Command, LossCohorts, Split, Tally};
 
 /// Batches that are due more than so many retentions later stay in one cohort, which is split when
 /// its time comes. So a split makes at most a thousand cohorts of each shard.
@@ -13,38 +13,46 @@ const RETENTIONS_AHEAD: u32 = 8;
 
 impl View {
     /// What lets a table's limit rise to where it belongs at the time `now`, if a split does.
-    pub fn split(&self, table: &Table, now: i64) -> Result<Option<Split>> {
+    pub fn split(&self, table: &Table, now: i64) -> Result<Option<Command>> {
         let Some(retention) = table.spec.retention else { return Ok(None) };
         let limit = Floor::at(now, retention);
         let farthest = Floor(limit.due(retention.saturating_mul(RETENTIONS_AHEAD)));
-        let mut shards = Vec::new();
+        let (mut shards, mut losses) = (Vec::new(), LossCohorts::new());
         for id in [table.id, table.id.tombstones()] {
             for status in self.head.state.statuses(id)? {
                 let Some((floors, wide)) = status.cut_by(limit) else { continue };
                 let shard = Shard { table: id, partition: status.partition };
-                // A loss cannot be counted again, and must expire with its batches.
-                let mut losses = table.losses_in(shard.partition).filter(|_| id == table.id);
-                if losses.any(|loss| loss.cohorts.range(floors.clone()).next().is_some()) {
-                    return Ok(None);
-                }
-                let mut narrow = Cohorts::new();
-                let add = |Mark { snapshot, rows, outlasts }| {
-                    let cohort = match outlasts < limit {
-                        true => *floors.start(),
-                        false => Floor::under(outlasts.min(farthest).0, retention),
-                    };
+                let cohort_of = |outlasts: Floor| match outlasts < limit {
+                    true => *floors.start(),
+                    false => Floor::under(outlasts.min(farthest).0, retention),
+                };
+                let is_cut = |loss: &Loss| {
+                    (table.id, loss.partition) == (id, shard.partition)
+                        && loss.cohorts.range(floors.clone()).next().is_some()
+                };
+                let cut = Vec::from_iter(table.losses.iter().enumerate().filter(|it| is_cut(it.1)));
+                let (mut narrow, mut marks) = (Cohorts::new(), Vec::new());
+                let add = |mark @ Mark { snapshot, rows, outlasts }| {
                     let time = Floor::over(outlasts.0, Duration::ZERO).0 - 1;
-                    narrow.entry(cohort).or_default().add(Tally::of_batch(snapshot, rows, time));
+                    let one = Tally::of_batch(snapshot, rows, time);
+                    narrow.entry(cohort_of(outlasts)).or_default().add(one);
+                    marks.extend((!cut.is_empty()).then_some(mark));
                 };
                 let is_exact = self.visit_marks(table, shard, &floors, add)?;
                 if !is_exact || total(&wide) != total(&narrow) {
                     return Ok(None);
                 }
+                // A loss must expire with its batches.
+                for (nth, loss) in cut {
+                    let recounted = recount(loss, &floors, &mut marks, cohort_of);
+                    let Some(cohorts) = recounted else { return Ok(None) };
+                    losses.insert(nth, cohorts);
+                }
                 shards.push((shard, wide, narrow));
             }
         }
-        let basis = self.head.snapshot();
-        Ok((!shards.is_empty()).then_some(Split { table: table.id, basis, shards }))
+        let split = Split { table: table.id, basis: self.head.snapshot(), shards };
+        Ok((!split.shards.is_empty()).then_some(Command::SplitWithLosses(split, losses)))
     }
 
     /// Visits a shard's batches that outlast one of some floors, and says whether it has known the
@@ -78,6 +86,44 @@ impl View {
         }
         Ok(true)
     }
+}
+
+/// A loss's cohorts, with narrow ones in place of those at some floors, if its batches are all found
+/// among the marks. It takes them out of those, since a later loss's spans may have them again.
+fn recount(
+    loss: &Loss,
+    floors: &RangeInclusive<Floor>,
+    marks: &mut Vec<Mark>,
+    cohort_of: impl Fn(Floor) -> Floor,
+) -> Option<BTreeMap<Floor, Amount>> {
+    // Only tombstones, which may be lost too, say which of its batches had been removed.
+    if loss.removed.range(floors.clone()).next().is_some() {
+        return None;
+    }
+    let mut singles = BTreeMap::<_, u64>::new();
+    for (&(snapshot, _), &(rows, outlasts)) in &loss.singles {
+        *singles.entry((snapshot, rows, outlasts)).or_default() += 1;
+    }
+    let is_lost = |mark: &mut Mark| {
+        let single = singles.get_mut(&(mark.snapshot, mark.rows, mark.outlasts));
+        single.filter(|left| **left > 0).map(|left| *left -= 1).is_some()
+            || loss.has_all_of(mark.snapshot)
+    };
+    let lost = Vec::from_iter(marks.extract_if(.., is_lost));
+    // Format 3 gave a single batch the floor of its cohort, which may be just that of another batch.
+    let may_be_the_one = |&Mark { snapshot, rows, outlasts }: &Mark| {
+        let mut alike = singles.range((snapshot, rows, Floor::NONE)..(snapshot, rows, outlasts));
+        alike.any(|((.., floor), _)| floors.contains(floor) && loss.cohorts.contains_key(floor))
+    };
+    if marks.iter().any(may_be_the_one) {
+        return None;
+    }
+    let mut cohorts = loss.cohorts.clone();
+    let wide: Amount = cohorts.extract_if(floors.clone(), |_, _| true).map(|it| it.1).sum();
+    for mark in &lost {
+        *cohorts.entry(cohort_of(mark.outlasts)).or_default() += Amount::of_batch(mark.rows);
+    }
+    (wide == lost.iter().map(|mark| Amount::of_batch(mark.rows)).sum()).then_some(cohorts)
 }
 
 /// The batches and the rows.

@@ -30,6 +30,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_dropped_table_is_named_and_given_up", || dropped().boxed_local()),
     ("a_tombstone_expires_with_its_batch", || tombstones().boxed_local()),
     ("tombstones_and_losses_follow_a_shorter_retention", || shortened().boxed_local()),
+    ("a_loss_is_split_for_a_shorter_retention", || split(&OPEN).boxed_local()),
+    ("a_loss_without_manifests_is_split_too", || split(&SEALED).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
 ];
@@ -319,6 +321,32 @@ async fn shortened() -> Result<()> {
         ensure!(lost()? == lost_by_then);
     }
     Ok(())
+}
+
+/// Two losses, which share their cohort with batches that survive.
+async fn split(setup: &'static Setup) -> Result<()> {
+    let mut scene = Scene::with(setup, 0..0).await?;
+    for seqs in [0..8, 8..16] {
+        for seq in seqs {
+            scene.0.save("t", "p", seq, &timed(seq, if seq % 4 == 0 { 300 } else { 600 })).await?;
+        }
+        scene.destroy_rows().await;
+        scene.give_up(8).await?;
+    }
+    for (seq, seconds) in [(97, 200), (98, 450), (99, 900)] {
+        scene.0.save("t", "p", seq, &timed(seq, seconds)).await?;
+    }
+    scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
+    let ledger = &scene.0.ledger;
+    for (lost, kept) in [(12, &[98, 99][..]), (0, &[99])] {
+        sleep(Duration::from_secs(280)).await;
+        scene.expect(kept.iter().copied()).await?;
+        let table = ledger.catalog().table("t")?.clone();
+        let amounts = table.losses.iter().map(|loss| loss.counted_amount(table.floor).batches);
+        ensure!(amounts.sum::<u64>() == lost, "{:?}", table.losses);
+        ensure!(ledger.shards(table.id, ledger.applied())?[0].batches == kept.len() as u64);
+    }
+    scene.is_healthy().await
 }
 
 async fn outlived() -> Result<()> {
