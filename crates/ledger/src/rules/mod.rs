@@ -52,7 +52,7 @@ pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, Resealing, Seals, TableSeals};
 pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark, forgotten};
 pub use expiry::too_old;
-pub(crate) use expiry::{Cohorts, Split, Tally};
+pub(crate) use expiry::{Cohorts, LossCohorts, Split, Tally};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
@@ -132,7 +132,12 @@ pub(crate) enum Command {
     Reseal(Resealing),
     /// See [`State::kept_taken`].
     KeepTaken(TableId, IdentitySet),
+    /// This is only read, from logs that were written before a loss could be split.
     Split(Split),
+    /// Ends its entry if a token has been revoked since this snapshot: the later commands get no answers.
+    UnlessRevokedSince(Snapshot),
+    /// A `Split`, with which some of the table's losses get other cohorts too.
+    SplitWithLosses(Split, LossCohorts),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -240,6 +245,10 @@ impl Command {
         )
     }
 
+    fn ends_entry(&self, state: &State) -> bool {
+        matches!(self, Self::UnlessRevokedSince(known) if *known < state.last_revocation)
+    }
+
     fn truncates(&self) -> bool {
         let Self::Once { change: Change::Transact { steps, .. }, .. } = self else { return false };
         steps.iter().any(|step| matches!(step, Step::Truncate { .. }))
@@ -254,9 +263,12 @@ impl State {
     pub fn apply_entry(
         &mut self,
         at: Snapshot,
-        commands: Vec<Command>,
+        mut commands: Vec<Command>,
         records: &mut impl Records,
     ) -> Result<Vec<Result<Done>>> {
+        if let Some(last) = commands.iter().position(|command| command.ends_entry(self)) {
+            commands.truncate(last + 1);
+        }
         let mut commands = Vec::from_iter(commands.into_iter().enumerate());
         // What the leader has put at the head of the entry stays there.
         let first = commands.iter().position(|(_, command)| command.may_add_batches());
@@ -283,7 +295,7 @@ impl State {
             (_, Ok(())) => self.eras.extend(at, None),
         }
         match command {
-            Command::Era(_) => {}
+            Command::Era(_) | Command::UnlessRevokedSince(_) => {}
             Command::Appeal(appeal) => {
                 let was_stopped = self.eras.check().is_err();
                 self.eras.hear(at, appeal);
@@ -327,7 +339,8 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
             Command::Expire(table, now) => self.expire(at, table, now),
-            Command::Split(split) => self.split(at, split),
+            Command::Split(split) => self.split(at, split, LossCohorts::new()),
+            Command::SplitWithLosses(split, losses) => self.split(at, split, losses),
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => self.anchor(at, anchor),
             Command::Upgrade => self.upgrade(at),
