@@ -182,11 +182,11 @@ impl Connection {
             let in_text = |report: Report| report.after(&text[..bytes.start]);
             let mut rows = self.session.run(&mut self.link, sql, sql).await.map_err(in_text)?;
             // A client must not hear that its last statement is complete if the commit then fails.
-            if rows.columns.is_empty() && Some(bytes) == statements.last() {
+            if !rows.is_table() && Some(bytes) == statements.last() {
                 rows = self.session.end_request_before(&mut self.link, rows).await?;
             }
-            if let Some(description) = Formats::TEXT.describe(&rows.columns)? {
-                self.link.send(description).await?;
+            if rows.is_table() {
+                self.link.send(Formats::TEXT.describe(&rows.columns)?).await?;
             }
             rows.send(&mut self.link, &self.session.cancel, &Formats::TEXT, usize::MAX).await?;
         }

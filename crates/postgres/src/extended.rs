@@ -106,9 +106,11 @@ impl Connection {
 
     pub async fn describe(&mut self, Describe { target_type, name, .. }: Describe) -> Result<()> {
         let description = if target_type == TARGET_TYPE_BYTE_STATEMENT {
-            Formats::TEXT.describe(&self.describe_statement(name).await?)?
+            let columns = self.describe_statement(name.clone()).await?;
+            let gives_rows = self.session.gives_rows(&self.session.statements.get(&name)?.sql)?;
+            gives_rows.then(|| Formats::TEXT.describe(&columns))
         } else if let Some(columns) = self.session.cursor_columns(shown(&name)) {
-            Formats::TEXT.describe(columns)?
+            Some(Formats::TEXT.describe(columns))
         } else {
             // A question is run now rather than planned twice. A change must wait to be executed.
             let mut portal = self.take_portal(&name)?;
@@ -117,12 +119,11 @@ impl Connection {
                 let learns_columns = portal.formats.0.len() <= 1;
                 portal.rows = Some(self.rows_of(&mut portal, learns_columns).await?);
             }
-            let columns = portal.rows.as_ref().map_or(&[][..], |rows| &rows.columns);
-            let description = portal.formats.describe(columns)?;
+            let description = portal.rows.as_ref().map(|it| portal.formats.describe(&it.columns));
             self.portals.insert(name, portal);
             description
         };
-        self.link.send(description.unwrap_or(Backend::NoData(NoData::new()))).await
+        self.link.send(description.transpose()?.unwrap_or(Backend::NoData(NoData::new()))).await
     }
 
     async fn describe_statement(&mut self, name: Option<String>) -> Result<Vec<OutputColumn>> {

@@ -48,8 +48,7 @@ impl Formats {
         }
     }
 
-    /// `None` if there are no columns.
-    pub fn describe(&self, columns: &[OutputColumn]) -> Result<Option<Backend>> {
+    pub fn describe(&self, columns: &[OutputColumn]) -> Result<Backend> {
         if columns.len() > MOST_COLUMNS {
             return Err(Report::error(
                 "54011",
@@ -61,7 +60,7 @@ impl Formats {
             FieldDescription::new(name, 0, 0, of.oid, of.bytes, of.modifier, is_binary.into())
         };
         let fields = columns.iter().zip(self.are_binary(columns.len())?).map(field).collect();
-        Ok((!columns.is_empty()).then(|| Backend::RowDescription(RowDescription::new(fields))))
+        Ok(Backend::RowDescription(RowDescription::new(fields)))
     }
 }
 
@@ -115,6 +114,11 @@ impl Rows {
             None,
         );
         Ok(Self { tag: Tag::Fixed("SHOW".into()), ..rows })
+    }
+
+    /// Whether it is of a statement that gives rows, though they may have no columns.
+    pub fn is_table(&self) -> bool {
+        matches!(self.tag, Tag::Counted(_)) || !self.columns.is_empty()
     }
 
     /// The memory of the rows that it has in hand.

@@ -4,8 +4,10 @@
 
 **Cause.** The port takes an answer without columns for that of a change, and dropped its rows. [The same mistake](../safety/unread-answers-pass-their-budget.md) had been mended only for HTTP.
 
-**Fix.** The port refuses a query whose result has no columns, with 0A000. Subqueries, as in `EXISTS (SELECT FROM t)`, need none. A relative: `tallyfold sql` printed only "done" for such rows, and now counts them.
+**Fix.** The port goes by whether the statement is a query, and sends its rows without columns, as PostgreSQL does. A relative: `tallyfold sql` printed only "done" for such rows, and now counts them.
 
-**Test.** `postgres::sessions::a_query_without_columns_is_refused_and_not_called_empty` and `shell::rows_without_columns_are_counted` in `end_to_end`, and the case of this name.
+**Test.** `postgres::sessions::a_query_without_columns_has_its_rows` and `shell::rows_without_columns_are_counted` in `end_to_end`, and the case of this name.
 
-**Cost.** PostgreSQL answers such a query, and here it must select something. That goes for `COPY (…) TO` too.
+**Cost.** None.
+
+**Attack.** The first fix refused such a query. An independent check found `EXISTS`, `count(*)` and `INSERT … SELECT` over such subqueries right, and empty probes too, but a probe like `SELECT FROM pg_class WHERE false` was now refused. So it is answered, also by a cursor, a portal and `COPY`. A bare `SELECT`, and `UNION` of such queries, are syntax errors, as before.

@@ -60,6 +60,11 @@ fn completion(tag: &str, rows_affected: Option<u64>) -> Rows {
     }
 }
 
+/// A query has rows even if it has no columns.
+fn has_rows(answer: &Answer) -> bool {
+    answer.is_read || !answer.columns.is_empty()
+}
+
 /// Whether a statement is one that the gateway answers with rows.
 fn is_query(sql: &str) -> Result<bool> {
     let words = words_of_command(sql)?;
@@ -131,9 +136,9 @@ impl Session {
                 is_last: true,
             });
         }
-        let rows = match answer.columns.is_empty() {
-            true => completion(&tag_of(&words), answer.rows_affected),
-            false => Rows::of(answer.columns, answer.rows, answer.cached),
+        let rows = match has_rows(&answer) {
+            true => Rows::of(answer.columns, answer.rows, answer.cached),
+            false => completion(&tag_of(&words), answer.rows_affected),
         };
         Ok(rows.with(notice))
     }
@@ -171,10 +176,6 @@ impl Session {
         }
         let (answer, facts) = outcome.map_err(|error| Report::located(error, sql, original))?;
         self.cadence.note_answer();
-        // From here on, to have no columns is to give no rows.
-        if answer.is_read && answer.columns.is_empty() {
-            return Err(Report::error("0A000", "a query must have a column; write SELECT 1"));
-        }
         self.transaction.statements_run += 1;
         // An answer about the system, or a look back, does not say what the newest snapshot is.
         let is_newest = facts.is_some() && !self.settings.looks_back();
@@ -186,7 +187,7 @@ impl Session {
             let since = self.transaction.pinned.unwrap_or(answer.snapshot);
             self.transaction.tables_read.entry(table.id).or_insert_with(|| (table.clone(), since));
         }
-        let has_rows = !answer.columns.is_empty();
+        let has_rows = has_rows(&answer);
         let is_wanted = |it: &Report| {
             it.severity == Severity::Warning || has_rows && self.settings.wants_notices()
         };

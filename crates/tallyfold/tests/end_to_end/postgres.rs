@@ -102,7 +102,7 @@ impl<S: Read + Write> Client<S> {
                 b'K' => self.key = body,
                 b'S' => {}
                 b'Z' if body != b"I" => heard.push(format!("Z{}", text(&body))),
-                b'D' => heard.push(text(&body[6..])),
+                b'D' if body != [0, 0] => heard.push(text(&body[6..])),
                 b'E' => heard.push(text(&body).split("\0C").nth(1).unwrap()[..5].into()),
                 other => heard.push(char::from(other).into()),
             }

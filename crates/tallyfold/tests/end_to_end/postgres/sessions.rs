@@ -171,15 +171,19 @@ fn copy_reads_values_as_insert_does() {
 }
 
 #[test]
-fn a_query_without_columns_is_refused_and_not_called_empty() {
+fn a_query_without_columns_has_its_rows() {
     let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
     expect(
-        &mut Client::ready(&cluster),
+        &mut client,
         &[
-            ("CREATE TABLE t (n INT); INSERT INTO t VALUES (1)", "C C Z"),
-            ("SELECT FROM t", "0A000 Z"),
+            ("CREATE TABLE t (n INT); INSERT INTO t VALUES (1), (2)", "C C Z"),
+            ("SELECT FROM t", "T N D D C Z"),
             ("SELECT 7 WHERE EXISTS (SELECT FROM t)", "T N 7 C Z"),
-            ("BEGIN; DECLARE k CURSOR FOR SELECT FROM t", "C 0A000 ZE"),
+            ("COPY (SELECT FROM t) TO STDOUT", "N H d d c C Z"),
+            ("BEGIN; DECLARE k CURSOR FOR SELECT FROM t; FETCH k; END", "C N C T D C C Z"),
         ],
     );
+    client.say(b'P', "\0SELECT FROM t\0\0\0").say(b'D', "S\0").say(b'B', [0; 8]).say(b'D', "P\0");
+    assert_eq!(client.say(b'E', [0; 5]).say(b'S', "").hear(), "1 t T 2 T N D D C Z");
 }
