@@ -225,15 +225,16 @@ impl Folder {
         let mut holdings = self.holdings.lock();
         let mut late = doubt.late;
         for (name, place) in found {
-            if !holdings.copies().contains_key(&name) {
+            // A file that stays partly unread gives the same copies at each try, and must still go.
+            if !holdings.copies().contains_key(&name)
+                && (late.insert(name) || holdings.awaited(name.0).is_some())
+            {
                 holdings.add_copy(name, place);
-                late.push(name);
             }
         }
         salvage.listings.into_iter().for_each(|listing| holdings.learn(listing));
-        late.retain(|&name| holdings.is_unclaimed(name));
         let is_needless = holdings.is_whole()
-            && late.is_empty()
+            && !late.iter().any(|&name| holdings.is_unclaimed(name))
             && (!is_refused || doubt.refusals >= MOST_REFUSALS);
         let Some(log) = holdings.aside.logs.get_mut(path) else { return Ok(()) };
         // More of its copies may have failed meanwhile.

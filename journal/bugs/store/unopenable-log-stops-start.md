@@ -13,4 +13,7 @@
 
 **Test.** `doubts::a_log_file_that_cannot_be_opened_keeps_no_store_from_starting`, `doubts::a_log_file_that_never_opens_stays_until_an_operator_removes_it` and `erasure::no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_copies_are_gone`, in the store's suite, and the case `store/unopenable-log-stops-start`.
 
+**Attack.** An independent check shut every log file of one node, and of all three, and then truncated, retracted, dropped, retried and saved. Queries and giving up were refused, and no erasure was done.
+Once the files opened, the answers were right, also after a restart, and no folder had a removed value. It found [one new bug](bad-sector-keeps-log-for-ever.md).
+
 **Cost.** A file that never opens holds up its table's erasures, and any giving up in its shard, until an operator removes it.

@@ -49,7 +49,7 @@ struct State {
     read_bytes: u64,
     open_files: Vec<Weak<MemoryFile>>,
     syncs_fail: bool,
-    unreadable: Option<String>,
+    unreadable: Option<(String, u64)>,
     unopenable: Option<String>,
     /// See [`MemoryMachine::panic_on`].
     cursed: Option<&'static str>,
@@ -175,10 +175,15 @@ impl MemoryMachine {
 
     /// Makes every read fail in the files that have this in their paths, or all reads work again.
     pub fn fail_reads(&self, part: Option<&str>) {
-        self.state.lock().unreadable = part.map(String::from);
+        self.fail_reads_from(part, 0);
     }
 
-    /// The same for opening them.
+    /// The same for the reads that begin at an offset, or later.
+    pub fn fail_reads_from(&self, part: Option<&str>, offset: u64) {
+        self.state.lock().unreadable = part.map(|part| (part.into(), offset));
+    }
+
+    /// The same for opening such files.
     pub fn fail_opens(&self, part: Option<&str>) {
         self.state.lock().unopenable = part.map(String::from);
     }
@@ -334,7 +339,8 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
         let (mut state, file) = (self.machine.alive()?, self.inode.lock());
-        if let Some(part) = &state.unreadable
+        if let Some((part, first)) = &state.unreadable
+            && *first <= offset
             && let mut names = state.volume.names.iter()
             && names.any(|(path, inode)| path.contains(part) && Arc::ptr_eq(inode, &self.inode))
         {

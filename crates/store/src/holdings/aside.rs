@@ -49,7 +49,7 @@ pub struct AsideLog {
     /// Whether this life has yet to open it. Nothing is known of such a file, so it is never let go.
     pub is_unopened: bool,
     /// The copies that it has given late. An erasure may have ended without waiting for their fate.
-    pub late: Vec<CopyName>,
+    pub late: BTreeSet<CopyName>,
 }
 
 impl Aside {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyfold_host::{Disk, DiskImage};
-use tallyfold_model::Span;
+use tallyfold_model::{Attempt, Digest, Span, WriterId};
 
 use crate::world::*;
 
@@ -119,6 +119,29 @@ async fn a_log_file_that_never_opens_stays_until_an_operator_removes_it() {
     go_on_alone(&world).await;
     assert_eq!(world.store.files_set_aside(SHARD), 0);
     world.check_recovers().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_file_with_a_bad_sector_goes_in_the_end_though_its_other_copies_can_be_read() {
+    const BAD_SECTOR: u64 = 64 << 10;
+    let mut world = World::new(0).await;
+    world.save(2).await;
+    let path = world.files(".log").remove(0);
+    for (serial, bytes) in [(0, BAD_SECTOR as usize - 1000), (1, 1000)] {
+        let failed = Attempt { writer: WriterId(2), serial };
+        world.store.put(SHARD, failed, Digest([0; 16]), vec![1; bytes].into()).await.unwrap();
+    }
+    world.machine.fail_reads_from(Some(&path), BAD_SECTOR);
+    world.begin_life(world.machine.restart()).await;
+    world.save(9).await;
+    go_on_alone(&world).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 1);
+
+    for _ in 0..120 {
+        go_on_alone(&world).await;
+    }
+    assert!(!world.files(".log").contains(&path));
+    assert_whole(&world).await;
 }
 
 #[test]
