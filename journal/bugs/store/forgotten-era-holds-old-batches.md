@@ -7,8 +7,9 @@ That worker had the last copies under `set-aside`, and gave back no batch from b
 
 **Fix.** The file `era-E-N` also lists where each earlier era ended. So a ledger that has any of them knows how far it shares the store's history. An empty file, or one that cannot be read, counts by its name as before, and is written again when the shard next hears of its erasure.
 
-Era zero is among them. It does not count if the ledger lists a removal from before the upgrade that is later than one of the store's eras. Other histories that parted under 516628f cannot be told apart, here as in the witness.
+**Attack.** At first era zero was among them. An independent check ran two histories on 516628f, of which one erased a row, and the other had its first erasure after the upgrade. The ledger of the first took the row back from the store of the second.
+That is worse than a refusal, so era zero is no longer listed. A ledger from before the upgrade thus still gets no old batch from a store that knows only later erasures. See [what is open](parted-before-the-upgrade.md).
 
-**Test.** `old_batches_come_back_from_a_store_that_got_them_in_a_forgotten_era`, in ingest's `set_aside.rs`, and `a_store_that_knows_only_a_later_erasure_shares_those_too`, in the ledger's `rules/eras.rs`.
+**Test.** `old_batches_come_back_from_a_store_that_got_them_in_a_forgotten_era`, in ingest's `set_aside.rs`, and `a_later_erasure_does_not_vouch_for_one_from_before_the_upgrade`, in the ledger's `rules/eras.rs`.
 
 **Cost.** That file takes about ten bytes for each leader that the ledger has had, and one more sync for each erasure. So it needs room on the disk, as the rows and the mark that follow it do. The reply to a fetch from `set-aside` grows as much.

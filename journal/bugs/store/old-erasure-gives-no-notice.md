@@ -9,4 +9,6 @@ Once a later erasure was ordered, the replicas took back from `set-aside` a batc
 
 **Test.** `a_batch_that_format_3_was_erasing_at_the_upgrade_is_not_taken_back_unless_whole` and `a_trimmed_batch_comes_back_from_a_store_that_has_been_idle_since_the_upgrade`, in ingest's `set_aside.rs`. They take the notices out of a folder of this version.
 
+**Attack.** An independent check upgraded folders that 516628f had erased, and put back ledgers from before. It found nothing new here. A store that has recorded era zero is trusted with it, which is [open](parted-before-the-upgrade.md).
+
 **Cost.** A store that is set aside within seconds of its first start after the upgrade gives back no trimmed batch.

@@ -122,9 +122,10 @@ impl Eras {
     }
 
     /// How far each era had come when a removal was made. A ledger may forget the last ones altogether.
+    /// Every history has had era zero, so to have passed through that shows nothing.
     pub fn leading_to(&self, removal: Snapshot) -> BTreeMap<u32, Snapshot> {
-        let earlier = self.ends().filter(|&(_, end)| end < removal).map(|(era, end)| (era.0, end));
-        earlier.chain([(self.reaching(removal), removal)]).collect()
+        let earlier = self.ends().filter(|&(era, end)| era != Era::default() && end < removal);
+        earlier.map(|(era, end)| (era.0, end)).chain([(self.reaching(removal), removal)]).collect()
     }
 
     /// How far this history, which lists these removals, is surely the same as one whose eras have reached
@@ -216,7 +217,15 @@ mod tests {
     }
 
     #[test]
-    fn a_store_that_knows_only_a_later_erasure_shares_those_too() {
-        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 300), 50);
+    fn a_later_erasure_does_not_vouch_for_one_from_before_the_upgrade() {
+        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 300), 0);
+    }
+
+    /// Open: journal/bugs/store/parted-before-the-upgrade.md. The histories have parted at 40.
+    #[test]
+    #[should_panic(expected = "never had")]
+    fn a_history_that_parted_before_the_upgrade_shares_no_later_removal() {
+        let shared = shared(&upgraded(104, 2), 50, &upgraded(200, 1), 120);
+        assert!(shared < 50, "a store is trusted with a removal that it never had");
     }
 }
