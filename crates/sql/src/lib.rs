@@ -110,7 +110,7 @@ pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Regression, Statistic};
 pub use text::{
     LONG_TEXT_BYTES, bind, elements, locate, mentions, parameter_count, query_keyword, quoted,
-    quoted_name, statements, token_places, with_statement_time, words,
+    quoted_name, repeated_parameters, statements, token_places, with_statement_time, words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use weight::Weight;

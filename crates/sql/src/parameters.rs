@@ -35,28 +35,93 @@ struct Trial {
     conversions: Vec<(Option<usize>, DataType)>,
 }
 
-/// A parameter has the narrowest type that holds all those which it is cast to or meets. One that
-/// meets only texts has none, and is read as a quoted constant would be.
+/// As in PostgreSQL, a parameter has the type that it is first cast to or meets, and is otherwise a
+/// text. If that use shows none, or if `is_stored` says that its value goes into columns, it has the
+/// narrowest type that holds all those which it meets.
 pub(crate) fn infer(
-    mut query: Box<ast::Query>,
+    query: Box<ast::Query>,
     names: Names,
+    is_stored: bool,
     types: &mut [Option<DataType>],
 ) -> Result<()> {
+    let mut first_uses = FirstUses::default();
+    let mut used_once = query.clone();
+    let _ = used_once.visit(&mut first_uses);
+    let is_typed = learn_from(query, &names, types)?;
+    let mut firsts = vec![None; types.len()];
+    if !is_stored
+        && !first_uses.repeated.is_empty()
+        && learn_from(used_once, &names, &mut firsts).is_ok()
+    {
+        for at in first_uses.repeated {
+            types[at] = firsts[at].take().or(types[at].take());
+        }
+    }
+    for unknown in types.iter_mut().filter(|it| is_typed && it.is_none()) {
+        *unknown = Some(DataType::Utf8);
+    }
+    Ok(())
+}
+
+/// Notes the types that the parameters are cast to or meet. Whether the whole query could be typed.
+fn learn_from(
+    mut query: Box<ast::Query>,
+    names: &Names,
+    types: &mut [Option<DataType>],
+) -> Result<bool> {
     let mut found = Found { types, lists: BTreeSet::new() };
     let _ = query.visit(&mut found);
     let plan = names.plan(query)?;
-    for example in EXAMPLES {
+    let mut as_texts = Vec::new();
+    let is_typed = EXAMPLES.into_iter().any(|example| {
         let _ends_the_trial = EndOfTrial;
         TRIAL.set(Some(Trial { example, conversions: Vec::new() }));
         let is_typed = typing::typed(plan.clone(), names.now_micros).is_ok();
         for (at, to) in TRIAL.take().into_iter().flat_map(|trial| trial.conversions) {
-            found.learn(at, Some(types::canonical(&to)));
+            match to {
+                DataType::Utf8 => as_texts.push(at),
+                _ => found.learn(at, Some(types::canonical(&to))),
+            }
         }
-        if is_typed {
-            break;
-        }
+        is_typed
+    });
+    // A text can be written for any type, so it widens none.
+    as_texts.into_iter().for_each(|at| found.learn(at, Some(DataType::Utf8)));
+    Ok(is_typed)
+}
+
+/// Leaves each parameter only where PostgreSQL meets it first. It reads `FROM` before the columns.
+#[derive(Default)]
+struct FirstUses {
+    met: BTreeSet<usize>,
+    repeated: BTreeSet<usize>,
+    /// Those of the open `SELECT`s, which have been visited ahead of their turn.
+    froms: Vec<Vec<ast::TableWithJoins>>,
+}
+
+impl VisitorMut for FirstUses {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        select.from.visit(self)?;
+        self.froms.push(std::mem::take(&mut select.from));
+        ControlFlow::Continue(())
     }
-    Ok(())
+
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        select.from = self.froms.pop().unwrap_or_default();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Some(at) = parameter(expr)
+            && !self.met.insert(at)
+        {
+            self.repeated.insert(at);
+            *expr = Expr::value(ast::Value::Placeholder("$again".into()));
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 /// After a panic too, no later statement must be given examples for values that it lacks.
@@ -78,10 +143,13 @@ pub(crate) fn example(name: &str) -> Option<logical_expr::Expr> {
 /// If the value is an [`example`], notes that it is wanted as this type, and gives one that can be.
 pub(crate) fn note_conversion(value: logical_expr::Expr, to: &DataType) -> logical_expr::Expr {
     let logical_expr::Expr::Literal(_, Some(mark)) = &value else { return value };
-    let Some(name) = mark.inner().get(MARK).filter(|_| *to != DataType::Utf8) else { return value };
+    let Some(name) = mark.inner().get(MARK) else { return value };
     TRIAL.with_borrow_mut(|trial| {
         trial.iter_mut().for_each(|it| it.conversions.push((parameter_at(name), to.clone())));
     });
+    if *to == DataType::Utf8 {
+        return value;
+    }
     logical_expr::lit(ScalarValue::Utf8(to.is_numeric().then(|| "1".into())))
 }
 

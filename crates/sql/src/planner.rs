@@ -223,13 +223,15 @@ impl Planner {
         for system in [None, Some(&System::default())] {
             let names = Names::new(catalog, system, Some(0));
             let infer = || {
-                let query = match syntax::parse(sql)? {
+                let statement = syntax::parse(sql)?;
+                let is_stored = matches!(statement, ast::Statement::Insert(_));
+                let query = match statement {
                     ast::Statement::Query(query) => query,
                     ast::Statement::Insert(it) => insert::query_with_typed_parameters(it, catalog)?,
                     ast::Statement::Delete(it) => delete::query_with_same_parameters(&it)?,
                     _ => return Ok(()),
                 };
-                parameters::infer(query, names, &mut types)
+                parameters::infer(query, names, is_stored, &mut types)
             };
             if guarded(sql, infer).is_ok() {
                 break;

@@ -3,7 +3,7 @@
 //! A parameter becomes a constant before the statement is planned. So it may stand wherever a
 //! constant may, a rollup is found for it as for any other question, and no worker hears of it.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use tallyfold_model::{Code, Error, Result};
@@ -109,6 +109,16 @@ pub fn parameter_count(sql: &str) -> Result<usize> {
         _ => None,
     });
     Ok(numbers.max().map_or(0, |last| last + 1))
+}
+
+/// The parameters, counted from 0, that stand in the text more than once.
+pub fn repeated_parameters(sql: &str) -> Result<BTreeSet<usize>> {
+    let mut met = BTreeSet::new();
+    let again = tokens(sql)?.filter_map(|(token, _)| match token {
+        Token::Placeholder(name) => parameter_at(&name).filter(|&at| !met.insert(at)),
+        _ => None,
+    });
+    Ok(again.collect())
 }
 
 /// The text with the nth of these expressions in the place of each `$n`.

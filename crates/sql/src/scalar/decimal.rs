@@ -69,6 +69,40 @@ pub(crate) fn parse(text: &str) -> Option<(i128, i32)> {
     Some((format!("{whole}{fraction}").parse().ok()?, i32::from(exponent) - fraction.len() as i32))
 }
 
+/// A number with more digits than a decimal holds, as one that has no more. If any are dropped, the
+/// last is never 0 or 5, so it compares with a shorter number and rounds to one as the whole would.
+/// `None` if it is so large or so small that too few of its digits would be left.
+pub(crate) fn shortened(text: &str) -> Option<String> {
+    const MOST_DIGITS: i64 = crate::types::MOST_DIGITS as i64;
+    let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (sign, number) = number.split_at(usize::from(number.starts_with(['-', '+'])));
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let digits = format!("{whole}{fraction}");
+    if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        return None;
+    }
+    let digits = digits.trim_start_matches('0');
+    let before =
+        digits.len() as i64 - fraction.len() as i64 + i64::from(exponent.parse::<i32>().ok()?);
+    let mut digits = digits.trim_end_matches('0').to_owned();
+    let room = MOST_DIGITS + before.min(0);
+    if digits.is_empty() {
+        return Some("0.0".into());
+    } else if digits.len() as i64 > room {
+        if !(-17..=MOST_DIGITS - 2).contains(&before) {
+            return None;
+        }
+        digits.truncate(room as usize);
+        let last = digits.pop()?;
+        digits.push(match last {
+            '0' => '1',
+            '5' => '6',
+            other => other,
+        });
+    }
+    (before <= MOST_DIGITS).then(|| format!("{sign}{digits}e{}", before - digits.len() as i64))
+}
+
 fn rounded_quotient(dividend: i128, divisor: i128) -> i128 {
     let quotient = dividend.wrapping_div(divisor);
     let remainder = dividend.wrapping_sub(quotient.wrapping_mul(divisor)).unsigned_abs();

@@ -70,20 +70,20 @@ fn double(value: f64) -> String {
     }
 }
 
-/// PostgreSQL's patterns and chrono's for them, each before any that it begins with.
-const PATTERNS: [(&str, &str); 23] = [
+/// PostgreSQL's patterns for numbers and chrono's for them, each before any that it begins with.
+/// They may be written in lower case too.
+const NUMBERS: [(&str, &str); 19] = [
     ("YYYY", "%Y"),
     ("IYYY", "%G"),
     ("YY", "%y"),
-    ("FMMonth", "%B"),
-    ("Mon", "%b"),
     ("MM", "%m"),
+    ("FMMM", "%-m"),
     ("IW", "%V"),
     ("ID", "%u"),
-    ("FMDay", "%A"),
-    ("Dy", "%a"),
     ("DDD", "%j"),
     ("DD", "%d"),
+    ("FMDDD", "%-j"),
+    ("FMDD", "%-d"),
     ("HH24", "%H"),
     ("HH12", "%I"),
     ("HH", "%I"),
@@ -91,45 +91,91 @@ const PATTERNS: [(&str, &str); 23] = [
     ("SS", "%S"),
     ("MS", "%3f"),
     ("US", "%6f"),
-    ("AM", "%p"),
-    ("PM", "%p"),
     ("Q", "%q"),
-    ("%", "%%"),
+];
+
+/// The same for names, with the width that they are padded to. A name takes the case of its pattern.
+const NAMES: [(&str, &str, usize); 8] = [
+    ("FMMonth", "%B", 0),
+    ("Month", "%B", 9),
+    ("Mon", "%b", 0),
+    ("FMDay", "%A", 0),
+    ("Day", "%A", 9),
+    ("Dy", "%a", 0),
+    ("AM", "%p", 0),
+    ("PM", "%p", 0),
 ];
 
 /// Patterns of PostgreSQL's that we lack, and that would be misread as several of those above.
-const LONGER_PATTERNS: [&str; 2] = ["SSSS", "IDDD"];
+const LONGER_PATTERNS: [&str; 4] = ["SSSS", "ssss", "IDDD", "iddd"];
+
+type Case = fn(&str) -> String;
+
+/// A piece of a format: chrono's for it, and for a name its case and its width.
+struct Piece(String, Option<(Case, usize)>);
+
+/// The pattern that a format begins with, and its length.
+fn pattern_at(format: &str) -> Option<(Piece, usize)> {
+    let cases: [Case; 3] = [str::to_owned, str::to_uppercase, str::to_lowercase];
+    let case_of = |pattern: &str| {
+        let bare = pattern.trim_start_matches("FM");
+        let rest = match bare == pattern {
+            true => format,
+            false => format.strip_prefix("FM").or_else(|| format.strip_prefix("fm"))?,
+        };
+        cases.into_iter().find(|case| rest.starts_with(&case(bare)))
+    };
+    let number = |&(pattern, meaning): &(&str, &str)| {
+        case_of(pattern).map(|_| (Piece(meaning.into(), None), pattern.len()))
+    };
+    let name = |&(pattern, meaning, width): &(&str, &str, usize)| {
+        case_of(pattern).map(|case| (Piece(meaning.into(), Some((case, width))), pattern.len()))
+    };
+    let is_lacked = LONGER_PATTERNS.iter().any(|it| format.starts_with(it));
+    NUMBERS.iter().find_map(number).or_else(|| NAMES.iter().find_map(name)).filter(|_| !is_lacked)
+}
 
 fn to_char(call: &Call) -> Evaluated {
     let template = call.setting(1)?;
     if template.is_empty() || template.contains('\\') {
         return Err(bad_value("the format of \"to_char\" cannot be empty or have a backslash"));
     }
-    let mut format = String::new();
+    let mut pieces = Vec::new();
+    let mut add = |piece: Piece| match (pieces.last_mut(), piece) {
+        (Some(Piece(last, None)), Piece(next, None)) => last.push_str(&next),
+        (_, piece) => pieces.push(piece),
+    };
+    let plain = |text: &str| Piece(text.replace('%', "%%"), None);
     for (at, mut rest) in template.split('"').enumerate() {
         if at % 2 == 1 {
-            format.push_str(&rest.replace('%', "%%"));
+            add(plain(rest));
             continue;
         }
         while let Some(next) = rest.chars().next() {
-            let known = PATTERNS.iter().find(|(pattern, _)| rest.starts_with(pattern));
-            let (pattern, meaning) = match known {
-                Some(&known) if !LONGER_PATTERNS.iter().any(|it| rest.starts_with(it)) => known,
-                _ if next.is_ascii_alphabetic() => {
-                    return Err(bad_value(format!("\"to_char\" knows no pattern at '{rest}'")));
-                }
-                _ => (&rest[..next.len_utf8()], &rest[..next.len_utf8()]),
+            let unknown = || bad_value(format!("\"to_char\" knows no pattern at '{rest}'"));
+            let (piece, length) = match next.is_ascii_alphabetic() {
+                true => pattern_at(rest).ok_or_else(unknown)?,
+                false => (plain(&rest[..next.len_utf8()]), next.len_utf8()),
             };
-            format.push_str(meaning);
-            rest = &rest[pattern.len()..];
+            add(piece);
+            rest = &rest[length..];
         }
     }
     each::<TimestampMicrosecondType>(&call.array(0)?, |micros| {
         let time = civil(micros)?;
-        match time.year() {
-            1..=9999 => Ok(time.format(&format).to_string()),
-            _ => Err(bad_value("\"to_char\" takes the years 1 to 9999")),
+        if !(1..=9999).contains(&time.year()) {
+            return Err(bad_value("\"to_char\" takes the years 1 to 9999"));
         }
+        let mut text = String::new();
+        for Piece(format, name) in &pieces {
+            let value = time.format(format);
+            match *name {
+                Some((case, width)) => write!(text, "{:width$}", case(&value.to_string())),
+                None => write!(text, "{value}"),
+            }
+            .expect("a string has room");
+        }
+        Ok(text)
     })
 }
 

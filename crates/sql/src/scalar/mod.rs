@@ -38,7 +38,9 @@ use datafusion::{
         Signature, TypeSignature, Volatility,
     },
 };
-pub(crate) use decimal::{parse as parse_decimal, power_of_ten, rescale};
+pub(crate) use decimal::{
+    parse as parse_decimal, power_of_ten, rescale, shortened as shortened_decimal,
+};
 pub use format::as_text;
 pub use output::client_text;
 use output::output_text;

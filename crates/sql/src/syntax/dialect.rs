@@ -130,7 +130,9 @@ fn list_elements(array: &mut Expr) -> Result<()> {
         return Ok(());
     };
     let Expr::Value(constant) = &**expr else { return Ok(()) };
-    let is_known = is_any_numeric(item) || types::named(item).is_ok();
+    // A long list of names stays one text.
+    let is_known =
+        is_any_numeric(item) || **item != ast::DataType::Text && types::named(item).is_ok();
     *array = match constant.clone().into_string().filter(|_| is_known) {
         Some(text) => {
             let elements = crate::text::elements(&text).map_err(carry)?.into_iter();
@@ -185,6 +187,17 @@ fn respell(expr: Expr) -> Result<Expr> {
             }
             call("regexp_substring", vec![*expr, *from])
         }
+        // After `FROM`, a text is a pattern.
+        Expr::Substring { expr, substring_from, substring_for, special, shorthand } => {
+            let may_be_pattern = !shorthand && substring_from.as_deref().is_some_and(is_untyped);
+            let count = |count: Box<Expr>| match is_untyped(&count) && !may_be_pattern {
+                true => cast(*count, ast::DataType::Int(None)).into(),
+                false => count,
+            };
+            let (substring_from, substring_for) =
+                (substring_from.map(count), substring_for.map(count));
+            Expr::Substring { expr, substring_from, substring_for, special, shorthand }
+        }
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
             among(left, *right, false)?
         }
@@ -226,7 +239,7 @@ fn respell(expr: Expr) -> Result<Expr> {
         }
         Expr::Tuple(values) => call("struct", values),
         Expr::Function(ref function) if let Some(time) = statement_time(function) => time.clone(),
-        Expr::Function(function) => match checked(function)? {
+        Expr::Function(function) => match with_typed_count(checked(function)?) {
             // DataFusion gives it 64 bits.
             tile if parts_of(&tile.name) == ["ntile"] => {
                 cast(Expr::Function(tile), ast::DataType::Int(None))
@@ -261,7 +274,10 @@ fn cast_by_items(array: &mut Expr) -> Result<()> {
             let [from_type, to_type] = [&**from, &**to].map(|it| crate::types::named(it).ok());
             let is_integer = |of: &Option<DataType>| of.as_ref().is_some_and(DataType::is_integer);
             // A long list of ids stays one text.
-            if from_type == to_type || is_integer(&from_type) && is_integer(&to_type) {
+            if from_type == to_type
+                || **from == ast::DataType::Text
+                || is_integer(&from_type) && is_integer(&to_type)
+            {
                 *list = text.clone();
                 return Ok(());
             }
@@ -295,6 +311,11 @@ fn is_text(expr: &Expr) -> bool {
     matches!(expr, Expr::Value(constant) if constant.clone().into_string().is_some())
 }
 
+/// Whether it is a quoted constant, or a parameter that may become one.
+fn is_untyped(expr: &Expr) -> bool {
+    is_text(expr) || matches!(expr, Expr::Value(it) if matches!(it.value, Value::Placeholder(_)))
+}
+
 /// An element of an array that was written as a text.
 fn element(text: Option<String>) -> Expr {
     Expr::value(text.map_or(Value::Null, Value::SingleQuotedString))
@@ -326,6 +347,24 @@ fn among(expr: Box<Expr>, values: Expr, negated: bool) -> Result<Expr> {
         Expr::Subquery(subquery) => Ok(Expr::InSubquery { expr, subquery, negated }),
         _ => Err(unsupported("ANY and ALL take ARRAY[...] or a subquery")),
     }
+}
+
+/// Casts a count or a position that has no type. DataFusion would take it for a text.
+fn with_typed_count(mut function: ast::Function) -> ast::Function {
+    let place = match parts_of(&function.name).concat().as_str() {
+        "ntile" => 0,
+        "round" | "trunc" | "left" | "right" | "lpad" | "rpad" | "repeat" => 1,
+        "lag" | "lead" | "nth_value" => 1,
+        "split_part" => 2,
+        _ => return function,
+    };
+    if let FunctionArguments::List(list) = &mut function.args
+        && let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(count))) = list.args.get_mut(place)
+        && is_untyped(count)
+    {
+        *count = cast(count.clone(), ast::DataType::Int(None));
+    }
+    function
 }
 
 fn checked(mut function: ast::Function) -> Result<ast::Function> {
@@ -407,7 +446,7 @@ fn cast(value: Expr, data_type: ast::DataType) -> Expr {
     call("cast", vec![value, written_cast(Expr::value(Value::Null), data_type)])
 }
 
-/// A number without an exponent, or as a double if it has more digits than a decimal holds. One
+/// A number without an exponent, or as a double if it is too large or too small for a decimal. One
 /// with a point or an exponent is a decimal even if it is whole, so that `n / 1e6` has a fraction.
 fn numeral(text: &str) -> Expr {
     let text = text.replace('_', "");
@@ -422,6 +461,7 @@ fn numeral(text: &str) -> Expr {
             call("numeric", vec![number(&(digits + &"0".repeat(shift as usize)))])
         }
         Ok(shift @ ..0) if count.max(-shift) <= most => number(&text),
+        _ if let Some(shorter) = crate::scalar::shortened_decimal(&text) => numeral(&shorter),
         _ => cast(Expr::value(Value::SingleQuotedString(text)), ast::DataType::Float8),
     }
 }

@@ -16,6 +16,7 @@ mod print;
 mod rows;
 mod scope;
 mod sorting;
+mod tokens;
 mod windows;
 
 use std::ops::ControlFlow;
@@ -53,7 +54,9 @@ fn parsed<T: ast::Visit + ast::VisitMut>(
 ) -> Result<T> {
     let tokens = tokenize(sql)?;
     check_constants(&tokens)?;
-    let tokens = grouping_sets::write_out(with_null_tests(tokens))?;
+    let tokens = tokens::with_signs_apart(with_null_tests(tokens));
+    let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
+    let tokens = grouping_sets::write_out(tokens)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;

@@ -59,6 +59,19 @@ fn text_of(expr: &Expr) -> Option<&str> {
     }
 }
 
+fn orders_by_bytes(collation: &ast::ObjectName) -> bool {
+    parts_of(collation)
+        .last()
+        .is_some_and(|it| ["C", "POSIX", "default", "ucs_basic"].contains(&&**it))
+}
+
+/// Whether an array's items have one of the types of the catalog's own lists, which need no cast.
+fn are_of_catalog(items: &ast::ArrayElemTypeDef) -> bool {
+    use DataType::{Char, Custom, Int2, Regclass, SmallInt, Text, Varchar};
+    matches!(items, ast::ArrayElemTypeDef::SquareBracket(item, _)
+        if matches!(**item, Custom(..) | Regclass | Text | Varchar(None) | Char(None) | Int2(_) | SmallInt(_)))
+}
+
 fn names_function(expr: &Expr) -> bool {
     let column = match expr {
         Expr::Identifier(name) => Some(name),
@@ -102,7 +115,7 @@ impl Respeller<'_> {
                 aggregate_lookup(&mut lookup);
                 Expr::Subquery(lookup)
             }
-            Expr::Collate { expr, .. } => *expr,
+            Expr::Collate { expr, collation } if orders_by_bytes(&collation) => *expr,
             Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => {
                 let op = match name.last().map(String::as_str) {
                     Some("~") => BinaryOperator::PGRegexMatch,
@@ -118,13 +131,21 @@ impl Respeller<'_> {
             {
                 Expr::BinaryOp { left, op, right: syntax::parse_expr("'-'")?.into() }
             }
-            Expr::Cast { expr, data_type: DataType::Array(_), .. } => *expr,
+            Expr::Cast { expr, data_type: DataType::Array(items), .. }
+                if are_of_catalog(&items) =>
+            {
+                *expr
+            }
             Expr::Cast { expr, data_type: DataType::Char(None), .. } => self.cast(*expr, "char")?,
             Expr::Cast { expr, data_type: DataType::Regclass, .. } => {
                 self.cast(*expr, "regclass")?
             }
-            Expr::Cast { expr, data_type: DataType::Custom(name, _), .. } => {
-                self.cast(*expr, &parts_of(&name).pop().unwrap_or_default())?
+            Expr::Cast { expr, data_type: DataType::Custom(name, modifiers), .. } => {
+                let mut to = parts_of(&name).pop().unwrap_or_default();
+                if !modifiers.is_empty() {
+                    to += &format!("({})", modifiers.join(","));
+                }
+                self.cast(*expr, &to)?
             }
             // Tools take the search path apart with arrays, and it only ever holds `public`.
             Expr::InSubquery { expr, subquery, negated }
@@ -168,7 +189,8 @@ impl Respeller<'_> {
             }
             ("regproc", Some(_)) => "replace($1, 'pg_catalog.', '')".into(),
             ("regtype", Some(_)) => "to_regtype($1)".into(),
-            ("name" | "char" | "bpchar", _) => "$1::TEXT".into(),
+            ("name" | "bpchar", _) => "$1::TEXT".into(),
+            ("char", _) => "$1::VARCHAR(1)".into(),
             _ if to == "oid" || to.starts_with("reg") => "$1::BIGINT".into(),
             ("text" | "varchar" | "bool" | "int2" | "int4" | "int8", _) => format!("$1::{to}"),
             _ => return Err(crate::error::unsupported(format!("there is no type \"{to}\""))),

@@ -185,13 +185,16 @@ impl Typer<'_> {
         let theirs = Typer::of(rows.schema());
         let sample = Expr::Literal(ScalarValue::Null, None);
         let sample = scalar::cast(sample, &crate::types::canonical(&theirs.type_of(&listed)?))?;
-        let shared = self.shared_type(&[*among.expr.clone(), sample])?;
+        let mut both = [*among.expr, sample];
+        self.read_decimals(&mut both);
+        let shared = self.shared_type(&both)?;
+        let [value, _] = both;
         let converted = theirs.hashable(theirs.convert(listed.clone(), &shared)?)?;
         if converted != listed {
             among.subquery.subquery =
                 Arc::new(LogicalPlan::Projection(Projection::try_new(vec![converted], rows)?));
         }
-        among.expr = Box::new(self.comparable(self.convert(*among.expr, &shared)?)?);
+        among.expr = Box::new(self.comparable(self.convert(value, &shared)?)?);
         Ok(Expr::InSubquery(among))
     }
 }

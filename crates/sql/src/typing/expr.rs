@@ -129,14 +129,34 @@ pub(super) fn is_quoted(expr: &Expr) -> bool {
     matches!(expr, Expr::Literal(ScalarValue::Utf8(_), _))
 }
 
-/// A quoted constant as a decimal with just the digits that it has, if it is such a number.
+/// A quoted constant as the number that it would be without its quotes, but never an integer.
 fn quoted_decimal(expr: &Expr) -> Option<Expr> {
     let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return None };
-    let (value, exponent) = scalar::parse_decimal(text.trim_ascii())?;
+    let text = text.trim_ascii();
+    let is_short = text.bytes().filter(u8::is_ascii_digit).count() <= MOST_DIGITS.into();
+    let as_written = exact_decimal(text).filter(|_| is_short);
+    as_written.or_else(|| exact_decimal(&scalar::shortened_decimal(text)?)).or_else(|| {
+        // As a decimal, it would be taken for 0.
+        text.parse().ok().filter(|tiny: &f64| *tiny != 0.0 && tiny.abs() < 1.0).map(lit)
+    })
+}
+
+/// A decimal with just the digits that the text has.
+fn exact_decimal(text: &str) -> Option<Expr> {
+    let (value, exponent) = scalar::parse_decimal(text)?;
     let (value, after) = (scalar::rescale(value, exponent.max(0))?, (-exponent).max(0));
     let digits = value.unsigned_abs().checked_ilog10().map_or(1, |power| power as i32 + 1);
     let precision = u8::try_from(digits.max(after)).ok().filter(|&it| it <= MOST_DIGITS)?;
     Some(lit(ScalarValue::Decimal128(Some(value), precision, after as i8)))
+}
+
+/// Whether it is a quoted array with a number that this scale would round.
+fn lists_more_places(expr: &Expr, scale: i8) -> bool {
+    let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return false };
+    let items = crate::text::elements(text).into_iter().flatten().flatten();
+    items.filter_map(|item| quoted_decimal(&lit(item))).any(|number| {
+        !matches!(number, Expr::Literal(ScalarValue::Decimal128(_, _, own), _) if own <= scale)
+    })
 }
 
 /// The type that a value has once `=` has compared it with another, which is the type of `nullif`.
@@ -229,6 +249,13 @@ impl<'a> Typer<'a> {
                 bad_sql(format!("{at}{one} and {other} do not go together; cast one of them"))
             })?;
         }
+        if let DataType::List(item) = &shared
+            && let DataType::Decimal128(_, scale) = item.data_type()
+            && values.iter().any(|value| lists_more_places(value, *scale))
+        {
+            let shared = type_name(&shared);
+            return Err(unsupported(format!("a list has more places than {shared}; cast both")));
+        }
         Ok(if shared.is_null() { DataType::Utf8 } else { shared })
     }
 
@@ -250,8 +277,23 @@ impl<'a> Typer<'a> {
         values.into_iter().map(|value| self.convert(value, &shared)).collect()
     }
 
+    #[recursive::recursive]
     pub(crate) fn typed(&self, expr: Expr) -> Result<Expr> {
-        expr.transform_up(|node| Ok(Transformed::yes(fold(self.node(node)?)))).data()
+        // A text that has been folded looks like a quoted constant, which beside bytes is bytes.
+        let has_no_type = |it: &Expr| is_quoted(it) || matches!(it, Expr::Placeholder(_));
+        let joins_values = matches!(&expr, Expr::ScalarFunction(call)
+            if call.name() == "||" && !call.args.iter().any(has_no_type));
+        let mut expr = expr.map_children(|part| self.typed(part).map(Transformed::yes)).data()?;
+        if let (true, Expr::ScalarFunction(call)) = (joins_values, &mut expr)
+            && call.args.iter().any(is_quoted)
+        {
+            for part in &mut call.args {
+                if self.type_of(part)? == DataType::Binary {
+                    *part = self.convert(part.clone(), &DataType::Utf8)?;
+                }
+            }
+        }
+        Ok(fold(self.node(expr)?))
     }
 
     fn node(&self, expr: Expr) -> Result<Expr> {
@@ -376,6 +418,8 @@ impl<'a> Typer<'a> {
         let name = func.name();
         if ["+", "-", "*", "/", "%", "nullif"].contains(&name) {
             self.read_decimals(&mut args);
+        } else if let ("width_bucket", [numbers @ .., _]) = (name, &mut args[..]) {
+            self.read_decimals(numbers);
         }
         let given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
         let wanted = scalar::operand_types(&func, &given)?;

@@ -58,20 +58,36 @@ pub(crate) fn typed_with_kinds(
         let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
         Ok((time::erase(plan)?, types))
     };
-    let pass = Pass { now_micros, shared_time: TIMESTAMP, shares_times: Cell::new(false) };
+    let pass = Pass {
+        now_micros,
+        shared_time: TIMESTAMP,
+        shares_times: Cell::new(false),
+        widens_integers: false,
+        shares_integers: Cell::new(false),
+    };
     let typed = run(&pass)?;
     if pass.shares_times.get() {
-        using::check_alike(&typed.0, &run(&Pass { shared_time: wall_clock(), ..pass })?.0)?;
+        using::check_alike(&typed.0, &run(&Pass { shared_time: wall_clock(), ..pass.clone() })?.0)?;
+    }
+    // A query that cannot take a `BIGINT` there means the left side's own column.
+    if pass.shares_integers.get()
+        && let Ok((wide, _)) = run(&Pass { widens_integers: true, ..pass })
+    {
+        using::check_widths(&typed.0, &wide)?;
     }
     Ok(typed)
 }
 
 /// One way through a plan.
+#[derive(Clone)]
 struct Pass {
     now_micros: Option<i64>,
     /// The kind of a wall-clock time that `USING` shares with an instant, and whether one was met.
     shared_time: DataType,
     shares_times: Cell<bool>,
+    /// Whether an `INT` that is shared with a `BIGINT` becomes one, and whether one was met.
+    widens_integers: bool,
+    shares_integers: Cell<bool>,
 }
 
 /// `outer` is the rows of the queries around this one, which are typed before it since it may read them.
@@ -109,9 +125,19 @@ fn typed_within(plan: LogicalPlan, outer: &DFSchema, pass: &Pass) -> Result<Logi
     }
     if let LogicalPlan::Join(join) = &mut plan
         && using::shares_columns(join)
-        && using::share_times_as(join, &pass.shared_time)?
     {
-        pass.shares_times.set(true);
+        let times = using::shared_with(join, &wall_clock(), &TIMESTAMP)?;
+        if !times.is_empty() {
+            using::share_as(join, &times, &pass.shared_time)?;
+            pass.shares_times.set(true);
+        }
+        let integers = using::shared_with(join, &DataType::Int32, &DataType::Int64)?;
+        if !integers.is_empty() {
+            if pass.widens_integers {
+                using::share_as(join, &integers, &DataType::Int64)?;
+            }
+            pass.shares_integers.set(true);
+        }
     }
     typed_node(plan, pass.now_micros)
 }

@@ -8,18 +8,16 @@ use std::{mem::discriminant, sync::Arc};
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{NullEquality, tree_node::TreeNodeRecursion},
+    common::{
+        NullEquality,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
     error::Result,
-    logical_expr::{Expr, ExprSchemable, Join, LogicalPlan},
+    logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, Operator, utils::merge_schema},
 };
 
 use super::{Typer, renamed};
-use crate::{
-    error::unsupported,
-    joins::columns_of,
-    type_name,
-    types::{TIMESTAMP, canonical, is_wall_clock},
-};
+use crate::{error::unsupported, joins::columns_of, type_name, types::canonical};
 
 /// Before the optimizer has run, only such a join and a set operation have keys.
 pub(super) fn shares_columns(join: &Join) -> bool {
@@ -36,25 +34,28 @@ pub(super) fn check_shared_column(left: &Expr, shared: &DataType, typer: &Typer)
     Err(unsupported(format!("\"USING\" cannot make one column of {own} and {shared}; write ON")))
 }
 
-/// Gives this kind to each wall-clock time that the left side shares with an instant. Whether it has any.
-pub(super) fn share_times_as(join: &mut Join, kind: &DataType) -> Result<bool> {
-    let names = join.left.schema().clone();
-    let typer = Typer::of(&names);
-    let mut columns = columns_of(&names);
-    let mut has_any = false;
+/// The left side's columns of the type `narrow` that it shares with one of the type `wide`.
+pub(super) fn shared_with(join: &Join, narrow: &DataType, wide: &DataType) -> Result<Vec<Expr>> {
+    let mut shared = Vec::new();
     for (left, right) in &join.on {
-        if is_wall_clock(&typer.type_of(left)?) && right.get_type(join.right.schema())? == TIMESTAMP
+        if canonical(&left.get_type(join.left.schema())?) == *narrow
+            && canonical(&right.get_type(join.right.schema())?) == *wide
         {
-            for column in columns.iter_mut().filter(|it| *it == left) {
-                *column = typer.convert(left.clone(), kind)?;
-            }
-            has_any = true;
+            shared.push(left.clone());
         }
     }
-    if has_any {
-        join.left = Arc::new(renamed(columns, join.left.clone(), &names)?);
+    Ok(shared)
+}
+
+/// Gives these columns of the left side another type.
+pub(super) fn share_as(join: &mut Join, shared: &[Expr], to: &DataType) -> Result<()> {
+    let names = join.left.schema().clone();
+    let mut columns = columns_of(&names);
+    for column in columns.iter_mut().filter(|it| shared.contains(it)) {
+        *column = Typer::of(&names).convert(column.clone(), to)?;
     }
-    Ok(has_any)
+    join.left = Arc::new(renamed(columns, join.left.clone(), &names)?);
+    Ok(())
 }
 
 /// Demands that a plan computes the same with either kind of time in its shared columns.
@@ -75,4 +76,49 @@ pub(super) fn check_alike(one: &LogicalPlan, other: &LogicalPlan) -> Result<()> 
     Err(unsupported(
         "\"USING\" makes one column of a wall-clock time and an instant, and it matters here which that is; write ON",
     ))
+}
+
+/// Demands the same with either width of integer in its shared columns. A sum of `INT` is an integer,
+/// whose quotient is cut, and one of `BIGINT` is a decimal.
+pub(super) fn check_widths(narrow: &LogicalPlan, wide: &LogicalPlan) -> Result<()> {
+    if uses_of_width(narrow)? == uses_of_width(wide)? {
+        return Ok(());
+    }
+    Err(unsupported(
+        "\"USING\" makes one column of an INT and a BIGINT, and it matters here which that is; write ON",
+    ))
+}
+
+/// For each division, whether it is of integers, and for each use of bits, whether there are 32.
+fn uses_of_width(plan: &LogicalPlan) -> Result<Vec<bool>> {
+    let mut uses = Vec::new();
+    plan.apply_with_subqueries(|step| {
+        let rows = merge_schema(&step.inputs());
+        let has = |value: &Expr, test: fn(&DataType) -> bool| {
+            value.get_type(&rows).is_ok_and(|own| test(&own))
+        };
+        step.apply_expressions(|expr| {
+            expr.apply(|node| {
+                match node {
+                    Expr::ScalarFunction(call) if call.name() == "/" => {
+                        uses.push(has(node, DataType::is_integer));
+                    }
+                    Expr::ScalarFunction(call) if call.name() == "to_hex" => {
+                        uses.push(has(&call.args[0], |own| *own == DataType::Int32));
+                    }
+                    Expr::BinaryExpr(it)
+                        if matches!(
+                            it.op,
+                            Operator::BitwiseShiftLeft | Operator::BitwiseShiftRight
+                        ) =>
+                    {
+                        uses.push(has(node, |own| *own == DataType::Int32));
+                    }
+                    _ => {}
+                }
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    Ok(uses)
 }

@@ -1,0 +1,112 @@
+//! Respells the tokens that the parser would misread or not take, where PostgreSQL does.
+
+use datafusion::sql::sqlparser::{
+    keywords::Keyword::{self, *},
+    tokenizer::{Token, TokenWithSpan, Whitespace},
+};
+
+const SPACE: Token = Token::Whitespace(Whitespace::Space);
+
+/// Parts an operator from the signs that follow it, as in `n>-1`.
+pub(super) fn with_signs_apart(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut written = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        match &token.token {
+            Token::CustomBinaryOperator(text) if let Some(parts) = operator_and_signs(text) => {
+                written.extend(parts.map(|part| TokenWithSpan::new(part, token.span)));
+            }
+            _ => written.push(token),
+        }
+    }
+    written
+}
+
+fn operator_and_signs(text: &str) -> Option<impl Iterator<Item = Token>> {
+    let (operator, signs) =
+        text.split_at_checked(text.trim_end_matches(['+', '-']).len().max(1))?;
+    let operator = match operator {
+        // These begin a comment.
+        _ if text.contains("--") => return None,
+        "<" => Token::Lt,
+        ">" => Token::Gt,
+        "<=" => Token::LtEq,
+        ">=" => Token::GtEq,
+        "<>" => Token::Neq,
+        "<<" => Token::ShiftLeft,
+        ">>" => Token::ShiftRight,
+        "-" => Token::Minus,
+        _ => return None,
+    };
+    let signs = signs.chars().map(|sign| if sign == '+' { Token::Plus } else { Token::Minus });
+    Some([operator].into_iter().chain(signs))
+}
+
+/// Writes `trim(LEADING s, 'x')` as `ltrim(s, 'x')`, since the parser would forget the side, and
+/// `trim(LEADING FROM s)` without its `FROM`.
+pub(super) fn with_plain_trims(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let places = places_of_words(&tokens);
+    // Where each open bracket is among the places.
+    let mut open: Vec<usize> = Vec::new();
+    for (at, &place) in places.iter().enumerate() {
+        let keyword = |at: usize| places.get(at).map_or(NoKeyword, |&it| keyword_of(&tokens[it]));
+        let trim =
+            open.last().copied().filter(|&bracket| bracket > 0 && keyword(bracket - 1) == TRIM);
+        let side = trim.map(|bracket| keyword(bracket + 1));
+        let has_side = matches!(side, Some(BOTH | LEADING | TRAILING));
+        match (&tokens[place].token, trim) {
+            (Token::LParen | Token::LBracket, _) => open.push(at),
+            (Token::RParen | Token::RBracket, _) => drop(open.pop()),
+            (Token::Comma, Some(bracket)) if matches!(side, Some(LEADING | TRAILING)) => {
+                let name = if side == Some(LEADING) { "ltrim" } else { "rtrim" };
+                tokens[places[bracket - 1]].token = Token::make_word(name, None);
+                tokens[places[bracket + 1]].token = SPACE;
+            }
+            (_, Some(bracket))
+                if keyword(at) == FROM && at == bracket + 1 + usize::from(has_side) =>
+            {
+                tokens[place].token = SPACE;
+            }
+            _ => {}
+        }
+    }
+    tokens
+}
+
+/// Writes `FETCH FIRST (n) ROWS ONLY` as `LIMIT (n)`. The parser takes only a plain number there, and
+/// a parameter's value is a cast.
+pub(super) fn with_computed_limits(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let places = places_of_words(&tokens);
+    let mut depth = 0_isize;
+    // The `FETCH` that has yet to end, and its depth in brackets.
+    let mut fetch = None;
+    for three in places.windows(3) {
+        let [first, second, third] = [0, 1, 2].map(|at| &tokens[three[at]]);
+        depth +=
+            isize::from(first.token == Token::LParen) - isize::from(first.token == Token::RParen);
+        match [first, second, third].map(keyword_of) {
+            [FETCH, FIRST | NEXT, next] if next == CAST || third.token == Token::LParen => {
+                fetch = Some((three, depth));
+            }
+            [_, ROW | ROWS, ONLY] if let Some((start, _)) = fetch.take_if(|it| it.1 == depth) => {
+                tokens[start[0]].token = Token::make_keyword("LIMIT");
+                for place in [start[1], three[1], three[2]] {
+                    tokens[place].token = SPACE;
+                }
+            }
+            _ => {}
+        }
+    }
+    tokens
+}
+
+/// Where the tokens are that are not spaces or comments.
+fn places_of_words(tokens: &[TokenWithSpan]) -> Vec<usize> {
+    (0..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_))).collect()
+}
+
+fn keyword_of(token: &TokenWithSpan) -> Keyword {
+    match &token.token {
+        Token::Word(word) => word.keyword,
+        _ => NoKeyword,
+    }
+}
