@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use arrow::datatypes::DataType;
+use bytes::Bytes;
 use pgwire::messages::{
     PgWireBackendMessage as Backend,
     data::{NoData, ParameterDescription},
@@ -15,7 +17,9 @@ use pgwire::messages::{
     },
     response::{EmptyQueryResponse, TransactionStatus::Idle},
 };
-use tallyfold_sql::{OutputColumn, bind, parameter_count, postgres_type, statements};
+use tallyfold_sql::{
+    OutputColumn, bind, mentions, parameter_count, postgres_type, repeated_parameters, statements,
+};
 
 use crate::{
     connection::{Connection, is_heavy},
@@ -92,9 +96,11 @@ impl Connection {
             ));
         }
         let are_binary = Formats(request.parameter_format_codes).are_binary(given)?;
+        let types = self.types_of_values(&statement, &request.parameters).await?;
         let constant = |at: usize| {
             let value = request.parameters[at].as_deref();
-            parameter::constant(statement.parameter_types[at], value, are_binary[at])
+            let is_binary = are_binary[at] && types[at] == statement.parameter_types[at];
+            parameter::constant(types[at], value, is_binary)
                 .map_err(|error| error.at(format_args!("${}", at + 1)))
         };
         let bound =
@@ -102,6 +108,38 @@ impl Connection {
         let formats = Formats(request.result_column_format_codes);
         self.portals.insert(request.portal_name, Portal { statement, bound, formats, rows: None });
         self.link.send(Backend::BindComplete(BindComplete::new())).await
+    }
+
+    /// A value without a type takes the one that it meets. But a time that stands in several places
+    /// might be a date in one and an instant in the next, so it is given one type for all.
+    async fn types_of_values(
+        &mut self,
+        statement: &Statement,
+        values: &[Option<Bytes>],
+    ) -> Result<Vec<u32>> {
+        let mut types = statement.parameter_types.to_vec();
+        let is_open = |&at: &usize| {
+            types[at] == UNTYPED && values[at].as_deref().is_some_and(parameter::may_be_time)
+        };
+        let mut open = Vec::from_iter((0..types.len()).filter(is_open));
+        if !open.is_empty() {
+            let repeated = repeated_parameters(&statement.sql)?;
+            // Each column of `INSERT … VALUES` reads the value for itself.
+            let is_stored =
+                mentions(&statement.sql, "insert") && !mentions(&statement.sql, "select");
+            open.retain(|at| repeated.contains(at) && !is_stored);
+        }
+        if !open.is_empty() {
+            let inferred = self.session.parameter_types(&mut self.link, &statement.sql).await?;
+            for at in open {
+                if let Some(Some(time @ (DataType::Date32 | DataType::Timestamp(..)))) =
+                    inferred.get(at)
+                {
+                    types[at] = postgres_type(time).oid;
+                }
+            }
+        }
+        Ok(types)
     }
 
     pub async fn describe(&mut self, Describe { target_type, name, .. }: Describe) -> Result<()> {

@@ -36,6 +36,24 @@ fn is_text(oid: u32) -> bool {
     oid == UNTYPED || texts.iter().any(|text| text.oid() == oid)
 }
 
+/// Whether a text begins with a year, and has a time of day or a zone.
+pub fn may_be_time(text: &[u8]) -> bool {
+    let text = text.trim_ascii();
+    text.len() > "2026-1-1".len()
+        && text[..4].iter().all(u8::is_ascii_digit)
+        && text.iter().any(|byte| b" Tt:+Zz".contains(byte))
+}
+
+/// Whether PostgreSQL would read a text otherwise in this type than as `TEXT`: cut, or without its padding.
+fn is_changed_by(oid: u32, text: &str) -> bool {
+    match Type::from_oid(oid) {
+        Some(Type::BPCHAR) => text.ends_with(' '),
+        Some(Type::CHAR) => text.len() > 1,
+        Some(Type::NAME) => text.len() > 63,
+        _ => false,
+    }
+}
+
 /// The type of the items, if this is an array that we can read.
 fn item_type(oid: u32) -> Option<u32> {
     const ITEMS: [u32; 19] = [
@@ -51,8 +69,7 @@ fn item_type(oid: u32) -> Option<u32> {
 pub fn constant(oid: u32, value: Option<&[u8]>, is_binary: bool) -> Result<String> {
     let item = item_type(oid);
     if value.is_some() && item.is_none() && our_type(oid).is_none() && !is_text(oid) {
-        let name = Type::from_oid(oid).map_or(oid.to_string(), |of| of.name().into());
-        return Err(Error::new(Code::Unsupported, format!("there is no type {name}; send text")));
+        return Err(no_such_type(oid));
     }
     let read = |bytes| {
         let text = read(if is_binary { oid } else { TEXT }, bytes);
@@ -64,6 +81,11 @@ pub fn constant(oid: u32, value: Option<&[u8]>, is_binary: bool) -> Result<Strin
         (Some(text), Some(item)) => array_constant(item, &text),
         (text, _) => plain_constant(oid, text),
     }
+}
+
+fn no_such_type(oid: u32) -> Error {
+    let name = Type::from_oid(oid).map_or(oid.to_string(), |of| of.name().into());
+    Error::new(Code::Unsupported, format!("there is no type {name}; send text"))
 }
 
 fn invalid(what: &str) -> Error {
@@ -79,6 +101,7 @@ fn plain_constant(oid: u32, text: Option<String>) -> Result<String> {
             Ok(number) if number.is_finite() => text,
             _ => return Err(invalid("DECIMAL")),
         },
+        Some(text) if is_changed_by(oid, &text) => return Err(no_such_type(oid)),
         Some(text) => quoted(&text),
     };
     Ok(name.map(|name| format!("CAST({constant} AS {name})")).unwrap_or(constant))
@@ -86,7 +109,10 @@ fn plain_constant(oid: u32, text: Option<String>) -> Result<String> {
 
 fn array_constant(item: u32, text: &str) -> Result<String> {
     Ok(match our_type(item) {
-        None => quoted(text),
+        None if elements(text)?.iter().flatten().any(|it| is_changed_by(item, it)) => {
+            return Err(no_such_type(item));
+        }
+        None => format!("CAST({} AS TEXT[])", quoted(text)),
         // Lists of these may be long, and stay short as one text.
         Some(name @ ("INT" | "BIGINT" | "DATE" | "TIMESTAMP" | "TIMESTAMPTZ")) => {
             format!("CAST({} AS {name}[])", quoted(text))
@@ -111,7 +137,7 @@ pub fn examples(oids: &[u32]) -> [Vec<String>; 3] {
                 Some("INTERVAL") => Some("1 day"),
                 _ => None,
             };
-            match item.filter(|&item| our_type(item).is_some()) {
+            match item {
                 Some(item) => array_constant(item, &format!("{{{}}}", value.unwrap_or("NULL"))),
                 None => plain_constant(oid, value.map(Into::into)),
             }
@@ -140,7 +166,11 @@ fn read(oid: u32, mut bytes: &[u8]) -> Option<String> {
                 .date()
                 .to_string()
         }
-        Type::TIME => time(rest.try_get_i64().ok()?)?.time().to_string(),
+        Type::TIME => match rest.try_get_i64().ok()? {
+            micros @ 0..TimeSpan::MICROS_PER_DAY => time(micros)?.time().to_string(),
+            TimeSpan::MICROS_PER_DAY => "24:00:00".into(),
+            _ => return None,
+        },
         Type::TIMESTAMP | Type::TIMESTAMPTZ => time(rest.try_get_i64().ok()?)?.to_string(),
         Type::INTERVAL => {
             let (micros, days) = (rest.try_get_i64().ok()?, rest.try_get_i32().ok()?);
@@ -186,7 +216,8 @@ fn array(rest: &mut &[u8]) -> Option<String> {
     let count = match dimensions {
         _ if item_type(oid).is_some() => return None,
         0 => 0,
-        1 => (next()?, next()?).0,
+        // Our arrays begin at 1.
+        1 => next().filter(|_| next() == Some(1))?,
         _ => return None,
     };
     let mut item = || {
@@ -213,6 +244,16 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_binary_value_is_read_whole_or_refused() {
+        let time = |micros: i64| constant(1083, Some(&micros.to_be_bytes()), true);
+        assert_eq!(time(TimeSpan::MICROS_PER_DAY).unwrap(), "CAST('24:00:00' AS TIME)");
+        assert!(time(-1).is_err());
+        let from = |first: u32| [1, 0, 23, 1, first, 4, 7].map(u32::to_be_bytes).concat();
+        assert!(constant(1007, Some(&from(1)), true).is_ok());
+        assert!(constant(1007, Some(&from(0)), true).is_err());
     }
 
     #[test]

@@ -329,7 +329,8 @@ mod tests {
 
     #[test]
     fn a_bad_row_is_named() {
-        let cases: [(&str, &[u8], &str); 6] = [
+        let cases: [(&str, &[u8], &str); 7] = [
+            ("", b"1\t2\\.\n", "row 1: the mark \\. must have a line of its own"),
             ("", b"1\t2\n3\n", "row 2: there is no data for the column \"b\""),
             ("", b"1\t2\t3\n", "row 1: there is data after the last column"),
             ("CSV", b"1,2\n3,\"4\n", "row 2: a quoted value does not end"),

@@ -110,7 +110,11 @@ impl Record {
         loop {
             at = self.copy_until(input, at, stops);
             match &input[at..] {
-                [b'\\'] if !is_last => return Ok(None),
+                [b'\\'] | b"\\." | b"\\.\r" if !is_last => return Ok(None),
+                // PostgreSQL takes it for the end of the data, or refuses it.
+                [b'\\', b'.', ..] => {
+                    return Err(malformed("the mark \\. must have a line of its own"));
+                }
                 [b'\\'] => return Err(malformed("the data ends with a backslash")),
                 [b'\\', escape @ ..] => {
                     let (byte, length) = unescaped(escape);

@@ -183,6 +183,10 @@ impl Session {
             self.transaction.tables_read.entry(table.id).or_insert_with(|| (table.clone(), since));
         }
         let has_rows = !answer.columns.is_empty();
+        // It would be taken for a statement that has no rows.
+        if !has_rows && is_query(sql)? {
+            return Err(Report::error("0A000", "a query must select at least one column here"));
+        }
         let is_wanted = |it: &Report| {
             it.severity == Severity::Warning || has_rows && self.settings.wants_notices()
         };

@@ -75,20 +75,45 @@ pub(super) fn called(sql: &str) -> Result<Named<'_>> {
     named.ok_or_else(usage)
 }
 
+/// A parameter's type has no length or precision, whatever is declared. That of a `FLOAT` names a type.
+fn unlimited(declared: &str) -> String {
+    match (declared.split_once('('), declared.rsplit_once(')')) {
+        (Some((name, _)), Some((_, rest))) if !name.trim().eq_ignore_ascii_case("float") => {
+            format!("{name} {rest}")
+        }
+        _ => declared.into(),
+    }
+}
+
+/// `None` for a list whose items are better left to take the type that they meet.
+fn name_in_cast(inferred: &DataType) -> Option<&'static str> {
+    match inferred {
+        DataType::Utf8 => Some("TEXT"),
+        DataType::List(item) => match item.data_type() {
+            DataType::Int32 => Some("INT[]"),
+            DataType::Int64 => Some("BIGINT[]"),
+            DataType::Date32 => Some("DATE[]"),
+            _ => None,
+        },
+        other => our_type(postgres_type(other).oid),
+    }
+}
+
 impl Session {
     pub(super) async fn prepare(&mut self, link: &mut Link, sql: &str) -> Result<Rows> {
         let (Named { name, items: types, .. }, body) = declared(sql)?;
-        let cast = |(number, to)| format!("CAST(${number} AS {to})");
+        let cast = |(number, to): (_, &&str)| format!("CAST(${number} AS {})", unlimited(to));
         let typed = bind(body, &Vec::from_iter((1..).zip(&types).map(cast)))?;
         // This plans the statement, so that a wrong name in it shows now.
         let inferred = self.parameter_types(link, &typed).await?;
         // As in PostgreSQL, a value is converted to the type that its parameter meets.
-        let convert = |(number, inferred): (usize, &Option<DataType>)| {
-            let inferred = inferred.as_ref().filter(|it| number > types.len() && !it.is_nested());
-            match inferred.and_then(|it| our_type(postgres_type(it).oid)) {
-                Some(to) => format!("CAST(${number} AS {to})"),
-                None => format!("${number}"),
-            }
+        let convert = |(number, inferred): (usize, &Option<DataType>)| match inferred
+            .as_ref()
+            .filter(|_| number > types.len())
+            .and_then(name_in_cast)
+        {
+            Some(to) => format!("CAST(${number} AS {to})"),
+            None => format!("${number}"),
         };
         let typed = bind(&typed, &Vec::from_iter((1..).zip(&inferred).map(convert)))?;
         let count = parameter_count(body)?.max(types.len());

@@ -90,6 +90,10 @@ fn a_parameter_is_told_a_type_that_holds_what_it_meets() {
         ("SELECT date_trunc($2, ts) FROM t GROUP BY 1 HAVING count(*) BETWEEN 1 AND $1", 20),
         ("DELETE FROM t WHERE greatest(n, kwh) > $1", 701),
         ("SELECT $1", 25),
+        ("SELECT n FROM t WHERE d >= $1 AND ts >= $1", 1082),
+        ("SELECT ts > $1 FROM (SELECT * FROM t WHERE d > $1) u", 1082),
+        ("SELECT n FROM t WHERE n::text = ANY($1)", 1009),
+        ("SELECT left('abc', $1), round(1.25, $2), substr('abc', $3)", 23),
     ] {
         assert_eq!(oid(&body_of(described(&mut client, sql), b't')[2..]), wanted, "{sql}");
     }
@@ -114,6 +118,17 @@ fn a_parameter_keeps_the_type_that_its_driver_has_stated() {
         ("length($1)", 17, r"\x6162", "N 2 C"),
         ("$1 = 0.1::real", 700, "0.1", "N t C"),
         ("$1 = '1'", 3802, "1.0", ""),
+        ("cardinality($1)", 1009, "{a,b}", "N 2 C"),
+        ("'b' = ANY($1)", 1009, "{a,b}", "N t C"),
+        ("2 = ANY($1::int[])", 1009, "{1,2}", "N t C"),
+        ("'a' = $1", 1042, "a", "N t C"),
+        ("'a' = $1", 1042, "a ", ""),
+        ("'a' = ANY($1)", 1014, r#"{"a "}"#, ""),
+        ("'a' = $1", 18, "ab", ""),
+        ("7 FETCH FIRST $1 ROWS ONLY", 23, "1", "N 7 C"),
+        ("DATE '2026-01-01' = $1 AND TIMESTAMP '2026-01-01' = $1", 0, "2026-01-01 10:00", "N t C"),
+        ("TIMESTAMP '2026-01-01' < $1 AND DATE '2026-01-01' < $1", 0, "2026-01-01 10:00", "N t C"),
+        ("length($1 || '') = 16 AND $1::date = '2026-01-01'", 0, "2026-01-01 10:00", "N t C"),
     ] {
         client
             .say(b'P', [format!("\0SELECT {sql}\0\0\x01").as_bytes(), &oid.to_be_bytes()].concat());
@@ -122,4 +137,42 @@ fn a_parameter_keeps_the_type_that_its_driver_has_stated() {
         let wanted = if heard.is_empty() { "1 0A000 Z".into() } else { format!("1 2 {heard} Z") };
         assert_eq!(client.say(b'E', [0; 5]).say(b'S', "").hear(), wanted, "{sql}");
     }
+}
+
+#[test]
+fn execute_converts_its_values_to_the_types_of_the_parameters() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    for (declared, values, wanted) in [
+        ("AS SELECT greatest($1, $2)", "9, 10", "9"),
+        ("AS SELECT 'x1' = 'x' || $1 AND '1' = $1", "1", "t"),
+        ("AS SELECT 1 = $1 AND 1.0 = $1", "1.4", "t"),
+        ("AS SELECT 1 = ANY($1)", "ARRAY[1.4]", "t"),
+        ("AS SELECT 'a' = ANY($1)", "ARRAY['a']", "t"),
+        ("(varchar(2)) AS SELECT $1", "'abc'", "abc"),
+        ("(numeric(3, 1)) AS SELECT $1", "1.55", "1.55"),
+    ] {
+        let sql = format!("DEALLOCATE ALL; PREPARE p {declared}; EXECUTE p ({values})");
+        assert_eq!(client.ask(&sql), format!("C C T N {wanted} C Z"), "{sql}");
+    }
+}
+
+#[test]
+fn a_query_of_the_catalog_carries_out_its_casts_or_refuses_them() {
+    let cluster = Cluster::start(1);
+    expect(
+        &mut Client::ready(&cluster),
+        &[
+            ("SELECT 'abc'::pg_catalog.varchar(2)", "0A000 Z"),
+            ("SELECT pg_catalog.lower('AB')::\"char\"", "T a C Z"),
+            ("SELECT ARRAY[pg_catalog.abs(1.5)]::int[]", "T {2} C Z"),
+            ("SELECT pg_catalog.lower('A') < 'B' COLLATE \"en_US\"", "0A000 Z"),
+        ],
+    );
+}
+
+#[test]
+fn rows_without_columns_are_not_taken_for_no_rows() {
+    let cluster = Cluster::start(1);
+    expect(&mut Client::ready(&cluster), &[("SELECT FROM generate_series(1, 3)", "0A000 Z")]);
 }
