@@ -106,7 +106,7 @@ impl Backups {
                 spec: table.spec.clone(),
                 former_columns: former_columns(table),
                 floor: table.floor,
-                losses: table.losses.iter().map(lost).collect(),
+                losses: table.real_losses().map(lost).collect(),
                 kept_taken: self.ledger.identities_kept_taken(table.id).await?,
                 offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
                 parts: Vec::new(),

@@ -1,6 +1,10 @@
 //! A copy is a batch's rows, encoded once by the node that takes it. These are the ways in which one travels.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -13,7 +17,12 @@ use tallyfold_model::{
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tallyfold_store::{Erasure, Wanted};
 
-use crate::{bases::ProducerHash, proof, steward::survey::Probe, turns::Turn};
+use crate::{
+    bases::ProducerHash,
+    proof::{self, Standing},
+    steward::survey::Probe,
+    turns::Turn,
+};
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
@@ -139,14 +148,22 @@ impl Request for Keep {
     const METHOD: Method = Method { id: 32, purpose: Purpose::Copy, cancellable: false };
 }
 
-/// Asks for stored copies. The reply has an item for each of the first so many batches, at least
-/// one and as many as fit a page: its copy, or `None` if the holder has no good one.
+/// Asks for stored copies.
 #[derive(Serialize, Deserialize)]
 pub struct Fetch {
     pub shard: Shard,
     pub wanted: Vec<Wanted>,
     /// The asker's. A holder gives only the batches [for which](Erasure::for_batch) it suits it.
     pub erasure: Erasure,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Fetched {
+    /// An item for each of the first so many batches, at least one and as many as fit a page: its copy,
+    /// or `None` if the holder has no good one.
+    pub copies: Vec<Option<Bytes>>,
+    /// See [`tallyfold_store::Store::is_hearsay`].
+    pub is_hearsay: bool,
 }
 
 impl Fetch {
@@ -157,14 +174,9 @@ impl Fetch {
     pub const TIMEOUTS: [Duration; 3] =
         [Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(60)];
 
-    pub async fn ask(
-        &self,
-        net: &Net,
-        holder: NodeId,
-        timeout: Duration,
-    ) -> Result<Vec<Option<Bytes>>> {
+    pub async fn ask(&self, net: &Net, holder: NodeId, timeout: Duration) -> Result<Fetched> {
         match ask_holder(net, holder, self, timeout).await? {
-            page if page.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
+            page if page.copies.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
             page => Ok(page),
         }
     }
@@ -185,7 +197,9 @@ impl Fetch {
         for timeout in Self::TIMEOUTS {
             let (mut decoded, mut evidence) = (Vec::new(), Vec::new());
             let mut has_asked_all = true;
-            for holder in holders(net, layout, self.shard) {
+            let mut to_ask = VecDeque::from_iter(holders(net, layout, self.shard));
+            let mut have_given = BTreeSet::new();
+            while let Some(holder) = to_ask.pop_front() {
                 if decoded.is_empty() {
                     turn.give_back();
                 }
@@ -200,14 +214,19 @@ impl Fetch {
                 };
                 let reply = self.ask(net, holder, timeout).await;
                 drop(share);
-                let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
+                let Ok(Fetched { mut copies, is_hearsay }) = reply else { continue };
+                let Some(copy) = copies.pop().flatten() else { continue };
                 let table = table.clone();
                 let examine =
                     move || proof::examine(&table, &copy, &batch, Some(saved_rows), erasure);
-                let Ok((rows, own)) = host.compute(examine).await else { continue };
-                if own.is_proven || evidence.contains(&own) {
+                let Ok((rows, mut own)) = host.compute(examine).await else { continue };
+                let is_first = have_given.insert(holder);
+                own.has_vote = is_first && !is_hearsay;
+                if own.standing(&evidence) == Standing::Right {
                     return Some(rows);
                 }
+                // Unless another confirms it, it has to be read a second time.
+                to_ask.extend(is_first.then_some(holder));
                 decoded.push(rows);
                 evidence.push(own);
             }
@@ -223,7 +242,7 @@ impl Fetch {
 }
 
 impl Request for Fetch {
-    type Reply = Vec<Option<Bytes>>;
+    type Reply = Fetched;
     const METHOD: Method = Method { id: 33, purpose: Purpose::Repair, cancellable: true };
 }
 

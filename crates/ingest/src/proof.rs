@@ -17,29 +17,52 @@ pub struct Evidence {
     hash: Digest,
     /// Whether it hashes to the ledger's digest, or has no value that could be wrong.
     pub is_proven: bool,
+    /// Whether it is a witness of its own: its holder has not just repeated another, nor spoken already.
+    pub has_vote: bool,
+}
+
+/// What the copies of a batch say of one of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Right,
+    /// None contradicts it, but fewer than two witnesses speak for it.
+    Unconfirmed,
+    /// Some contradict it, and neither side is outvoted.
+    Disputed,
+    Wrong,
 }
 
 impl Evidence {
-    /// Whether the copy may be used, given those of the other holders that are within reach.
-    ///
-    /// Holders do not erase in step, so only copies with as many rows can be compared.
-    pub fn stands_beside(self, others: &[Self]) -> bool {
-        let mut rivals = others.iter().filter(|it| it.rows == self.rows && it.hash != self.hash);
-        match others.contains(&self) {
-            _ if self.is_proven => true,
-            true => rivals.all(|rival| !rival.is_proven),
-            false => rivals.next().is_none(),
+    pub fn agrees_with(self, other: &Self) -> bool {
+        self.rows == other.rows && self.hash == other.hash
+    }
+
+    /// Holders do not erase in step, so only copies with as many rows can be compared. It takes two
+    /// witnesses to outvote one.
+    pub fn standing(self, others: &[Self]) -> Standing {
+        let votes = |of: &Self| match of.is_proven {
+            true => usize::MAX,
+            false => {
+                others.iter().chain([&self]).filter(|it| it.has_vote && it.agrees_with(of)).count()
+            }
+        };
+        let rivals = others.iter().filter(|it| it.rows == self.rows && it.hash != self.hash);
+        match (votes(&self), rivals.map(votes).max()) {
+            (own @ 2.., rival) if Some(own) > rival => Standing::Right,
+            (_, None) => Standing::Unconfirmed,
+            (own, Some(rival @ 2..)) if rival > own => Standing::Wrong,
+            _ => Standing::Disputed,
         }
     }
 
-    /// Whether it is shown to be right or wrong. One holder's word against another's shows neither.
-    pub fn is_right_beside(self, others: &[Self]) -> Option<bool> {
-        if self.is_proven || others.contains(&self) {
-            return Some(self.stands_beside(others));
+    /// Whether a copy that has been fetched may be used. One that no digest proves must have been read
+    /// twice, from one holder or from two, since it may have gone wrong on its way from the disk.
+    pub fn stands_beside(self, others: &[Self]) -> bool {
+        match self.standing(others) {
+            Standing::Right => true,
+            Standing::Unconfirmed => others.iter().any(|it| self.agrees_with(it)),
+            Standing::Disputed | Standing::Wrong => false,
         }
-        let is_seconded = |rival: &Self| others.iter().filter(|it| *it == rival).count() > 1;
-        let mut rivals = others.iter().filter(|it| it.rows == self.rows);
-        rivals.any(|rival| rival.is_proven || is_seconded(rival)).then_some(false)
     }
 }
 
@@ -61,22 +84,42 @@ pub fn examine(
     if !is_whole && !may_be_trimmed {
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
     }
-    Ok((decoded, Evidence { rows, hash, is_proven: is_whole || rows == 0 }))
+    Ok((decoded, Evidence { rows, hash, is_proven: is_whole || rows == 0, has_vote: true }))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn copy(rows: usize, hash: u8) -> Evidence {
+        Evidence { rows, hash: Digest([hash; 16]), is_proven: false, has_vote: true }
+    }
+
+    fn echo(rows: usize, hash: u8) -> Evidence {
+        Evidence { has_vote: false, ..copy(rows, hash) }
+    }
+
     #[test]
     fn a_trimmed_copy_stands_unless_it_is_contradicted_and_unsupported() {
-        let copy = |rows, hash| Evidence { rows, hash: Digest([hash; 16]), is_proven: false };
         let proven = Evidence { is_proven: true, ..copy(5, 3) };
-        assert!(copy(5, 1).stands_beside(&[]));
-        assert!(copy(5, 1).stands_beside(&[copy(4, 2)]));
+        assert!(copy(5, 1).stands_beside(&[echo(5, 1)]));
+        assert!(copy(5, 1).stands_beside(&[echo(5, 1), copy(4, 2)]));
         assert!(!copy(5, 1).stands_beside(&[copy(5, 2)]));
         assert!(copy(5, 1).stands_beside(&[copy(5, 2), copy(5, 1)]));
         assert!(!copy(5, 1).stands_beside(&[proven, copy(5, 1)]));
         assert!(proven.stands_beside(&[copy(5, 1), copy(5, 1)]));
+    }
+
+    #[test]
+    fn a_trimmed_copy_that_was_read_only_once_does_not_stand() {
+        assert!(!copy(5, 1).stands_beside(&[]));
+        assert!(!copy(5, 1).stands_beside(&[echo(5, 2)]));
+    }
+
+    #[test]
+    fn it_takes_two_witnesses_to_outvote_one() {
+        assert_eq!(copy(5, 1).standing(&[copy(5, 2), copy(5, 2)]), Standing::Wrong);
+        assert_eq!(copy(5, 1).standing(&[copy(5, 2), echo(5, 2)]), Standing::Disputed);
+        assert_eq!(copy(5, 2).standing(&[copy(5, 1), echo(5, 2)]), Standing::Disputed);
     }
 }

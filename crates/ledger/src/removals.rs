@@ -263,7 +263,7 @@ impl TableRemovals {
     fn may_have_forgotten(&self) -> bool {
         let table = self.node.state(|state| state.table(self.table).cloned());
         table.is_some_and(|table| {
-            table.floor != Floor::NONE || table.losses.iter().any(|it| !it.is_of_unknown_size())
+            table.floor != Floor::NONE || table.real_losses().any(|it| !it.is_of_unknown_size())
         })
     }
 

@@ -144,6 +144,16 @@ impl Table {
         names
     }
 
+    /// How many [corrections](Loss::is_correction) it has had.
+    pub fn corrections(&self) -> usize {
+        self.losses.iter().filter(|loss| loss.is_correction()).count()
+    }
+
+    /// Its losses apart from those.
+    pub fn real_losses(&self) -> impl Iterator<Item = &Arc<Loss>> {
+        self.losses.iter().filter(|loss| !loss.is_correction())
+    }
+
     /// Its losses in one partition.
     pub fn losses_in(&self, partition: PartitionId) -> impl Iterator<Item = &Arc<Loss>> {
         self.losses.iter().filter(move |loss| loss.partition == partition)

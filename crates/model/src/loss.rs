@@ -83,7 +83,17 @@ impl Loss {
 
     /// Whether the ledger has forgotten entries, so that nobody knows what is lost, if anything.
     pub fn is_of_unknown_size(&self) -> bool {
-        self.cohorts.is_empty()
+        self.cohorts.is_empty() && !self.is_correction()
+    }
+
+    /// Whether it loses nothing, and only records that a replica had wrong rows. Like any loss, it voids
+    /// all that was worked out from its shard.
+    pub fn is_correction(&self) -> bool {
+        self.partition < Self::FORGOTTEN
+            && self.cohorts.is_empty()
+            && self.spans.is_empty()
+            && self.singles.is_empty()
+            && self.tombstone_spans.is_empty()
     }
 
     /// Whether it has the batch that this attempt committed at this snapshot.

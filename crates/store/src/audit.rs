@@ -1,7 +1,9 @@
-//! Gives out the batches of each segment once in a life, so that their rows can be hashed.
+//! Gives out the batches of each segment once in a life, so that their rows can be hashed, and those in
+//! the log that may be trimmed.
 //!
 //! A store [proves](crate::proof) what it can by itself. But only other replicas can contradict a batch
-//! that an erasure had trimmed before it came here.
+//! that an erasure had trimmed before it came here, or that format 3 has trimmed. A shard that may have
+//! one of the latter, or was in dispute, has a *first audit* before it answers or compacts.
 
 use std::{
     collections::BTreeSet,
@@ -11,34 +13,121 @@ use std::{
 use bytes::Bytes;
 use tallyfold_model::{Attempt, Entry, Result, Shard, Snapshot, Span};
 
-use crate::{Store, Unpacker, Wanted, folder::Folder, segment::Segment, source::Source};
+use crate::{
+    Store, Unpacker, Wanted, batch::Batch, folder::Folder, holdings::Holdings, log::Place,
+    segment::Segment, source::Source, witnesses::FirstAudit,
+};
 
-/// The batches of one segment, a unit at a time.
+/// The log's copies are given out in pages of about this size.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// The batches of one segment or of the log, a few at a time.
+#[derive(Clone)]
 pub struct Audit {
     folder: Arc<Folder>,
-    segment: Arc<Segment>,
-    next_unit: usize,
+    subject: Subject,
+    /// The next unit of the segment, or copy of the log.
+    next: usize,
+}
+
+#[derive(Clone)]
+enum Subject {
+    Segment(Arc<Segment>),
+    Log(Arc<[(Batch, Place)]>),
 }
 
 impl Store {
-    /// Begins the audit of a segment that has not had one, if there is any.
+    /// Promises that the caller will carry out the [first audits](Self::first_audits).
+    pub fn await_first_audits(&self) {
+        self.around.awaits_first_audits.store(true, Relaxed);
+    }
+
+    /// The audits that a shard's readers wait for, if they are due. They are given just once.
+    pub fn first_audits(&self, shard: Shard) -> Option<Vec<Audit>> {
+        let folder = self.folder(shard).ok()?;
+        let mut holdings = folder.holdings.lock();
+        (holdings.witnesses.first_audit == FirstAudit::Due).then_some(())?;
+        holdings.witnesses.first_audit = FirstAudit::Running;
+        Some(holdings.unconfirmed().map(|subject| Audit::new(&folder, subject)).collect())
+    }
+
+    /// Lets those readers go on, unless the shard was in dispute and some batches are still `undecided`.
+    pub fn end_first_audits(&self, shard: Shard, undecided: &[Wanted]) {
+        if let Ok(folder) = self.folder(shard) {
+            let witnesses = &mut folder.holdings.lock().witnesses;
+            if witnesses.has_noted_dispute {
+                witnesses.disputed.extend(undecided.iter().map(Wanted::position));
+            }
+            witnesses.first_audit = FirstAudit::Needless;
+            folder.advanced.notify_waiters();
+            folder.may_need_upkeep.notify_one();
+        }
+    }
+
+    /// Whether they are still waiting.
+    pub fn is_in_first_audit(&self, shard: Shard) -> bool {
+        self.inspect(shard, |holdings| holdings.witnesses.awaits_first_audit()).unwrap_or_default()
+    }
+
+    /// Begins the audit of a segment that has not had one, or of the log, if there is any.
     pub fn next_audit(&self, shard: Shard) -> Option<Audit> {
         let folder = self.folder(shard).ok()?;
-        let holdings = folder.holdings.lock();
-        let is_due =
-            |it: &&Arc<Segment>| holdings.is_sound(it) && !it.is_audited.swap(true, Relaxed);
+        let mut holdings = folder.holdings.lock();
         // Until the ledger has been heard, it is not known which batches may have been trimmed.
-        let all = Span::through(Snapshot(u64::MAX));
-        let segment = holdings.is_fed.then(|| holdings.segments(all).find(is_due))??.clone();
-        drop(holdings);
-        Some(Audit { folder, segment, next_unit: 0 })
+        (holdings.is_fed && !holdings.witnesses.awaits_first_audit()).then_some(())?;
+        if !std::mem::replace(&mut holdings.witnesses.is_log_audited, true)
+            && let Some(log) = holdings.old_part_of_log()
+        {
+            return Some(Audit::new(&folder, log));
+        }
+        // A worn segment is soon replaced, but its dispute must not end for want of an audit.
+        let has_dispute =
+            |it: &Segment| holdings.witnesses.disputed.iter().any(|at| it.span().contains(at.0));
+        let is_due = |it: &&Arc<Segment>| {
+            (holdings.is_sound(it) || has_dispute(it)) && !it.is_audited.swap(true, Relaxed)
+        };
+        let segment = holdings.segments(Span::through(Snapshot(u64::MAX))).find(is_due)?;
+        Some(Audit::new(&folder, Subject::Segment(segment.clone())))
+    }
+}
+
+impl Holdings {
+    /// Is called when the ledger is first heard, and so it is known what may have been trimmed.
+    pub(crate) fn plan_first_audit(&mut self) {
+        if self.unconfirmed().next().is_some() {
+            self.witnesses.first_audit = FirstAudit::Due;
+        }
+    }
+
+    /// The files whose trimmed batches may have no hash of their own, or may have been in dispute.
+    fn unconfirmed(&self) -> impl Iterator<Item = Subject> {
+        let segments = self.segments(self.maybe_trimmed());
+        let segments =
+            segments.filter(|it| it.outline.seal.is_none() || self.witnesses.has_noted_dispute);
+        segments.cloned().map(Subject::Segment).chain(self.old_part_of_log())
+    }
+
+    fn old_part_of_log(&self) -> Option<Subject> {
+        let loose = self.loose(self.maybe_trimmed());
+        let held = loose.filter_map(|(batch, place)| Some((batch.clone(), place?.clone())));
+        Some(Arc::from_iter(held)).filter(|held: &Arc<[_]>| !held.is_empty()).map(Subject::Log)
+    }
+
+    fn maybe_trimmed(&self) -> Span {
+        Span::through(self.erasure().erasing.previous())
     }
 }
 
 impl Audit {
-    /// Those of its batches that have no seq, since format 3 has listed them.
+    fn new(folder: &Arc<Folder>, subject: Subject) -> Self {
+        Self { folder: folder.clone(), subject, next: 0 }
+    }
+
+    /// Those of a segment's batches that have no seq, since format 3 has listed them.
     pub async fn without_seqs(&self) -> Result<BTreeSet<(Snapshot, Attempt)>> {
-        let (folder, segment) = (self.folder.clone(), self.segment.clone());
+        let Self { folder, subject: Subject::Segment(segment), .. } = self.clone() else {
+            return Ok(BTreeSet::new());
+        };
         let read = move || {
             let source = Source::open(&folder, &segment)?;
             let old = source.contents()?.listing.batches.iter().filter(|batch| !batch.has_seq());
@@ -50,42 +139,94 @@ impl Audit {
     /// Has the segment written anew with the seqs of these entries, so that a lost manifest can be
     /// made again from its listing.
     pub fn learn_seqs<'a>(&self, entries: impl Iterator<Item = &'a Entry>) {
-        let seqs = entries.map(|it| ((it.snapshot, it.attempt), (it.batch.seq, it.rows)));
-        self.segment.learnt_seqs.lock().extend(seqs);
+        if let Subject::Segment(segment) = &self.subject {
+            let seqs = entries.map(|it| ((it.snapshot, it.attempt), (it.batch.seq, it.rows)));
+            segment.learnt_seqs.lock().extend(seqs);
+        }
     }
 
-    /// The copies of the next unit. It is `None` after the last, or at damage, which is reported.
+    /// The next copies. It is `None` after the last, or at damage to a segment, which is reported.
     pub async fn next_copies(&mut self) -> Option<Vec<(Wanted, Bytes)>> {
-        let (folder, segment, unit) = (self.folder.clone(), self.segment.clone(), self.next_unit);
-        self.next_unit += 1;
-        let read = move || {
-            let source = Source::open(&folder, &segment)?;
-            let units = source.units()?;
-            // A segment without hashes is written anew, so that later lives need not decode it.
-            let lacks_hashes = folder.proves_rows() && segment.outline.seal.is_none();
-            if unit == units.len() && (lacks_hashes || !segment.learnt_seqs.lock().is_empty()) {
-                folder.holdings.lock().wear(&segment, []);
-                folder.may_need_upkeep.notify_one();
-            }
-            Unpacker::new(&folder, &segment, &[])?.all_in(unit)
+        let Self { folder, subject, next } = self.clone();
+        let read = move || match subject {
+            Subject::Segment(segment) => Some((1, folder.audited_unit(&segment, next).ok()??)),
+            Subject::Log(held) => folder.audited_page(&held[next..]),
         };
-        self.folder.around.host.io(read).await.ok()?
+        let (step, copies) = self.folder.around.host.io(read).await?;
+        self.next += step;
+        Some(copies)
     }
 
-    /// Makes the segment due for another audit.
+    /// Makes its subject due for another audit.
     pub fn repeat(self) {
-        self.segment.is_audited.store(false, Relaxed);
+        match self.subject {
+            Subject::Segment(segment) => segment.is_audited.store(false, Relaxed),
+            Subject::Log(_) => self.folder.holdings.lock().witnesses.is_log_audited = false,
+        }
     }
 
-    /// Makes some of the segment's batches lacking, as if they were damaged.
+    /// Makes some of its batches lacking, as if they were damaged.
     pub async fn refute(&self, wrong: Vec<Wanted>) -> Result<()> {
-        let (folder, segment) = (self.folder.clone(), self.segment.clone());
-        let refute = move || {
-            let source = Source::open(&folder, &segment)?;
-            let batches = source.contents()?.listing.batches.iter();
-            let wrong = Vec::from_iter(batches.filter(|batch| wrong.contains(&batch.id)).cloned());
-            folder.refute(&segment, wrong)
+        let Self { folder, subject, .. } = self.clone();
+        let refute = move || match subject {
+            Subject::Segment(segment) => {
+                let source = Source::open(&folder, &segment)?;
+                let batches = source.contents()?.listing.batches.iter();
+                let wrong = batches.filter(|batch| wrong.contains(&batch.id)).cloned().collect();
+                folder.refute(&segment, wrong)
+            }
+            Subject::Log(held) => {
+                for (batch, place) in held.iter().filter(|it| wrong.contains(&it.0.id)) {
+                    place.note_right(false);
+                    // A rewrite of the log may have moved it, or be about to.
+                    let mut holdings = folder.holdings.lock();
+                    holdings.witnesses.is_log_audited = false;
+                    let moved = holdings.copies().get(&holdings.copy_name(&batch.id)).cloned();
+                    drop(holdings);
+                    if let Some(place) = moved {
+                        place.note_right(false);
+                        // A refuted copy fails this read, which sets it aside.
+                        let _ = folder.read_committed(batch, &place);
+                    }
+                }
+                folder.discard_summaries()
+            }
         };
         self.folder.around.host.io(refute).await
+    }
+}
+
+impl Folder {
+    fn audited_unit(
+        self: &Arc<Self>,
+        segment: &Arc<Segment>,
+        unit: usize,
+    ) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+        let source = Source::open(self, segment)?;
+        // A segment without hashes is written anew, so that later lives need not decode it.
+        let lacks_hashes = self.proves_rows() && segment.outline.seal.is_none();
+        let must_rewrite = lacks_hashes || !segment.learnt_seqs.lock().is_empty();
+        if unit == source.units()?.len() && must_rewrite {
+            let mut holdings = self.holdings.lock();
+            // A first audit has not learnt the seqs, which would cost a second rewrite.
+            if !holdings.witnesses.awaits_first_audit() {
+                holdings.wear(segment, []);
+                self.may_need_upkeep.notify_one();
+            }
+        }
+        Unpacker::new(self, segment, &[])?.all_in(unit)
+    }
+
+    /// How many of the copies make the next page, and those of them that can be read.
+    fn audited_page(&self, rest: &[(Batch, Place)]) -> Option<(usize, Vec<(Wanted, Bytes)>)> {
+        let mut bytes = 0;
+        let fits = |(_, place): &&(Batch, Place)| {
+            let before = bytes;
+            bytes += place.length as usize;
+            before < PAGE_BYTES
+        };
+        let page = &rest[..rest.iter().take_while(fits).count()];
+        let read = |(batch, place): &(Batch, Place)| Some((batch.id, place.read()?.bytes));
+        (!page.is_empty()).then(|| (page.len(), page.iter().filter_map(read).collect()))
     }
 }

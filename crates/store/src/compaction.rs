@@ -108,21 +108,31 @@ impl Compaction {
     fn plan(folder: &Arc<Folder>, span: Span, floor: Floor) -> Result<Self> {
         // Removed batches stay in the list, so they are selected like any others.
         let mut selection = Selection::everything(span, floor);
-        let Selected { segments, logged } = folder.select(&mut selection)?;
+        let Selected { segments, logged, .. } = folder.select(&mut selection)?;
         let removed = folder.holdings.lock().to_erase_from(span);
         let erasure = folder.holdings.lock().erasure();
-        let mut rows_left = folder.rows_left_in_log(&logged, &removed)?;
         let sources = segments.iter().map(|segment| Source::open(folder, segment));
         let sources = sources.collect::<Result<Vec<_>>>()?;
+        let is_taken = |batch: &Batch| selection.takes_stored(batch);
+        let count_rows_left = || {
+            let mut rows_left = folder.rows_left_in_log(&logged, &removed)?;
+            for open in &sources {
+                open.prove_index(is_taken)?;
+                removed.visit_trimmed(open, is_taken, |batch, rows| {
+                    rows_left.insert(batch.id.position(), rows);
+                    ControlFlow::Continue(())
+                })?;
+            }
+            Result::<_>::Ok(rows_left)
+        };
+        let rows_left = count_rows_left()?;
+        // No later proof would show that a batch was emptied by mistake.
+        if rows_left.values().any(|&rows| rows == 0) && rows_left != count_rows_left()? {
+            return Err(Error::corrupt("two counts of the rows that an erasure leaves differ"));
+        }
         let mut members = Vec::new();
         let mut widest = 0;
         for (source, open) in sources.iter().enumerate() {
-            let is_taken = |batch: &Batch| selection.takes_stored(batch);
-            open.prove_index(is_taken)?;
-            removed.visit_trimmed(open, is_taken, |batch, rows| {
-                rows_left.insert(batch.id.position(), rows);
-                ControlFlow::Continue(())
-            })?;
             for (unit, reader) in open.units()?.iter().enumerate() {
                 let batches = open.contents()?.stored(reader.places.clone()).enumerate();
                 let taken = batches.filter(|(_, (batch, _))| selection.takes_stored(batch));
@@ -204,12 +214,75 @@ impl Compaction {
         let inputs = host.io(move || loader.load(unit)).await?;
         let coder = self.clone();
         let code = move || coder.code_and_prove(unit, &coder.trim(unit, inputs)?);
-        let coded = host.chore(|| Error::instead_of_panic(code)).await;
+        let coded = async {
+            let (coded, hash, verdicts) = host.chore(|| Error::instead_of_panic(code)).await?;
+            if verdicts.iter().any(|&it| it != Verdict::Right) {
+                self.clone().prove_trimmed(unit, verdicts).await?;
+            }
+            Ok((coded, hash))
+        };
+        let coded = coded.await;
         // Blocks are decoded from memory, where damage is reported to nobody.
         if coded.is_err() {
             host.io(move || self.blame(unit)).await;
         }
         coded
+    }
+
+    /// Reads and trims a unit's batches a second time, and fails unless that gives the same rows. For
+    /// a trimmed batch, that carries the proof of its old place over to the new one.
+    async fn prove_trimmed(self: Arc<Self>, unit: usize, verdicts: Vec<Verdict>) -> Result<()> {
+        let host = self.folder.around.host.clone();
+        let loader = self.clone();
+        let load = move || {
+            loader.loaded.lock().clear();
+            let inputs = loader.load(unit)?;
+            Result::<_>::Ok((inputs, loader.altered_sources(unit)?))
+        };
+        let (inputs, altered) = host.io(load).await?;
+        let prove = move || {
+            let copies = self.untrimmed_copies(unit, &inputs)?;
+            for ((&at, copy), coded) in self.units[unit].iter().zip(copies).zip(verdicts) {
+                if coded == Verdict::Right {
+                    continue;
+                }
+                let before = self.before_trimming(at);
+                let original = self.folder.judge(before.unwrap_or(self.batch(at)), &copy)?;
+                let is_proven = match (original, &self.origins[at as usize]) {
+                    (Verdict::Trimmed(_), &Origin::Segment { source, unit, .. }) => {
+                        !altered.contains(&(source, unit))
+                    }
+                    _ => original != Verdict::Wrong,
+                };
+                let due = match before {
+                    Some(batch) => {
+                        let trimmed = self.removed.trimmed_copy(batch, &copy)?;
+                        self.folder.judge(self.batch(at), &trimmed)?
+                    }
+                    None => original,
+                };
+                if !is_proven || due != coded {
+                    return Err(wrong_rows());
+                }
+            }
+            Ok(())
+        };
+        host.chore(|| Error::instead_of_panic(prove)).await
+    }
+
+    /// Those of the old units behind a new one that no longer have their hashes.
+    fn altered_sources(&self, unit: usize) -> Result<BTreeSet<(usize, usize)>> {
+        let origins = self.units[unit].iter().filter_map(|&at| match self.origins[at as usize] {
+            Origin::Segment { source, unit, .. } => Some((source, unit)),
+            Origin::Log(_) | Origin::Nowhere => None,
+        });
+        let mut altered = BTreeSet::new();
+        for (source, unit) in BTreeSet::from_iter(origins) {
+            if self.sources[source].units()?[unit].is_altered() {
+                altered.insert((source, unit));
+            }
+        }
+        Ok(altered)
     }
 
     /// Reports those of a unit's inputs that are damaged or wrong.
@@ -274,53 +347,67 @@ impl Compaction {
         Ok(loaded)
     }
 
-    /// Takes the rows that are to be erased out of a unit's batches.
-    fn trim(&self, unit: usize, inputs: Vec<Input>) -> Result<Vec<Input>> {
-        let before = |&at: &u32| self.trimmed.get(&self.batch(at).id.position());
-        let places = &self.units[unit];
-        if places.iter().all(|at| before(at).is_none()) {
-            return Ok(inputs);
-        }
-        let outlines = places.iter().map(|at| outline_of(before(at).unwrap_or(self.batch(*at))));
-        let copies = copies_of(&Vec::from_iter(outlines), &inputs)?;
-        let trim = |(at, copy): (&u32, Bytes)| match before(at) {
-            Some(batch) => self.removed.trimmed_copy(batch, &copy).map(Input::Copy),
-            None => Ok(Input::Copy(copy)),
-        };
-        places.iter().zip(copies).map(trim).collect()
+    /// A batch as it was, if it loses some of its rows.
+    fn before_trimming(&self, at: u32) -> Option<&Batch> {
+        self.trimmed.get(&self.batch(at).id.position())
     }
 
-    /// Codes a unit, and decodes it again to see that it has the rows that were saved.
-    fn code_and_prove(&self, unit: usize, inputs: &[Input]) -> Result<(CodedUnit, UnitHash)> {
+    fn untrimmed_copies(&self, unit: usize, inputs: &[Input]) -> Result<Vec<Bytes>> {
+        let outline = |&at: &u32| outline_of(self.before_trimming(at).unwrap_or(self.batch(at)));
+        copies_of(&Vec::from_iter(self.units[unit].iter().map(outline)), inputs)
+    }
+
+    /// Takes the rows that are to be erased out of a unit's batches.
+    fn trim(&self, unit: usize, inputs: Vec<Input>) -> Result<Vec<Input>> {
+        let places = &self.units[unit];
+        if places.iter().all(|&at| self.before_trimming(at).is_none()) {
+            return Ok(inputs);
+        }
+        let trim = |(&at, copy): (&u32, Bytes)| match self.before_trimming(at) {
+            Some(batch) => {
+                let trimmed = self.removed.trimmed_copy(batch, &copy)?;
+                let is_as_planned =
+                    Reader::new(&trimmed).row_count()? == self.batch(at).rows as usize;
+                is_as_planned.then_some(Input::Copy(trimmed)).ok_or_else(wrong_rows)
+            }
+            None => Ok(Input::Copy(copy)),
+        };
+        places.iter().zip(self.untrimmed_copies(unit, &inputs)?).map(trim).collect()
+    }
+
+    /// Codes a unit, and decodes it again to see what the digests say of its batches.
+    fn code_and_prove(
+        &self,
+        unit: usize,
+        inputs: &[Input],
+    ) -> Result<(CodedUnit, UnitHash, Vec<Verdict>)> {
         let coded = self.code(unit, inputs)?;
         // The hash comes first, so that it cannot vouch for a change after the proof.
         let hash = coded.hash();
         if !self.folder.proves_rows() {
-            return Ok((coded, hash));
+            return Ok((coded, hash, Vec::new()));
         }
         let batches = Vec::from_iter(self.units[unit].iter().map(|&at| self.batch(at)));
         let outlines = Vec::from_iter(batches.iter().copied().map(outline_of));
-        let judge = |inputs: &[Input]| -> Result<Vec<Verdict>> {
-            let copies = self.units[unit].iter().zip(copies_of(&outlines, inputs)?);
-            copies.map(|(&at, copy)| self.judge_with_extent(at, &copy)).collect()
-        };
-        let verdicts = judge(&match &coded {
+        let decoded = match &coded {
             CodedUnit::Copies(copies) => Vec::from_iter(copies.iter().cloned().map(Input::Copy)),
             CodedUnit::Block(Block { head, body, .. }) => {
                 let block = BlockReader::untyped(head, Arc::new(body.clone()))?;
                 (0..batches.len()).map(|place| Input::InBlock(block.clone(), place)).collect()
             }
-        })?;
-        let is_right = verdicts.iter().all(|&it| it == Verdict::Right)
-            || !verdicts.contains(&Verdict::Wrong) && verdicts == judge(inputs)?;
-        if is_right
-            && let CodedUnit::Block(block) = &coded
+        };
+        let copies = self.units[unit].iter().zip(copies_of(&outlines, &decoded)?);
+        let verdicts = copies.map(|(&at, copy)| self.judge_with_extent(at, &copy));
+        let verdicts = verdicts.collect::<Result<Vec<_>>>()?;
+        if verdicts.contains(&Verdict::Wrong) {
+            return Err(wrong_rows());
+        }
+        if let CodedUnit::Block(block) = &coded
             && !is_true_of_its_rows(block)?
         {
             return Err(Error::corrupt("a new unit has wrong totals, zone maps or keys"));
         }
-        let wrong = || Error::corrupt("a new unit does not have the rows that were saved");
-        is_right.then_some((coded, hash)).ok_or_else(wrong)
+        Ok((coded, hash, verdicts))
     }
 
     /// Also fails if the rows have times or keys that are not listed, and mends that for the next try.
@@ -364,6 +451,10 @@ impl Compaction {
             Err(_) => copies_of(&outlines, inputs).map(CodedUnit::Copies),
         }
     }
+}
+
+fn wrong_rows() -> Error {
+    Error::corrupt("a new unit does not have the rows that were saved")
 }
 
 /// The [weight](Contents::weights) of a batch in the log. Its texts must be decoded to be measured, since

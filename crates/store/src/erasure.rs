@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::Reader;
-use tallyfold_model::{Digest, Result, Snapshot, Span};
+use tallyfold_model::{Digest, Error, Result, Snapshot, Span};
 
 use crate::{
     Wanted,
@@ -84,14 +84,21 @@ impl Folder {
             let span = Span { after: Snapshot(through.0.saturating_sub(1)), through };
             let removed = holdings.removed_from(span, holdings.erasure_goal());
             drop(holdings);
-            let copy = self.prove_anew(&batch, &place)?;
-            let rows = removed.rows_left(&batch, &copy)?;
-            if (rows as usize) < Reader::new(&copy).row_count()? {
-                let trimmed = match rows {
-                    0 => removed.empty_copy()?,
-                    _ => removed.trimmed_copy(&batch, &copy)?,
-                };
-                self.append(&[LogCopy::hashed(name, trimmed)])?;
+            let trim = || {
+                let copy = self.prove_anew(&batch, &place)?;
+                match removed.rows_left(&batch, &copy)? as usize {
+                    rows if rows >= Reader::new(&copy).row_count()? => Ok(None),
+                    0 => removed.empty_copy().map(Some),
+                    _ => removed.trimmed_copy(&batch, &copy).map(Some),
+                }
+            };
+            if let Some(trimmed) = trim()? {
+                // The hash comes first, so that the second trimming checks all that it vouches for.
+                let trimmed = LogCopy::hashed(name, trimmed);
+                if trim()?.as_ref() != Some(&trimmed.bytes) {
+                    return Err(Error::corrupt("two trimmings of a batch differ"));
+                }
+                self.append(&[trimmed])?;
                 self.holdings.lock().rewrites_ordered += 1;
             }
             self.holdings.lock().note_trimmed(&batch);

@@ -7,7 +7,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -37,6 +37,8 @@ pub struct Surroundings {
     pub config: StoreConfig,
     /// See [`crate::Store::prove_by`].
     pub tables: OnceLock<Tables>,
+    /// See [`crate::Store::await_first_audits`].
+    pub awaits_first_audits: AtomicBool,
     /// Held while a large batch is decoded for its proof.
     pub proving: Mutex<()>,
     pub damage_found: Notify,
@@ -74,6 +76,8 @@ pub struct Folder {
 pub struct Selected {
     pub segments: Vec<Arc<Segment>>,
     pub logged: Vec<(Batch, Place)>,
+    /// Those in the log that are left out by times or keys which have yet to be proven.
+    pub passed_over: Vec<(Batch, Place)>,
 }
 
 impl Folder {
@@ -103,8 +107,11 @@ impl Folder {
         Blobs::of_shard(self.around.host.clone(), &self.path, self.summaries_removed.lock().clone())
     }
 
-    /// Has all that was worked out from the shard's rows begin again from nothing.
+    /// Has all that was worked out from the shard's rows begin again from nothing, here and, once
+    /// the ledger has [heard](crate::Store::uncorrected), on every other node.
     pub fn discard_summaries(&self) -> Result<()> {
+        self.holdings.lock().witnesses.refutations += 1;
+        self.around.damage_found.notify_one();
         // The old ones can write no more, and new ones are cancelled too until the old files are gone.
         self.summaries_removed.lock().cancel();
         let cleared = self.summaries().retain(|_| false);
@@ -155,6 +162,7 @@ impl Folder {
             appended.map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
         for (copy, place) in copies.iter().zip(places) {
             holdings.add_copy(copy.name, place);
+            holdings.witnesses.is_log_audited &= copy.hash.is_none();
         }
         self.advanced.notify_waiters();
         Ok(())
@@ -177,6 +185,7 @@ impl Folder {
             selection.removed = holdings.removed_from(span, as_of);
         }
         let mut logged = Vec::new();
+        let mut passed_over = Vec::new();
         for (batch, place) in holdings.loose(span) {
             // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.
             if holdings.segment_at(batch.id.snapshot).is_some() {
@@ -184,12 +193,15 @@ impl Folder {
             }
             if selection.takes(batch) {
                 logged.push((batch.clone(), place.ok_or_else(|| self.damaged())?.clone()));
+            } else if self.proves_rows() && selection.counts(batch) {
+                let unproven = place.filter(|place| !place.has_true_extent());
+                passed_over.extend(unproven.map(|place| (batch.clone(), place.clone())));
             }
         }
         let segments = holdings
             .segments(span)
             .filter(|it| !self.trusts_index(it) || selection.touches_segment(&it.outline));
-        Ok(Selected { segments: segments.cloned().collect(), logged })
+        Ok(Selected { segments: segments.cloned().collect(), logged, passed_over })
     }
 
     /// How many batches of some segments are committed by a snapshot, and have not expired.

@@ -16,6 +16,7 @@ use tallyfold_model::{Error, Extent, KeySet, Result, TimeSpan};
 use crate::{
     batch::Batch,
     folder::Folder,
+    log::Place,
     segment::{Segment, UnitReader, encloses},
     source::Source,
 };
@@ -48,6 +49,29 @@ impl Folder {
         };
         let listed = Extent { times: batch.times, keys: KeySet::clone(&batch.keys) };
         Ok((!encloses(&listed, &found)).then_some(found))
+    }
+
+    /// Drops the segments without seals whose batches have all expired, if their rows bear that out.
+    pub fn drop_spent_segments(self: &Arc<Self>) {
+        let spent = self.holdings.lock().spent_segments();
+        for segment in spent {
+            // One that fails is set aside, or else written anew like any that has lost most batches.
+            if Source::open(self, &segment).and_then(|it| it.prove_index(|_| false)).is_ok() {
+                self.holdings.lock().drop_spent(&segment);
+            }
+        }
+    }
+
+    /// Whether a batch in the log has just the times and keys that are listed for it. If it has others,
+    /// they are listed from now on.
+    pub fn has_its_extent(&self, batch: &Batch, place: &Place) -> Result<bool> {
+        let unlisted = self.unlisted_extent(batch, &self.read_proven(batch, place)?)?;
+        let Some(found) = unlisted else {
+            place.note_true_extent();
+            return Ok(true);
+        };
+        self.holdings.lock().widen(batch.id.position(), found);
+        Ok(false)
     }
 
     /// Sets aside a segment whose index is not true of its rows, and returns the error for its reader.

@@ -47,6 +47,7 @@ mod shipping;
 mod source;
 mod store;
 mod upkeep;
+mod witnesses;
 
 pub use audit::Audit;
 pub use batch::Wanted;

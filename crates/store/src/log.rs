@@ -5,7 +5,11 @@
 //! or a sync fails: after a failed fsync the kernel may have dropped the pages and report success
 //! the next time, so the log moves on to a new file.
 
-use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -61,11 +65,13 @@ pub struct LogFile {
     file: Arc<dyn File>,
     /// Whether the copies at these offsets have [proved](crate::proof) right.
     verdicts: Mutex<BTreeMap<u64, bool>>,
+    /// The offsets of the copies whose rows are known to lie within their listed times and keys.
+    true_extents: Mutex<BTreeSet<u64>>,
 }
 
 impl LogFile {
     fn new(file: Arc<dyn File>, path: String) -> Arc<Self> {
-        Arc::new(Self { path, file, verdicts: Mutex::default() })
+        Arc::new(Self { path, file, verdicts: Mutex::default(), true_extents: Mutex::default() })
     }
 }
 
@@ -92,6 +98,14 @@ impl Place {
 
     pub fn note_right(&self, is_right: bool) {
         self.file.verdicts.lock().insert(self.offset, is_right);
+    }
+
+    pub fn has_true_extent(&self) -> bool {
+        self.file.true_extents.lock().contains(&self.offset)
+    }
+
+    pub fn note_true_extent(&self) {
+        self.file.true_extents.lock().insert(self.offset);
     }
 
     pub fn forget_verdict(&self) {

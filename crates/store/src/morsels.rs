@@ -31,6 +31,8 @@ enum Morsel {
     /// With the deletions that may have rows in it.
     Unit(Arc<Source>, usize, Vec<Arc<Filter>>),
     Logged(Batch, Place),
+    /// Batches in the log, which are read only if their entries prove to have hidden some rows.
+    PassedOver(Vec<(Batch, Place)>),
     Tile(Box<Tile>),
     Failure(Error),
 }
@@ -65,9 +67,10 @@ impl FromIterator<Result<Tile>> for Morsels {
 impl Morsels {
     pub(crate) fn new(request: Request, selected: Result<Selected>) -> Self {
         let queue = match selected {
-            Ok(Selected { segments, logged }) => {
+            Ok(Selected { segments, logged, passed_over }) => {
                 let logged = logged.into_iter().map(|(batch, place)| Morsel::Logged(batch, place));
-                segments.into_iter().map(Morsel::Segment).chain(logged).collect()
+                let rest = (!passed_over.is_empty()).then_some(Morsel::PassedOver(passed_over));
+                segments.into_iter().map(Morsel::Segment).chain(logged).chain(rest).collect()
             }
             Err(error) => [Morsel::Failure(error)].into(),
         };
@@ -79,7 +82,7 @@ impl Morsels {
             Morsel::Segment(segment) => segment.outline.weight,
             Morsel::Logged(batch, _) => batch.rows.into(),
             Morsel::Tile(tile) => tile.rows() as u64,
-            Morsel::Unit(..) | Morsel::Failure(_) => 0,
+            Morsel::Unit(..) | Morsel::PassedOver(_) | Morsel::Failure(_) => 0,
         });
         Self {
             most_rows: rows.fold(0, u64::saturating_add),
@@ -115,6 +118,14 @@ impl Morsels {
                 Morsel::Failure(error) => return Err(error),
                 Morsel::Segment(segment) => {
                     self.put_first(request().units_of(&segment)?);
+                    continue;
+                }
+                Morsel::PassedOver(batches) => {
+                    for (batch, place) in batches {
+                        if !request().folder.has_its_extent(&batch, &place)? {
+                            self.put_first(vec![Morsel::Logged(batch, place)]);
+                        }
+                    }
                     continue;
                 }
                 Morsel::Unit(ref source, at, ref filters) => {

@@ -150,6 +150,7 @@ impl Folder {
         let mut holdings = self.holdings.lock();
         holdings.erasure.restore(marked, mark::last_notice(&others));
         holdings.erasure.eras = mark::eras(&others);
+        holdings.witnesses = crate::witnesses::Witnesses::of(&others);
         // An old file of the log may have been copied in, with erased rows among its dead bytes.
         holdings.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
         holdings.dead_bytes = log_bytes - holdings.live_bytes();

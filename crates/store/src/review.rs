@@ -178,6 +178,12 @@ impl Folder {
         let unpacker = Unpacker::new(self, &Arc::new(segment), &lost)?;
         for unit in 0.. {
             let Some(copies) = unpacker.lacking_in(unit)? else { break };
+            // A trimmed batch has no digest that would show a fault in the unpacking.
+            if copies.iter().any(|(it, _)| erasure.may_have_trimmed(it.snapshot))
+                && unpacker.lacking_in(unit)?.as_ref() != Some(&copies)
+            {
+                continue;
+            }
             let named = copies
                 .into_iter()
                 .map(|(it, copy)| LogCopy::hashed((it.attempt, erasure.digest_of(&it).0), copy));

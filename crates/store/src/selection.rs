@@ -53,11 +53,15 @@ impl Selection {
     }
 
     pub fn takes(&self, batch: &Batch) -> bool {
+        self.counts(batch) && self.touches(batch.times, &batch.keys)
+    }
+
+    /// Whether it would take a batch that had the wanted times and keys.
+    pub fn counts(&self, batch: &Batch) -> bool {
         self.span.contains(batch.id.snapshot)
             && !self.floor.is_above(batch.times)
             && !is_given_up(&self.losses, batch)
             && !self.removed.has_whole(batch)
-            && self.touches(batch.times, &batch.keys)
     }
 
     /// Whether a batch is to be read from its segment.

@@ -141,6 +141,7 @@ impl Store {
             host,
             config,
             tables: Default::default(),
+            awaits_first_audits: Default::default(),
             proving: Default::default(),
             damage_found: Default::default(),
             uncommitted_copies_lost: Default::default(),
@@ -210,6 +211,9 @@ impl Store {
             Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
         holdings.learn(Listing { span, batches });
         let was_fed = std::mem::replace(&mut holdings.is_fed, true);
+        if !was_fed && self.around.awaits_first_audits.load(Relaxed) {
+            holdings.plan_first_audit();
+        }
         if holdings.has_news() || !was_fed && folder.proves_rows() {
             folder.may_need_upkeep.notify_one();
         }
@@ -220,7 +224,9 @@ impl Store {
     /// Forgets the batches below a floor, and soon frees the disk of them.
     pub fn expire(&self, shard: Shard, floor: Floor) {
         let folder = self.make(shard).folder;
-        if folder.holdings.lock().expire(floor) {
+        let mut holdings = folder.holdings.lock();
+        holdings.proves_rows = folder.proves_rows();
+        if holdings.expire(floor) {
             folder.may_need_upkeep.notify_one();
             folder.advanced.notify_waiters();
         }
@@ -445,7 +451,15 @@ impl Store {
             if folder.removed.is_cancelled() {
                 return Err(not_held(shard));
             }
-            let is_ready = |holdings: &Holdings| holdings.is_fed && holdings.followed() >= through;
+            if self.disputed(shard) > 0 {
+                return Err(Error::unavailable(format!("holders differ about a batch of {shard}")));
+            }
+            let is_ready = |holdings: &Holdings| {
+                holdings.is_fed
+                    && !holdings.witnesses.awaits_first_audit()
+                    && holdings.witnesses.disputed.is_empty()
+                    && holdings.followed() >= through
+            };
             let reader = Some(folder.holdings.lock()).filter(|it| is_ready(it)).map(|holdings| {
                 (ShardReader::new(&folder, &holdings, through), holdings.count(through))
             });

@@ -19,6 +19,7 @@ use crate::{
     StoreConfig,
     compaction::write_units,
     folder::{Folder, Surroundings},
+    holdings::Holdings,
     log::{LogCopy, LogFile},
     lull::Lull,
     parity,
@@ -139,8 +140,9 @@ async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Re
     let Some((span, floor)) = host.io(move || chooser.choose_span(&sizes, is_quiet)).await? else {
         return Ok(false);
     };
-    // No row can be proven until the ledger has been heard.
-    if folder.proves_rows() && !folder.holdings.lock().is_fed {
+    // No row can be proven until the ledger has been heard, and none is sealed before its first audit.
+    let may_prove = |it: &Holdings| it.is_fed && !it.witnesses.awaits_first_audit();
+    if folder.proves_rows() && !may_prove(&folder.holdings.lock()) {
         return Ok(false);
     }
     *claim = Some(span);
@@ -170,6 +172,7 @@ impl Folder {
         config: &StoreConfig,
         is_quiet: bool,
     ) -> Result<Option<(Span, Floor)>> {
+        self.drop_spent_segments();
         self.vet_doubtful()?;
         self.holdings.lock().end_erasure_pass();
         let (uncounted, floor) = {

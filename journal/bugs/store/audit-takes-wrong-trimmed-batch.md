@@ -8,4 +8,4 @@
 
 **Test.** `a_trimmed_batch_is_not_given_up_on_the_word_of_one_other_holder` and `an_audit_that_nobody_could_confirm_is_repeated`, in `proofs` of the stories of ingest. There is no case, since a running node refutes a forged segment by its hash.
 
-**Cost.** While no other holder confirms them, segments with trimmed batches are decoded again and again, with at most a twentieth of a core. Two holders that differ and have no third both go on answering: see [trimmed-batch-unproven](trimmed-batch-unproven.md).
+**Cost.** While no other holder confirms them, segments with trimmed batches are decoded again and again, with at most a twentieth of a core. Two holders that differ and have no third [stop answering](hearsay-outvotes-the-right-copy.md).

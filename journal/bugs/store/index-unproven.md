@@ -10,10 +10,11 @@
 - A new segment's index is read back before the file gets its name. Its outline and directory must follow from its list of batches, and its key index must have every key. Otherwise the segment is written again.
 - The outline keeps a *seal*: a 64-bit hash of itself, of the directory, of the list and of the key index. A frame that fails its hash is damaged, so the second index stands in. A key index that fails is not used, and its segment is written anew.
 - A segment without a seal, as 516628f wrote them, is compared with its rows as a whole before a scan, a merge or an erasure goes by any part of its index. If it fails it is set aside, the ledger lists its batches again, and their rows are taken out of its file. That needs no peer. The audit has a sound one written anew with a seal, once.
-- If the entry of a batch in the log lacks times or keys that its rows have, the flush adds them.
+- If the entry of a batch in the log lacks times or keys that its rows have, the flush adds them. So does the first scan that would pass over it, and that reads it after all.
+- A segment without a seal whose outline says that all its batches have expired is proven before it is deleted.
 
-**Not covered.** Until that flush, a batch in the log is passed over as its entry says, which is the ledger's word like its digest. An old segment whose outline says that all its batches have expired is deleted unread. In an old segment, the index of a unit with damaged or wrong rows is not compared until the segment is written anew. A fault of memory after the proof, such as while a query runs, is not found.
+**Not covered.** Gateways and retention go by the times and keys in the ledger, which are its word like the digest. In an old segment, the index of a unit with damaged or wrong rows is not compared until the segment is written anew. A fault of memory after the proof, such as while a query runs, is not found.
 
-**Test.** `forgery::a_wrong_key_in_an_index_hides_no_rows_from_a_scan` and the first five tests of `indexes` in the store's suite, each of which fails without the fix, and two in `index_proof.rs`. Against false alarms, every block of the codec's suite must pass the proof. The golden folders of 516628f and 0.1 raised none. A first version refused a segment whose batches had all been given up, which `losses::rotten_batches_are_listed_and_leave_every_summary` found. An independent check found that it could neither scan nor mend an old segment, until a restart, that was damaged after its rows had been proven and before its index was: `indexes::an_old_segment_that_rots_between_the_proofs_of_its_rows_and_its_index_is_mended`.
+**Test.** `forgery::a_wrong_key_in_an_index_hides_no_rows_from_a_scan` and the first seven tests of `indexes` in the store's suite, each of which fails without the fix, and two in `index_proof.rs`. Against false alarms, every block of the codec's suite must pass the proof. The golden folders of 516628f and 0.1 raised none. A first version refused a segment whose batches had all been given up, which `losses::rotten_batches_are_listed_and_leave_every_summary` found. An independent check found that it could neither scan nor mend an old segment, until a restart, that was damaged after its rows had been proven and before its index was: `indexes::an_old_segment_that_rots_between_the_proofs_of_its_rows_and_its_index_is_mended`.
 
-**Cost.** A segment takes 64 bytes more. Each flush or merge decodes the integer columns, the time and the `cluster_by` column once more, and reads its index back. The first lookup in a key index after a start reads all of it. After the upgrade, the first scan of an old segment decodes all of it, about twice over, even if it wants none of its rows. That recurs in each life until the audit has had it written anew, so on a large table the first queries may time out. None of this has been timed.
+**Cost.** A segment takes 64 bytes more. Each flush or merge decodes the integer columns, the time and the `cluster_by` column once more, and reads its index back. The first lookup in a key index after a start reads all of it. After the upgrade, the first scan of an old segment decodes all of it, about twice over, even if it wants none of its rows. That recurs in each life until the audit has had it written anew, so on a large table the first queries may time out. An old segment is also decoded when it expires, and a batch in the log by the first scan that passes over it. None of this has been timed.

@@ -12,7 +12,7 @@
 - A batch that fails is lacking, so another replica answers and repair fetches it. Its file is kept meanwhile. The shard's rollups and key dictionaries are discarded.
 - A checkpoint's blobs are compared with the hashes that name them, and its manifest has one too. Checkpoints of 516628f are not read at all.
 
-A batch that an erasure has trimmed has no digest. It is proven against the copy from which it was coded, and is lacking if its unit's hash fails. In the log it has [a hash of its own](trimmed-copy-loses-proof.md). One that was trimmed by 516628f can only be compared with other replicas, which the audit does after the first scans. A gateway's cache is not told if that comparison fails. That is open, as [trimmed-batch-unproven](trimmed-batch-unproven.md).
+A batch that an erasure has trimmed has no digest. It is proven against the copy from which it was coded, and is lacking if its unit's hash fails. In the log it has [a hash of its own](trimmed-copy-loses-proof.md). One that was trimmed by 516628f can only be compared with other replicas, which is done [before the first answer](old-trimmed-batch-answered-first.md) if they are within reach. What is left is open, as [trimmed-batch-unproven](trimmed-batch-unproven.md).
 
 The digests do not cover a segment's index and totals, which have [a proof of their own](index-unproven.md), nor a fault while an answer is worked out.
 

@@ -1,38 +1,92 @@
 //! Hashes the rows of each segment once in a life, and has those that are wrong fetched again.
 //!
 //! A trimmed batch has no digest, so other holders must confirm or outvote it. Until they have, it is
-//! kept, and its segment is audited again.
+//! kept, and audited again. If they differ and none is outvoted, nobody knows which is right, so the
+//! shard answers no more until that is decided.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyfold_model::{Result, Shard};
-use tallyfold_store::Audit;
+use tallyfold_store::{Audit, Wanted};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, SCRUB_REST, repair::Sweep};
-use crate::copies::Fetch;
+use crate::{copies::Fetch, proof::Standing};
 
 /// The rest after each unit is so many times as long as the work on it.
 const IDLE_FACTOR: u32 = 20;
 /// A manifest may turn out to be damaged on every holder, and would then be waited for in vain.
 const MANIFESTS_TIMEOUT: Duration = Duration::from_secs(60);
+/// Each takes the memory of a unit's rows.
+pub const FIRST_AUDITS_AT_ONCE: usize = 2;
+/// How long the first audits of a shard are repeated for holders that may be starting too.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
 
 impl Replica {
+    pub(super) fn start_first_audits(self: &Arc<Self>) {
+        for shard in self.store.shards() {
+            if let Some(audits) = self.store.first_audits(shard) {
+                self.host.spawn(self.clone().audit_first(shard, audits));
+            }
+        }
+    }
+
+    /// Queries wait for this, so it does not rest, and soon does without holders that do not answer.
+    async fn audit_first(self: Arc<Self>, shard: Shard, mut audits: Vec<Audit>) {
+        let deadline = Instant::now() + FIRST_PATIENCE;
+        let mut undecided = Vec::new();
+        while self.other_replicas(shard) > 0 {
+            let turn = self.first_audits.acquire().await;
+            undecided.clear();
+            for audit in std::mem::take(&mut audits) {
+                match self.audit(shard, audit.clone(), 0).await {
+                    Ok(batches) if batches.is_empty() => continue,
+                    batches => undecided.extend(batches.unwrap_or_default()),
+                }
+                audits.push(audit);
+            }
+            drop(turn);
+            if audits.is_empty() || deadline <= Instant::now() {
+                break;
+            }
+            sleep(FIRST_PAUSE).await;
+        }
+        self.store.end_first_audits(shard, &undecided);
+    }
+
     pub(super) async fn keep_auditing(self: Arc<Self>) {
         loop {
             sleep(SCRUB_REST).await;
-            let mut undecided = Vec::new();
             for shard in self.store.shards() {
-                while let Some(mut audit) = self.store.next_audit(shard) {
-                    match self.audit(shard, &mut audit).await {
-                        Ok(true) => {}
-                        Ok(false) => undecided.push(audit),
-                        Err(error) => tracing::debug!(%shard, %error, "an audit has ended early"),
-                    }
+                if let Err(error) = self.audit_round(shard).await {
+                    tracing::debug!(%shard, %error, "an audit has ended early");
                 }
             }
-            undecided.into_iter().for_each(Audit::repeat);
         }
+    }
+
+    async fn audit_round(&self, shard: Shard) -> Result<()> {
+        let (mut undecided, mut to_repeat, mut outcome) = (Vec::new(), Vec::new(), Ok(()));
+        while let Some(audit) = self.store.next_audit(shard) {
+            let learnt = timeout(MANIFESTS_TIMEOUT, self.learn_seqs(shard, &audit)).await;
+            outcome = outcome.and(learnt.unwrap_or(Ok(())));
+            match self.audit(shard, audit.clone(), IDLE_FACTOR).await {
+                Ok(batches) if batches.is_empty() => continue,
+                Ok(batches) => undecided.extend(batches),
+                Err(error) => outcome = Err(error),
+            }
+            to_repeat.push(audit);
+        }
+        to_repeat.into_iter().for_each(Audit::repeat);
+        outcome?;
+        self.store.end_disputes(shard, &undecided).await
+    }
+
+    fn other_replicas(&self, shard: Shard) -> usize {
+        let view = self.view.borrow();
+        let replicas = view.layout.partitions.get(&shard.partition).map(|it| &it.replicas);
+        replicas.into_iter().flatten().filter(|&&it| it != self.net.me()).count()
     }
 
     /// Gives the batches that format 3 has listed their seqs, as far as their manifests are here.
@@ -50,43 +104,45 @@ impl Replica {
         Ok(())
     }
 
-    /// Says whether all is decided that other holders could decide.
-    async fn audit(&self, shard: Shard, audit: &mut Audit) -> Result<bool> {
-        if let Ok(learnt) = timeout(MANIFESTS_TIMEOUT, self.learn_seqs(shard, audit)).await {
-            learnt?;
-        }
-        let (mut rest, mut is_decided) = (Duration::ZERO, true);
+    /// Gives the batches of which other holders have yet to say whether they are right.
+    async fn audit(&self, shard: Shard, mut audit: Audit, idle_factor: u32) -> Result<Vec<Wanted>> {
+        let (mut rest, mut undecided) = (Duration::ZERO, Vec::new());
         loop {
             sleep(rest).await;
             let began = Instant::now();
-            let Some(copies) = audit.next_copies().await else { return Ok(is_decided) };
+            let Some(copies) = audit.next_copies().await else { return Ok(undecided) };
             // Both are read after the copies, which can then have no newer column and no later erasure.
             let Some(table) = self.follower.catalog().tables.get(&shard.table).cloned() else {
-                return Ok(true);
+                return Ok(Vec::new());
             };
             let erasure = self.store.erasure(shard);
             let sweep = Sweep { replica: self, table, shard, timeout: Fetch::TIMEOUTS[1] };
             let batches = Vec::from_iter(copies.iter().map(|(batch, _)| *batch));
-            let compared = sweep.compare(self.net.me(), copies, erasure).await;
-            let mut wrong = Vec::new();
+            let compared = sweep.compare(copies, erasure, !self.store.is_hearsay(shard)).await;
+            let (mut wrong, mut disputed) = (Vec::new(), Vec::new());
             for batch in batches {
                 let Some((own, others)) = compared.get(&batch.attempt) else {
                     wrong.push(batch);
                     continue;
                 };
-                if !own.stands_beside(others) {
-                    tracing::warn!(%shard, snapshot = %batch.snapshot, "holders differ about a batch");
-                }
-                match own.is_right_beside(others) {
-                    Some(true) => {}
-                    Some(false) => wrong.push(batch),
-                    None => is_decided &= sweep.peers().is_empty(),
+                let agreeing = others.iter().filter(|it| own.agrees_with(it)).count();
+                match own.standing(others) {
+                    Standing::Right => {}
+                    Standing::Unconfirmed if agreeing >= self.other_replicas(shard) => {}
+                    Standing::Unconfirmed => undecided.push(batch),
+                    Standing::Disputed => disputed.push(batch),
+                    Standing::Wrong => wrong.push(batch),
                 }
             }
             if !wrong.is_empty() {
                 audit.refute(wrong).await?;
             }
-            rest = SCRUB_REST.min(began.elapsed() * IDLE_FACTOR);
+            if let Some(Wanted { snapshot, .. }) = disputed.first() {
+                tracing::warn!(%shard, %snapshot, "holders differ about a batch");
+                self.store.dispute(shard, &disputed).await?;
+            }
+            undecided.extend(disputed);
+            rest = SCRUB_REST.min(began.elapsed() * idle_factor);
         }
     }
 }

@@ -72,6 +72,7 @@ pub struct Replica {
     replaying: Mutex<BTreeSet<Shard>>,
     repair_pages: Semaphore,
     shipments: Semaphore,
+    first_audits: Semaphore,
     throttle: Throttle,
     /// See [`Config::most_lacking_batches`].
     most_lacking_batches: usize,
@@ -115,6 +116,7 @@ impl Replica {
     ) -> Arc<Self> {
         let ledger = follower.clone();
         store.prove_by(Box::new(move |table| ledger.catalog().tables.get(&table).cloned()));
+        store.await_first_audits();
         let replica = Arc::new(Self {
             host: host.clone(),
             net,
@@ -131,6 +133,7 @@ impl Replica {
             replaying: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             shipments: Semaphore::new(shipping::FILES_AT_ONCE),
+            first_audits: Semaphore::new(audit::FIRST_AUDITS_AT_ONCE),
             throttle: Throttle::new(config.repair_bytes_per_second),
             most_lacking_batches: config.most_lacking_batches,
             feed_must_rewind: Notify::new(),

@@ -16,7 +16,8 @@ use tokio::time::sleep;
 use super::Replica;
 use crate::{
     copies::{self, Fetch},
-    proof::{self, Evidence},
+    proof::{self, Evidence, Standing},
+    steward::correction::Correct,
 };
 
 /// With [`Fetch::PAGE_BYTES`], this bounds what repair takes of memory and of the disk's queue.
@@ -25,6 +26,7 @@ const PAGE_BATCHES: usize = 512;
 /// The third copy of a batch may be a little behind the news of its commit.
 const GRACE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const CORRECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Replica {
     pub(super) async fn repair_damage(self: Arc<Self>) {
@@ -43,10 +45,12 @@ impl Replica {
         }
     }
 
-    /// The shard's table, if it lacks batches. A former replica goes on fetching until it is released,
+    /// The shard's table, if it lacks batches or has had wrong ones. A former replica goes on fetching until it is released,
     /// since it may be the only holder that can answer for the partition.
     fn needs_repair(&self, shard: Shard) -> Option<Arc<Table>> {
-        self.store.lacking(shard, None, 1).first()?;
+        if self.store.uncorrected(shard).is_none() {
+            self.store.lacking(shard, None, 1).first()?;
+        }
         let view = self.view.borrow();
         view.layout.partitions.get(&shard.partition).filter(|it| it.is_held_by(self.net.me()))?;
         view.catalog.tables.get(&shard.table).cloned()
@@ -73,6 +77,15 @@ impl Replica {
     }
 }
 
+/// Where some copies have come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// A holder, which can be asked for them again.
+    Holder,
+    /// A store that is set aside, which has given the same ones twice.
+    SetAside,
+}
+
 /// One try for each batch that a shard lacks.
 pub(super) struct Sweep<'a> {
     pub replica: &'a Replica,
@@ -85,6 +98,7 @@ impl Sweep<'_> {
     /// Fails if some batch through that snapshot is still lacking afterwards. Once the holders have failed
     /// for a while, the repair `is_stuck`, and asks every worker for what it has set aside.
     async fn run(&self, through: Snapshot, is_stuck: bool) -> Result<()> {
+        self.correct().await?;
         let mut failure = Error::unavailable("no holder has it");
         let mut note = |taken: Result<()>| match taken {
             Err(error) if error.code == Code::Timeout => failure = error,
@@ -106,6 +120,17 @@ impl Sweep<'_> {
         self.fill_holes().await?;
         self.outvote_damage().await?;
         if self.next_page(None, through).is_empty() { Ok(()) } else { Err(failure) }
+    }
+
+    /// Tells the ledger if answers from the shard may have been wrong.
+    async fn correct(&self) -> Result<()> {
+        let Replica { net, store, follower, .. } = self.replica;
+        let Some(refutations) = store.uncorrected(self.shard) else { return Ok(()) };
+        let source =
+            follower.source().ok_or_else(|| Error::unavailable("no ledger is in reach"))?;
+        net.call(source, &Correct(self.shard), CORRECTION_TIMEOUT).await?;
+        store.note_corrected(self.shard, refutations);
+        Ok(())
     }
 
     pub(super) fn peers(&self) -> Vec<NodeId> {
@@ -141,12 +166,12 @@ impl Sweep<'_> {
                 return Ok(());
             }
             let reply = fetch.ask(&replica.net, holder, timeout).await?;
-            let page = Vec::from_iter(fetch.wanted.into_iter().zip(reply));
+            let page = Vec::from_iter(fetch.wanted.into_iter().zip(reply.copies));
             after = page.last().map(|(batch, _)| *batch);
             let copies = page.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
             let copies = Vec::from_iter(copies);
             let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
-            self.prove_and_put(holder, copies, erasure).await?;
+            self.prove_and_put(Origin::Holder, copies, erasure).await?;
             replica.throttle.admit(bytes).await;
         }
     }
@@ -154,7 +179,7 @@ impl Sweep<'_> {
     /// Stores those of a holder's copies that are [upheld](Self::upheld).
     pub(super) async fn prove_and_put(
         &self,
-        holder: NodeId,
+        origin: Origin,
         copies: Vec<(Wanted, Bytes)>,
         erasure: Erasure,
     ) -> Result<()> {
@@ -164,7 +189,7 @@ impl Sweep<'_> {
             let trimmed = page.iter().filter(|(it, _)| erasure.may_have_trimmed(it.snapshot));
             let hashes =
                 BTreeMap::from_iter(trimmed.map(|(it, copy)| (it.attempt, CopyHash::of(copy))));
-            let upheld = self.upheld(holder, page.to_vec(), erasure).await;
+            let upheld = self.upheld(origin, page.to_vec(), erasure).await;
             let put = |(it, copy): (Wanted, Bytes)| {
                 let (bytes, hash) = (copy.len(), hashes.get(&it.attempt).copied());
                 let saved =
@@ -176,51 +201,61 @@ impl Sweep<'_> {
         Ok(())
     }
 
-    /// Those of a holder's copies that hash to the ledger's digests, or that erasure has trimmed and
-    /// the other holders do not contradict.
+    /// Those of some copies that hash to the ledger's digests, or that erasure has trimmed and that
+    /// [stand](Evidence::stands_beside) beside the holders'.
     pub(super) async fn upheld(
         &self,
-        holder: NodeId,
-        copies: Vec<(Wanted, Bytes)>,
+        origin: Origin,
+        mut copies: Vec<(Wanted, Bytes)>,
         erasure: Erasure,
     ) -> Vec<(Wanted, Bytes)> {
-        let compared = self.compare(holder, copies.clone(), erasure).await;
-        let stands = |(batch, _): &(Wanted, Bytes)| {
-            compared.get(&batch.attempt).is_some_and(|(own, others)| own.stands_beside(others))
-        };
-        if !copies.iter().all(stands) {
-            tracing::warn!(shard = %self.shard, %holder, "a holder has other rows than were saved");
+        let Self { replica: Replica { store, .. }, shard, .. } = *self;
+        let compared = self.compare(copies.clone(), erasure, false).await;
+        let (count, mut is_hearsay) = (copies.len(), false);
+        copies.retain(|(batch, _)| {
+            let Some((own, others)) = compared.get(&batch.attempt) else { return false };
+            let is_unconfirmed = own.standing(others) == Standing::Unconfirmed;
+            let stands = own.stands_beside(others) || is_unconfirmed && origin == Origin::SetAside;
+            is_hearsay |= stands && is_unconfirmed;
+            stands
+        });
+        if copies.len() < count {
+            tracing::warn!(%shard, "a holder may have other rows than were saved");
         }
-        copies.into_iter().filter(stands).collect()
+        let is_unnoted = is_hearsay && store.note_hearsay(shard).await.is_err();
+        // Wrong rows are mended only once the ledger has heard of them.
+        if is_unnoted || store.uncorrected(shard).is_some() { Vec::new() } else { copies }
     }
 
-    /// The evidence for each of a holder's copies that is not seen to be wrong, and for those of the other
-    /// holders unless it is proven.
+    /// The evidence for each of some copies that is not seen to be wrong, and for those of all other
+    /// holders unless it is proven. A holder's copies have no vote here, since it is asked again.
     pub(super) async fn compare(
         &self,
-        holder: NodeId,
         copies: Vec<(Wanted, Bytes)>,
         erasure: Erasure,
+        have_votes: bool,
     ) -> BTreeMap<Attempt, (Evidence, Vec<Evidence>)> {
         let own = self.examine(copies, erasure).await;
         let unproven = Vec::from_iter(own.iter().filter(|it| !it.1.is_proven).map(|it| it.0));
         let mut others = BTreeMap::<Attempt, Vec<Evidence>>::new();
-        for other in self.peers().into_iter().filter(|&it| it != holder) {
+        for other in self.peers() {
             let mut rest = &unproven[..];
             while !rest.is_empty() {
                 let fetch = Fetch { shard: self.shard, wanted: rest.to_vec(), erasure };
                 let Ok(reply) = fetch.ask(&self.replica.net, other, self.timeout).await else {
                     break;
                 };
-                rest = rest.get(reply.len()..).unwrap_or_default();
-                let page =
-                    fetch.wanted.into_iter().zip(reply).filter_map(|(it, copy)| Some((it, copy?)));
-                for (batch, evidence) in self.examine(page.collect(), erasure).await {
+                rest = rest.get(reply.copies.len()..).unwrap_or_default();
+                let page = fetch.wanted.into_iter().zip(reply.copies);
+                let page = page.filter_map(|(it, copy)| Some((it, copy?))).collect();
+                for (batch, mut evidence) in self.examine(page, erasure).await {
+                    evidence.has_vote = !reply.is_hearsay;
                     others.entry(batch.attempt).or_default().push(evidence);
                 }
             }
         }
-        let beside_others = |(batch, own): (Wanted, Evidence)| {
+        let beside_others = |(batch, mut own): (Wanted, Evidence)| {
+            own.has_vote = have_votes;
             (batch.attempt, (own, others.remove(&batch.attempt).unwrap_or_default()))
         };
         own.into_iter().map(beside_others).collect()

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
 use crate::{
-    copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
+    copies::{self, Expanded, Fetch, Fetched, Form, Keep, Kept, Reference},
     steward::{
         erasure::ProbeErasure,
         losses::TakeInventory,
@@ -40,7 +40,7 @@ impl Replica {
                         *copy = None;
                     }
                 }
-                Ok(copies)
+                Ok(Fetched { copies, is_hearsay: store.is_hearsay(shard) })
             }
         });
         let replica = self.clone();
@@ -212,10 +212,14 @@ impl Replica {
         }
         self.is_disk_checked.load(Relaxed).then_some(())?;
         let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
+        let disputed: usize = shards.clone().map(|shard| self.store.disputed(shard)).sum();
         let behind = shards.filter(|&shard| self.store.followed(shard) < through);
         let lacking = |shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0);
         let unlisted = self.follower.lacking_in_manifests(partition)?;
-        behind.map(lacking).sum::<Option<u64>>().map(|batches| batches.max(unlisted))
+        behind
+            .map(lacking)
+            .sum::<Option<u64>>()
+            .map(|batches| batches.max(unlisted).max(disputed as u64))
     }
 }
 

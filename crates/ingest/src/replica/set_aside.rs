@@ -14,7 +14,10 @@ use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
 use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_store::{Erasure, Store, Wanted};
 
-use super::{Replica, repair::Sweep};
+use super::{
+    Replica,
+    repair::{Origin, Sweep},
+};
 use crate::copies::{Fetch, ask_holder};
 
 /// Asks a worker how many of the stores that it has set aside have a shard.
@@ -130,6 +133,13 @@ impl Sweep<'_> {
                     break;
                 }
                 let page = ask_holder(&replica.net, worker, &fetch, timeout).await?;
+                // A trimmed batch has no digest that would show a fault on its way from the disk.
+                if fetch.wanted.iter().any(|it| erasure.may_have_trimmed(it.snapshot)) {
+                    let again = ask_holder(&replica.net, worker, &fetch, timeout).await?;
+                    if again.copies != page.copies {
+                        return Err(Error::corrupt("a store has given other copies than before"));
+                    }
+                }
                 let copies = Vec::from_iter(fetch.wanted.into_iter().zip(page.copies));
                 let Some((last, _)) = copies.last() else { break };
                 after = Some(*last);
@@ -144,7 +154,8 @@ impl Sweep<'_> {
                 // After an erasure that the ledger has forgotten, only whole batches are the right ones.
                 let is_remembered = page.trimmed <= erasure.erasing.min(shared);
                 let erasing = if is_remembered { erasure.erasing } else { Snapshot::EMPTY };
-                self.prove_and_put(worker, copies, Erasure { erasing, ..erasure }).await?;
+                self.prove_and_put(Origin::SetAside, copies, Erasure { erasing, ..erasure })
+                    .await?;
                 if worker != replica.net.me() {
                     replica.throttle.admit(bytes).await;
                 }

@@ -14,7 +14,10 @@ use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_store::{Arrival, Erasure, Offer, SegmentId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Replica, repair::Sweep};
+use super::{
+    Replica,
+    repair::{Origin, Sweep},
+};
 use crate::copies;
 
 /// How many files a worker receives at once. Each takes memory for its chunks and its list of batches.
@@ -149,11 +152,13 @@ impl Sweep<'_> {
         }
         let are_right = |copies: Vec<_>| {
             let count = copies.len();
-            self.upheld(holder, copies, erasure).map(move |upheld| upheld.len() == count).boxed()
+            self.upheld(Origin::Holder, copies, erasure)
+                .map(move |upheld| upheld.len() == count)
+                .boxed()
         };
         if let Arrival::Unfit(mut unpacker) = incoming.finish(are_right).await? {
             while let Some(copies) = unpacker.next_copies().await? {
-                self.prove_and_put(holder, copies, erasure).await?;
+                self.prove_and_put(Origin::Holder, copies, erasure).await?;
             }
         }
         Ok(())

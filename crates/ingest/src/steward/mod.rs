@@ -4,6 +4,7 @@
 //! matters: a new leader starts by trusting everybody, and each change names the epoch that it was
 //! planned for, so the ledger refuses the plans of a steward that has fallen behind.
 
+pub(crate) mod correction;
 pub(crate) mod erasure;
 pub(crate) mod losses;
 mod plan;
@@ -63,6 +64,9 @@ impl Steward {
         net.serve(move |_, ProbeLedger| std::future::ready(Ok(probed.is_caught_up())));
         net.serve_with(ledger.clone(), |ledger, worker, restart::AnnounceStart| {
             restart::renew_epochs(ledger, worker)
+        });
+        net.serve_with(ledger.clone(), |ledger, _, correction::Correct(shard)| {
+            correction::record(ledger, shard)
         });
         let hold = erasure::ErasureHold::default();
         net.serve_with(hold.clone(), |hold, _, erasure::HoldErasure| async move {

@@ -1,6 +1,6 @@
 //! A value that went wrong on one replica before it got its checksum goes no further.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use arrow::array::Int64Array;
 use bytes::Bytes;
@@ -185,4 +185,102 @@ async fn a_trimmed_batch_is_not_given_up_on_the_word_of_one_other_holder() {
     cluster.start(5, third).await;
     seconds(90).await;
     assert_all_right(&cluster, shard, batch).await;
+}
+
+/// The copy from which a worker answers, unless it refuses to.
+async fn answered(cluster: &Cluster, worker: u32, shard: Shard, batch: Wanted) -> Option<Bytes> {
+    let store = cluster.store(worker);
+    let through = cluster.ledger(0).removals(shard.table).erasing();
+    let reader = tokio::time::timeout(Duration::from_secs(20), store.reader(shard, through, 1));
+    reader.await.ok()?.ok()?;
+    store.read(shard, vec![batch], 0).await.remove(0)
+}
+
+fn corrections(cluster: &Cluster) -> usize {
+    cluster.ledger(0).catalog().table("t").unwrap().corrections()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_was_taken_on_one_holders_word_does_not_outvote_another() {
+    let (mut cluster, shard, batch) = cluster_with_wrong_trimmed_batch().await;
+    let (_, right_one) = (cluster.kill(4), cluster.kill(5));
+    cluster.wires.heal();
+    cluster.start(4, MemoryMachine::new(44)).await;
+    seconds(10).await;
+    assert_eq!(cluster.store(4).read(shard, vec![batch], 0).await, [Some(copy_of(7))]);
+    let machine = cluster.kill(4);
+    cluster.start(4, machine).await;
+    cluster.start(5, right_one).await;
+    seconds(70).await;
+    assert_eq!(cluster.store(5).read(shard, vec![batch], 0).await, [Some(copy_of(0))]);
+    for worker in [3, 4, 5] {
+        assert_eq!(answered(&cluster, worker, shard, batch).await, None, "on worker {worker}");
+    }
+    assert!(cluster.fetch(0, 0).await.is_err());
+    assert!(!cluster.status(0).await.healthy && corrections(&cluster) > 0);
+
+    // The dispute outlasts a restart, and the absence of the rival.
+    let [first, _, third] = [3, 4, 5].map(|worker| cluster.kill(worker));
+    cluster.start(3, first).await;
+    assert_eq!(answered(&cluster, 3, shard, batch).await, None);
+
+    // An operator ends it by emptying the disks of one side.
+    cluster.kill(3);
+    cluster.start(5, third).await;
+    cluster.start(3, MemoryMachine::new(333)).await;
+    cluster.start(4, MemoryMachine::new(444)).await;
+    seconds(70).await;
+    cluster.heal().await;
+    for worker in [3, 4, 5] {
+        assert_eq!(answered(&cluster, worker, shard, batch).await, Some(copy_of(0)));
+    }
+}
+
+/// Stops the first worker with this row as the trimmed batch, without a hash, as format 3 kept it.
+async fn stopped_with_old_copy(
+    value: i64,
+    is_flushed: bool,
+) -> (Cluster, Shard, Wanted, MemoryMachine) {
+    let (mut cluster, shard, batch) = cluster_with_trimmed_batch("v\n0\n-1").await;
+    let removals = cluster.ledger(0).removals(shard.table);
+    let layout = cluster.ledger(0).layout().version;
+    removals.erase(ErasureStep::Finish { through: removals.erasing(), layout }).await.unwrap();
+    cluster.kill(3);
+    [4, 5].into_iter().for_each(|peer| cluster.wires.cut(NodeId(3), NodeId(peer)));
+    cluster.start(3, MemoryMachine::new(33)).await;
+    seconds(10).await;
+    let digest = cluster.store(3).erasure(shard).digest_of(&batch);
+    cluster.store(3).put(shard, batch.attempt, digest, copy_of(value)).await.unwrap();
+    let mut machine = cluster.kill(3);
+    if is_flushed {
+        let host = Host::new(machine.clone());
+        let config = StoreConfig { segment_batches: 1, ..cluster.store_config.clone() };
+        let careless = Store::open(host.clone(), config).await.unwrap();
+        seconds(3).await;
+        assert_eq!(careless.status(shard).unwrap().segments, 1);
+        host.stop();
+        machine = machine.power_loss();
+    }
+    (cluster, shard, batch, machine)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_format_3_has_trimmed_is_compared_before_the_first_answer() {
+    for is_flushed in [false, true] {
+        let (mut cluster, shard, batch, machine) = stopped_with_old_copy(7, is_flushed).await;
+        cluster.wires.heal();
+        cluster.start(3, machine).await;
+        assert_eq!(answered(&cluster, 3, shard, batch).await, Some(copy_of(0)));
+        assert_eq!(corrections(&cluster), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn such_a_batch_is_answered_if_no_other_holder_is_within_reach() {
+    for is_flushed in [false, true] {
+        let (mut cluster, shard, batch, machine) = stopped_with_old_copy(0, is_flushed).await;
+        cluster.start(3, machine).await;
+        assert_eq!(answered(&cluster, 3, shard, batch).await, Some(copy_of(0)));
+        assert_eq!(corrections(&cluster), 0);
+    }
 }

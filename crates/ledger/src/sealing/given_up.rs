@@ -61,7 +61,7 @@ impl Node {
     }
 
     fn has_losses(&self, table: TableId) -> bool {
-        self.state(|state| state.table(table).is_some_and(|table| !table.losses.is_empty()))
+        self.state(|state| state.table(table).is_some_and(|it| it.real_losses().next().is_some()))
     }
 }
 
@@ -114,7 +114,7 @@ impl View {
                 }
             }
         }
-        if !table.losses.is_empty() {
+        if table.real_losses().next().is_some() {
             self.identities(id).copy_to(&mut kept, |it| self.may_hide_a_removal(id, it))?;
             // Of the tombstones that format 3 has sealed, any may be that of a lost batch.
             self.identities(id.tombstones()).copy_to(&mut kept, |_| true)?;

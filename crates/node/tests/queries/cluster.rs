@@ -21,6 +21,7 @@ use tallyfold_node::{Caller, Config, Front, Node, Writes, json};
 use tallyfold_query::{
     Answer, Gateway, Passing, Question, RoundsConfig, ScanConfig, SummaryConfig,
 };
+use tallyfold_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
 /// How many nodes vote and are gateways. All are workers.
@@ -167,6 +168,7 @@ pub struct Cluster {
     pub wires: MemoryNetwork,
     pub ledger: Ledger,
     pub machines: Vec<MemoryMachine>,
+    pub stores: Vec<Store>,
     hosts: Vec<Host>,
     fronts: Vec<Front>,
     requests: AtomicUsize,
@@ -188,7 +190,17 @@ impl Cluster {
         let fronts = nodes.iter().filter_map(|node| node.front().ok()).cloned().collect();
         let ledger = nodes[0].ledger().unwrap().clone();
         let hosts = nodes.iter().map(|node| node.host().clone()).collect();
-        Self { setup, wires, ledger, machines, hosts, fronts, requests: AtomicUsize::new(0) }
+        let stores = nodes.iter().map(|node| node.store().unwrap().clone()).collect();
+        Self {
+            setup,
+            wires,
+            ledger,
+            machines,
+            stores,
+            hosts,
+            fronts,
+            requests: AtomicUsize::new(0),
+        }
     }
 
     pub fn kill(&self, NodeId(id): NodeId) {
@@ -215,6 +227,7 @@ impl Cluster {
         *machine = next(machine);
         let node = self.setup.boot(id, machine, &self.wires).await;
         *host = node.host().clone();
+        self.stores[id as usize] = node.store().unwrap().clone();
         if let Ok(front) = node.front() {
             self.fronts[id as usize] = front.clone();
         }

@@ -1,21 +1,29 @@
 //! Once an erasure is done, no summary and no key directory spells out what was removed.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
+use arrow::array::Int64Array;
 use futures::FutureExt;
+use serde_json::json;
+use tallyfold_codec::Writer;
 use tallyfold_ledger::ErasureStep;
-use tallyfold_model::Code;
+use tallyfold_model::{Code, NodeId};
 use tallyfold_query::Question;
 use tokio::time::{sleep, timeout};
 
-use crate::{Story, cluster::Cluster, two_homes::TwoHomes};
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+    two_homes::TwoHomes,
+};
 
 pub const STORIES: &[(&str, Story)] = &[
     ("a_dictionary_forgets_under_any_retention", || dictionary().boxed_local()),
     ("a_rollup_forgets_rows_that_expired_meanwhile", || expired_cells().boxed_local()),
     ("a_directory_forgets", || directory().boxed_local()),
     ("a_look_back_trusts_no_census_from_after_an_erasure", || overtaken_look_back().boxed_local()),
+    ("a_value_that_is_outvoted_is_in_no_cache", || outvoted().boxed_local()),
 ];
 
 const SECRET: &str = "Zq7-private-Xk2";
@@ -137,6 +145,63 @@ async fn overtaken_look_back() -> Result<()> {
             Ok(reply) => ensure!(reply.rows == [[2]], "{name} has {:?}", reply.rows),
             Err(error) => ensure!(error.code == Code::Expired, "{name}: {error}"),
         }
+    }
+    Ok(())
+}
+
+async fn outvoted() -> Result<()> {
+    const AUDITED: Setup = Setup {
+        name: "audited",
+        nodes: 6,
+        sites: 3,
+        tune: |it| {
+            it.ingest.erase_within = Duration::from_secs(3);
+            it.ingest.scrub_bytes_per_second = 1 << 20;
+        },
+    };
+    let mut cluster = Cluster::start(&AUDITED).await;
+    cluster.ask("CREATE TABLE t (k BIGINT)", None).await?;
+    let mut batches = 0;
+    loop {
+        cluster.save("t", &format!("p{batches}"), 0, "k\n5\n-1").await?;
+        batches += 1;
+        let homes = cluster.partitions_of("t").await?;
+        if homes.values().min() != homes.values().max() {
+            break;
+        }
+    }
+    cluster.ask("DELETE FROM t WHERE k < 0", None).await?;
+    expect_erased(&cluster, "store", SECRET.as_bytes()).await?;
+
+    // The first node loses its rows, and gets a 7 for each 5 before it can fetch them.
+    let mut disk = cluster.machines[0].image();
+    disk.files.retain(|path, _| !path.ends_with(".segment") && !path.ends_with(".log"));
+    cluster.restart_from(NodeId(0), disk).await;
+    let store = &cluster.stores[0];
+    let shard = store.shards()[0];
+    while store.lacking(shard, None, 1).is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    for batch in store.lacking(shard, None, usize::MAX) {
+        let mut copy = Writer::new();
+        copy.columns(1, &[Arc::new(Int64Array::from(vec![7]))])?;
+        let digest = store.erasure(shard).digest_of(&batch);
+        store.put(shard, batch.attempt, digest, copy.into_bytes().into()).await?;
+    }
+    sleep(Duration::from_secs(5)).await;
+
+    let queries = [
+        ("SELECT max(k) FROM t", json!([[5]])),
+        ("SELECT k, count(*) FROM t GROUP BY 1", json!([[5, batches]])),
+        ("SELECT count(DISTINCT k) FROM t", json!([[1]])),
+    ];
+    for is_outvoted in [false, true] {
+        for (sql, right) in queries.iter().chain(&queries) {
+            let reply = cluster.put_at(0, Question::new(*sql)).await?;
+            ensure!((json!(reply.rows) == *right) == is_outvoted, "{sql}: {reply:?}");
+            ensure!(reply.given_up.is_empty());
+        }
+        sleep(Duration::from_secs(40)).await;
     }
     Ok(())
 }

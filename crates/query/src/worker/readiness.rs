@@ -53,8 +53,12 @@ impl Readiness {
         let before = self.store.followed(shard);
         let is_stuck = before < through && self.given_up.lock().get(&shard) == Some(&before);
         let patience = if is_stuck { CATCH_UP_AGAIN } else { CATCH_UP };
-        let reader =
-            tokio::time::timeout(patience, self.store.reader(shard, through, batches)).await;
+        let wait = || tokio::time::timeout(patience, self.store.reader(shard, through, batches));
+        let mut reader = wait().await;
+        // That audit ends by itself, and the other replicas are likely to be in theirs.
+        while reader.is_err() && self.store.is_in_first_audit(shard) {
+            reader = wait().await;
+        }
         if reader.is_err() {
             self.given_up.lock().insert(shard, before);
         }

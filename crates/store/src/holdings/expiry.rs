@@ -29,12 +29,26 @@ impl Holdings {
         true
     }
 
-    /// A segment goes, unread, once all its batches have expired or been given up.
+    /// The segments whose outlines say that all their batches have expired or been given up.
+    pub fn spent_segments(&self) -> Vec<Arc<Segment>> {
+        let is_spent = |it: &&Arc<Segment>| {
+            it.outline.last_expiry < self.floor || it.outline.batches == 0 && it.outline.weight == 0
+        };
+        self.segments.values().filter(is_spent).cloned().collect()
+    }
+
+    /// Those go unread, but for any whose outline has no seal and must be proven first.
     pub(super) fn drop_expired_segments(&mut self) {
-        let is_spent =
-            |it: &&Arc<Segment>| it.outline.last_expiry < self.floor || it.outline.batches == 0;
-        for segment in Vec::from_iter(self.segments.values().filter(is_spent).cloned()) {
-            self.remove_segment(&segment);
+        for segment in self.spent_segments() {
+            if segment.outline.seal.is_some() || segment.outline.batches == 0 || !self.proves_rows {
+                self.drop_spent(&segment);
+            }
+        }
+    }
+
+    pub fn drop_spent(&mut self, segment: &Arc<Segment>) {
+        if self.is_current(segment) {
+            self.remove_segment(segment);
             self.trash.push(segment.path.clone());
             // It vouched for its span, and now the log must.
             self.recorded = self.recorded.min(segment.span().after);

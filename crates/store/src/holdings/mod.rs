@@ -33,6 +33,7 @@ use crate::{
     batch::{Batch, CopyName, Listing, Position},
     log::Place,
     segment::Segment,
+    witnesses::Witnesses,
 };
 
 /// An idle shard notes its cursor this seldom. A restart re-reads at most so much of the ledger.
@@ -82,8 +83,11 @@ pub struct Holdings {
     doubtful: BTreeSet<Snapshot>,
     pub removals: KnownRemovals,
     pub erasure: ErasureState,
+    pub witnesses: Witnesses,
     /// Whether the ledger has been heard in this life. Until then, expired batches may be back.
     pub is_fed: bool,
+    /// Whether rows were being [proven](crate::proof) when the floor last rose.
+    pub proves_rows: bool,
     /// The snapshot through which the entries have been handed to the disk.
     pub recorded: Snapshot,
     /// Bytes of the log that a rewrite would free.

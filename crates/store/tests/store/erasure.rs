@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -33,6 +33,8 @@ struct Delete {
     removals: Removals,
     /// While it is set, the predicate fails as it does when its process dies.
     is_failing: Arc<AtomicBool>,
+    /// The predicate is counted down to an evaluation at which it takes these ids instead.
+    slip: (Arc<AtomicI64>, fn(i64) -> bool),
 }
 
 impl Delete {
@@ -47,7 +49,7 @@ impl Delete {
             predicate: Some(predicate),
         })];
         let removals = Removals { version: at, deletions, erasing: at, ..Removals::default() };
-        Self { removals, is_failing: Arc::default() }
+        Self { removals, is_failing: Arc::default(), slip: (Arc::default(), |_| false) }
     }
 
     /// Has the store erase the row, and the ledger forget the predicate.
@@ -71,11 +73,15 @@ impl Delete {
 
     fn tell(&self, world: &World) -> bool {
         let is_failing = self.is_failing.clone();
+        let (countdown, slip) = self.slip.clone();
         let test = Expression::new(vec![0], move |columns, _| {
             if is_failing.load(Relaxed) {
                 return Err(Error::new(Code::Internal, "the process has ended"));
             }
             let ids = columns[0].as_primitive::<Int64Type>();
+            if countdown.fetch_sub(1, Relaxed) == 1 {
+                return Ok(Arc::new(BooleanArray::from_unary(ids, slip)));
+            }
             Ok(Arc::new(BooleanArray::from_unary(ids, |id| id == DELETED_ID)))
         });
         let news = RemovalNews {
@@ -429,6 +435,35 @@ async fn an_erasure_does_not_vouch_for_a_change_since_the_last_proof() {
             delete.restart_from(&mut world, image).await;
             let is_right = |ids: Vec<i64>| ids.iter().all(|id| saved.contains(id));
             assert!(answer(&world).is_none_or(is_right), "a wrong row is answered");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_passing_fault_while_a_batch_is_trimmed_takes_other_rows() {
+    let slips: [fn(i64) -> bool; 2] = [|id| id == DELETED_ID + 1, |_| true];
+    for slip in slips {
+        // In the log, in a segment, and in the log while a lacking batch holds up the flush.
+        for (saved, is_held_up) in [(2, false), (4, false), (2, true)] {
+            for nth in 1.. {
+                let mut world = World::of(APART.with_proofs(), 0).await;
+                world.send(saved).await;
+                world.pending.extend(is_held_up.then(|| Copy::new(99)));
+                world.commit();
+                world.feed();
+                rest().await;
+                let mut delete = Delete::order(&mut world);
+                delete.slip = (Arc::new(nth.into()), slip);
+                delete.tell(&world);
+                go_on_alone(&world).await;
+                world.committed.last().unwrap().put(&world.store).await.unwrap();
+                go_on_alone(&world).await;
+                if delete.slip.0.swap(0, Relaxed) > 0 {
+                    break;
+                }
+                assert!(delete.is_erased(&world));
+                assert_eq!(answer(&world), Some(rows_left(&world)), "at evaluation {nth}");
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::{array::StringArray, compute::kernels::cmp::eq};
 use tallyfold_codec::{Condition, Expression, Total, hash_of_text};
 use tallyfold_host::DiskImage;
-use tallyfold_model::{ClusterKey, KeySet, Result, Span, TimeSpan};
+use tallyfold_model::{ClusterKey, Floor, KeySet, Result, Span, TimeSpan};
 use tallyfold_store::{Scan, ShardReader};
 
 use crate::{
@@ -122,6 +122,42 @@ async fn a_batch_whose_entry_has_other_times_and_keys_is_flushed_with_its_own() 
     rest().await;
     assert_eq!(world.status().segments, 1);
     assert_eq!(check_pruning(&world), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_whose_entry_has_other_times_and_keys_is_not_passed_over_in_the_log() {
+    let mut world = World::of(APART.with_proofs(), 0).await;
+    world.send(1).await;
+    world.pending[0].entry.extent = Copy::new(50).entry.extent;
+    world.commit();
+    world.feed();
+    assert_eq!(check_pruning(&world), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_segment_expires_only_once_its_outline_is_proven() {
+    let (mut world, disk, path) = settled(APART, 4).await;
+    // The first and the last expiry are 0 and 3, and follow the snapshot of the last batch.
+    let file = forge_both(&path, &disk.files[&path], |bodies| {
+        let last = world.committed[3].entry.snapshot.0 as u8;
+        let at = bodies[0].windows(3).rposition(|bytes| bytes == [last, 0, 6]).unwrap();
+        bodies[0][at + 2] = 0;
+    });
+    restart_with(&mut world, &disk, &path, file).await;
+    for _ in 0..3 {
+        world.store.expire(SHARD, Floor(1));
+        rest().await;
+        world.feed();
+    }
+    let found = scanned(&reader(&world).unwrap(), everything(Span::through(world.newest)));
+    assert_eq!(found, Ok(ids(1..4)));
+
+    // A sound one goes without a rewrite, for which a full disk would have no room.
+    restart_with(&mut world, &disk, &path, disk.files[&path].clone()).await;
+    world.store.expire(SHARD, Floor(4));
+    rest().await;
+    assert!(world.files(".segment").is_empty());
+    assert_eq!(world.store.written_bytes(), (0, 0));
 }
 
 /// How many rows have a district, found by way of the key index.

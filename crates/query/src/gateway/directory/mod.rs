@@ -52,6 +52,8 @@ pub struct Directory {
     pub id: u32,
     pub column: usize,
     table: TableId,
+    /// How many corrections the table had had. After another, the directory may lack a key.
+    corrections: usize,
     pub register: Mutex<Register>,
     /// One census at a time, or every waiting question would take its own.
     counting: tokio::sync::Mutex<()>,
@@ -63,11 +65,18 @@ pub struct Directory {
 }
 
 impl Directory {
-    fn new(id: u32, table: TableId, column: usize, register: Register) -> Arc<Self> {
+    fn new(
+        id: u32,
+        table: TableId,
+        corrections: usize,
+        column: usize,
+        register: Register,
+    ) -> Arc<Self> {
         Arc::new(Self {
             id,
             column,
             table,
+            corrections,
             register: register.into(),
             counting: Default::default(),
             stored: OnceCell::new(),
@@ -112,7 +121,8 @@ impl Directory {
         let behind: Vec<ShardStatus> = shards.iter().copied().filter(is_behind).cloned().collect();
         let is_large = behind.iter().any(|shard| shard.rows >= TRIAL_FROM_ROWS);
         if is_large && behind.len() > 1 && self.register.lock().counts().0 == 0 {
-            let trial = Self::new(self.id, self.table, self.column, Register::trial());
+            let trial =
+                Self::new(self.id, self.table, self.corrections, self.column, Register::trial());
             let some = behind.iter().step_by(behind.len().div_ceil(MOST_TRIED)).cloned().collect();
             let unreached = trial.count_all(tree, ledger, some, stats).await?;
             if !unreached.is_empty() {
@@ -275,7 +285,9 @@ impl Directories {
         may_make: bool,
     ) -> Option<Arc<Directory>> {
         let Kept { by_column, made } = &mut *self.kept.lock();
-        let directory = match by_column.get(&(table.id, column)) {
+        let corrections = table.corrections();
+        let is_void = |slot: &Slot| slot.directory().is_some_and(|it| it.corrections < corrections);
+        let directory = match by_column.get(&(table.id, column)).filter(|slot| !is_void(slot)) {
             Some(Slot::InUse(directory)) if may_make || directory.is_filled.load(Relaxed) => {
                 directory.clone()
             }
@@ -284,7 +296,8 @@ impl Directories {
             _ if !may_make || table.spec.placement == Placement::Scattered => return None,
             slot => {
                 *made += 1;
-                let directory = Directory::new(*made, table.id, column, Register::default());
+                let directory =
+                    Directory::new(*made, table.id, corrections, column, Register::default());
                 if slot.is_some() {
                     directory.ignore_disk();
                 }
@@ -310,7 +323,8 @@ impl Directories {
     fn successor(&self, old: &Directory) -> Arc<Directory> {
         let made = &mut self.kept.lock().made;
         *made += 1;
-        let new = Directory::new(*made, old.table, old.column, Register::default());
+        let new =
+            Directory::new(*made, old.table, old.corrections, old.column, Register::default());
         new.ignore_disk();
         new
     }

@@ -34,7 +34,10 @@ pub struct StoredHolder {
 
 impl Directory {
     fn checkpoint(&self, host: &Host) -> Checkpoint {
-        let folder = format!("{ROOT}/{}-{}", self.table, self.column);
+        let folder = match self.corrections {
+            0 => format!("{ROOT}/{}-{}", self.table, self.column),
+            corrections => format!("{ROOT}/{}-{}-{corrections}", self.table, self.column),
+        };
         Checkpoint::new(host.clone(), Blobs::new(host.clone(), folder))
     }
 
