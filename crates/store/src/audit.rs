@@ -226,7 +226,14 @@ impl Folder {
             before < PAGE_BYTES
         };
         let page = &rest[..rest.iter().take_while(fits).count()];
-        let read = |(batch, place): &(Batch, Place)| Some((batch.id, place.read()?.bytes));
+        // No query need wait for a copy that has a hash, unless that was in dispute.
+        let skips_hashed = {
+            let witnesses = &self.holdings.lock().witnesses;
+            witnesses.awaits_first_audit() && !witnesses.has_noted_dispute
+        };
+        let read = |(batch, place): &(Batch, Place)| {
+            Some((batch.id, place.read().filter(|it| !skips_hashed || it.hash.is_none())?.bytes))
+        };
         (!page.is_empty()).then(|| (page.len(), page.iter().filter_map(read).collect()))
     }
 }

@@ -25,6 +25,10 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 
 impl Replica {
     pub(super) fn start_first_audits(self: &Arc<Self>) {
+        // Until the first news, the other holders are unknown.
+        if self.view.borrow().layout.members.is_empty() {
+            return;
+        }
         for shard in self.store.shards() {
             if let Some(audits) = self.store.first_audits(shard) {
                 self.host.spawn(self.clone().audit_first(shard, audits));

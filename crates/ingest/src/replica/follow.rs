@@ -52,7 +52,6 @@ impl Replica {
             let view = View { through, catalog, layout, cursor: cursor.clone(), fences };
             self.view.send_replace(view);
             self.start_repairs();
-            self.start_first_audits();
         }
     }
 

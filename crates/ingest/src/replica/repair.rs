@@ -38,6 +38,7 @@ impl Replica {
 
     /// Each shard has its own task, so that one whose holders are away delays no other.
     pub(super) fn start_repairs(self: &Arc<Self>) {
+        self.start_first_audits();
         for shard in self.store.shards() {
             if self.needs_repair(shard).is_some() && self.repairing.lock().insert(shard) {
                 self.host.spawn(self.clone().repair(shard));

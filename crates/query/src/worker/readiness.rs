@@ -38,6 +38,9 @@ impl Readiness {
     pub fn health(&self, shard: Shard, through: Snapshot) -> Health {
         match self.warm.lock().contains(&shard) {
             _ if self.store.followed(shard) < through => Health::Behind,
+            _ if self.store.is_in_first_audit(shard) || self.store.disputed(shard) > 0 => {
+                Health::Behind
+            }
             false => Health::Cold,
             true => Health::Fit,
         }
