@@ -472,7 +472,8 @@ This is a seed of the history check, which repeats its choices but not its timin
 
 The save was one of the ten after `accept-loss`, as commit `a707a23` shows, which began to record their replies. The check sent other rows under the identities of *amnesia*'s batches, and tried each for 90 s until it got a 200.
 But such a batch can still reach the voter that was cut off, and then counts, so a 409 is right for good. Seeds 671783 and 610083 later ended in just that way, with their replies recorded.
-On `5e3f0b5` the seed was run once more, with six voters and all faults. Every promise held, over 33 faults, 8,814 writes and 15,460 answers. The simulation's seed of that number passes too.
+On `5e3f0b5` the seed was run once more, with six voters and all faults. Every promise held, over 33 faults, 8,814 writes and 15,460 answers, and in three short runs with *amnesia* alone.
+In all four the ledger recovered without `accept-loss`, so they say nothing of that save. The simulation's seed of that number passes too.
 
 ## The thirteenth check
 

@@ -10,5 +10,6 @@ A follower whose ticks are late measures its round trips, and stretches its time
 
 **Test.** `layout::a_far_site_of_workers_alone_is_not_taken_for_dead` and `layout::a_gateway_that_is_far_from_the_other_voters_finds_their_leader`, in the suite `stories` of `tallyfold-ingest`;
 `starved::an_empty_voter_returns_though_only_its_neighbour_is_near` in the ledger's suite `cluster`.
+The bench now starts. A debug build had recovered from 19 of its 28 faults when it was stopped for lack of time, so its record was not judged.
 
 **Cost.** No message is added while ticks are on time. A survey waits 2 s, once, for a slow node that falls silent. A gateway learns of a distance by meeting it, so its first status or `/readyz` may still fail.
