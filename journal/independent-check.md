@@ -676,7 +676,7 @@ Three ran at a time, on a machine with up to two and a half times more work than
 The six whole runs had 198 faults, 47,663 confirmed writes and 84,177 recomputed answers. From 45 to 119 more answers in each could not be judged, mostly since a write had no known outcome. P32 was judged in all seven. The cases were not run.
 
 **Only 44 of 45 planted errors were caught** in the record of seed 27010202. Half a transaction had been planted in an answer over `debits` and `credits`, at a snapshot after a give-up at which the record does not tell the rows of `credits`.
-The judge counts such an answer as not judged, and the planter had looked only at a query's first table. It now looks at all of them, and all 45 are caught in the same record. The judge is unchanged. No second reader has checked that change.
+The judge counts such an answer as not judged, and the planter had looked only at a query's first table. It now looks at all of them, and all 45 are caught in the same record. The judge is unchanged. A second reader, who did not write the change, finds the check as strict as before: only the choice of the answer to forge is narrower, by the very condition on which the judge passes an answer over. All 45 errors are still planted, and one that finds no place still fails the run.
 
 ### Attacks on late fixes
 
@@ -695,7 +695,7 @@ All were on running processes of the same build.
 1. **A revoked token [still retracted and saved](bugs/safety/relayed-change-outlasts-revoke.md)** what a worker had handed to its gateway (P59). The documents warned of that, but it was not among the known issues.
 2. **A query without columns [gave no rows](bugs/txn/no-columns-no-rows.md)** over the PostgreSQL port, and no error (P19, P21).
 
-Both are mended, by the check that found them, and nobody else has yet tried to break those fixes. On a debug build with them their cases hold, as do the attack with saves and 1,466 more races. The history check was not run on that build.
+Both are mended, by the check that found them. Their files tell of a second check's attacks on those fixes. On a debug build with them their cases hold, as do the attack with saves and 1,466 more races. The history check was not run on that build.
 
 Two attacks failed to reach their aim at first. One froze the gateway before a lone retraction, which asks for the catalog first, and so held. The other killed three of six voters by mistake, and could then save nothing.
 

@@ -9,3 +9,5 @@
 **Test.** `resending::a_gateway_carries_out_a_workers_changes_only_while_their_token_lasts`, in the suite `stories` of `tallyfold-ingest`, and the case of this name.
 
 **Cost.** Messages are of version 8. Each relayed commit or retraction takes one byte more, or 33 with a token other than the root's. A gateway that has yet to hear of a new token passes the worker on to the next.
+
+**Attack.** In an independent check, 12 tokens were each made while one gateway was frozen, and used at once at a worker as that gateway woke: all 192 saves were confirmed. Each was then revoked amid 60 more saves. All that was confirmed counted once, the rest got a 503 and did not count, and nothing changed after `revoke` had returned. It is not known that any save met a gateway that still lagged. By the code, that gives a 503, which is no refusal, and the worker asks the next.
