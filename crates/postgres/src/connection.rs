@@ -5,7 +5,7 @@ use std::{panic::AssertUnwindSafe, pin::pin, time::Duration};
 use futures::FutureExt;
 use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
-    response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus},
+    response::{EmptyQueryResponse, ReadyForQuery},
 };
 use tallyfold_host::aside;
 use tallyfold_model::Error;
@@ -14,7 +14,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     allowance::Allowance,
-    extended::Portals,
     link::Link,
     report::{Report, Result, Severity},
     rows::Formats,
@@ -27,7 +26,6 @@ const IDLE_WITH_PORTAL: Duration = Duration::from_secs(300);
 pub struct Connection {
     pub link: Link,
     pub session: Session,
-    pub portals: Portals,
 }
 
 enum Ending {
@@ -43,7 +41,7 @@ pub fn is_heavy(sql: &str) -> bool {
 
 impl Connection {
     pub fn new(link: Link, session: Session) -> Self {
-        Self { link, session, portals: Portals::new() }
+        Self { link, session }
     }
 
     pub async fn run(mut self, closing: &CancellationToken) {
@@ -51,7 +49,7 @@ impl Connection {
             Ok(Ending::Terminated) => None,
             Ok(Ending::Revoked(why)) => {
                 // It lets go of all that it holds, and tells its client when that next listens.
-                drop((self.session, self.portals));
+                drop(self.session);
                 self.link.allowance = Allowance::default();
                 closing.run_until_cancelled(self.link.readable()).await;
                 Some(why.into())
@@ -68,7 +66,7 @@ impl Connection {
         let (mut is_between_requests, mut skips_to_sync) = (true, false);
         loop {
             self.link.allowance.keep(self.portals_bytes() + self.session.bytes())?;
-            let has_unread_rows = !self.portals.is_empty() || self.session.has_cursors();
+            let has_unread_rows = self.session.has_unread_rows();
             let is_in_transaction = self.session.is_in_transaction();
             let idle_timeout = self.session.settings.idle_timeout();
             tokio::select! {
@@ -151,9 +149,6 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         let status = self.session.status();
-        if status == TransactionStatus::Idle {
-            self.portals.clear();
-        }
         self.link.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?;
         self.link.flush().await
     }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
 use pgwire::messages::{
     PgWireBackendMessage as Backend,
     data::{NoData, ParameterDescription},
@@ -13,7 +14,7 @@ use pgwire::messages::{
         Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
         TARGET_TYPE_BYTE_STATEMENT,
     },
-    response::{EmptyQueryResponse, TransactionStatus::Idle},
+    response::EmptyQueryResponse,
 };
 use tallyfold_sql::{OutputColumn, bind, parameter_count, postgres_type, statements};
 
@@ -22,6 +23,7 @@ use crate::{
     parameter::{self, TEXT, UNTYPED},
     report::{Report, Result},
     rows::{Formats, Rows},
+    session::is_query,
     statements::{Statement, shown},
 };
 
@@ -31,33 +33,41 @@ const MOST_PORTALS: usize = 16;
 pub type Portals = BTreeMap<Option<String>, Portal>;
 
 pub struct Portal {
+    /// How many its transaction had bound before it.
+    pub portals_before: usize,
     statement: Statement,
     bound: String,
     formats: Formats,
-    /// Once it has begun to run.
-    rows: Option<Rows>,
+    /// Once it has begun to run. The lock only lets its session be shared.
+    rows: Mutex<Option<Rows>>,
+    /// Whether its columns have been compared with those that the client knows.
+    is_checked: bool,
 }
 
 impl Connection {
     /// Whether the statement or the portal with this name takes long to read.
     pub fn is_heavy(&self, name: &Option<String>) -> bool {
         self.session.statements.get(name).is_ok_and(|it| is_heavy(&it.sql))
-            || self.portals.get(name).is_some_and(|it| is_heavy(&it.bound))
+            || self.session.transaction.portals.get(name).is_some_and(|it| is_heavy(&it.bound))
     }
 
     /// The memory that its portals take. Each may be all that keeps its statement.
     pub fn portals_bytes(&self) -> usize {
         let bytes = |(name, it): (_, &Portal)| {
-            let rows_bytes = it.rows.as_ref().map_or(0, Rows::bytes);
+            let rows_bytes = it.rows.lock().as_ref().map_or(0, Rows::bytes);
             it.statement.bytes(name) + it.bound.len() + size_of_val(&*it.formats.0) + rows_bytes
         };
-        self.portals.iter().map(bytes).sum()
+        self.session.transaction.portals.iter().map(bytes).sum()
     }
 
     /// A portal that fails is not put back, so its rows can never be taken to have ended.
     fn take_portal(&mut self, name: &Option<String>) -> Result<Portal> {
         let message = || format!("portal \"{}\" does not exist", shown(name));
-        self.portals.remove(name).ok_or_else(|| Report::error("34000", message()))
+        self.session
+            .transaction
+            .portals
+            .remove(name)
+            .ok_or_else(|| Report::error("34000", message()))
     }
 
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
@@ -78,13 +88,19 @@ impl Connection {
     }
 
     pub async fn bind(&mut self, request: Bind) -> Result<()> {
-        let statement = self.session.statements.get(&request.statement_name)?.clone();
+        let mut statement = self.session.statements.get(&request.statement_name)?.clone();
         self.session.admit(&statement.sql)?;
+        if let Some(name) = &request.portal_name
+            && self.session.cursor_columns(name).is_some()
+        {
+            return Err(Report::error("42P03", format!("cursor \"{name}\" already exists")));
+        }
         let (given, wanted) = (request.parameters.len(), statement.parameter_types.len());
         if given != wanted {
             return Err(Report::error("08P01", format!("{given} values for {wanted} parameters")));
         }
-        if self.portals.remove(&request.portal_name).is_none() && self.portals.len() >= MOST_PORTALS
+        if self.session.transaction.portals.remove(&request.portal_name).is_none()
+            && self.session.transaction.portals.len() >= MOST_PORTALS
         {
             return Err(Report::error(
                 "54000",
@@ -92,6 +108,15 @@ impl Connection {
             ));
         }
         let are_binary = Formats(request.parameter_format_codes).are_binary(given)?;
+        // Binary bytes mean nothing without their type.
+        let lacks_type = |at: usize| {
+            are_binary[at]
+                && request.parameters[at].is_some()
+                && statement.parameter_types[at] == UNTYPED
+        };
+        if !statement.is_described() && (0..given).any(lacks_type) {
+            statement.parameter_types = self.inferred_types(&statement).await?[..].into();
+        }
         let constant = |at: usize| {
             let value = request.parameters[at].as_deref();
             parameter::constant(statement.parameter_types[at], value, are_binary[at])
@@ -100,7 +125,22 @@ impl Connection {
         let bound =
             bind(&statement.sql, &(0..given).map(constant).collect::<Result<Vec<_>, _>>()?)?;
         let formats = Formats(request.result_column_format_codes);
-        self.portals.insert(request.portal_name, Portal { statement, bound, formats, rows: None });
+        // Other statements may come before a named portal is executed, and it must not see what they do.
+        let rows = match request.portal_name.is_some() && is_query(&bound)? {
+            true => Some(self.session.run(&mut self.link, &bound, &statement.sql).await?),
+            false => None,
+        };
+        let transaction = &mut self.session.transaction;
+        let portal = Portal {
+            portals_before: transaction.portals_bound,
+            statement,
+            bound,
+            formats,
+            rows: rows.into(),
+            is_checked: false,
+        };
+        transaction.portals.insert(request.portal_name, portal);
+        transaction.portals_bound += 1;
         self.link.send(Backend::BindComplete(BindComplete::new())).await
     }
 
@@ -117,18 +157,18 @@ impl Connection {
             if self.session.gives_rows(&portal.bound)? {
                 // A format for each column was chosen by the columns that the client knew.
                 let learns_columns = portal.formats.0.len() <= 1;
-                portal.rows = Some(self.rows_of(&mut portal, learns_columns).await?);
+                portal.rows = Some(self.rows_of(&mut portal, learns_columns).await?).into();
             }
-            let description = portal.rows.as_ref().map(|it| portal.formats.describe(&it.columns));
-            self.portals.insert(name, portal);
+            let description =
+                portal.rows.get_mut().as_ref().map(|it| portal.formats.describe(&it.columns));
+            self.session.transaction.portals.insert(name, portal);
             description
         };
         self.link.send(description.transpose()?.unwrap_or(Backend::NoData(NoData::new()))).await
     }
 
-    async fn describe_statement(&mut self, name: Option<String>) -> Result<Vec<OutputColumn>> {
-        let mut statement = self.session.statements.get(&name)?.clone();
-        self.session.admit(&statement.sql)?;
+    /// The types of a statement's parameters, with those that the client has left to us.
+    async fn inferred_types(&mut self, statement: &Statement) -> Result<Vec<u32>> {
         let mut parameter_types = statement.parameter_types.to_vec();
         if parameter_types.contains(&UNTYPED) {
             let inferred = self.session.parameter_types(&mut self.link, &statement.sql).await?;
@@ -138,6 +178,13 @@ impl Connection {
                 }
             }
         }
+        Ok(parameter_types)
+    }
+
+    async fn describe_statement(&mut self, name: Option<String>) -> Result<Vec<OutputColumn>> {
+        let mut statement = self.session.statements.get(&name)?.clone();
+        self.session.admit(&statement.sql)?;
+        let parameter_types = self.inferred_types(&statement).await?;
         let columns = self.columns_without_values(&statement.sql, &parameter_types).await?;
         statement.parameter_types = parameter_types[..].into();
         statement.note_described(&columns);
@@ -165,12 +212,14 @@ impl Connection {
     }
 
     async fn rows_of(&mut self, portal: &mut Portal, is_described: bool) -> Result<Rows> {
-        if let Some(rows) = portal.rows.take() {
-            self.session.admit(&portal.bound)?;
-            return Ok(rows);
+        let rows = match portal.rows.get_mut().take() {
+            Some(rows) => self.session.admit(&portal.bound).map(|()| rows)?,
+            None => self.session.run(&mut self.link, &portal.bound, &portal.statement.sql).await?,
+        };
+        if !std::mem::replace(&mut portal.is_checked, true) {
+            portal.statement.check_run(&rows.columns, is_described)?;
         }
-        let rows = self.session.run(&mut self.link, &portal.bound, &portal.statement.sql).await?;
-        portal.statement.check_run(&rows.columns, is_described).map(|()| rows)
+        Ok(rows)
     }
 
     pub async fn execute(&mut self, Execute { name, max_rows, .. }: Execute) -> Result<()> {
@@ -178,15 +227,15 @@ impl Connection {
         if portal.bound.is_empty() {
             return self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
-        let was_in_transaction = self.session.status() != Idle;
         let mut rows = self.rows_of(&mut portal, false).await?;
         let most = if max_rows > 0 { max_rows as usize } else { usize::MAX };
         let has_more =
             rows.send(&mut self.link, &self.session.cancel, &portal.formats, most).await?;
-        if was_in_transaction && self.session.status() == Idle {
-            self.portals.clear();
-        } else if has_more {
-            self.portals.insert(name, Portal { rows: Some(rows), ..portal });
+        if has_more {
+            self.session
+                .transaction
+                .portals
+                .insert(name, Portal { rows: Some(rows).into(), ..portal });
         }
         Ok(())
     }
@@ -194,7 +243,7 @@ impl Connection {
     pub async fn close(&mut self, Close { target_type, name, .. }: Close) -> Result<()> {
         match target_type {
             TARGET_TYPE_BYTE_STATEMENT => self.session.statements.remove(&name),
-            _ => drop(self.portals.remove(&name)),
+            _ => drop(self.session.transaction.portals.remove(&name)),
         }
         self.link.send(Backend::CloseComplete(CloseComplete::new())).await
     }

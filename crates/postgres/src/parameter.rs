@@ -98,6 +98,17 @@ fn array_constant(item: u32, text: &str) -> Result<String> {
     })
 }
 
+/// An expression, as the value of a parameter of this type.
+pub fn converted(value: &str, oid: u32) -> Result<String> {
+    if oid == UNTYPED {
+        return Ok(format!("({value})"));
+    }
+    let (item, brackets) = item_type(oid).map_or((oid, ""), |item| (item, "[]"));
+    let name = our_type(item).or([TEXT, Type::VARCHAR.oid()].contains(&item).then_some("TEXT"));
+    let unknown = || Error::new(Code::Unsupported, format!("EXECUTE knows no type {oid}"));
+    Ok(format!("CAST(({value}) AS {}{brackets})", name.ok_or_else(unknown)?))
+}
+
 /// Sets of values with which a statement may plan, to learn its columns before it has real ones.
 /// NULL will not do where a constant is needed: as a limit, a quantile, or a unit of time.
 pub fn examples(oids: &[u32]) -> [Vec<String>; 3] {

@@ -49,6 +49,10 @@ impl Statement {
         *self.told.lock() = Some(Told { digest: self.digest(columns), is_for_good: true });
     }
 
+    pub fn is_described(&self) -> bool {
+        self.told.lock().is_some_and(|told| told.is_for_good)
+    }
+
     /// Refuses a run that the client would read by other columns. If it `is_described`, a client that
     /// knows the columns only from an earlier run learns them anew.
     pub fn check_run(&self, columns: &[OutputColumn], is_described: bool) -> Result<()> {

@@ -17,6 +17,7 @@ use tallyfold_query::BegunRead;
 use tallyfold_sql::words;
 
 use crate::{
+    extended::Portals,
     report::{Report, Result},
     session::Cursor,
     settings::Settings,
@@ -49,12 +50,17 @@ pub struct Transaction {
     pub settings_before: Settings,
     /// Its open cursors, by name.
     pub cursors: BTreeMap<String, Cursor>,
+    pub portals: Portals,
+    /// How many portals it has ever had.
+    pub portals_bound: usize,
     savepoints: Vec<Savepoint>,
 }
 
 /// A statement that has made a write.
 pub struct Write {
     pub sql: String,
+    /// The snapshot that it has looked back at. A later `SET` has no say in that.
+    pub as_of: Option<Snapshot>,
     /// What kind of statement the client is told that it was.
     pub tag: String,
     /// How many rows it has added or removed, if it is of such a kind.
@@ -68,6 +74,7 @@ struct Savepoint {
     writes: Writes,
     settings: Settings,
     statements_run: usize,
+    portals_bound: usize,
     bytes: usize,
 }
 
@@ -86,6 +93,8 @@ impl Transaction {
             last_write: None,
             settings_before: settings.clone(),
             cursors: BTreeMap::new(),
+            portals: Portals::new(),
+            portals_bound: 0,
             savepoints: Vec::new(),
         }
     }
@@ -174,6 +183,7 @@ impl Transaction {
             writes: self.writes.clone(),
             settings: settings.clone(),
             statements_run: self.statements_run,
+            portals_bound: self.portals_bound,
             bytes: settings.bytes() + self.writes.steps().bytes(),
         });
         Ok(())
@@ -191,10 +201,11 @@ impl Transaction {
         self.require_explicit("ROLLBACK TO SAVEPOINT")?;
         let position = self.position_of(name)?;
         self.savepoints.truncate(position + 1);
-        // A later cursor may have rows that are now taken back.
+        // A later cursor or portal may have rows that are now taken back.
         self.cursors.retain(|_, cursor| {
             cursor.statements_before < self.savepoints[position].statements_run
         });
+        self.portals.retain(|_, it| it.portals_before < self.savepoints[position].portals_bound);
         self.writes = self.savepoints[position].writes.clone();
         *settings = self.savepoints[position].settings.clone();
         self.status = TransactionStatus::Transaction;

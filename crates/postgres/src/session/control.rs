@@ -177,8 +177,13 @@ impl Session {
             match (front.commit(writes, &question).await, lone_write) {
                 (Err(Error { code: Code::SerializationFailure, .. }), Some(write)) => {
                     let told = write.rows_affected.filter(|_| count == Count::Told);
-                    let alone =
-                        Question { sql: write.sql, transaction: None, pinned: None, ..question };
+                    let alone = Question {
+                        sql: write.sql,
+                        as_of: write.as_of,
+                        transaction: None,
+                        pinned: None,
+                        ..question
+                    };
                     let rows_affected = write_again(front, alone, told).await?;
                     Ok::<_, Error>(Some(completion(&write.tag, rows_affected)))
                 }

@@ -35,20 +35,16 @@ struct Unread {
     /// The size of all of that batch, which any part of it keeps in memory.
     batch_bytes: usize,
     batches: stream::Fuse<Batches>,
-    /// After a rollback to a savepoint, a cursor that has failed must not seem to have ended.
-    has_failed: bool,
+    /// Whether a `FETCH` or `MOVE` has begun and not ended well. If it has failed or was cancelled, the
+    /// client does not know where the cursor is, and a rollback to a savepoint must not let it go on.
+    is_moving: bool,
 }
 
 impl Unread {
     /// The next rows, up to `most`.
     async fn take(&mut self, most: usize) -> tallyfold_model::Result<Option<RecordBatch>> {
-        if self.has_failed {
-            return Err(Error::new(Code::BadRequest, "the cursor's query has failed"));
-        }
         if self.leftover.is_none() {
-            let next = self.batches.try_next().await;
-            self.has_failed = next.is_err();
-            self.leftover = next?;
+            self.leftover = self.batches.try_next().await?;
             self.batch_bytes = self.leftover.as_ref().map_or(0, batch_bytes);
         }
         let Some(batch) = self.leftover.take() else { return Ok(None) };
@@ -66,21 +62,23 @@ impl Cursor {
     }
 
     fn next_rows(&self, count: usize) -> Batches {
-        let step = |(unread, wanted): (Arc<Mutex<Unread>>, usize)| async move {
-            if wanted == 0 {
-                return Ok(None);
+        let step = |(shared, wanted, is_first): (Arc<Mutex<Unread>>, usize, bool)| async move {
+            let mut unread = shared.try_lock().map_err(|_| unfinished())?;
+            if std::mem::replace(&mut unread.is_moving, true) && is_first {
+                return Err(unfinished());
             }
-            let Some(batch) = unread.lock().await.take(wanted).await? else { return Ok(None) };
-            let still_wanted = wanted - batch.num_rows();
-            Ok(Some((batch, (unread, still_wanted))))
+            let batch = if wanted > 0 { unread.take(wanted).await? } else { None };
+            unread.is_moving = batch.is_some();
+            let still_wanted = wanted - batch.as_ref().map_or(0, RecordBatch::num_rows);
+            Ok(batch.map(|batch| (batch, (shared.clone(), still_wanted, false))))
         };
-        stream::try_unfold((self.unread.clone(), count), step).boxed()
+        stream::try_unfold((self.unread.clone(), count, true), step).boxed()
     }
 }
 
 impl Session {
-    pub fn has_cursors(&self) -> bool {
-        !self.transaction.cursors.is_empty()
+    pub fn has_unread_rows(&self) -> bool {
+        !self.transaction.cursors.is_empty() || !self.transaction.portals.is_empty()
     }
 
     /// The columns of the cursor with this name. In PostgreSQL a cursor is a portal, and can be described.
@@ -97,7 +95,8 @@ impl Session {
     ) -> Result<Rows> {
         let (name, start) = declared(sql, words)?;
         self.transaction.require_explicit("DECLARE CURSOR")?;
-        if self.transaction.cursors.contains_key(name) {
+        let is_portal = self.transaction.portals.contains_key(&Some(name.into()));
+        if is_portal || self.transaction.cursors.contains_key(name) {
             return Err(Report::error("42P03", format!("cursor \"{name}\" already exists")));
         }
         if self.transaction.cursors.len() >= MOST_CURSORS {
@@ -114,7 +113,7 @@ impl Session {
             leftover: None,
             batch_bytes: 0,
             batches: answer.rows.fuse(),
-            has_failed: false,
+            is_moving: false,
         };
         let cursor =
             Cursor { statements_before, columns: answer.columns, unread: Arc::new(unread.into()) };
@@ -140,6 +139,7 @@ impl Session {
     pub(super) fn close_cursor(&mut self, name: &str) -> Result<Rows> {
         if name == "all" {
             self.transaction.cursors.clear();
+            self.transaction.portals.clear();
             return Ok(Rows::none("CLOSE CURSOR ALL"));
         }
         self.transaction.cursors.remove(name).ok_or_else(|| no_cursor(name))?;
@@ -187,6 +187,10 @@ pub(super) fn name_and_count<'a>(words: &[&'a str]) -> Result<(&'a str, usize)> 
         _ => return Err(only_forward()),
     };
     Ok((name, count))
+}
+
+fn unfinished() -> Error {
+    Error::new(Code::BadRequest, "the cursor's last FETCH or MOVE has failed, or has not ended")
 }
 
 fn no_cursor(name: &str) -> Report {

@@ -38,7 +38,7 @@ pub struct Session {
     pub cancel: Cancel,
     /// The last answer about data, which the next must not go back on.
     last: Option<Facts>,
-    transaction: Transaction,
+    pub transaction: Transaction,
     cadence: Cadence,
 }
 
@@ -66,7 +66,7 @@ fn has_rows(answer: &Answer) -> bool {
 }
 
 /// Whether a statement is one that the gateway answers with rows.
-fn is_query(sql: &str) -> Result<bool> {
+pub fn is_query(sql: &str) -> Result<bool> {
     let words = words_of_command(sql)?;
     let first = words.first().map_or("", String::as_str);
     Ok(["select", "with", "values", "table", "(", "explain"].contains(&first))
@@ -131,6 +131,7 @@ impl Session {
         if words.first().is_some_and(|verb| WRITING_VERBS.contains(verb)) {
             self.transaction.last_write = Some(Write {
                 sql: sql.into(),
+                as_of: self.settings.question("")?.as_of,
                 tag: tag_of(&words),
                 rows_affected: answer.rows_affected,
                 is_last: true,

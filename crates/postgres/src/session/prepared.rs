@@ -12,7 +12,7 @@ use super::{Session, is_query, words_of_command};
 use crate::{
     connection::is_heavy,
     link::Link,
-    parameter::{UNTYPED, our_type},
+    parameter::{UNTYPED, converted, our_type},
     report::{Report, Result},
     rows::Rows,
     statements::Statement,
@@ -108,6 +108,8 @@ impl Session {
         if words_of_command(&statement.sql)?.first().is_none_or(|verb| verb == "execute") {
             return Err(Report::error("0A000", format!("\"{name}\" cannot be run by EXECUTE")));
         }
-        Ok(bind(&statement.sql, &Vec::from_iter(values.iter().map(|value| format!("({value})"))))?)
+        let values = values.iter().zip(&*statement.parameter_types);
+        let values = values.map(|(value, &oid)| converted(value, oid));
+        Ok(bind(&statement.sql, &values.collect::<Result<Vec<_>, _>>()?)?)
     }
 }

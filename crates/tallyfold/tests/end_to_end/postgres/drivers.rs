@@ -55,6 +55,30 @@ fn a_statement_whose_columns_have_changed_must_be_prepared_again() {
 }
 
 #[test]
+fn a_binary_value_without_a_type_is_read_as_the_type_that_it_meets() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    for (sql, value, heard) in [
+        ("$1::int", "1234", "825373492"),
+        ("length($1::bytea)", "\\x41", "4"),
+        ("$1::text", "1234", "1234"),
+    ] {
+        client.say(b'P', format!("\0SELECT {sql}\0\0\0"));
+        client.say(b'B', format!("\0\0\0\x01\0\x01\0\x01\0\0\0\x04{value}\0\0")).say(b'E', [0; 5]);
+        assert_eq!(client.say(b'S', "").hear(), format!("1 2 N {heard} C Z"));
+    }
+}
+
+#[test]
+fn execute_keeps_the_type_that_parse_has_stated() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.say(b'P', [&b"half\0SELECT $1 / 2\0\0\x01"[..], &701u32.to_be_bytes()].concat());
+    client.say(b'S', "").hear();
+    assert_eq!(client.ask("EXECUTE half (5)"), "T N 2.5 C Z");
+}
+
+#[test]
 fn an_instant_is_told_from_a_wall_clock_time() {
     let cluster = Cluster::start(1);
     let mut client = Client::ready(&cluster);

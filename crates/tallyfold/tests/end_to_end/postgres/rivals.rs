@@ -69,3 +69,21 @@ async fn of_lone_deletes_of_one_row_just_one_counts_it() {
     tags.sort();
     assert_eq!(tags, [&["DELETE 0"; 16][..], &["DELETE 1"; 8]].concat());
 }
+
+#[tokio::test]
+async fn a_lone_write_is_tried_again_at_the_snapshot_that_it_has_asked_for() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    client.ask("CREATE TABLE copy (n INT)");
+    let heard = client.ask("SELECT tallyfold_snapshot() FROM t");
+    let snapshot = heard.split(' ').nth(2).unwrap();
+    client.ask("DELETE FROM t; INSERT INTO t VALUES (8)");
+    execute(&mut client, &format!("SET as_of = {snapshot}"));
+    execute(&mut client, "INSERT INTO copy SELECT n FROM t");
+    execute(&mut client, "RESET as_of");
+    cluster.ask("DROP TABLE copy").await;
+    cluster.ask("CREATE TABLE copy (n INT)").await;
+    let heard = client.say(b'S', "").hear();
+    let rows = cluster.rows("SELECT n FROM copy").await;
+    assert_eq!(rows, if heard == "Z" { json!([[7]]) } else { json!([]) }, "{heard}");
+}

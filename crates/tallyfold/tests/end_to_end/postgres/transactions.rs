@@ -277,3 +277,54 @@ async fn a_serializable_transaction_remembers_what_a_failed_query_has_read() {
         assert_eq!(client.ask("COMMIT"), outcome);
     }
 }
+
+/// Binds the portal `p`, without a Sync.
+fn with_portal<'a>(client: &'a mut Client<TcpStream>, sql: &str) -> &'a mut Client<TcpStream> {
+    client.say(b'P', format!("\0{sql}\0\0\0")).say(b'B', "p\0\0\0\0\0\0\0\0")
+}
+
+const ONE_ROW_OF_P: &str = "p\0\0\0\0\x01";
+const REST_OF_P: &str = "p\0\0\0\0\0";
+
+#[tokio::test]
+async fn a_portal_ends_with_the_savepoint_or_transaction_that_it_was_bound_in() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    for (ending, rest) in [
+        ("ROLLBACK TO s", "34000 ZE"),
+        ("ROLLBACK AND CHAIN", "34000 ZE"),
+        ("ROLLBACK; BEGIN", "34000 ZE"),
+        ("CLOSE ALL", "34000 ZE"),
+        ("SAVEPOINT later; ROLLBACK TO later", "8 C ZT"),
+    ] {
+        client.ask("ROLLBACK; BEGIN; SAVEPOINT s; INSERT INTO t VALUES (8)");
+        with_portal(&mut client, "SELECT n FROM t ORDER BY 1").say(b'E', ONE_ROW_OF_P);
+        assert_eq!(client.say(b'S', "").hear(), "1 2 N 7 s ZT");
+        client.ask(ending);
+        assert_eq!(client.say(b'E', REST_OF_P).say(b'S', "").hear(), rest, "{ending}");
+    }
+}
+
+#[tokio::test]
+async fn a_portal_has_the_rows_of_when_it_was_bound_and_a_name_of_its_own() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    client.ask("BEGIN");
+    with_portal(&mut client, "SELECT n FROM t").say(b'S', "").hear();
+    client.ask("INSERT INTO t VALUES (8)");
+    assert_eq!(client.say(b'E', REST_OF_P).say(b'S', "").hear(), "N 7 C ZT");
+
+    with_portal(&mut client, "SELECT n FROM t").say(b'S', "").hear();
+    assert_eq!(client.ask("DECLARE p CURSOR FOR SELECT 'other'"), "42P03 ZE");
+    client.ask("ROLLBACK; BEGIN; DECLARE p CURSOR FOR SELECT 'other'");
+    assert_eq!(with_portal(&mut client, "SELECT 1").say(b'S', "").hear(), "1 42P03 ZE");
+}
+
+#[test]
+fn a_cursor_does_not_go_on_after_a_fetch_that_was_broken_off() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.ask("BEGIN; DECLARE k CURSOR FOR SELECT * FROM generate_series(1, 100000); SAVEPOINT s");
+    with_portal(&mut client, "FETCH 50000 FROM k").say(b'E', ONE_ROW_OF_P).say(b'S', "").hear();
+    assert_eq!(client.ask("ROLLBACK TO s; FETCH k"), "C T 22023 ZE");
+}
