@@ -1,6 +1,7 @@
 //! The door to this crate.
 
 use std::{
+    collections::BTreeSet,
     ops::ControlFlow,
     path::PathBuf,
     sync::{Arc, OnceLock},
@@ -86,6 +87,8 @@ pub enum Statement {
         name: String,
         /// Its query.
         select: String,
+        /// The tables and views that it reads, also by way of other views.
+        reads: BTreeSet<String>,
         /// Whether it takes the place of a plain view of that name.
         or_replace: bool,
         /// Whether a view of that name is no error.
@@ -217,19 +220,26 @@ impl Planner {
     }
 
     /// The type of each `$n`, where its place in a query shows one.
-    pub fn parameter_types(&self, sql: &str, catalog: &Catalog) -> Result<Vec<Option<DataType>>> {
+    pub fn parameter_types(
+        &self,
+        sql: &str,
+        catalog: &Catalog,
+        now_micros: i64,
+    ) -> Result<Vec<Option<DataType>>> {
         let mut types = vec![None; parameter_count(sql)?];
         // Whatever is wrong with the statement will be said when it is planned with values.
         for system in [None, Some(&System::default())] {
-            let names = Names::new(catalog, system, Some(0));
+            let names = Names::new(catalog, system, Some(now_micros));
             let infer = || {
-                let query = match syntax::parse(sql)? {
+                let statement = syntax::parse(sql)?;
+                let is_stored = matches!(statement, ast::Statement::Insert(_));
+                let query = match statement {
                     ast::Statement::Query(query) => query,
                     ast::Statement::Insert(it) => insert::query_with_typed_parameters(it, catalog)?,
                     ast::Statement::Delete(it) => delete::query_with_same_parameters(&it)?,
                     _ => return Ok(()),
                 };
-                parameters::infer(query, names, &mut types)
+                parameters::infer(query, names, is_stored, &mut types)
             };
             if guarded(sql, infer).is_ok() {
                 break;
@@ -363,7 +373,7 @@ impl Planner {
                 let if_not_exists = create.if_not_exists;
                 Statement::CreateView { name, table, alterations, select, if_not_exists }
             }
-            ast::Statement::AlterTable(alter) => alter::plan(&alter, catalog)?,
+            ast::Statement::AlterTable(alter) => alter::plan(&alter, catalog, now_micros)?,
             ast::Statement::Insert(insert) => insert::plan(self, insert, catalog, now_micros)?,
             ast::Statement::Drop {
                 object_type: kind @ (Table | View | MaterializedView),

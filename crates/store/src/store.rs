@@ -7,11 +7,11 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_host::Host;
+use tallyfold_host::{Budget, Host, Share};
 use tallyfold_model::{
     Attempt, Code, Digest, Entry, Error, Floor, Loss, Result, Shard, Snapshot, Span, Tombstone,
 };
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     CopyHash, Erasure, RemovalNews, ShardReader, Status, Wanted,
@@ -33,7 +33,7 @@ const CODING_BYTES_PER_ROW: usize = 128;
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
     /// Copies that wait for the disk may take this much memory. A larger one is taken alone.
-    pub put_budget_bytes: u32,
+    pub put_budget_bytes: usize,
     /// Committed batches are flushed to a segment once there are this many,
     pub segment_batches: usize,
     /// or once they take this much,
@@ -57,10 +57,10 @@ pub struct StoreConfig {
 }
 
 impl StoreConfig {
-    /// The sizes for a node with this much memory, of which compaction takes about an eighth at most.
+    /// The sizes for a node with this much memory.
     pub fn within(memory_bytes: usize) -> Self {
         let usual = Self::default();
-        let rows = memory_bytes / 8 / CODING_BYTES_PER_ROW;
+        let rows = Share::Compaction.of(memory_bytes) / CODING_BYTES_PER_ROW;
         Self {
             block_rows: rows.clamp(usual.block_rows / 16, usual.block_rows),
             blocks_at_once: (rows / usual.block_rows).clamp(1, usual.blocks_at_once),
@@ -78,7 +78,7 @@ impl StoreConfig {
 impl Default for StoreConfig {
     fn default() -> Self {
         Self {
-            put_budget_bytes: 64 << 20,
+            put_budget_bytes: Share::PUTS_BYTES,
             segment_batches: 2048,
             segment_bytes: 16 << 20,
             quiet_segment_bytes: 64 << 10,
@@ -106,7 +106,7 @@ pub struct Scrubbed {
 #[derive(Clone)]
 pub struct Store {
     pub(crate) around: Arc<Surroundings>,
-    put_budget: Arc<Semaphore>,
+    put_budget: Budget,
     shards: Arc<Mutex<Shards>>,
 }
 
@@ -133,14 +133,15 @@ impl OpenShard {
 }
 
 impl Store {
-    /// Opens the store on the host's disk. Damage never makes this fail; files that may not be
-    /// opened, or that are in an unknown format, do.
+    /// Opens the store on the host's disk. Damage never makes this fail; folders that cannot be
+    /// listed, and files in an unknown format, do.
     pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
-        let put_budget = Arc::new(Semaphore::new(config.put_budget_bytes as usize));
+        let put_budget = Budget::new(config.put_budget_bytes);
         let around = Arc::new(Surroundings {
             host,
             config,
             tables: Default::default(),
+            awaits_first_audits: Default::default(),
             proving: Default::default(),
             damage_found: Default::default(),
             uncommitted_copies_lost: Default::default(),
@@ -182,10 +183,13 @@ impl Store {
         hash: Option<CopyHash>,
     ) -> Result<()> {
         let all = self.around.config.put_budget_bytes;
-        let share = (rows.len() + PUT_OVERHEAD_BYTES).min(all as usize) as u32;
-        let budget = self.put_budget.clone().try_acquire_many_owned(share).map_err(|_| {
-            Error::new(Code::Overloaded, format!("{all} bytes of copies already wait for the disk"))
-        })?;
+        let budget =
+            self.put_budget.try_reserve(rows.len() + PUT_OVERHEAD_BYTES).ok_or_else(|| {
+                Error::new(
+                    Code::Overloaded,
+                    format!("{all} bytes of copies already wait for the disk"),
+                )
+            })?;
         let copy = LogCopy { name: (attempt, digest.0), bytes: rows, hash };
         let (done, saved) = oneshot::channel();
         // If the shard's task has ended, `done` is dropped, and that is the answer.
@@ -210,6 +214,9 @@ impl Store {
             Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
         holdings.learn(Listing { span, batches });
         let was_fed = std::mem::replace(&mut holdings.is_fed, true);
+        if !was_fed && self.around.awaits_first_audits.load(Relaxed) {
+            holdings.plan_first_audit();
+        }
         if holdings.has_news() || !was_fed && folder.proves_rows() {
             folder.may_need_upkeep.notify_one();
         }
@@ -220,7 +227,9 @@ impl Store {
     /// Forgets the batches below a floor, and soon frees the disk of them.
     pub fn expire(&self, shard: Shard, floor: Floor) {
         let folder = self.make(shard).folder;
-        if folder.holdings.lock().expire(floor) {
+        let mut holdings = folder.holdings.lock();
+        holdings.proves_rows = folder.proves_rows();
+        if holdings.expire(floor) {
             folder.may_need_upkeep.notify_one();
             folder.advanced.notify_waiters();
         }
@@ -274,12 +283,13 @@ impl Store {
         self.inspect(shard, |holdings| holdings.erasure.noticed).unwrap_or_default()
     }
 
-    /// Takes in the ledger's era of the last removal that is to be erased, before the order itself.
-    pub fn note_era(&self, shard: Shard, era: u32, removal: Snapshot) {
-        self.make(shard).folder.holdings.lock().erasure.ordered = (era, removal);
+    /// Takes in how far each of the ledger's eras had come at the last removal that is to be erased,
+    /// before the order itself.
+    pub fn note_eras(&self, shard: Shard, eras: BTreeMap<u32, Snapshot>) {
+        self.make(shard).folder.holdings.lock().erasure.ordered = eras;
     }
 
-    /// For each era, the last removal through which a shard's files show that it was told to erase.
+    /// How far each era had come, by a shard's files, at the last removal that it was told to erase.
     pub fn eras(&self, shard: Shard) -> BTreeMap<u32, Snapshot> {
         self.inspect(shard, |holdings| holdings.erasure.eras.clone()).unwrap_or_default()
     }
@@ -303,7 +313,7 @@ impl Store {
     }
 
     /// The attempts of which there is a good copy here: all those in a span, and perhaps others. It
-    /// does not matter whether their entries are known.
+    /// does not matter whether their entries are known. It fails while a file of the log is unopened.
     pub async fn attempts(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
         let Ok(folder) = self.folder(shard) else { return Ok(BTreeSet::new()) };
         self.around.host.io(move || folder.attempts(span)).await
@@ -445,7 +455,15 @@ impl Store {
             if folder.removed.is_cancelled() {
                 return Err(not_held(shard));
             }
-            let is_ready = |holdings: &Holdings| holdings.is_fed && holdings.followed() >= through;
+            if self.disputed(shard) > 0 {
+                return Err(Error::unavailable(format!("holders differ about a batch of {shard}")));
+            }
+            let is_ready = |holdings: &Holdings| {
+                holdings.is_fed
+                    && !holdings.witnesses.awaits_first_audit()
+                    && holdings.witnesses.disputed.is_empty()
+                    && holdings.followed() >= through
+            };
             let reader = Some(folder.holdings.lock()).filter(|it| is_ready(it)).map(|holdings| {
                 (ShardReader::new(&folder, &holdings, through), holdings.count(through))
             });

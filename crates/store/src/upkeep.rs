@@ -11,14 +11,15 @@ use std::{
     time::Duration,
 };
 
-use tallyfold_host::File;
+use tallyfold_host::{File, Reservation};
 use tallyfold_model::{Floor, Result, Snapshot, Span};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     StoreConfig,
     compaction::write_units,
     folder::{Folder, Surroundings},
+    holdings::Holdings,
     log::{LogCopy, LogFile},
     lull::Lull,
     parity,
@@ -36,7 +37,7 @@ pub struct Put {
     pub copy: LogCopy,
     pub done: oneshot::Sender<Result<()>>,
     /// Its share of the store's budget, which is what bounds the queue.
-    pub budget: OwnedSemaphorePermit,
+    pub budget: Reservation,
 }
 
 /// Serves a shard until it is removed, and then deletes its files.
@@ -139,8 +140,9 @@ async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Re
     let Some((span, floor)) = host.io(move || chooser.choose_span(&sizes, is_quiet)).await? else {
         return Ok(false);
     };
-    // No row can be proven until the ledger has been heard.
-    if folder.proves_rows() && !folder.holdings.lock().is_fed {
+    // No row can be proven until the ledger has been heard, and none is sealed before its first audit.
+    let may_prove = |it: &Holdings| it.is_fed && !it.witnesses.awaits_first_audit();
+    if folder.proves_rows() && !may_prove(&folder.holdings.lock()) {
         return Ok(false);
     }
     *claim = Some(span);
@@ -170,6 +172,7 @@ impl Folder {
         config: &StoreConfig,
         is_quiet: bool,
     ) -> Result<Option<(Span, Floor)>> {
+        self.drop_spent_segments();
         self.vet_doubtful()?;
         self.holdings.lock().end_erasure_pass();
         let (uncounted, floor) = {

@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
 use crate::{
-    copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
+    budget,
+    copies::{self, Expanded, Fetch, Fetched, Form, Keep, Kept, Reference},
     steward::{
         erasure::ProbeErasure,
         losses::TakeInventory,
@@ -40,7 +41,7 @@ impl Replica {
                         *copy = None;
                     }
                 }
-                Ok(copies)
+                Ok(Fetched { copies, is_hearsay: store.is_hearsay(shard) })
             }
         });
         let replica = self.clone();
@@ -63,7 +64,7 @@ impl Replica {
     }
 
     async fn keep(self: Arc<Self>, from: NodeId, keep: Keep) -> Result<Kept> {
-        let _room = self.budget.admit(keep.form.bytes().len())?;
+        let _room = budget::admit(&self.budget, keep.form.bytes().len())?;
         let attempt = keep.attempt;
         self.arriving.lock().insert(attempt);
         let kept = self.check_and_put(from, keep).await;
@@ -101,9 +102,7 @@ impl Replica {
                 };
                 let rows = DeltaContext::rows_in(&coded).unwrap_or(0);
                 let work_bytes = copies::delta_work_bytes(&table.spec, rows, &last);
-                let expand = move || {
-                    Error::instead_of_panic(|| copies::expand(&table, &last, &coded, check))
-                };
+                let expand = move || copies::expand(&table, &last, &coded, check);
                 let Ok(Expanded { copy, digest, next }) =
                     self.host.bulk_of(work_bytes, expand).await
                 else {
@@ -113,7 +112,7 @@ impl Replica {
                 self.bases.note_delta(generation, shard, attempt, against, renews_base, &next);
                 // A chain that an erasure has overtaken would hand the erased values on to a later base.
                 announced.put_if(next, || self.bases.generation() == generation);
-                let room = self.budget.admit(copy.len())?;
+                let room = budget::admit(&self.budget, copy.len())?;
                 (copy, digest, Some(room))
             }
         };
@@ -212,10 +211,14 @@ impl Replica {
         }
         self.is_disk_checked.load(Relaxed).then_some(())?;
         let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
+        let disputed: usize = shards.clone().map(|shard| self.store.disputed(shard)).sum();
         let behind = shards.filter(|&shard| self.store.followed(shard) < through);
         let lacking = |shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0);
         let unlisted = self.follower.lacking_in_manifests(partition)?;
-        behind.map(lacking).sum::<Option<u64>>().map(|batches| batches.max(unlisted))
+        behind
+            .map(lacking)
+            .sum::<Option<u64>>()
+            .map(|batches| batches.max(unlisted).max(disputed as u64))
     }
 }
 

@@ -116,9 +116,16 @@ impl Eras {
     }
 
     /// The number of the era that ends soonest of those which reach a snapshot.
-    pub fn reaching(&self, snapshot: Snapshot) -> u32 {
+    fn reaching(&self, snapshot: Snapshot) -> u32 {
         let reaching = self.ends().filter(|&(_, end)| snapshot <= end);
         reaching.min_by_key(|&(_, end)| end).map_or(self.newest.era, |(era, _)| era).0
+    }
+
+    /// How far each era had come when a removal was made. A ledger may forget the last ones altogether.
+    /// Every history has had era zero, so to have passed through that shows nothing.
+    pub fn leading_to(&self, removal: Snapshot) -> BTreeMap<u32, Snapshot> {
+        let earlier = self.ends().filter(|&(era, end)| era != Era::default() && end < removal);
+        earlier.map(|(era, end)| (era.0, end)).chain([(self.reaching(removal), removal)]).collect()
     }
 
     /// How far this history, which lists these removals, is surely the same as one whose eras have reached
@@ -133,6 +140,9 @@ impl Eras {
         if reached.is_empty() {
             return old;
         }
+        // If the other had drawn an era by then, they parted before the upgrade, and nothing shows when.
+        let has_parted = reached.iter().any(|(&era, &end)| era != Era::default().0 && end <= old);
+        let old = if has_parted { Snapshot::EMPTY } else { old };
         let ends =
             self.ends().map(|(era, end)| (era, if era == Era::default() { old } else { end }));
         let shared = ends.filter_map(|(era, end)| Some(end.min(*reached.get(&era.0)?)));
@@ -191,7 +201,7 @@ mod tests {
 
     /// How far a ledger that lists one removal trusts a store which another has told to erase one.
     fn shared(ledger: &Eras, listed: u64, former: &Eras, erased: u64) -> u64 {
-        let reached = BTreeMap::from([(former.reaching(Snapshot(erased)), Snapshot(erased))]);
+        let reached = former.leading_to(Snapshot(erased));
         ledger.shared_with(&reached, [Snapshot(listed)].into_iter()).0
     }
 
@@ -204,5 +214,18 @@ mod tests {
     fn it_shares_no_removal_that_it_has_forgotten() {
         assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 101), 50);
         assert_eq!(shared(&upgraded(104, 2), 90, &upgraded(60, 1), 60), 0);
+    }
+
+    #[test]
+    fn a_later_erasure_does_not_vouch_for_one_from_before_the_upgrade() {
+        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 300), 0);
+    }
+
+    /// Open: journal/bugs/store/parted-before-the-upgrade.md. The histories have parted at 40.
+    #[test]
+    #[should_panic(expected = "never had")]
+    fn a_history_that_parted_before_the_upgrade_shares_no_later_removal() {
+        let shared = shared(&upgraded(104, 2), 50, &upgraded(200, 1), 120);
+        assert!(shared < 50, "a store is trusted with a removal that it never had");
     }
 }

@@ -16,6 +16,8 @@ mod print;
 mod rows;
 mod scope;
 mod sorting;
+mod sources;
+mod tokens;
 mod windows;
 
 use std::ops::ControlFlow;
@@ -36,6 +38,7 @@ pub(crate) use dialect::{call, number, spell_out};
 pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};
 pub use print::sql_of;
+pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
 
 use crate::error::{bad_sql, unsupported};
@@ -53,7 +56,9 @@ fn parsed<T: ast::Visit + ast::VisitMut>(
 ) -> Result<T> {
     let tokens = tokenize(sql)?;
     check_constants(&tokens)?;
-    let tokens = grouping_sets::write_out(with_null_tests(tokens))?;
+    let tokens = tokens::with_signs_apart(with_null_tests(tokens));
+    let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
+    let tokens = grouping_sets::write_out(tokens)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;

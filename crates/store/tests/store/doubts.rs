@@ -1,6 +1,9 @@
 //! A file that is in doubt stops serving, but stays on the disk until its batches are held again.
 
+use std::time::Duration;
+
 use tallyfold_host::{Disk, DiskImage};
+use tallyfold_model::{Attempt, Digest, Span, WriterId};
 
 use crate::world::*;
 
@@ -74,16 +77,70 @@ fn a_segment_that_cannot_be_opened_keeps_no_store_from_starting() {
     });
 }
 
-/// Open: journal/bugs/store/unopenable-log-stops-start.md.
+#[test]
+fn a_log_file_that_cannot_be_opened_keeps_no_store_from_starting() {
+    for_seeds(4, async |mut world| {
+        world.save(2).await;
+        world.send(1).await;
+        let path = world.files(".log").remove(0);
+        world.machine.fail_opens(Some(&path));
+        world.begin_life(world.machine.restart()).await;
+        world.commit();
+        world.save(9).await;
+        go_on_alone(&world).await;
+        assert_eq!(world.lost().await, [0, 1, 2]);
+        assert_eq!(world.store.files_set_aside(SHARD), 1);
+        let refusal = world.store.attempts(SHARD, Span::through(world.newest)).await.unwrap_err();
+        assert!(refusal.message.contains(&path), "{refusal}");
+
+        world.machine.fail_opens(None);
+        go_on_alone(&world).await;
+        world.save(1).await;
+        assert_whole(&world).await;
+        assert_eq!(world.store.files_set_aside(SHARD), 0);
+        world.check_recovers().await;
+    });
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = ".log")]
-async fn a_log_file_that_cannot_be_opened_keeps_no_store_from_starting() {
-    let mut world = World::of(APART, 0).await;
+async fn a_log_file_that_never_opens_stays_until_an_operator_removes_it() {
+    let mut world = World::new(0).await;
     world.save(2).await;
-    world.machine.fail_opens(Some(".log"));
+    let path = world.files(".log").remove(0);
+    world.machine.fail_opens(Some(&path));
     world.begin_life(world.machine.restart()).await;
-    world.machine.fail_opens(None);
+    world.repair().await;
+    world.save(9).await;
+    tokio::time::sleep(Duration::from_secs(3600)).await;
+    assert_whole(&world).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 1);
+
+    world.machine.remove(&path).unwrap();
     go_on_alone(&world).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 0);
+    world.check_recovers().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_file_with_a_bad_sector_goes_in_the_end_though_its_other_copies_can_be_read() {
+    const BAD_SECTOR: u64 = 64 << 10;
+    let mut world = World::new(0).await;
+    world.save(2).await;
+    let path = world.files(".log").remove(0);
+    for (serial, bytes) in [(0, BAD_SECTOR as usize - 1000), (1, 1000)] {
+        let failed = Attempt { writer: WriterId(2), serial };
+        world.store.put(SHARD, failed, Digest([0; 16]), vec![1; bytes].into()).await.unwrap();
+    }
+    world.machine.fail_reads_from(Some(&path), BAD_SECTOR);
+    world.begin_life(world.machine.restart()).await;
+    world.save(9).await;
+    go_on_alone(&world).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 1);
+
+    for _ in 0..120 {
+        go_on_alone(&world).await;
+    }
+    assert!(!world.files(".log").contains(&path));
     assert_whole(&world).await;
 }
 
