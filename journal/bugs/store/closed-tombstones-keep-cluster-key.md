@@ -11,4 +11,7 @@ To seal the epoch after all would have made the erasure wait for the holders, an
 
 **Test.** `an_erasure_waits_until_no_tombstone_of_format_3_spells_out_a_value` and `closed_tombstones_that_were_passed_over_are_concealed_and_keep_their_manifest`, in `ledger/src/storage/tests.rs`.
 
+**Attack.** An independent check had 516628f close sixteen such epochs on three nodes, and seal none. It upgraded them directly, and by way of the code before this fix, which left the value in each index.
+Within seconds no file of any folder had it. With all those manifests and one replica of the ledger deleted, every holder fetched them again, and the answers were right.
+
 **Cost.** The ledger keeps those manifests until they expire. The note in the index gains a byte, and an index that has the former note is compacted once more.
