@@ -4,11 +4,13 @@
 //! that scans cannot starve batches. Three rules hold for all of them. What is larger than its budget
 //! goes alone, so that whatever has been confirmed can be read. Those who wait come first, in order of
 //! arrival. And a [`Reservation`] never waits to grow, so that two cannot block each other.
+//!
+//! Whoever frees room hands it to those who wait, whose own tasks may be busy with something else.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::oneshot;
 
 /// A cheap handle on the memory for one use.
 #[derive(Clone)]
@@ -17,15 +19,14 @@ pub struct Budget(Arc<Shared>);
 struct Shared {
     total_bytes: usize,
     books: Mutex<Books>,
-    /// Held by the one who has waited longest.
-    head_of_line: tokio::sync::Mutex<()>,
-    freed: Notify,
 }
 
 #[derive(Default)]
 struct Books {
     reserved_bytes: usize,
-    waiting: usize,
+    /// By ticket, how much each waiter wants, and a sender that is dropped once it has that.
+    line: BTreeMap<u64, (usize, oneshot::Sender<()>)>,
+    tickets: u64,
 }
 
 /// Some of a budget, which goes back when this is dropped.
@@ -34,14 +35,17 @@ pub struct Reservation {
     bytes: usize,
 }
 
-/// Counts a waiter, also one that is cancelled, for just as long as it waits.
-struct Waiting<'a>(&'a Shared);
+/// A place in the line. When it is dropped, it gives up that place, or what it was handed and still has.
+struct Waiting<'a> {
+    budget: &'a Budget,
+    ticket: u64,
+    bytes: usize,
+}
 
 impl Budget {
     /// All of it is free.
     pub fn new(total_bytes: usize) -> Self {
-        let (books, head_of_line, freed) = Default::default();
-        Self(Arc::new(Shared { total_bytes: total_bytes.max(1), books, head_of_line, freed }))
+        Self(Arc::new(Shared { total_bytes: total_bytes.max(1), books: Mutex::default() }))
     }
 
     /// Its size.
@@ -71,15 +75,30 @@ impl Budget {
             return reservation;
         }
         let bytes = bytes.min(self.total_bytes());
-        let _waiting = Waiting::at(&self.0);
-        let _head = self.0.head_of_line.lock().await;
-        loop {
-            let freed = self.0.freed.notified();
-            if self.0.books.lock().take(bytes, self.total_bytes()) {
-                return Reservation { budget: self.clone(), bytes };
-            }
-            freed.await;
+        let (until_served, served) = oneshot::channel();
+        let ticket = self.amend(|books| {
+            books.tickets += 1;
+            books.line.insert(books.tickets, (bytes, until_served));
+            books.tickets
+        });
+        let mut waiting = Waiting { budget: self, ticket, bytes };
+        served.await.ok();
+        Reservation { budget: self.clone(), bytes: std::mem::take(&mut waiting.bytes) }
+    }
+
+    /// Changes the books, and then serves the line as far as there is room.
+    fn amend<T>(&self, change: impl FnOnce(&mut Books) -> T) -> T {
+        let mut books = self.0.books.lock();
+        let outcome = change(&mut books);
+        let mut served = Vec::new();
+        while let Some((_, &(bytes, _))) = books.line.first_key_value()
+            && books.take(bytes, self.total_bytes())
+        {
+            served.push(books.line.pop_first());
         }
+        // They are woken outside the lock.
+        drop(books);
+        outcome
     }
 }
 
@@ -113,7 +132,7 @@ impl Reservation {
         }
         let limit_bytes = self.budget.total_bytes().saturating_sub(spared_bytes);
         let mut books = self.budget.0.books.lock();
-        let has_grown = books.waiting == 0 && books.take(bytes - self.bytes, limit_bytes);
+        let has_grown = books.line.is_empty() && books.take(bytes - self.bytes, limit_bytes);
         if has_grown {
             self.bytes = bytes;
         }
@@ -128,12 +147,8 @@ impl Reservation {
     /// Records memory that could be measured only once it was taken, even if that overdraws the budget.
     pub fn set(&mut self, bytes: usize) {
         let before = std::mem::replace(&mut self.bytes, bytes);
-        let mut books = self.budget.0.books.lock();
-        books.reserved_bytes = books.reserved_bytes - before + bytes;
-        let is_awaited = bytes < before && books.waiting > 0;
-        drop(books);
-        if is_awaited {
-            self.budget.0.freed.notify_waiters();
+        if bytes != before {
+            self.budget.amend(|books| books.reserved_bytes = books.reserved_bytes - before + bytes);
         }
     }
 }
@@ -144,16 +159,13 @@ impl Drop for Reservation {
     }
 }
 
-impl<'a> Waiting<'a> {
-    fn at(budget: &'a Shared) -> Self {
-        budget.books.lock().waiting += 1;
-        Self(budget)
-    }
-}
-
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.books.lock().waiting -= 1;
+        self.budget.amend(|books| {
+            if books.line.remove(&self.ticket).is_none() {
+                books.reserved_bytes -= self.bytes;
+            }
+        });
     }
 }
 
@@ -204,6 +216,20 @@ mod tests {
         assert!(poll!(&mut small).is_pending());
         drop(large);
         assert_eq!(small.await.bytes(), 2);
+    }
+
+    #[tokio::test]
+    async fn one_whose_task_is_busy_elsewhere_holds_up_nobody() {
+        let budget = Budget::new(10);
+        let held = budget.reserve(10).await;
+        let mut busy = Box::pin(budget.reserve(4));
+        let mut next = pin!(budget.reserve(4));
+        assert!(poll!(&mut busy).is_pending() && poll!(&mut next).is_pending());
+        drop(held);
+        assert!(budget.try_reserve(2).is_some() && budget.try_reserve(3).is_none());
+        assert!(poll!(&mut next).is_ready());
+        drop(busy);
+        assert_eq!(budget.reserved_bytes(), 0);
     }
 
     #[tokio::test]

@@ -12,3 +12,6 @@
 
 **Related.** The catalog's limit does not follow the memory either. Before freed pages were returned early, an admin's 1,200 tables of 1,600 columns took a node of 512 MiB to 855 MiB, and eight outlines of a backup at once to 1,036 MiB.
 That was not measured again. A node of 256 MiB refused more tables after about 300, and still answered and dropped them, also after a restart.
+
+**Attack.** An independent check found no further way that is safe: a batch holds one budget while it waits for the next, so under a common limit two could wait for each other. The test is only arithmetic, and fails on any machine.
+It did find [busy-waiter-closes-a-budget](busy-waiter-closes-a-budget.md).

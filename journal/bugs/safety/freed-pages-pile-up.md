@@ -9,3 +9,5 @@
 **Test.** `costly::pages_that_batches_have_freed_do_not_pile_up` in `end_to_end`. The 59 batches now leave a debug build at 313 MiB.
 
 **Cost.** An idle node of 4 GiB wakes every 1.5 s, and one of 256 MiB every 70 ms. A node that is nearly full has more page faults. Only Linux tells a node its size.
+
+**Attack.** An independent check ran the test's batches seven times, three of them on two cores that six busy loops shared. The node grew by 106 to 116 MiB each time, where the test allows 320, and by 652 MiB without the fix.

@@ -9,3 +9,5 @@
 **Test.** `postgres::limits::an_unread_row_counts_with_its_whole_size` in `end_to_end`, and `replies::tests::the_largest_row_leaves_room_for_its_own_stream`. Eight of those clients are now let in, and the gateway holds 118 MiB.
 
 **Cost.** While the budget is full, an answer ends with `overloaded` at such a row, also after it has begun.
+
+**Attack.** An independent check filled the budget, and had an answer refused at its last row, after 3.9 MB. It parsed neither as JSON, over HTTP/1.1 or 1.0, nor as CSV or Arrow, and was whole once there was room.

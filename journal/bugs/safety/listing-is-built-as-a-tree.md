@@ -10,3 +10,5 @@ Forty listings of one table's 65,536 offsets took such a node from 57 to 427 MiB
 **Test.** `costly::a_large_catalog_is_listed_a_slice_at_a_time` in `end_to_end`.
 
 **Cost.** Such a listing of over 1 MiB is chunked.
+
+**Attack.** An independent check found nothing by reading: each listing is made from one version of the catalog or of the offsets, and has its closing brackets only in its last slice.
