@@ -82,7 +82,8 @@ async fn serve(settings: &Settings) -> Result<()> {
     config.ingest.url = settings.url(clients.local_addr()?);
     let node = Node::start(config, host.clone(), net.clone()).await?;
     if let Ok(front) = node.front() {
-        host.spawn(front.clone().warm_up());
+        // Not a task of the host, where a panic would stop the node.
+        tokio::spawn(front.clone().warm_up());
     }
     if settings.seeds.is_empty() {
         if !node.ledger()?.is_founded() {

@@ -26,9 +26,13 @@ pub struct BaseFile {
 }
 
 impl BaseFile {
-    /// Also gives the bases that can be read, oldest first, and whether the disk may have more: behind
+    pub fn on(disk: Host) -> Self {
+        Self { disk, bytes: 0, limit_bytes: None }
+    }
+
+    /// The bases that can be read, oldest first, and whether the disk may have more: behind
     /// them, in a file that cannot be read, or in a draft that a crash has left.
-    pub fn open(disk: Host) -> (Self, Vec<(Key, Base)>, bool) {
+    pub fn read(disk: &Host) -> (Vec<(Key, Base)>, bool) {
         let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
         let has_draft = !disk.open(&format!("{PATH}.draft")).is_err_and(|it| is_absent(&it));
         let contents = disk.read(PATH);
@@ -41,7 +45,7 @@ impl BaseFile {
             let Some(base) = read_record(&mut input) else { break has_more };
             bases.push(base);
         };
-        (Self { disk, bytes: 0, limit_bytes: None }, bases, is_torn || is_unreadable || has_draft)
+        (bases, is_torn || is_unreadable || has_draft)
     }
 
     pub fn needs_rewriting(&self) -> bool {

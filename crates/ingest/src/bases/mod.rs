@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::DeltaContext;
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Shard};
+use tallyfold_model::{Attempt, Error, Shard};
 use tokio::{sync::Notify, time::sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -92,7 +92,8 @@ impl DeltaBases {
     pub async fn open(config: &Config, host: Host) -> Self {
         let shelf = Shelf::new(config.delta_contexts_budget_bytes / 2);
         let disk = host.clone();
-        let (file, stored, has_unread) = host.io(move || BaseFile::open(disk)).await;
+        let read = host.io(move || Error::instead_of_panic(|| Ok(BaseFile::read(&disk)))).await;
+        let (stored, has_unread) = read.unwrap_or((Vec::new(), true));
         let mut state = State {
             shelf,
             renewed: BTreeSet::new(),
@@ -103,7 +104,7 @@ impl DeltaBases {
         };
         stored.into_iter().for_each(|(key, base)| state.put(key, base));
         let bases = Self(Arc::new(Shared { state: state.into(), has_changed: Notify::new() }));
-        host.spawn(bases.clone().keep_writing(host.clone(), file));
+        host.spawn(bases.clone().keep_writing(host.clone()));
         bases
     }
 
@@ -176,7 +177,8 @@ impl DeltaBases {
         state.erased < state.forgotten
     }
 
-    async fn keep_writing(self, host: Host, mut file: BaseFile) {
+    async fn keep_writing(self, host: Host) {
+        let mut file = BaseFile::on(host.clone());
         loop {
             if !self.must_erase() {
                 self.0.has_changed.notified().await;
@@ -184,7 +186,7 @@ impl DeltaBases {
             sleep(WRITE_DELAY).await;
             let bases = self.clone();
             let write = move || {
-                if let Err(error) = bases.write(&mut file) {
+                if let Err(error) = Error::instead_of_panic(|| Ok(bases.write(&mut file)?)) {
                     tracing::debug!(%error, "the bases of deltas were not written");
                 }
                 file

@@ -221,6 +221,18 @@ async fn bases_that_are_damaged_or_old_cost_a_few_whole_copies() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_panic_while_bases_are_written_or_read_costs_no_node() {
+    let mut cluster = cluster_with_a_home().await;
+    (3..6).for_each(|worker| cluster.machine(worker).panic_on("delta-bases"));
+    save_at(&cluster, 3, 12..90).await;
+    let machine = cluster.kill(4);
+    machine.panic_on("delta-bases");
+    cluster.start(4, machine).await;
+    save_at(&cluster, 4, 90..93).await;
+    assert_all_are_held(&cluster, 93).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn stored_bases_stay_small_and_go_with_their_table() {
     let cluster = cluster().await;
     save_at(&cluster, 3, 0..1).await;

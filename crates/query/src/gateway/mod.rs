@@ -44,6 +44,7 @@ use self::{
 };
 use crate::{
     Memory, QueryConfig,
+    error::contained,
     log::Log,
     messages::{Origin, Recall, Strays},
     tree::Tree,
@@ -123,7 +124,7 @@ impl Gateway {
         let gateway = self.0.clone();
         // In a task of its own, so that it ends even if it takes longer than its asker waits.
         self.0.tree.host.spawn(async move {
-            done.send(directory::upkeep::erase(&gateway, table).await).ok();
+            done.send(contained(directory::upkeep::erase(&gateway, table)).await.flatten()).ok();
         });
         outcome.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }

@@ -157,12 +157,15 @@ impl Worker {
         Lot::sweep(&self.tree.host).await;
         loop {
             tokio::time::sleep(HOUSEKEEPING).await;
-            self.memos.forget_idle();
-            self.plans.forget_idle();
-            self.strays.forget_idle();
-            self.planner.sides().forget_idle();
-            self.lot.forget_idle();
-            self.cursors.forget_idle();
+            let forgetting = async {
+                self.memos.forget_idle();
+                self.plans.forget_idle();
+                self.strays.forget_idle();
+                self.planner.sides().forget_idle();
+                self.lot.forget_idle();
+                self.cursors.forget_idle();
+            };
+            contained(forgetting).await.ok();
         }
     }
 
