@@ -149,6 +149,11 @@ impl Ledger {
         self.0.check_memory().err()
     }
 
+    /// Why this replica does not run just now, if it does not. It starts again by itself.
+    pub fn why_failed(&self) -> Option<Error> {
+        self.0.life().err()
+    }
+
     /// Returns only if this node can never take part, with the reason.
     pub async fn refused(&self) -> Error {
         self.0.cluster.refusal.wait().await.clone()

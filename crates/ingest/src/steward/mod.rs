@@ -122,6 +122,10 @@ impl Steward {
         let mut status =
             ClusterStatus::of(&survey, &self.ledger.catalog(), leader, &self.ledger.voters());
         status.problems.extend(self.ledger.why_stopped().map(|why| why.message));
+        let failed = self.ledger.why_failed().filter(|_| !status.problems.is_empty());
+        let me = self.net.me();
+        let failed = failed.map(|why| format!("the ledger does not run on {me}: {}", why.message));
+        status.problems.extend(failed);
         status.healthy = status.problems.is_empty();
         status.clock_gap_s =
             Some(self.ledger.clock_gap_micros() / 1_000_000).filter(|it| it.abs() > 60);

@@ -113,6 +113,10 @@ impl ClusterStatus {
             (!survey.are_seats_settled, "the ledger's seats have yet to be filled or moved"),
             (partitions.iter().any(|it| it.under_replicated), "a partition is under-replicated"),
             (could_spread, "a partition has yet to be spread over more sites"),
+            (
+                !survey.layout.members.values().any(|it| it.roles.worker),
+                "the cluster has no workers",
+            ),
             (copies > 0 && !takes_batches, "no partition has enough disks that take batches"),
         ];
         let problems = problems.into_iter().filter(|&(is_so, _)| is_so);

@@ -79,6 +79,13 @@ impl Cluster {
     }
 
     pub async fn with_epochs_of(epoch_batches: u64, workers: u32) -> Self {
+        let cluster = Self::founded(epoch_batches, workers).await;
+        cluster.heal().await;
+        cluster
+    }
+
+    /// The same, but it need not be healthy.
+    pub async fn founded(epoch_batches: u64, workers: u32) -> Self {
         let wires = MemoryNetwork::new(1);
         let delay = Duration::from_millis(1)..=Duration::from_millis(15);
         wires.set_weather(Weather { delay, ..Weather::default() });
@@ -101,7 +108,6 @@ impl Cluster {
         }
         cluster.ledger(0).init(ids.map(member).collect()).await.unwrap();
         cluster.ledger(0).transact(Step::CreateTable(table_of("v")).into()).await.unwrap();
-        cluster.heal().await;
         cluster
     }
 

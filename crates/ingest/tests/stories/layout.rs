@@ -255,3 +255,24 @@ async fn a_retirement_that_cannot_finish_is_a_problem() {
     seconds(30).await;
     assert!(cluster.status(0).await.healthy);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_without_workers_is_not_healthy() {
+    let cluster = Cluster::founded(tallyfold_ledger::Config::USUAL_EPOCH_BATCHES, 0).await;
+    seconds(20).await;
+    assert_eq!(cluster.status(0).await.problems, ["the cluster has no workers"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_its_disks_have_stopped_says_so() {
+    let cluster = Cluster::of(3).await;
+    (0..3).for_each(|voter| cluster.machine(voter).fail_syncs(true));
+    cluster.save_csv(0, 0, "v\n0").await.unwrap_err();
+    seconds(20).await;
+    let problems = cluster.status(0).await.problems;
+    let says_why = |it: &String| it.starts_with("the ledger does not run on n0: ");
+    assert!(problems.iter().any(says_why), "{problems:?}");
+
+    (0..3).for_each(|voter| cluster.machine(voter).fail_syncs(false));
+    cluster.heal().await;
+}
