@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::select_all};
-use tallyfold_model::Result;
+use tallyfold_model::{Error, Result};
 use tokio::{
     sync::{Mutex, OwnedMutexGuard},
     time::{sleep, timeout},
@@ -18,7 +18,7 @@ use crate::{
     Config, Reservation, Service, Usage,
     budget::{Budget, NodeMemory, State},
     os,
-    process::{Meter, Process},
+    process::{Meter, Process, Starts},
 };
 
 /// How long a call waits for a busy sandbox before it takes another. It is about what a start costs.
@@ -31,6 +31,7 @@ const SLOTS_IN_PROCESS: usize = 4;
 pub struct Pool {
     slots: Vec<Arc<Mutex<Option<Runner>>>>,
     kind: Kind,
+    starts: Starts,
     /// The most that has been reported. A process may be missed at the moment that it is reaped.
     cpu_time: parking_lot::Mutex<Duration>,
 }
@@ -99,6 +100,7 @@ impl Pool {
         Arc::new(Self {
             slots: (0..slots).map(|_| Arc::default()).collect(),
             kind,
+            starts: Starts::default(),
             cpu_time: Default::default(),
         })
     }
@@ -106,6 +108,11 @@ impl Pool {
     /// Whether its sandboxes are processes.
     pub fn isolates(&self) -> bool {
         matches!(self.kind, Kind::Processes { .. })
+    }
+
+    /// Why it could not start a process just now, if it has started none since.
+    pub fn why_stuck(&self) -> Option<Error> {
+        self.starts.failure()
     }
 
     /// Asks the kernel about each process.
@@ -138,7 +145,7 @@ impl Pool {
             (None, Kind::InProcess(service)) => Runner::InProcess(service()),
             (None, Kind::Processes { config, budget }) => {
                 let stays = config.keeps_one && slot == 0;
-                Runner::Process(Process::start(config.clone(), budget, stays)?)
+                Runner::Process(Process::start(config.clone(), budget, self.starts.clone(), stays)?)
             }
         };
         Ok(Sandbox {

@@ -16,6 +16,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, Result};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -47,6 +48,8 @@ const LONGEST_IN_SLOT: Duration = Duration::from_secs(1);
 const LONG_CPU_TIME: Duration = Duration::from_millis(100);
 /// An idle sandbox ends after one or two of these, so that an idle worker has none.
 const IDLE_TIME: Duration = Duration::from_secs(15);
+/// A failure to start is forgotten after so long, since there may be no further start to clear it.
+const FAILURE_LASTS: Duration = Duration::from_secs(15);
 
 /// How a node starts and limits its sandboxes.
 pub struct Config {
@@ -73,6 +76,29 @@ pub struct Usage {
     pub grown_bytes: usize,
     /// Its time on a core, apart from the first few milliseconds.
     pub cpu_time: Duration,
+}
+
+/// When and why the last process could not be started, unless one has been since.
+#[derive(Clone, Default)]
+pub(crate) struct Starts(Arc<Mutex<Option<(Instant, Error)>>>);
+
+impl Starts {
+    pub(crate) fn failure(&self) -> Option<Error> {
+        let last = self.0.lock().clone();
+        last.filter(|(at, _)| at.elapsed() < FAILURE_LASTS).map(|(_, error)| error)
+    }
+
+    fn note_failure(&self, cause: io::Error) -> Error {
+        if self.failure().is_none() {
+            tracing::error!(error = %cause, "this node cannot start processes for queries");
+        }
+        let why = format!("cannot start a process for the query: {cause}");
+        self.0.lock().insert((Instant::now(), Error::new(Code::Overloaded, why))).1.clone()
+    }
+
+    fn note_success(&self) {
+        *self.0.lock() = None;
+    }
 }
 
 /// What a process shares with its task.
@@ -121,13 +147,24 @@ impl Shared {
 
 impl Process {
     /// Must be called within the node's runtime. Requests may be sent at once.
-    pub(crate) fn start(config: Arc<Config>, budget: &Arc<Budget>, stays: bool) -> Result<Self> {
-        let (socket, child_end) = socket_pair().map_err(cannot_start)?;
+    pub(crate) fn start(
+        config: Arc<Config>,
+        budget: &Arc<Budget>,
+        starts: Starts,
+        stays: bool,
+    ) -> Result<Self> {
+        let (socket, child_end) = socket_pair().map_err(|error| starts.note_failure(error))?;
         let account = budget.open();
         let folder = config.scratch_dir.join(account.number.to_string());
         let shared = Arc::new(Shared { account, folder, failure: SetOnce::new() });
         let (leases, leased) = watch::channel(());
-        tokio::spawn(supervise(config, shared.clone(), child_end, (!stays).then_some(leased)));
+        tokio::spawn(supervise(
+            config,
+            shared.clone(),
+            starts,
+            child_end,
+            (!stays).then_some(leased),
+        ));
         let meter = Meter {
             shared,
             leases,
@@ -281,14 +318,11 @@ fn socket_pair() -> io::Result<(UnixStream, OwnedFd)> {
     Ok((UnixStream::from_std(ours)?, theirs.into()))
 }
 
-fn cannot_start(error: io::Error) -> Error {
-    Error::new(Code::Overloaded, format!("cannot start a process for the query: {error}"))
-}
-
 /// The whole life of a process. With `leases`, it ends when the process has been idle for a while.
 async fn supervise(
     config: Arc<Config>,
     shared: Arc<Shared>,
+    starts: Starts,
     requests: OwnedFd,
     leases: Option<watch::Receiver<()>>,
 ) {
@@ -296,8 +330,9 @@ async fn supervise(
     let folder = shared.folder.clone();
     if account.grow_to(OVERHEAD_BYTES + FIRST_GRANT_BYTES).await.is_ok() {
         match spawn(&config, &folder, requests).await {
-            Err(error) => drop(shared.failure.set(cannot_start(error))),
+            Err(error) => drop(shared.failure.set(starts.note_failure(error))),
             Ok((mut child, grants)) => {
+                starts.note_success();
                 account.started(child.id());
                 tokio::select! {
                     biased;
@@ -364,6 +399,24 @@ fn failure(status: io::Result<ExitStatus>) -> Error {
 mod tests {
     use super::*;
     use crate::budget::NodeMemory;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pool_says_for_a_while_why_it_cannot_start_a_process() {
+        let pool = crate::Pool::of_processes(Config {
+            program: "/no/such/program".into(),
+            arguments: Vec::new(),
+            scratch_dir: "/no/such/folder".into(),
+            memory_bytes: 1 << 30,
+            slots: 1,
+            keeps_one: false,
+            trim: || (),
+        });
+        assert_eq!(pool.why_stuck(), None);
+        let refusal = pool.lease(None).await.unwrap().call(Bytes::new(), 1).await.unwrap_err();
+        assert_eq!(pool.why_stuck(), Some(refusal));
+        sleep(FAILURE_LASTS).await;
+        assert_eq!(pool.why_stuck(), None);
+    }
 
     #[test]
     fn a_process_is_ended_if_the_files_of_all_take_more_than_is_free() {

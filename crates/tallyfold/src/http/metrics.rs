@@ -1,9 +1,6 @@
 //! `/metrics`. Apart from the requests' own times, all is read when the page is asked for.
 
-use std::{
-    sync::{Arc, atomic::AtomicU64},
-    time::Duration,
-};
+use std::{sync::atomic::AtomicU64, time::Duration};
 
 use axum::{
     extract::State,
@@ -28,7 +25,7 @@ use prometheus_client::{
 };
 use tallyfold_net::{Net, Traffic};
 use tallyfold_node::Node;
-use tallyfold_sandbox::{Pool, Totals};
+use tallyfold_sandbox::Totals;
 
 use super::Shared;
 
@@ -36,14 +33,13 @@ type Labels = Vec<(&'static str, String)>;
 
 pub struct Metrics {
     net: Net,
-    sandboxes: Arc<Pool>,
     request_seconds: Family<Labels, Histogram>,
 }
 
 impl Metrics {
-    pub fn new(net: Net, sandboxes: Arc<Pool>) -> Self {
+    pub fn new(net: Net) -> Self {
         let buckets: fn() -> Histogram = || Histogram::new(exponential_buckets(0.001, 2.0, 16));
-        Self { net, sandboxes, request_seconds: Family::new_with_constructor(buckets) }
+        Self { net, request_seconds: Family::new_with_constructor(buckets) }
     }
 
     pub fn observe(&self, route: &str, status: StatusCode, time: Duration) {
@@ -57,7 +53,7 @@ pub async fn page(State(app): Shared) -> impl IntoResponse {
     process(&mut registry);
     let ours = registry.sub_registry_with_prefix("tallyfold");
     node(ours, &app.node);
-    sandboxes(ours, app.metrics.sandboxes.totals());
+    sandboxes(ours, app.sandboxes.totals());
     traffic(ours, &app.metrics.net.traffic());
     let help = "Time from a request's headers to its response's";
     ours.register("http_request_seconds", help, app.metrics.request_seconds.clone());

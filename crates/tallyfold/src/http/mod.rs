@@ -61,6 +61,7 @@ struct App {
     restored_uploads: Uploads,
     fetches: Fetches,
     replies: Replies,
+    sandboxes: Arc<Pool>,
     metrics: Metrics,
 }
 
@@ -78,7 +79,7 @@ pub fn router(
     let restored_uploads =
         Uploads::new(2 * settings.unpacked_bytes(), 2 * settings.unpacked_bytes());
     let is_only_for_this_machine = settings.is_only_for_this_machine();
-    let metrics = Metrics::new(net, sandboxes);
+    let metrics = Metrics::new(net);
     let fetches = Fetches::within(settings.memory_bytes);
     let app = Arc::new(App {
         node,
@@ -88,6 +89,7 @@ pub fn router(
         restored_uploads,
         fetches,
         replies: Replies::within(settings.memory_bytes),
+        sandboxes,
         metrics,
     });
     let routes = Router::new()
