@@ -8,5 +8,6 @@
 The scrubber and the audit are not contained, since a replica that has stopped checking its rows must not pass for a sound one.
 
 **Test.** `deltas::a_panic_while_bases_are_written_or_read_costs_no_node` in the suite `stories` of `tallyfold-ingest`. The other three have none that runs by itself.
+Three processes with a panic planted in each of those, in rollups and in the cache, stayed up and gave 40 right answers. Their erasure waited, and ended once the panic was taken out.
 
 **Cost.** None.
