@@ -75,10 +75,21 @@ impl VisitorMut for Dialect<'_> {
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
         self.inner_depth += usize::from(is_lateral(from));
         // The one column of a function is called what the function is.
-        if let TableFactor::Table { args: Some(_), alias: Some(alias), .. }
-        | TableFactor::Function { alias: Some(alias), .. } = from
-            && alias.columns.is_empty()
-        {
+        let alias = match from {
+            TableFactor::Table { args: Some(_), alias, .. }
+            | TableFactor::Function { alias, .. } => alias.as_mut(),
+            TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => {
+                let name = Ident::new("unnest");
+                Some(alias.get_or_insert(ast::TableAlias {
+                    explicit: true,
+                    name,
+                    columns: Vec::new(),
+                    at: None,
+                }))
+            }
+            _ => None,
+        };
+        if let Some(alias) = alias.filter(|alias| alias.columns.is_empty()) {
             alias
                 .columns
                 .push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });

@@ -149,7 +149,9 @@ impl<'a> Scope<'a> {
                 return Some(vec![Column { table: None, name: parts_of(name).pop()? }]);
             }
             TableFactor::UNNEST { alias, array_exprs, .. } => {
-                (alias, Some(vec!["unnest".into(); array_exprs.len()]))
+                let own = alias.as_ref().filter(|_| array_exprs.len() == 1);
+                let name = own.map_or("unnest".into(), |alias| name_of(&alias.name));
+                (alias, Some(vec![name; array_exprs.len()]))
             }
             TableFactor::Table { alias, .. } | TableFactor::Function { alias, .. } => (alias, None),
             TableFactor::Derived { subquery, alias, .. } => (alias, self.of_query(subquery)),
