@@ -22,3 +22,12 @@ What else differed is among the [differences of width and precision](../docs/sql
 
 - PostgreSQL 15 drops the total's row of `SELECT DISTINCT … WHERE k = 0 GROUP BY ROLLUP (k)`, though it has that row without `DISTINCT`. Tallyfold keeps it.
 - `Africa/Casablanca` has another offset from 2027 on. Tallyfold has the zones' rules of release 2026f, and that PostgreSQL had those of 2025b.
+
+## Where the PostgreSQL port is more lenient
+
+| the difference | why it breaks no promise |
+| --- | --- |
+| `CLOSE "all"` closes every cursor and portal, and not only one of that name. | It answers `CLOSE CURSOR ALL`, and a later use of one is refused with 34000. None seems to have ended, and a write that was only bound was never confirmed. |
+| An `int2` parameter of `40000`, sent as text, is taken. | It is an `INT` here and keeps its value. Nothing is wrapped or cut. |
+| A Bind to the name of an open portal replaces it. | The name then gives just the rows of what was last bound to it. What the former had executed stays in the transaction. |
+| `DISCARD ALL` is taken after a write in the same message. | The write is confirmed and commits with the message. The transaction keeps its isolation level and its read-only mode. |

@@ -24,7 +24,7 @@ use tallyfold_sql::{
 
 use crate::{
     connection::{Connection, is_heavy},
-    parameter::{self, TEXT, UNTYPED},
+    parameter::{self, TEXT, UNKNOWN, UNTYPED},
     report::{Report, Result},
     rows::{Formats, Rows},
     session::is_query,
@@ -86,6 +86,7 @@ impl Connection {
             [only] => sql = sql[..only.start].replace(';', " ") + &sql[only.clone()],
             _ => return Err(Report::error("42601", "prepare one statement at a time")),
         }
+        parameter_types.iter_mut().filter(|oid| **oid == UNKNOWN).for_each(|oid| *oid = UNTYPED);
         parameter_types.resize(parameter_types.len().max(parameter_count(&sql)?), UNTYPED);
         self.session.statements.add(name, Statement::new(sql, parameter_types))?;
         self.link.send(Backend::ParseComplete(ParseComplete::new())).await
@@ -131,8 +132,8 @@ impl Connection {
         let bound =
             bind(&statement.sql, &(0..given).map(constant).collect::<Result<Vec<_>, _>>()?)?;
         let formats = Formats(request.result_column_format_codes);
-        // Other statements may come before a named portal is executed, and it must not see what they do.
-        let rows = match request.portal_name.is_some() && is_query(&bound)? {
+        // Other statements may come before a portal is executed, and it must not see what they do.
+        let rows = match is_query(&statement.sql)? {
             true => Some(self.session.run(&mut self.link, &bound, &statement.sql).await?),
             false => None,
         };

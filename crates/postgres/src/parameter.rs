@@ -10,6 +10,8 @@ use crate::value::{EPOCH_MICROS, NEGATIVE};
 
 /// The client leaves the type to us.
 pub const UNTYPED: u32 = 0;
+/// Another way to say that.
+pub const UNKNOWN: u32 = 705;
 pub const TEXT: u32 = 25;
 
 /// What a value of this type is cast to. A text is left a quoted constant, to take the type that it meets.

@@ -9,3 +9,5 @@
 **Test.** `postgres::drivers::a_binary_value_without_a_type_is_read_as_the_type_that_it_meets` and `execute_keeps_the_type_that_parse_has_stated` in `end_to_end`.
 
 **Cost.** Such a statement is typed once more at each Bind.
+
+**Attack.** An independent check found binary values right in conditions, limits, `INSERT` and `DECLARE`. But a driver may also leave the type open by stating `unknown`. Such bytes were still read as a text, and `EXECUTE` now refused the statement. A Parse takes that type for none: `a_parameter_of_the_type_unknown_has_none`.

@@ -10,3 +10,5 @@ ANY($1)` missed 1 for `ARRAY[1.4]`. A declared `varchar(2)` or `numeric(3,1)` cu
 **Test.** `postgres::drivers::execute_converts_its_values_to_the_types_of_the_parameters` in `end_to_end`.
 
 **Cost.** None.
+
+**Attack.** An independent check held 18 prepared statements against PostgreSQL 15, with units, zones, patterns, lists and declared precisions. None gave another value, and none was newly refused.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Attack.** The first fix refused such a query. An independent check found `EXISTS`, `count(*)` and `INSERT … SELECT` over such subqueries right, and empty probes too, but a probe like `SELECT FROM pg_class WHERE false` was now refused. So it is answered, also by a cursor, a portal and `COPY`. A bare `SELECT`, and `UNION` of such queries, are syntax errors, as before.
+Another check found the second fix as PostgreSQL 15 has it in Describe, a suspended portal, `EXECUTE`, `MOVE`, `COPY` and asyncpg.

@@ -14,3 +14,5 @@ a binary array that does not begin at 1.
 `a_binary_value_is_read_whole_or_refused` in `tallyfold-postgres`.
 
 **Cost.** A driver that begins its binary arrays at 0 must send them as text.
+
+**Attack.** An independent check sent lists of texts that were empty, NULL, escaped and 30,000 long, on the wire and by asyncpg and psycopg. None gave another value than in PostgreSQL 15, and none was newly refused. It found [a bug of `unnest`](../sql/unnest-column-misnamed.md).

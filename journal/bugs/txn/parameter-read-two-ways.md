@@ -13,3 +13,5 @@ that stands in several places is given that type when it is bound. In an `INSERT
 
 **Cost.** A statement that repeats a parameter is typed twice when it is described. If it is not described, and repeats a time without a
 type, it is typed twice more at each Bind.
+
+**Attack.** An independent check repeated times, numbers and texts in some 20 statements, with and without a Describe. None gave another value than in PostgreSQL 15, and none was newly refused. Without a Describe, `x > $1 OR n > $1` still refuses `1.5` for the integer `n`, where PostgreSQL goes by `x`.

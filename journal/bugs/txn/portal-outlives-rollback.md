@@ -9,3 +9,5 @@
 **Test.** `postgres::transactions::a_portal_ends_with_the_savepoint_or_transaction_that_it_was_bound_in` and `a_portal_has_the_rows_of_when_it_was_bound_and_a_name_of_its_own` in `end_to_end`.
 
 **Cost.** None.
+
+**Attack.** An independent check held it against PostgreSQL 15: a portal read across released and rolled-back savepoints, a `COMMIT` and a `ROLLBACK` in named portals, and 40 of asyncpg's cursors in one transaction. None differed.

@@ -9,3 +9,5 @@
 **Test.** `postgres::rivals::a_lone_write_is_tried_again_at_the_snapshot_that_it_has_asked_for` in `end_to_end`.
 
 **Cost.** None.
+
+**Attack.** An independent check only read it. Of the other settings that may change before the commit, it found none that changes the rows of a write.

@@ -35,8 +35,8 @@ struct Unread {
     /// The size of all of that batch, which any part of it keeps in memory.
     batch_bytes: usize,
     batches: stream::Fuse<Batches>,
-    /// Whether a `FETCH` or `MOVE` has begun and not ended well. If it has failed or was cancelled, the
-    /// client does not know where the cursor is, and a rollback to a savepoint must not let it go on.
+    /// Whether a `FETCH` or `MOVE` has yet to take some of its rows. If it has failed or was cancelled,
+    /// the client does not know where the cursor is, and a rollback to a savepoint must not let it go on.
     is_moving: bool,
 }
 
@@ -63,13 +63,17 @@ impl Cursor {
 
     fn next_rows(&self, count: usize) -> Batches {
         let step = |(shared, wanted, is_first): (Arc<Mutex<Unread>>, usize, bool)| async move {
+            if wanted == 0 {
+                return Ok(None);
+            }
             let mut unread = shared.try_lock().map_err(|_| unfinished())?;
             if std::mem::replace(&mut unread.is_moving, true) && is_first {
                 return Err(unfinished());
             }
-            let batch = if wanted > 0 { unread.take(wanted).await? } else { None };
-            unread.is_moving = batch.is_some();
-            let still_wanted = wanted - batch.as_ref().map_or(0, RecordBatch::num_rows);
+            let batch = unread.take(wanted).await?;
+            let still_wanted = batch.as_ref().map_or(0, |batch| wanted - batch.num_rows());
+            // A client that has the rows it wants need not ask whether there are more.
+            unread.is_moving = still_wanted > 0;
             Ok(batch.map(|batch| (batch, (shared.clone(), still_wanted, false))))
         };
         stream::try_unfold((self.unread.clone(), count, true), step).boxed()

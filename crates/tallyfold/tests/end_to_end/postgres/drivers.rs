@@ -79,6 +79,16 @@ fn execute_keeps_the_type_that_parse_has_stated() {
 }
 
 #[test]
+fn a_parameter_of_the_type_unknown_has_none() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.say(b'P', [&b"it\0SELECT $1::int\0\0\x01"[..], &705u32.to_be_bytes()].concat());
+    client.say(b'B', "\0it\0\0\x01\0\x01\0\x01\0\0\0\x041234\0\0").say(b'E', [0; 5]);
+    assert_eq!(client.say(b'S', "").hear(), "1 2 N 825373492 C Z");
+    assert_eq!(client.ask("EXECUTE it (5)"), "T N 5 C Z");
+}
+
+#[test]
 fn an_instant_is_told_from_a_wall_clock_time() {
     let cluster = Cluster::start(1);
     let mut client = Client::ready(&cluster);

@@ -48,7 +48,7 @@ async fn a_table_outlives_a_drop_that_is_not_committed() {
     for sql in ["DROP TABLE t", "SELECT nope"] {
         client.say(b'P', format!("\0{sql}\0\0\0")).say(b'B', [0; 8]).say(b'E', [0; 5]);
     }
-    assert_eq!(client.say(b'S', "").hear(), "1 2 C 1 2 42703 Z");
+    assert_eq!(client.say(b'S', "").hear(), "1 2 C 1 42703 Z");
     assert_eq!(client.ask("BEGIN; DROP TABLE t"), "C C ZT");
     assert_eq!(client.say(b'X', "").hear(), "");
 
@@ -327,4 +327,26 @@ fn a_cursor_does_not_go_on_after_a_fetch_that_was_broken_off() {
     client.ask("BEGIN; DECLARE k CURSOR FOR SELECT * FROM generate_series(1, 100000); SAVEPOINT s");
     with_portal(&mut client, "FETCH 50000 FROM k").say(b'E', ONE_ROW_OF_P).say(b'S', "").hear();
     assert_eq!(client.ask("ROLLBACK TO s; FETCH k"), "C T 22023 ZE");
+}
+
+/// As asyncpg's `fetchrow` does, which leaves its portal suspended.
+#[test]
+fn a_cursor_goes_on_after_a_fetch_that_has_taken_all_its_rows() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::ready(&cluster);
+    client.ask("BEGIN; DECLARE k CURSOR FOR SELECT * FROM generate_series(1, 3)");
+    for row in 1..=2 {
+        client.say(b'P', "\0FETCH k\0\0\0").say(b'B', [0; 8]).say(b'E', "\0\0\0\0\x01");
+        assert_eq!(client.say(b'S', "").hear(), format!("1 2 {row} s ZT"));
+    }
+    assert_eq!(client.ask("FETCH ALL k"), "T 3 C ZT");
+}
+
+#[tokio::test]
+async fn the_unnamed_portal_has_the_rows_of_when_it_was_bound() {
+    let cluster = with_one_row(1).await;
+    let mut client = Client::ready(&cluster);
+    client.say(b'P', "\0SELECT n FROM t\0\0\0").say(b'B', [0; 8]);
+    with_portal(&mut client, "DELETE FROM t").say(b'E', REST_OF_P);
+    assert_eq!(client.say(b'E', [0; 5]).say(b'S', "").hear(), "1 2 1 2 C N 7 C Z");
 }
