@@ -172,7 +172,7 @@ pub(crate) fn reading_from(select: &str, table: &str, source: &str) -> Result<St
                 *alias = given.take().unwrap_or_else(|| alias.clone());
             }
             *factor = source;
-        } else if let TableFactor::Derived { subquery, .. } = factor
+        } else if let TableFactor::Derived { subquery, alias: Some(_), .. } = factor
             && let Some(merged) = merged(subquery)
         {
             **subquery = merged;

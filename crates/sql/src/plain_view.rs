@@ -67,19 +67,15 @@ pub(crate) fn create(
     if let Some(twice) = columns.iter().find(|column| !seen.insert(*column)) {
         return Err(bad_sql(format!("the view would have two columns called \"{twice}\"")));
     }
-    if create.or_replace {
-        let types = fields.iter().map(|field| canonical(field.data_type()));
-        check_replacement(
-            &name,
-            &Vec::from_iter(columns.iter().cloned().zip(types)),
-            catalog,
-            now_micros,
-        )?;
-    }
     if !create.columns.is_empty() {
         let quoted = columns.iter().map(|it| format!("\"{}\"", it.replace('"', "\"\"")));
         let list = Vec::from_iter(quoted).join(", ");
         select = format!("SELECT * FROM ({select}) AS renamed ({list})");
+    }
+    if create.or_replace {
+        let types = fields.iter().map(|field| canonical(field.data_type()));
+        let columns = Vec::from_iter(columns.into_iter().zip(types));
+        check_replacement(&name, &select, &columns, catalog, now_micros)?;
     }
     Ok(Statement::CreatePlainView {
         name,
@@ -93,6 +89,7 @@ pub(crate) fn create(
 /// Refuses new columns for a view if they could give another meaning to a view that reads it.
 fn check_replacement(
     name: &str,
+    select: &str,
     columns: &[(String, DataType)],
     catalog: &Catalog,
     now_micros: i64,
@@ -106,11 +103,18 @@ fn check_replacement(
         |field: &FieldRef| (shown_name(field.name()).to_owned(), canonical(field.data_type()));
     let added =
         columns.strip_prefix(&Vec::from_iter(former.schema().fields().iter().map(column))[..]);
+    let mut after = catalog.clone();
+    after
+        .plain_views
+        .insert(name.into(), PlainView { id: ViewId(0), select: select.into() }.into());
     for (reader, select) in readers(name, catalog) {
         let words = words_of(select)?;
         let takes_all = words.contains("natural") || select.replace("(*)", "").contains('*');
         let is_unseen = |(column, _): &(String, _)| !takes_all && !words.contains(column);
-        if !added.is_some_and(|added| added.iter().all(is_unseen)) {
+        let has_plan = |catalog| outline(select, catalog, now_micros).is_some();
+        if !added.is_some_and(|added| added.iter().all(is_unseen))
+            || !has_plan(&after) && has_plan(catalog)
+        {
             return Err(cannot_follow(reader));
         }
     }
@@ -204,8 +208,14 @@ fn rewritten(
         let before = outline(select, catalog, now_micros);
         before.is_some() && before == outline(select, &with_columns, now_micros)
     };
-    let meets_columns = columns.any(|(was, is)| was.name != is.name && words.contains(&was.name))
-        || former.spec.columns != altered.spec.columns && !is_planned_alike();
+    // A plan has only names, so it does not show that one has passed to another column.
+    let may_be_read = |name: &String| {
+        words.contains(name) || altered.spec.columns.iter().any(|column| column.name == *name)
+    };
+    // The other side of a natural join may gain the same name in another transaction.
+    let meets_columns = columns.any(|(was, is)| was.name != is.name && may_be_read(&was.name))
+        || former.spec.columns != altered.spec.columns
+            && (words.contains("natural") || !is_planned_alike());
     let source = match meets_columns {
         true => as_before(&former.spec, &altered.spec),
         false if *name == altered.spec.name => return Some(select.into()),

@@ -9,3 +9,5 @@
 **Test.** `renames` in the suite of `sql`, and the case of this name.
 
 **Cost.** None. A table's history still gains an entry with each `ALTER TABLE`, since replays and looks back need it. After 900 statements that each renamed 1,600 columns, about 100 MB of it, the node still answered, and such a statement took ten times as long as at first.
+
+**Attack.** An independent check took about 80 queries, as plain and as materialized views, through a dozen renames, swaps and new columns each. Merging changed the answer of [one with a subquery without a name](unnamed-subquery-hides-a-table.md), and an older shortcut [missed a swap](view-misses-a-swap.md). Both are mended. Rewritten views came back from a backup with the same answers.

@@ -9,3 +9,5 @@
 **Test.** Three in `renames`, in the suite of `sql`.
 
 **Cost.** None.
+
+**Attack.** An independent check tried quoted and qualified names, and `WITH` queries of every reach, and found no source misread. A view with `public.t.*`, or with a `WITH` query called `"public.t"`, still bars some changes of its table, with an error.

@@ -9,3 +9,5 @@
 **Test.** `renames::a_view_that_depends_on_the_time_keeps_its_columns` in the suite of `sql`.
 
 **Cost.** None.
+
+**Attack.** An independent check found no fault with the time, but [one beside it](wider-view-breaks-its-reader.md) in the check of a replacement.

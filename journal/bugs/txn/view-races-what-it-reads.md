@@ -9,3 +9,5 @@
 **Test.** `catalog::a_view_and_what_it_reads_do_not_change_past_each_other` and `catalog::a_lone_drop_and_a_lone_view_do_not_both_succeed` in the node's `queries` suite.
 
 **Cost.** One more kind of step in the log, and version 8 of the messages. Such transactions fail with 40001, also if the other has only changed a retention. A lone statement is planned again.
+
+**Attack.** An independent check got no refusal from a restore of chained views, from tables and their views made in one transaction, from savepoints, or beside writes and other clients' changes. A transaction that drops or replaces `v1` does get 40001 if a view made meanwhile only has `v1` or `v10` as a word. Two `ALTER TABLE`s could still [change a natural join between them](../sql/view-misses-a-swap.md), which is mended.

@@ -30,7 +30,7 @@ const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofda
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<()> {
     super::clauses::check(query)?;
-    let mut dialect = Dialect { scope: Scope::new(tables), inner_depth: 0 };
+    let mut dialect = Dialect { scope: Scope::new(tables), inner_depth: 0, unnamed: 0 };
     query.visit(&mut dialect).break_value().map_or(Ok(()), Err)?;
     super::labels::add(query);
     Ok(())
@@ -40,6 +40,8 @@ struct Dialect<'a> {
     scope: Scope<'a>,
     /// How many expressions and lateral subqueries lie around the visited node.
     inner_depth: usize,
+    /// How many subqueries have been given a name.
+    unnamed: usize,
 }
 
 impl VisitorMut for Dialect<'_> {
@@ -73,6 +75,14 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
+        // DataFusion lets a subquery without a name show its tables, which would hide outer ones.
+        if let TableFactor::Derived { alias: alias @ None, .. } = from
+            && self.inner_depth > 0
+        {
+            self.unnamed += 1;
+            let name = Ident::with_quote('"', format!("subquery {}", self.unnamed));
+            *alias = Some(ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        }
         self.inner_depth += usize::from(is_lateral(from));
         // The one column of a function is called what the function is.
         if let TableFactor::Table { args: Some(_), alias: Some(alias), .. }

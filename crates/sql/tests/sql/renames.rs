@@ -149,3 +149,54 @@ fn a_view_that_depends_on_the_time_keeps_its_columns() {
     let Ok(Statement::AlterTable { views, .. }) = added else { panic!("{added:?}") };
     assert!(views.iter().any(|(name, was, is)| name == "plain" && was != is));
 }
+
+/// Whether a plain view is given a new text by a change to its table.
+fn is_rewritten(select: &str, change: &str) -> bool {
+    let altered = with_plain_view(select).plan(&format!("ALTER TABLE r {change}"));
+    let Ok(Statement::AlterTable { views, .. }) = altered else { panic!("{altered:?}") };
+    views.iter().any(|(name, was, is)| name == "plain" && was != is)
+}
+
+#[test]
+fn a_view_follows_a_swap_of_columns_that_no_word_of_it_names() {
+    let swap = "RENAME id TO spare, RENAME feeder TO id, RENAME spare TO feeder";
+    assert!(is_rewritten("SELECT max(r.'id') AS n FROM r", swap));
+    check_rounds("plain", "SELECT max(r.'id') AS n FROM r");
+}
+
+/// Another transaction may give the same name to a column of the other side.
+#[test]
+fn a_natural_join_is_held_to_its_columns() {
+    let select = "SELECT count(*) FROM r NATURAL JOIN (SELECT 1 AS id) AS s";
+    assert!(is_rewritten(select, "ADD c INT"));
+    assert!(is_rewritten(select, "RENAME kwh TO c"));
+}
+
+#[test]
+fn a_subquery_without_a_name_follows_its_table() {
+    check_rounds("plain", "SELECT max(r.id) FROM (SELECT id FROM r)");
+}
+
+#[tokio::test]
+async fn a_subquery_without_a_name_does_not_hide_an_outer_table() {
+    let count = |alias: &str| {
+        format!(
+            "WITH t (a) AS (VALUES (1), (2), (3)) SELECT count(*) FROM t \
+             WHERE EXISTS (SELECT 1 FROM (SELECT a FROM t) {alias} WHERE t.a = 3)"
+        )
+    };
+    let database = Database::new();
+    assert_eq!(database.ask(&count("")).await, database.ask(&count("AS s")).await);
+}
+
+#[test]
+fn a_view_is_not_widened_under_a_list_of_its_columns() {
+    let mut database = with_plain_view("SELECT 1 AS a");
+    let wider = "CREATE OR REPLACE VIEW plain (a, b) AS SELECT 1, 2";
+    for (reader, is_allowed) in
+        [("SELECT a FROM plain", true), ("SELECT x FROM plain AS s (x)", false)]
+    {
+        set_text(Arc::make_mut(&mut database.catalog), "reader", reader.into());
+        assert_eq!(database.plan(wider).is_ok(), is_allowed, "{reader}");
+    }
+}
