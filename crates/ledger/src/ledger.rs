@@ -589,8 +589,9 @@ impl Ledger {
         self.change(Change::AddToken(hash, token)).await
     }
 
-    /// Forgets the token that has this name.
+    /// Forgets the token that has this name. After a long run of revocations it first waits some seconds.
     pub async fn revoke_token(&self, name: String) -> Result<Snapshot> {
+        self.0.rest_from_revocations().await;
         self.change(Change::RevokeToken(name)).await
     }
 

@@ -12,10 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tallyfold_host::{Host, Reserve};
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Snapshot};
-use tokio::{
-    sync::{SetOnce, watch},
-    time::Instant,
-};
+use tokio::sync::{SetOnce, watch};
 
 use crate::{
     Config, LedgerHead, Outdated, Storage,
@@ -24,7 +21,7 @@ use crate::{
     feed::Bells,
     rules::{Finding, State},
     storage::{Salvage, View},
-    ticks::Ticks,
+    ticks::{Revocations, Ticks},
 };
 
 pub(crate) struct Node {
@@ -47,8 +44,8 @@ pub(crate) struct Node {
     current: Mutex<Result<(Arc<Life>, Arc<View>)>>,
     /// The newest state that any life has reached, so that the catalog and layout never go back.
     furthest: Mutex<(Snapshot, State)>,
-    /// When that state last gained a revocation of a token.
-    pub heard_revocation: Mutex<Option<Instant>>,
+    /// When that state gained its last revocations of tokens.
+    pub revocations: Mutex<Option<Revocations>>,
     /// Whether this process has founded the cluster and has yet to see a leader, so that nobody knows more.
     pub has_just_founded: AtomicBool,
     /// Where the log ended in the last life, if that had forgotten nothing.
@@ -92,7 +89,7 @@ impl Node {
             applied: watch::Sender::default(),
             current: Mutex::new(Err(Error::unavailable("the ledger has not started on this node"))),
             furthest: Mutex::default(),
-            heard_revocation: Mutex::default(),
+            revocations: Mutex::default(),
             interruption: watch::Sender::default(),
             damaged_log: Mutex::default(),
             is_damage_accepted: AtomicBool::new(false),
@@ -193,7 +190,8 @@ impl Node {
                 self.cluster.learn(&state.layout);
             }
             if furthest.1.last_revocation != state.last_revocation {
-                *self.heard_revocation.lock() = Some(Instant::now());
+                let mut run = self.revocations.lock();
+                *run = Some(Revocations::after(*run));
             }
             *furthest = (snapshot, state.clone());
         }

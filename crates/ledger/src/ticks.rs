@@ -54,6 +54,8 @@ const READ_PATIENCE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
 /// How long a client's request may go on before its token is looked up again.
 pub const TOKEN_RECHECK: Duration = Duration::from_millis(100);
+/// In so long the farthest replica hears of a revocation, and gets its commands through.
+const CATCH_UP: Duration = Duration::from_secs(4);
 
 /// A snapshot that holds all that was acknowledged before a request, and its commands' answers.
 type Reply = (Snapshot, Answers);
@@ -116,6 +118,29 @@ pub(crate) struct Ticks {
     resends: AtomicU64,
     /// The answers to come for the ticks that others have handed in, by sender and nonce.
     awaited: Mutex<BTreeMap<(NodeId, u32), Answered>>,
+}
+
+/// When a replica heard of the first and the last of some revocations that left no time to catch up.
+#[derive(Clone, Copy)]
+pub(crate) struct Revocations {
+    first: Instant,
+    last: Instant,
+}
+
+impl Revocations {
+    /// The run that ends with one that is heard of now.
+    pub fn after(earlier: Option<Self>) -> Self {
+        let last = Instant::now();
+        Self {
+            first: earlier.filter(|it| last < it.last + CATCH_UP).map_or(last, |it| it.first),
+            last,
+        }
+    }
+
+    /// When the next may be sent, if the run is long. By then it has ended for every replica.
+    fn rest_until(self) -> Option<Instant> {
+        (self.first + CATCH_UP / 2 < self.last).then(|| self.last + CATCH_UP * 5 / 4)
+    }
 }
 
 /// The far ends of the two queues, for [`run`].
@@ -244,6 +269,14 @@ impl Node {
         }
     }
 
+    /// Each revocation turns away all commands that are on their way, so a long run of them must pause.
+    pub async fn rest_from_revocations(&self) {
+        let rested = || self.revocations.lock().and_then(Revocations::rest_until);
+        while let Some(until) = rested().filter(|&it| Instant::now() < it) {
+            sleep_until(until).await;
+        }
+    }
+
     /// A snapshot that holds all that was acknowledged before this call. This replica has applied it.
     pub async fn linearizable_read(&self, lane: Lane) -> Result<Snapshot> {
         let (snapshot, _) = self.submit_in(lane, Vec::new()).await?;
@@ -275,7 +308,7 @@ impl Node {
                 return Err(unavailable("the token is unknown here, or has been revoked"));
             }
             // The requests of that token are dropped meanwhile. Nothing could call their commands back.
-            let rechecked = self.heard_revocation.lock().map(|at| at + TOKEN_RECHECK * 3 / 2);
+            let rechecked = self.revocations.lock().map(|it| it.last + TOKEN_RECHECK * 3 / 2);
             if let Some(until) = rechecked.filter(|&it| !commands.is_empty() && Instant::now() < it)
             {
                 sleep_until(until).await;

@@ -13,3 +13,5 @@ A follower whose ticks are late measures its round trips, and stretches its time
 The bench now starts. A debug build had recovered from 19 of its 28 faults when it was stopped for lack of time, so its record was not judged.
 
 **Cost.** No message is added while ticks are on time. A survey waits 2 s, once, for a slow node that falls silent. A gateway learns of a distance by meeting it, so its first status or `/readyz` may still fail.
+
+**Attacked.** An independent reading found nothing. Reads and elections rely on no lease for their safety, the spared lease only lengthens timeouts, and a far node that falls silent is waited for longer just once.

@@ -9,3 +9,5 @@
 **Test.** `resending::a_leader_that_is_elected_again_passes_no_command_from_before_a_revocation`, in the suite `stories` of `tallyfold-ingest`.
 
 **Cost.** A new command, which takes two to six bytes of each entry. Older replicas cannot read it, so messages are of version 8. Commands that follow a revocation within a round trip are sent twice.
+
+**Attacked.** An independent reading found that a cut depends on replicated state alone, comes after the era and the upgrade, and is never taken for a success or a refusal. Older logs have no such command. But [a stream of revocations starved writes](revocations-starve-writes.md).

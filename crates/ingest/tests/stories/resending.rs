@@ -180,6 +180,39 @@ async fn a_request_sends_nothing_between_a_revocation_and_the_next_check_of_its_
     assert!(leader.offsets(table).is_empty());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_revocations_starves_no_batch_and_no_other_revocation() {
+    for one_way_ms in [20, 500] {
+        let cluster = Cluster::of(3).await;
+        seconds(5).await;
+        let leader = cluster.ledger(0).leader().unwrap().0;
+        let (far, leader) = ((leader + 1) % 3, cluster.ledger(leader));
+        for nth in 0..=200 {
+            let token = Token { name: format!("t{nth}"), rights: Rights::ALL };
+            leader.add_token([nth; 32], token).await.unwrap();
+        }
+        cluster.wires.set_distance(NodeId(far), Duration::from_millis(one_way_ms));
+        seconds(20).await;
+        let stream = async {
+            for nth in 1..=200 {
+                leader.revoke_token(format!("t{nth}")).await.unwrap();
+            }
+        };
+        let others = async {
+            seconds(1).await;
+            for seq in 0..3 {
+                cluster.save_csv(far, seq, "v\n0").await.unwrap();
+            }
+            cluster.ledger(far).revoke_token("t0".into()).await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            () = stream => panic!("starved at a distance of {one_way_ms} ms"),
+            done = timeout(Duration::from_secs(25), others) => done.expect("none is starved"),
+        }
+    }
+}
+
 /// The batch is saved after one gateway has looked for it, and before the next does.
 #[tokio::test(start_paused = true)]
 async fn a_refusal_is_not_final_if_another_gateway_has_failed_in_any_way() {
