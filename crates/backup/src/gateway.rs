@@ -97,7 +97,7 @@ impl Backups {
         let mut shards = Vec::new();
         for table in catalog.visible_tables() {
             let lost = |loss: &Arc<Loss>| LostRows {
-                cohorts: loss.counted_cohorts(),
+                cohorts: head.lost_until(table.id, loss),
                 extent: loss.extent.clone(),
             };
             let offsets = head.offsets(table.id);

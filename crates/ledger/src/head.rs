@@ -1,8 +1,8 @@
 //! The ledger at one snapshot, for a reader that needs several of its parts to agree.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_model::{Catalog, Snapshot, TableId};
+use tallyfold_model::{Amount, Catalog, Floor, Loss, Shard, Snapshot, TableId};
 
 use crate::{Offsets, rules::State};
 
@@ -22,6 +22,19 @@ impl LedgerHead {
     /// The offsets of a table's producers.
     pub fn offsets(&self, table: TableId) -> Offsets {
         self.state.offsets.get(&table).cloned().unwrap_or_default()
+    }
+
+    /// What answers lack for a loss, by the highest floor that any of it may have outlasted. Where no
+    /// floor waits for the loss's cohorts, it is then never named too briefly.
+    pub fn lost_until(&self, table: TableId, loss: &Loss) -> BTreeMap<Floor, Amount> {
+        let status = self.state.status(Shard { table, partition: loss.partition });
+        let last = loss.extent.times.map_or(Floor::NONE, |times| Floor(times.last));
+        let mut lost = BTreeMap::<_, Amount>::new();
+        for (cohort, amount) in loss.counted_cohorts() {
+            let end = status.and_then(|it| it.end_of_cohort(cohort)).unwrap_or(cohort);
+            *lost.entry(end.min(last).max(cohort)).or_default() += amount;
+        }
+        lost
     }
 
     /// The snapshot of a table's last removal, or the empty one.

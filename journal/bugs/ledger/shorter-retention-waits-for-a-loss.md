@@ -10,3 +10,5 @@ Nothing is split unless they add up to just what the loss had. [Two kinds of coh
 **Test.** The case; `given_up::a_loss_is_split_for_a_shorter_retention` and `given_up::a_loss_without_manifests_is_split_too` in the suite `queries` of `node`.
 
 **Cost.** A new command. A loss takes about a dozen bytes more of the catalog for each new step in which it has a batch.
+
+**Attacked.** An independent check found no fault in the split. It never picks a correction, which has no cohorts, and keeps a loss's sum, so no loss changes its kind; both stories now have a correction too. But [a restored loss](restored-loss-expires-early.md), which is never split, expired early.

@@ -89,6 +89,11 @@ impl ShardStatus {
         near.find(|(_, cohort)| floor.0 <= cohort.newest_time).map_or(floor, |(&first, _)| first)
     }
 
+    /// The highest floor that some batch of a cohort outlasts.
+    pub(crate) fn end_of_cohort(&self, cohort: Floor) -> Option<Floor> {
+        self.ages.cohorts.get(&cohort).map(|it| Floor(it.newest_time))
+    }
+
     /// The cohorts that a limit would cut, with all that overlap those. They have just the batches
     /// that outlast one of the floors which come with them.
     pub(crate) fn cut_by(&self, limit: Floor) -> Option<(RangeInclusive<Floor>, Cohorts)> {

@@ -8,7 +8,7 @@ use serde_json::json;
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::{Format, Receipt};
 use tallyfold_ledger::Clause;
-use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
+use tallyfold_model::{BatchId, Code, Loss, NodeId, Snapshot};
 use tokio::time::sleep;
 
 use crate::{
@@ -32,6 +32,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("tombstones_and_losses_follow_a_shorter_retention", || shortened().boxed_local()),
     ("a_loss_is_split_for_a_shorter_retention", || split(&OPEN).boxed_local()),
     ("a_loss_without_manifests_is_split_too", || split(&SEALED).boxed_local()),
+    ("a_restored_loss_is_named_under_a_shorter_retention", || restored().boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
 ];
@@ -336,17 +337,47 @@ async fn split(setup: &'static Setup) -> Result<()> {
     for (seq, seconds) in [(97, 200), (98, 450), (99, 900)] {
         scene.0.save("t", "p", seq, &timed(seq, seconds)).await?;
     }
-    scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
     let ledger = &scene.0.ledger;
+    let table = ledger.catalog().table("t")?.clone();
+    let partition = table.losses[0].partition;
+    let correction = Loss { partition, snapshot: ledger.applied(), ..Loss::default() };
+    ledger.give_up(&table, vec![correction]).await?;
+    scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
     for (lost, kept) in [(12, &[98, 99][..]), (0, &[99])] {
         sleep(Duration::from_secs(280)).await;
         scene.expect(kept.iter().copied()).await?;
         let table = ledger.catalog().table("t")?.clone();
         let amounts = table.losses.iter().map(|loss| loss.counted_amount(table.floor).batches);
         ensure!(amounts.sum::<u64>() == lost, "{:?}", table.losses);
+        ensure!(table.losses.iter().map(|it| it.is_correction()).eq([false, false, true]));
+        ensure!(!table.losses.iter().any(|it| it.is_of_unknown_size()));
         ensure!(ledger.shards(table.id, ledger.applied())?[0].batches == kept.len() as u64);
     }
     scene.is_healthy().await
+}
+
+/// Nothing can count a restored loss again, and no floor waits for it.
+async fn restored() -> Result<()> {
+    let mut scene = Scene::with(&OPEN, 0..0).await?;
+    scene.0.save("t", "p", 0, &timed(0, 600)).await?;
+    scene.destroy_rows().await;
+    scene.give_up(1).await?;
+    let backups = &scene.0.nth_front(0).backups;
+    let losses = backups.outline().await?.manifest.tables.remove(0).losses;
+    scene.run("DROP TABLE t").await?;
+    scene.run("CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts')").await?;
+    backups.restore_losses("t", losses).await?;
+    for (seq, seconds) in [(1, 200), (2, 610)] {
+        scene.0.save("t", "p", seq, &timed(seq, seconds)).await?;
+    }
+    scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
+    for count in [1, 0] {
+        sleep(Duration::from_secs(330)).await;
+        let reply = scene.0.ask("SELECT n FROM t", None).await?;
+        ensure!(reply.rows.len() == count, "{:?}", reply.rows);
+        ensure!(reply.given_up.len() == count, "beside {count} rows: {:?}", reply.given_up);
+    }
+    Ok(())
 }
 
 async fn outlived() -> Result<()> {

@@ -1,0 +1,11 @@
+# ledger/restored-loss-expires-early
+
+**Showed.** A table without a retention had a loss, was restored from a backup, and was then given a retention of a minute. As soon as any batch of the loss's day had expired, answers stopped naming the loss, though its rows would still have counted.
+
+**Cause.** A loss keeps its amounts by the first floor of each cohort, which may be a day wide. In its own shard the floor waits for such a cohort, or [it is split](shorter-retention-waits-for-a-loss.md). A restored loss has no shard, so the floor passed it.
+
+**Fix.** A backup records each amount at the newest time of its cohort, or of the loss if that is earlier. Under an unchanged retention that is the same step.
+
+**Test.** `given_up::a_restored_loss_is_named_under_a_shorter_retention`, in the suite `queries` of `node`.
+
+**Cost.** Under a shorter retention a restored loss may be named for up to a day too long. A manifest that was written before this keeps its early times, until the next backup replaces it.
