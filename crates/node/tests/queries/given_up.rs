@@ -32,7 +32,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("tombstones_and_losses_follow_a_shorter_retention", || shortened().boxed_local()),
     ("a_loss_is_split_for_a_shorter_retention", || split(&OPEN).boxed_local()),
     ("a_loss_without_manifests_is_split_too", || split(&SEALED).boxed_local()),
-    ("a_restored_loss_is_named_under_a_shorter_retention", || restored().boxed_local()),
+    ("a_restored_loss_is_named_under_a_shorter_retention", || restored(false).boxed_local()),
+    ("a_loss_from_an_older_backup_is_named_too", || restored(true).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
 ];
@@ -357,13 +358,16 @@ async fn split(setup: &'static Setup) -> Result<()> {
 }
 
 /// Nothing can count a restored loss again, and no floor waits for it.
-async fn restored() -> Result<()> {
+async fn restored(is_old: bool) -> Result<()> {
     let mut scene = Scene::with(&OPEN, 0..0).await?;
     scene.0.save("t", "p", 0, &timed(0, 600)).await?;
     scene.destroy_rows().await;
     scene.give_up(1).await?;
     let backups = &scene.0.nth_front(0).backups;
-    let losses = backups.outline().await?.manifest.tables.remove(0).losses;
+    let mut losses = backups.outline().await?.manifest.tables.remove(0).losses;
+    if is_old {
+        losses[0].cohorts = scene.0.ledger.catalog().table("t")?.losses[0].counted_cohorts();
+    }
     scene.run("DROP TABLE t").await?;
     scene.run("CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts')").await?;
     backups.restore_losses("t", losses).await?;
