@@ -55,6 +55,19 @@ impl Evidence {
         }
     }
 
+    /// What speaks against a copy that may have rows which an erasure has taken, as one of a file that
+    /// was put back does. Between two passes, all holders that suit one erasure have the same rows.
+    pub fn against_more_rows(self, others: &[Self], erasure: Erasure) -> Option<Standing> {
+        (erasure.erasing <= erasure.clean).then_some(())?;
+        let sides = others.iter().filter(|it| it.rows < self.rows);
+        let sides = sides.map(|it| Vec::from_iter(others.iter().filter(|of| it.agrees_with(of))));
+        // An emptied copy is taken on one holder's word, and leaves no mark of that.
+        let witnesses = sides
+            .filter(|side| side.len() > 1)
+            .map(|side| side.iter().filter(|it| it.has_vote && it.rows > 0).count());
+        Some(if witnesses.max()? > 1 { Standing::Wrong } else { Standing::Disputed })
+    }
+
     /// Whether a copy that has been fetched may be used. One that no digest proves must have been read
     /// twice, from one holder or from two, since it may have gone wrong on its way from the disk.
     pub fn stands_beside(self, others: &[Self]) -> bool {
@@ -64,14 +77,6 @@ impl Evidence {
             Standing::Disputed | Standing::Wrong => false,
         }
     }
-}
-
-/// Whether a copy has rows that an erasure has taken, as one of a file that was put back may. Between
-/// two passes, all holders that suit one erasure have the same rows. It takes two to say which.
-pub fn has_erased_rows(own: &Evidence, others: &[Evidence], erasure: Erasure) -> bool {
-    let is_seconded = |it: &Evidence| others.iter().filter(|&other| other == it).count() > 1;
-    erasure.erasing <= erasure.clean
-        && others.iter().any(|it| it.rows < own.rows && is_seconded(it))
 }
 
 /// The rows of a committed batch's copy, from a holder that suits an erasure, unless they are seen to be

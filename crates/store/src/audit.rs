@@ -3,7 +3,7 @@
 //!
 //! A store [proves](crate::proof) what it can by itself. But only other replicas can contradict a batch
 //! that an erasure had trimmed before it came here, or that format 3 has trimmed. A shard that may have
-//! one of the latter, or was in dispute, has a *first audit* before it answers or compacts.
+//! one of the latter has a *first audit* before it answers or compacts.
 
 use std::{
     collections::BTreeSet,
@@ -21,11 +21,14 @@ use crate::{
 /// The log's copies are given out in pages of about this size.
 const PAGE_BYTES: usize = 4 << 20;
 
+type Copies = Vec<(Wanted, Bytes)>;
+
 /// The batches of one segment or of the log, a few at a time.
 #[derive(Clone)]
 pub struct Audit {
     folder: Arc<Folder>,
     subject: Subject,
+    clean: Snapshot,
     /// The next unit of the segment, or copy of the log.
     next: usize,
 }
@@ -48,17 +51,15 @@ impl Store {
         let mut holdings = folder.holdings.lock();
         (holdings.witnesses.first_audit == FirstAudit::Due).then_some(())?;
         holdings.witnesses.first_audit = FirstAudit::Running;
-        Some(holdings.unconfirmed().map(|subject| Audit::new(&folder, subject)).collect())
+        Some(
+            holdings.unconfirmed().map(|subject| Audit::new(&folder, &holdings, subject)).collect(),
+        )
     }
 
-    /// Lets those readers go on, unless the shard was in dispute and some batches are still `undecided`.
-    pub fn end_first_audits(&self, shard: Shard, undecided: &[Wanted]) {
+    /// Lets those readers go on.
+    pub fn end_first_audits(&self, shard: Shard) {
         if let Ok(folder) = self.folder(shard) {
-            let witnesses = &mut folder.holdings.lock().witnesses;
-            if witnesses.has_noted_dispute {
-                witnesses.disputed.extend(undecided.iter().map(Wanted::position));
-            }
-            witnesses.first_audit = FirstAudit::Needless;
+            folder.holdings.lock().witnesses.first_audit = FirstAudit::Needless;
             folder.advanced.notify_waiters();
             folder.may_need_upkeep.notify_one();
         }
@@ -78,16 +79,15 @@ impl Store {
         if !std::mem::replace(&mut holdings.witnesses.is_log_audited, true)
             && let Some(log) = holdings.old_part_of_log()
         {
-            return Some(Audit::new(&folder, log));
+            return Some(Audit::new(&folder, &holdings, log));
         }
         // A worn segment is soon replaced, but its dispute must not end for want of an audit.
-        let has_dispute =
-            |it: &Segment| holdings.witnesses.disputed.iter().any(|at| it.span().contains(at.0));
+        let has_dispute = holdings.witnesses.disputes() > 0;
         let is_due = |it: &&Arc<Segment>| {
-            (holdings.is_sound(it) || has_dispute(it)) && !it.is_audited.swap(true, Relaxed)
+            (holdings.is_sound(it) || has_dispute) && !it.is_audited.swap(true, Relaxed)
         };
         let segment = holdings.segments(Span::through(Snapshot(u64::MAX))).find(is_due)?;
-        Some(Audit::new(&folder, Subject::Segment(segment.clone())))
+        Some(Audit::new(&folder, &holdings, Subject::Segment(segment.clone())))
     }
 }
 
@@ -99,11 +99,10 @@ impl Holdings {
         }
     }
 
-    /// The files whose trimmed batches may have no hash of their own, or may have been in dispute.
+    /// The files whose trimmed batches may have no hash of their own.
     fn unconfirmed(&self) -> impl Iterator<Item = Subject> {
         let segments = self.segments(self.maybe_trimmed());
-        let segments =
-            segments.filter(|it| it.outline.seal.is_none() || self.witnesses.has_noted_dispute);
+        let segments = segments.filter(|it| it.outline.seal.is_none());
         segments.cloned().map(Subject::Segment).chain(self.old_part_of_log())
     }
 
@@ -113,14 +112,19 @@ impl Holdings {
         Some(Arc::from_iter(held)).filter(|held: &Arc<[_]>| !held.is_empty()).map(Subject::Log)
     }
 
-    fn maybe_trimmed(&self) -> Span {
+    pub(crate) fn maybe_trimmed(&self) -> Span {
         Span::through(self.erasure().erasing.previous())
     }
 }
 
 impl Audit {
-    fn new(folder: &Arc<Folder>, subject: Subject) -> Self {
-        Self { folder: folder.clone(), subject, next: 0 }
+    fn new(folder: &Arc<Folder>, holdings: &Holdings, subject: Subject) -> Self {
+        Self { folder: folder.clone(), subject, clean: holdings.erasure().clean, next: 0 }
+    }
+
+    /// How far its copies are [clean](crate::Erasure::clean). The shard may have got further since.
+    pub fn clean(&self) -> Snapshot {
+        self.clean
     }
 
     /// Those of a segment's batches that have no seq, since format 3 has listed them.
@@ -145,16 +149,18 @@ impl Audit {
         }
     }
 
-    /// The next copies. It is `None` after the last, or at damage to a segment, which is reported.
-    pub async fn next_copies(&mut self) -> Option<Vec<(Wanted, Bytes)>> {
-        let Self { folder, subject, next } = self.clone();
+    /// The next copies. It is `None` after the last. Damage to a segment is reported, and fails it.
+    pub async fn next_copies(&mut self) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+        let Self { folder, subject, next, .. } = self.clone();
         let read = move || match subject {
-            Subject::Segment(segment) => Some((1, folder.audited_unit(&segment, next).ok()??)),
+            Subject::Segment(segment) => {
+                folder.audited_unit(&segment, next).map(|copies| Some((1, copies?)))
+            }
             Subject::Log(held) => folder.audited_page(&held[next..]),
         };
-        let (step, copies) = self.folder.around.host.io(read).await?;
+        let Some((step, copies)) = self.folder.around.host.io(read).await? else { return Ok(None) };
         self.next += step;
-        Some(copies)
+        Ok(Some(copies))
     }
 
     /// Makes its subject due for another audit.
@@ -201,7 +207,7 @@ impl Folder {
         self: &Arc<Self>,
         segment: &Arc<Segment>,
         unit: usize,
-    ) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+    ) -> Result<Option<Copies>> {
         let source = Source::open(self, segment)?;
         // A segment without hashes is written anew, so that later lives need not decode it.
         let lacks_hashes = self.proves_rows() && segment.outline.seal.is_none();
@@ -214,11 +220,15 @@ impl Folder {
                 self.may_need_upkeep.notify_one();
             }
         }
-        Unpacker::new(self, segment, &[])?.all_in(unit)
+        match Unpacker::new(self, segment, &[])?.all_in(unit)? {
+            None if unit < source.units()?.len() => Err(self.damaged()),
+            copies => Ok(copies),
+        }
     }
 
-    /// How many of the copies make the next page, and those of them that can be read.
-    fn audited_page(&self, rest: &[(Batch, Place)]) -> Option<(usize, Vec<(Wanted, Bytes)>)> {
+    /// How many of the copies make the next page, and those of them that can be read. During a dispute
+    /// it fails unless all can, since that must not end for want of an audit.
+    fn audited_page(&self, rest: &[(Batch, Place)]) -> Result<Option<(usize, Copies)>> {
         let mut bytes = 0;
         let fits = |(_, place): &&(Batch, Place)| {
             let before = bytes;
@@ -226,14 +236,16 @@ impl Folder {
             before < PAGE_BYTES
         };
         let page = &rest[..rest.iter().take_while(fits).count()];
-        // No query need wait for a copy that has a hash, unless that was in dispute.
-        let skips_hashed = {
-            let witnesses = &self.holdings.lock().witnesses;
-            witnesses.awaits_first_audit() && !witnesses.has_noted_dispute
-        };
+        // No query need wait for a copy that has a hash.
+        let skips_hashed = self.holdings.lock().witnesses.awaits_first_audit();
         let read = |(batch, place): &(Batch, Place)| {
             Some((batch.id, place.read().filter(|it| !skips_hashed || it.hash.is_none())?.bytes))
         };
-        (!page.is_empty()).then(|| (page.len(), page.iter().filter_map(read).collect()))
+        let copies = Vec::from_iter(page.iter().filter_map(read));
+        let has_dispute = self.holdings.lock().witnesses.disputes() > 0;
+        if has_dispute && !skips_hashed && copies.len() < page.len() {
+            return Err(self.damaged());
+        }
+        Ok((!page.is_empty()).then_some((page.len(), copies)))
     }
 }

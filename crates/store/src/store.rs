@@ -461,7 +461,7 @@ impl Store {
             let is_ready = |holdings: &Holdings| {
                 holdings.is_fed
                     && !holdings.witnesses.awaits_first_audit()
-                    && holdings.witnesses.disputed.is_empty()
+                    && holdings.witnesses.disputes() == 0
                     && holdings.followed() >= through
             };
             let reader = Some(folder.holdings.lock()).filter(|it| is_ready(it)).map(|holdings| {

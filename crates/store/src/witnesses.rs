@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use tallyfold_model::{Result, Shard};
 
-use crate::{Store, Wanted, batch::Position, folder::Folder, holdings::Holdings};
+use crate::{Store, Wanted, batch::Position, folder::Folder};
 
 const HEARSAY: &str = "hearsay";
 const DISPUTED: &str = "disputed";
@@ -19,8 +19,8 @@ const DISPUTED: &str = "disputed";
 #[derive(Default)]
 pub struct Witnesses {
     pub is_hearsay: bool,
-    /// Whether the folder has the file of a dispute, perhaps from an earlier life.
-    pub has_noted_dispute: bool,
+    /// Whether an earlier life had a dispute, and no audit has shown yet which batches that may be about.
+    pub has_old_dispute: bool,
     pub disputed: BTreeSet<Position>,
     pub first_audit: FirstAudit,
     /// Whether the log's copies have had an [audit](crate::Audit) since the last trimmed one came.
@@ -43,7 +43,12 @@ impl Witnesses {
     /// What the paths of a shard's files say.
     pub fn of(paths: &[String]) -> Self {
         let has = |name| paths.iter().any(|it| it.rsplit('/').next() == Some(name));
-        Self { is_hearsay: has(HEARSAY), has_noted_dispute: has(DISPUTED), ..Self::default() }
+        Self { is_hearsay: has(HEARSAY), has_old_dispute: has(DISPUTED), ..Self::default() }
+    }
+
+    /// How many batches are in dispute, at least.
+    pub fn disputes(&self) -> usize {
+        self.disputed.len().max(self.has_old_dispute.into())
     }
 
     pub fn awaits_first_audit(&self) -> bool {
@@ -70,7 +75,7 @@ impl Store {
 
     /// How many of a shard's batches are in dispute.
     pub fn disputed(&self, shard: Shard) -> usize {
-        self.inspect(shard, |holdings| holdings.witnesses.disputed.len()).unwrap_or_default()
+        self.inspect(shard, |holdings| holdings.witnesses.disputes()).unwrap_or_default()
     }
 
     /// Has a shard answer nobody until these batches are decided.
@@ -83,7 +88,6 @@ impl Store {
             if witnesses.disputed.len() == before {
                 return Ok(());
             }
-            witnesses.has_noted_dispute = true;
         }
         let note = move || folder.discard_summaries().and(folder.write_note(DISPUTED));
         self.around.host.io(note).await
@@ -94,13 +98,20 @@ impl Store {
         let folder = self.folder(shard)?;
         {
             let undecided = BTreeSet::from_iter(undecided.iter().map(Wanted::position));
-            let Holdings { witnesses, is_fed, .. } = &mut *folder.holdings.lock();
-            // Until then it has had no audit.
-            if !*is_fed || witnesses.awaits_first_audit() {
+            let mut holdings = folder.holdings.lock();
+            // What is lacking or set aside has had no audit, and may come back as it was.
+            let is_audited = holdings.is_fed
+                && !holdings.witnesses.awaits_first_audit()
+                && holdings.followed() >= holdings.maybe_trimmed().through;
+            let witnesses = &mut holdings.witnesses;
+            if !is_audited || witnesses.disputes() == 0 {
                 return Ok(());
             }
-            witnesses.disputed.retain(|position| undecided.contains(position));
-            if !witnesses.disputed.is_empty() || !std::mem::take(&mut witnesses.has_noted_dispute) {
+            match std::mem::take(&mut witnesses.has_old_dispute) {
+                true => witnesses.disputed = undecided,
+                false => witnesses.disputed.retain(|position| undecided.contains(position)),
+            }
+            if witnesses.disputes() > 0 {
                 return Ok(());
             }
         }

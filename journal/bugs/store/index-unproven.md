@@ -13,7 +13,7 @@
 - If the entry of a batch in the log lacks times or keys that its rows have, the flush adds them. So does the first scan that would pass over it, and that reads it after all.
 - A segment without a seal whose outline says that all its batches have expired is proven before it is deleted.
 
-**Not covered.** Gateways and retention go by the times and keys in the ledger, which are its word like the digest. In an old segment, the index of a unit with damaged or wrong rows is not compared until the segment is written anew. A fault of memory after the proof, such as while a query runs, is not found.
+**Not covered.** Gateways and retention go by the times and keys in the ledger, which are its word like the digest. That is outside [the fault model](../../../docs/guarantees.md#the-fault-model): one node works both out from the same rows in its memory, and from then on they lie under the ledger's checksums. So it takes a fault of that memory, which could as well change a row before it has its digest, or a change to the ledger's files that keeps their checksums. In an old segment, the index of a unit with damaged or wrong rows is not compared until the segment is written anew. A fault of memory after the proof, such as while a query runs, is not found.
 
 **Test.** `forgery::a_wrong_key_in_an_index_hides_no_rows_from_a_scan` and the first seven tests of `indexes` in the store's suite, each of which fails without the fix, and two in `index_proof.rs`. Against false alarms, every block of the codec's suite must pass the proof. The golden folders of 516628f and 0.1 raised none. A first version refused a segment whose batches had all been given up, which `losses::rotten_batches_are_listed_and_leave_every_summary` found. An independent check found that it could neither scan nor mend an old segment, until a restart, that was damaged after its rows had been proven and before its index was: `indexes::an_old_segment_that_rots_between_the_proofs_of_its_rows_and_its_index_is_mended`.
 

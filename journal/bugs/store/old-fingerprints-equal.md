@@ -6,7 +6,7 @@
 
 **Cause.** Their outlines are equal if an erasure left a file of the same size, and a mark of 516628f has only the old fingerprint.
 
-**Fix.** Between two passes, holders that suit one erasure have the same rows. So the audit gives up a trimmed copy if two other holders agree on one with fewer rows, and fetches theirs.
+**Fix.** Between two passes, holders that suit one erasure have the same rows. So the audit gives up a trimmed copy if two other holders [with votes](hearsay-outvotes-more-rows.md) agree on one with fewer rows, and fetches theirs.
 
 **Why a worker cannot tell alone.** Take two histories. In the first, a second `DELETE` takes 100 of the 800 rows, and the earlier file is put back. In the second, that `DELETE` has another predicate, which matches nothing there. The segment is the same in both, and so is the mark, since the fingerprints are equal. The ledger and the manifests have only the batch's first digest and count, and a finished erasure's predicate is forgotten, since it may spell the erased value. So nothing can be applied again, and the worker does the same in both: it answers, or it refuses every sound segment of a table that had an erasure.
 

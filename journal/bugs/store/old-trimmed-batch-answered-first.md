@@ -8,4 +8,4 @@
 
 **Test.** `proofs::a_batch_that_format_3_has_trimmed_is_compared_before_the_first_answer` in the stories of ingest, in the log and in a segment. `such_a_batch_is_answered_if_no_other_holder_is_within_reach` shows that a sound replica still answers alone.
 
-**Cost.** In a table that has had an erasure, old segments are decoded once more before the first answer of each life, until they have been written anew, and their trimmed batches are fetched from each other holder. A holder that hangs adds up to eight seconds for each unit, until it is suspected. None of this has been timed. What is left is [trimmed-batch-unproven](trimmed-batch-unproven.md).
+**Cost.** In a table that has had an erasure, old segments are decoded once more before the first answer of each life, until they have been written anew, and their trimmed batches are fetched from each other holder. A holder that hangs adds up to eight seconds [for each shard](first-audit-waits-at-each-unit.md). None of this has been timed. What is left is [trimmed-batch-unproven](trimmed-batch-unproven.md).

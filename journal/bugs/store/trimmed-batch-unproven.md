@@ -16,6 +16,8 @@
 - A copy that was taken on one holder's word [has no vote](hearsay-outvotes-the-right-copy.md), and holders that differ without a majority stop answering.
 - A value that is outvoted [leaves every cache](outvoted-value-stays-cached.md).
 
+An independent check attacked these fixes. It found [a false correction](overtaken-audit-corrects-nothing-wrong.md), [corrections without end](corrections-without-end.md), [a right copy that was given up](hearsay-outvotes-more-rows.md), [a dispute that ended too soon](dispute-ends-unread.md) and [a slow first audit](first-audit-waits-at-each-unit.md), which are mended. Random stories of deletions, retractions, overlapping erasures, restarts and empty disks gave no dispute and no correction, even with `hearsay` on all three replicas.
+
 **Why the rest cannot be.** Take two clusters. In the first a client saved the rows 0 and -1, the -1 was erased, and a fault turned the 0 into a 7 on one worker before it got its checksum. In the second the client saved 7 and -1, and nothing went wrong. That worker's copy is the same in both, byte for byte. The ledgers differ only in the batch's digest, and to tell from it which is which takes the erased row, which an erasure must leave nowhere. The other holders differ, but they are out of reach, or there are none. So the worker does the same in both. Either it answers 7 in the first, or it refuses the sound second, in which a sole replica could then never read its folder of 516628f again. It answers, and asks the other holders again every half minute.
 
 The same holds if every holder has the wrong value. It also holds for a damaged unit, whose hash could only be checked with the bytes that are lost: to refuse its other tiles would lose sound rows wherever no peer has them. Once it has been written anew, its audit compares them with the other holders'.

@@ -4,10 +4,10 @@
 //! kept, and audited again. If they differ and none is outvoted, nobody knows which is right, so the
 //! shard answers no more until that is decided.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tallyfold_model::{Result, Shard};
-use tallyfold_store::{Audit, Wanted};
+use tallyfold_model::{NodeId, Result, Shard};
+use tallyfold_store::{Audit, Erasure, Wanted};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, SCRUB_REST, repair::Sweep};
@@ -22,6 +22,13 @@ pub const FIRST_AUDITS_AT_ONCE: usize = 2;
 /// How long the first audits of a shard are repeated for holders that may be starting too.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
+
+/// How long a shard's first audits wait for other holders.
+struct Patience {
+    deadline: Instant,
+    /// Those that have been suspect since then. They are not asked again, as each try may take long.
+    silent: BTreeSet<NodeId>,
+}
 
 impl Replica {
     pub(super) fn start_first_audits(self: &Arc<Self>) {
@@ -39,16 +46,14 @@ impl Replica {
     /// Queries wait for this, so it does not rest, and soon does without holders that do not answer.
     async fn audit_first(self: Arc<Self>, shard: Shard, mut audits: Vec<Audit>) {
         let deadline = Instant::now() + FIRST_PATIENCE;
-        let mut undecided = Vec::new();
+        let mut patience = Patience { deadline, silent: BTreeSet::new() };
         while self.other_replicas(shard) > 0 {
             let turn = self.first_audits.acquire().await;
-            undecided.clear();
             for audit in std::mem::take(&mut audits) {
-                match self.audit(shard, audit.clone(), 0).await {
-                    Ok(batches) if batches.is_empty() => continue,
-                    batches => undecided.extend(batches.unwrap_or_default()),
+                let undecided = self.audit(shard, audit.clone(), Some(&mut patience)).await;
+                if !undecided.is_ok_and(|batches| batches.is_empty()) {
+                    audits.push(audit);
                 }
-                audits.push(audit);
             }
             drop(turn);
             if audits.is_empty() || deadline <= Instant::now() {
@@ -56,7 +61,7 @@ impl Replica {
             }
             sleep(FIRST_PAUSE).await;
         }
-        self.store.end_first_audits(shard, &undecided);
+        self.store.end_first_audits(shard);
     }
 
     pub(super) async fn keep_auditing(self: Arc<Self>) {
@@ -75,7 +80,7 @@ impl Replica {
         while let Some(audit) = self.store.next_audit(shard) {
             let learnt = timeout(MANIFESTS_TIMEOUT, self.learn_seqs(shard, &audit)).await;
             outcome = outcome.and(learnt.unwrap_or(Ok(())));
-            match self.audit(shard, audit.clone(), IDLE_FACTOR).await {
+            match self.audit(shard, audit.clone(), None).await {
                 Ok(batches) if batches.is_empty() => continue,
                 Ok(batches) => undecided.extend(batches),
                 Err(error) => outcome = Err(error),
@@ -108,13 +113,19 @@ impl Replica {
         Ok(())
     }
 
-    /// Gives the batches of which other holders have yet to say whether they are right.
-    async fn audit(&self, shard: Shard, mut audit: Audit, idle_factor: u32) -> Result<Vec<Wanted>> {
+    /// Gives the batches of which other holders have yet to say whether they are right. A first audit
+    /// has limited `patience`, and takes no rest.
+    async fn audit(
+        &self,
+        shard: Shard,
+        mut audit: Audit,
+        mut patience: Option<&mut Patience>,
+    ) -> Result<Vec<Wanted>> {
         let (mut rest, mut undecided) = (Duration::ZERO, Vec::new());
         loop {
             sleep(rest).await;
             let began = Instant::now();
-            let Some(copies) = audit.next_copies().await else { return Ok(undecided) };
+            let Some(copies) = audit.next_copies().await? else { return Ok(undecided) };
             // Both are read after the copies, which can then have no newer column and no later erasure.
             let Some(table) = self.follower.catalog().tables.get(&shard.table).cloned() else {
                 return Ok(Vec::new());
@@ -122,18 +133,23 @@ impl Replica {
             let erasure = self.store.erasure(shard);
             let sweep = Sweep { replica: self, table, shard, timeout: Fetch::TIMEOUTS[1] };
             let batches = Vec::from_iter(copies.iter().map(|(batch, _)| *batch));
-            let compared = sweep.compare(copies, erasure, !self.store.is_hearsay(shard)).await;
+            let mut peers = sweep.peers();
+            if let Some(patience) = patience.as_mut().filter(|it| it.deadline <= began) {
+                patience.silent.extend(peers.iter().filter(|&&peer| self.net.is_suspect(peer)));
+                peers.retain(|peer| !patience.silent.contains(peer));
+            }
+            let compared =
+                sweep.compare(copies, peers, erasure, !self.store.is_hearsay(shard)).await;
+            // A pass may have ended since, and have put other copies in the place of these.
+            let of_copies = Erasure { clean: audit.clean(), ..erasure };
             let (mut wrong, mut disputed) = (Vec::new(), Vec::new());
             for batch in batches {
-                let Some((own, others)) = compared
-                    .get(&batch.attempt)
-                    .filter(|(own, others)| !crate::proof::has_erased_rows(own, others, erasure))
-                else {
+                let Some((own, others)) = compared.get(&batch.attempt) else {
                     wrong.push(batch);
                     continue;
                 };
                 let agreeing = others.iter().filter(|it| own.agrees_with(it)).count();
-                match own.standing(others) {
+                match own.against_more_rows(others, of_copies).unwrap_or(own.standing(others)) {
                     Standing::Right => {}
                     Standing::Unconfirmed if agreeing >= self.other_replicas(shard) => {}
                     Standing::Unconfirmed => undecided.push(batch),
@@ -149,7 +165,9 @@ impl Replica {
                 self.store.dispute(shard, &disputed).await?;
             }
             undecided.extend(disputed);
-            rest = SCRUB_REST.min(began.elapsed() * idle_factor);
+            if patience.is_none() {
+                rest = SCRUB_REST.min(began.elapsed() * IDLE_FACTOR);
+            }
         }
     }
 }

@@ -211,10 +211,13 @@ impl Sweep<'_> {
         erasure: Erasure,
     ) -> Vec<(Wanted, Bytes)> {
         let Self { replica: Replica { store, .. }, shard, .. } = *self;
-        let compared = self.compare(copies.clone(), erasure, false).await;
+        let compared = self.compare(copies.clone(), self.peers(), erasure, false).await;
         let (count, mut is_hearsay) = (copies.len(), false);
         copies.retain(|(batch, _)| {
             let Some((own, others)) = compared.get(&batch.attempt) else { return false };
+            if own.against_more_rows(others, erasure) == Some(Standing::Wrong) {
+                return false;
+            }
             let is_unconfirmed = own.standing(others) == Standing::Unconfirmed;
             let stands = own.stands_beside(others) || is_unconfirmed && origin == Origin::SetAside;
             is_hearsay |= stands && is_unconfirmed;
@@ -228,18 +231,19 @@ impl Sweep<'_> {
         if is_unnoted || store.uncorrected(shard).is_some() { Vec::new() } else { copies }
     }
 
-    /// The evidence for each of some copies that is not seen to be wrong, and for those of all other
-    /// holders unless it is proven. A holder's copies have no vote here, since it is asked again.
+    /// The evidence for each of some copies that is not seen to be wrong, and for those of some
+    /// peers unless it is proven. A holder's copies have no vote here, since it is asked again.
     pub(super) async fn compare(
         &self,
         copies: Vec<(Wanted, Bytes)>,
+        peers: Vec<NodeId>,
         erasure: Erasure,
         have_votes: bool,
     ) -> BTreeMap<Attempt, (Evidence, Vec<Evidence>)> {
         let own = self.examine(copies, erasure).await;
         let unproven = Vec::from_iter(own.iter().filter(|it| !it.1.is_proven).map(|it| it.0));
         let mut others = BTreeMap::<Attempt, Vec<Evidence>>::new();
-        for other in self.peers() {
+        for other in peers {
             let mut rest = &unproven[..];
             while !rest.is_empty() {
                 let fetch = Fetch { shard: self.shard, wanted: rest.to_vec(), erasure };

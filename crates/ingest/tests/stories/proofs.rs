@@ -1,13 +1,13 @@
 //! A value that went wrong on one replica before it got its checksum goes no further.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use arrow::array::Int64Array;
 use bytes::Bytes;
 use tallyfold_codec::Writer;
 use tallyfold_host::{Disk, Host, MemoryMachine};
 use tallyfold_ledger::{ErasureStep, Step};
-use tallyfold_model::{Extent, NodeId, Predicate, Shard};
+use tallyfold_model::{Extent, NodeId, Placement, Predicate, Shard, TableSpec};
 use tallyfold_store::{Store, StoreConfig, Wanted};
 
 use crate::cluster::*;
@@ -305,5 +305,159 @@ async fn such_a_batch_is_answered_if_no_other_holder_is_within_reach() {
         cluster.start(3, machine).await;
         assert_eq!(answered(&cluster, 3, shard, batch).await, Some(copy_of(0)));
         assert_eq!(corrections(&cluster), 0);
+    }
+}
+
+/// Erases all that has been removed, and has the ledger forget it.
+async fn erase(cluster: &Cluster, shard: Shard) {
+    let removals = cluster.ledger(0).removals(shard.table);
+    removals.erase(ErasureStep::Schedule(0)).await.unwrap();
+    removals.erase(ErasureStep::Begin(removals.last())).await.unwrap();
+    seconds(5).await;
+    assert_eq!(cluster.store(4).erasure(shard).clean, removals.last());
+    let layout = cluster.ledger(0).layout().version;
+    removals.erase(ErasureStep::Finish { through: removals.erasing(), layout }).await.unwrap();
+}
+
+/// A cluster whose batches, all in one shard, have lost their negative values.
+async fn cluster_with_trimmed_batches(csvs: &[String]) -> (Cluster, Shard, Vec<Wanted>) {
+    let cluster = Cluster::of(3).await;
+    let spec = TableSpec { placement: Placement::Packed, ..table_of("v") };
+    replace_table(cluster.ledger(0), spec).await;
+    let id = cluster.ledger(0).catalog().table("t").unwrap().id;
+    let (mut partitions, mut batches) = (BTreeSet::new(), Vec::new());
+    for (seq, csv) in (0..).zip(csvs) {
+        cluster.save_csv(0, seq, csv).await.unwrap();
+        let (partition, entry) = cluster.ledger(0).find(id, &batch(seq)).await.unwrap().unwrap();
+        partitions.insert(partition);
+        batches.push(Wanted::from(&entry));
+    }
+    let shard = Shard { table: id, partition: partitions.pop_first().unwrap() };
+    assert!(partitions.is_empty());
+    let predicate = Some(Predicate { fragment: Vec::new(), extent: Extent::EVERYTHING });
+    let delete = Step::Delete { id, name: "t".into(), predicate };
+    cluster.ledger(0).transact(delete.into()).await.unwrap();
+    erase(&cluster, shard).await;
+    (cluster, shard, batches)
+}
+
+/// Gives a worker an empty disk, cuts it off from the others, and puts these copies into its log.
+async fn refill(cluster: &mut Cluster, worker: u32, shard: Shard, copies: &[(Wanted, Bytes)]) {
+    cluster.kill(worker);
+    for peer in (3..6).filter(|&peer| peer != worker) {
+        cluster.wires.cut(NodeId(worker), NodeId(peer));
+    }
+    cluster.start(worker, MemoryMachine::new(u64::from(worker) * 11)).await;
+    seconds(10).await;
+    let store = cluster.store(worker);
+    for (batch, copy) in copies {
+        let digest = store.erasure(shard).digest_of(batch);
+        store.put(shard, batch.attempt, digest, copy.clone()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_that_an_erasure_overtakes_finds_nothing_wrong() {
+    // The second batch fills the first page of the log's audit.
+    let noise = (0..540_000u64).map(|it| it.wrapping_mul(it).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let large = String::from_iter(noise.map(|it| format!("\n{}", it >> 1)));
+    let csvs = ["v\n0\n-1".into(), format!("v{large}"), "v\n2\n-1".into()];
+    let (mut cluster, shard, batches) = cluster_with_trimmed_batches(&csvs).await;
+    let copies = cluster.store(5).read(shard, batches.clone(), usize::MAX).await;
+    let copies = Vec::from_iter(batches.into_iter().zip(copies.into_iter().flatten()));
+    assert!(copies[1].1.len() > 4 << 20);
+    cluster.store_config.quiet_segment_bytes = u64::MAX;
+    refill(&mut cluster, 3, shard, &copies).await;
+    // The audit begins half a minute after the start. Nobody answers, so it rests long after that page.
+    seconds(22).await;
+    cluster.wires.heal();
+    cluster.ledger(0).removals(shard.table).retract(&batch(2)).await.unwrap();
+    erase(&cluster, shard).await;
+    seconds(60).await;
+    assert_eq!(corrections(&cluster), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_that_may_repeat_each_other_do_not_outvote_one_with_more_rows() {
+    let mut emptied = Writer::new();
+    emptied.columns(0, &[Arc::new(Int64Array::from(Vec::<i64>::new()))]).unwrap();
+    // An emptied copy is taken from a single holder without a mark.
+    let cases = [(copy_of(0), &[4, 5][..]), (copy_of(0), &[5]), (emptied.into_bytes().into(), &[])];
+    for (fewer, marked) in cases {
+        let csvs = ["v\n0\n1\n-1".into()];
+        let (mut cluster, shard, batches) = cluster_with_trimmed_batches(&csvs).await;
+        let right = cluster.store(3).read(shard, batches.clone(), 0).await;
+        let machine = cluster.kill(3);
+        for worker in [4, 5] {
+            refill(&mut cluster, worker, shard, &[(batches[0], fewer.clone())]).await;
+        }
+        for &worker in marked {
+            cluster.store(worker).note_hearsay(shard).await.unwrap();
+        }
+        cluster.wires.heal();
+        cluster.start(3, machine).await;
+        seconds(70).await;
+        assert_eq!(cluster.store(3).read(shard, batches.clone(), 0).await, right, "{marked:?}");
+        assert_eq!(answered(&cluster, 3, shard, batches[0]).await, None, "{marked:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_audit_does_not_wait_for_a_silent_holder_at_each_unit() {
+    let csvs = Vec::from_iter((0..100).map(|value| format!("v\n{value}\n-1")));
+    let (mut cluster, shard, batches) = cluster_with_trimmed_batches(&csvs).await;
+    let copies = Vec::from_iter((0..).zip(&batches).map(|(value, &it)| (it, copy_of(value))));
+    cluster.store_config.segment_batches = 1000;
+    refill(&mut cluster, 3, shard, &copies).await;
+    let machine = cluster.kill(3);
+    let host = Host::new(machine.clone());
+    let config = StoreConfig { segment_batches: 1, block_rows: 1, ..cluster.store_config.clone() };
+    let careless = Store::open(host.clone(), config).await.unwrap();
+    seconds(3).await;
+    assert!(careless.status(shard).unwrap().segments > 0);
+    host.stop();
+
+    cluster.wires.heal();
+    cluster.wires.cut(NodeId(3), NodeId(5));
+    cluster.start(3, machine.power_loss()).await;
+    seconds(5).await;
+    assert!(cluster.store(3).is_in_first_audit(shard));
+    seconds(15).await;
+    assert!(!cluster.store(3).is_in_first_audit(shard));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_erased_rows_is_not_taken_back_from_a_store_that_is_set_aside() {
+    let (mut cluster, shard, batches) =
+        cluster_with_trimmed_batches(&["v\n0\n-1\n-2".into()]).await;
+    let mut earlier = Writer::new();
+    earlier.columns(2, &[Arc::new(Int64Array::from(vec![0, -1]))]).unwrap();
+    refill(&mut cluster, 3, shard, &[(batches[0], earlier.into_bytes().into())]).await;
+    let former = Store::open(Host::new(cluster.kill(3)), cluster.store_config.clone()).await;
+    cluster.former_stores.push(former.unwrap());
+    cluster.wires.heal();
+    cluster.start(3, MemoryMachine::new(333)).await;
+    seconds(130).await;
+    assert_eq!(corrections(&cluster), 0);
+    assert_all_right(&cluster, shard, batches[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dispute_does_not_end_because_its_segment_could_not_be_read() {
+    for is_restarted in [true, false] {
+        let (mut cluster, shard, batch) = cluster_with_wrong_trimmed_batch().await;
+        cluster.kill(5);
+        cluster.wires.heal();
+        seconds(70).await;
+        assert_eq!(cluster.store(3).disputed(shard), 1);
+        cluster.kill(4);
+        if is_restarted {
+            let machine = cluster.kill(3);
+            cluster.start(3, machine).await;
+        }
+        cluster.machine(3).fail_opens(Some(".seg"));
+        seconds(if is_restarted { 5 } else { 45 }).await;
+        cluster.machine(3).fail_opens(None);
+        assert_eq!(answered(&cluster, 3, shard, batch).await, None, "{is_restarted}");
     }
 }
