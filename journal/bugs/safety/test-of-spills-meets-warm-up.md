@@ -6,6 +6,8 @@ A fault of a test, and not of the system.
 
 **Cause.** Every sandbox makes a folder there, and a gateway keeps its first sandbox for good. The sort usually runs in that one, and so ends it. While the query with which a node warms up still has it, the sort gets a second one, and the first stays with its empty folder.
 
-**Fix.** The test allows one folder without files, of a living sandbox that has done no long work. It still demands that the folder of the sort's process is gone.
+**Fix.** The test sorts twice, so that the second sort meets the first sandbox, and demands an empty folder as before.
 
-**Cost.** None.
+**Second reading.** An independent check confirmed the cause on a running node: with the first sandbox paused during the warm-up, the sort was answered by another, and only the first one's folder stayed, without files. Otherwise none stayed. A first fix allowed one such folder, of a sandbox at the usual priority. That was less strict: it would have passed if the sort's own process had kept its priority and stayed. The check replaced it with the fix above.
+
+**Cost.** One more sort in the test.

@@ -59,16 +59,6 @@ fn has_low_priority(pid: u32) -> bool {
     stat_field(pid, 16).is_some_and(|niceness| niceness == "15")
 }
 
-fn spills_into(pid: u32, folder: &Path) -> bool {
-    let command = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-    command.split('\0').any(|argument| Path::new(argument) == folder)
-}
-
-fn has_files(path: &Path) -> bool {
-    path.is_file()
-        || path.read_dir().into_iter().flatten().flatten().any(|it| has_files(&it.path()))
-}
-
 fn has_ended(pid: u32) -> bool {
     stat_field(pid, 0).is_none_or(|state| state == "Z")
 }
@@ -125,17 +115,12 @@ async fn a_sort_spills_and_its_files_go_with_its_process() {
     let sorted = "SELECT lpad(n::text, 1000) FROM generate_series(1, 150000) n ORDER BY 1 DESC";
     let sql = format!("SELECT count(*) FROM ({sorted}) sorted");
     let question = Question { timeout_ms: Some(600_000), ..Question::new(sql) };
-    assert_eq!(json!(cluster.client(0).ask(&question).await.unwrap().rows), json!([[150_000]]));
-    // If the node was still warming up, the sandbox that did so stays, and has an empty folder.
-    let node = cluster.node(0);
-    eventually("nothing is left", || {
-        let mut spared = sandboxes_of(node.pid);
-        spared.retain(|&pid| !has_low_priority(pid));
-        let is_spared = |folder: &Path| spared.iter().any(|&pid| spills_into(pid, folder));
-        let folders = Vec::from_iter(node.data_dir.join("sorts").read_dir().unwrap().flatten());
-        folders.len() <= 1
-            && folders.iter().all(|it| is_spared(&it.path()) && !has_files(&it.path()))
-    });
+    // The first may miss the sandbox that the node keeps, if that is still warming up.
+    for _ in 0..2 {
+        assert_eq!(json!(cluster.client(0).ask(&question).await.unwrap().rows), json!([[150_000]]));
+    }
+    let is_empty = |folder: &Path| folder.read_dir().unwrap().next().is_none();
+    eventually("nothing is left", || is_empty(&cluster.node(0).data_dir.join("sorts")));
 }
 
 #[tokio::test]
