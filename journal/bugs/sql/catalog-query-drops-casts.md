@@ -12,3 +12,6 @@ qualified type with modifiers is refused.
 **Test.** `postgres::drivers::a_query_of_the_catalog_carries_out_its_casts_or_refuses_them` in `end_to_end`.
 
 **Cost.** None.
+
+**Attack.** An independent check found that `ARRAY[1.5]::int2[]` and `::pg_catalog.int4[]` still kept the half. Such a cast of a written
+list is now carried out or refused. Of a character of several bytes, `"char"` keeps all, and PostgreSQL the first.

@@ -13,3 +13,6 @@ written as a `LIMIT`. The bound of a window's frame still cannot be a parameter,
 `postgres::drivers::a_parameter_keeps_the_type_that_its_driver_has_stated` in `end_to_end`.
 
 **Cost.** None.
+
+**Attack.** An independent check tried quoted counts, and `FETCH` with NULL, fractions and ties, and found no difference. It confirmed one
+nearby: PostgreSQL gives all of `s` for `right(s, -2147483648)`, whose count it cannot negate, and we gave nothing. `right` is now our own, and agrees.

@@ -11,4 +11,9 @@ decimal, and rounds to one, as the whole number would. Only a constant that is t
 
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
-**Cost.** A sum with such a constant has its places, and so may overflow where the double did not.
+**Cost.** A result with such a constant has its places, and so may overflow where the double did not.
+
+**Attack.** An independent check found that this cost was high: `kwh * 3.14159…` with 50 digits overflowed from 10 on, and so did a view of
+it that was made before the fix. An operand of arithmetic, `CASE`, `coalesce`, `greatest`, `least` or `sum` now keeps 20 places, or 20 digits
+if it is small, which is more than the double had (`dialect/cases.txt`). Rollups of such views are built anew, as decimals. Beside a large number
+in `VALUES` or `UNION`, or behind another function, it still overflows. Two constants that differ only after 38 digits are equal.

@@ -11,3 +11,5 @@ comparisons do.
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
 **Cost.** None.
+
+**Attack.** An independent check tried `IN`, `NOT IN`, `ANY`, arrays and `width_bucket` with quoted numbers, and found no difference.

@@ -10,3 +10,6 @@ error.
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
 **Cost.** None.
+
+**Attack.** An independent check put 14 runs of signs and comments after 18 operators, and tried `->`, `->>`, `<->`, signs in texts and names,
+places of errors and views from before the fix. No value differed from PostgreSQL's. `n!=-+2` and `n^-+2`, which it refuses, are read as if spaced.

@@ -9,3 +9,5 @@
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
 **Cost.** None.
+
+**Attack.** An independent check tried columns, casts, NULL and chains of `||` on either side, and found no difference.

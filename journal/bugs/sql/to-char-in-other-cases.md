@@ -9,3 +9,5 @@
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
 **Cost.** None.
+
+**Attack.** An independent check tried over 400 patterns and pairs of them in mixed cases. Each gave PostgreSQL's text or an error.

@@ -9,3 +9,6 @@
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
 **Cost.** None.
+
+**Attack.** An independent check tried 24 forms against PostgreSQL, and none differed. A view from before the fix was stored without the
+side, and gives what it gave.

@@ -9,3 +9,6 @@
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
 **Cost.** Such a query is typed twice. `sum(a.k) / 2` is refused too, since a planned query does not tell it from the shared column.
+
+**Attack.** An independent check tried 26 expressions with either side first, and found no wrong value. The cost falls on a stored view too: one
+with `sum(a.k) / 2` is refused until it is written with `ON`.

@@ -73,6 +73,19 @@ pub(crate) fn parse(text: &str) -> Option<(i128, i32)> {
 /// last is never 0 or 5, so it compares with a shorter number and rounds to one as the whole would.
 /// `None` if it is so large or so small that too few of its digits would be left.
 pub(crate) fn shortened(text: &str) -> Option<String> {
+    cut(text, crate::types::MOST_DIGITS.into())
+}
+
+/// Such a number with 20 places after its leading zeros, so that a result has room for whole digits.
+/// `None` also if a decimal holds all of it.
+pub(crate) fn shortened_operand(text: &str) -> Option<String> {
+    let digits = text.split(['e', 'E']).next()?.trim_start_matches(['0', '.']);
+    let is_long =
+        digits.bytes().filter(u8::is_ascii_digit).count() > crate::types::MOST_DIGITS.into();
+    if is_long { cut(text, 20) } else { None }
+}
+
+fn cut(text: &str, places: i64) -> Option<String> {
     const MOST_DIGITS: i64 = crate::types::MOST_DIGITS as i64;
     let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (sign, number) = number.split_at(usize::from(number.starts_with(['-', '+'])));
@@ -85,7 +98,7 @@ pub(crate) fn shortened(text: &str) -> Option<String> {
     let before =
         digits.len() as i64 - fraction.len() as i64 + i64::from(exponent.parse::<i32>().ok()?);
     let mut digits = digits.trim_end_matches('0').to_owned();
-    let room = MOST_DIGITS + before.min(0);
+    let room = (MOST_DIGITS + before.min(0)).min(places + before.max(0));
     if digits.is_empty() {
         return Some("0.0".into());
     } else if digits.len() as i64 > room {

@@ -40,6 +40,7 @@ use datafusion::{
 };
 pub(crate) use decimal::{
     parse as parse_decimal, power_of_ten, rescale, shortened as shortened_decimal,
+    shortened_operand,
 };
 pub use format::as_text;
 pub use output::client_text;

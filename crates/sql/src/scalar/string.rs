@@ -44,6 +44,15 @@ pub(super) const BUILTINS: &[Builtin] = &[
         },
     },
     Builtin {
+        name: "right",
+        types: |given, _| takes(given, &[Utf8, Int64], Utf8),
+        kernel: |call| {
+            call.by_row::<StringArray, _>(|row| {
+                Ok(Some(right(call.text(0, row), call.number::<Int64Type>(1, row))))
+            })
+        },
+    },
+    Builtin {
         name: "to_hex",
         types: |given, _| takes(given, &[Int32], Utf8).or_else(|| takes(given, &[Int64], Utf8)),
         kernel: to_hex,
@@ -101,6 +110,18 @@ fn initcap(text: &str) -> String {
         if continues_word { lower(next) } else { upper(next) }
     });
     recased.collect()
+}
+
+fn right(text: &str, count: i64) -> &str {
+    let characters = usize::try_from(count.unsigned_abs()).unwrap_or(usize::MAX);
+    let mut starts = text.char_indices().map(|(at, _)| at);
+    let start = match count {
+        // PostgreSQL cannot negate the least `INT`, and so skips nothing.
+        _ if count == i64::from(i32::MIN) => 0,
+        ..0 => starts.nth(characters).unwrap_or(text.len()),
+        0.. => starts.rev().take(characters).last().unwrap_or(text.len()),
+    };
+    &text[start..]
 }
 
 fn chr(code: i64) -> Evaluated<String> {

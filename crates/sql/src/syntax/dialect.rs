@@ -93,6 +93,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.inner_depth += 1;
+        shorten_operands(expr);
         match expr {
             Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } => flow(list_elements(right)),
             _ => ControlFlow::Continue(()),
@@ -116,6 +117,46 @@ fn write_out_windows(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) -> Re
             [left, right].into_iter().try_for_each(|side| write_out_windows(side, &mut None))
         }
         _ => Ok(()),
+    }
+}
+
+/// Cuts the long constants that give their places to a result, which would have no room for more.
+fn shorten_operands(expr: &mut Expr) {
+    use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
+    let operands: Vec<&mut Expr> = match expr {
+        Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
+            vec![left, right]
+        }
+        Expr::Case { conditions, else_result, .. } => {
+            let results = conditions.iter_mut().map(|when| &mut when.result);
+            results.chain(else_result.as_deref_mut()).collect()
+        }
+        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+            if ["coalesce", "greatest", "least", "sum"].contains(&&*parts_of(name).concat()) =>
+        {
+            let values = list.args.iter_mut().filter_map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                _ => None,
+            });
+            values.collect()
+        }
+        _ => return,
+    };
+    operands.into_iter().for_each(shorten_constant);
+}
+
+#[recursive::recursive]
+fn shorten_constant(operand: &mut Expr) {
+    match operand {
+        Expr::Nested(expr) | Expr::UnaryOp { expr, .. } => shorten_constant(expr),
+        // A parameter brings such a cast.
+        Expr::Cast { expr, data_type, .. } if is_any_numeric(data_type) => shorten_constant(expr),
+        Expr::Value(ast::ValueWithSpan { value: Value::Number(text, _), .. }) => {
+            if let Some(shorter) = crate::scalar::shortened_operand(text) {
+                *text = shorter;
+            }
+        }
+        _ => {}
     }
 }
 

@@ -72,6 +72,16 @@ fn are_of_catalog(items: &ast::ArrayElemTypeDef) -> bool {
         if matches!(**item, Custom(..) | Regclass | Text | Varchar(None) | Char(None) | Int2(_) | SmallInt(_)))
 }
 
+/// Whether the cast is of a written list to integers, and that list has anything else.
+fn may_round(list: &Expr, items: &ast::ArrayElemTypeDef) -> bool {
+    let (Expr::Array(list), ast::ArrayElemTypeDef::SquareBracket(item, _)) = (list, items) else {
+        return false;
+    };
+    let item = item.to_string().to_lowercase();
+    ["int2", "int4", "int8", "smallint"].contains(&item.trim_start_matches("pg_catalog."))
+        && list.elem.iter().any(|it| it.to_string().parse::<i16>().is_err())
+}
+
 fn names_function(expr: &Expr) -> bool {
     let column = match expr {
         Expr::Identifier(name) => Some(name),
@@ -132,7 +142,7 @@ impl Respeller<'_> {
                 Expr::BinaryOp { left, op, right: syntax::parse_expr("'-'")?.into() }
             }
             Expr::Cast { expr, data_type: DataType::Array(items), .. }
-                if are_of_catalog(&items) =>
+                if are_of_catalog(&items) && !may_round(&expr, &items) =>
             {
                 *expr
             }

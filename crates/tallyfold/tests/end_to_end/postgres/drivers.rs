@@ -190,6 +190,7 @@ fn a_query_of_the_catalog_carries_out_its_casts_or_refuses_them() {
             ("SELECT 'abc'::pg_catalog.varchar(2)", "0A000 Z"),
             ("SELECT pg_catalog.lower('AB')::\"char\"", "T a C Z"),
             ("SELECT ARRAY[pg_catalog.abs(1.5)]::int[]", "T {2} C Z"),
+            ("SELECT ARRAY[pg_catalog.abs(1.5)]::int2[]", "0A000 Z"),
             ("SELECT pg_catalog.lower('A') < 'B' COLLATE \"en_US\"", "0A000 Z"),
         ],
     );
