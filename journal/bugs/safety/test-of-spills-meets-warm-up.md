@@ -11,3 +11,5 @@ A fault of a test, and not of the system.
 **Second reading.** An independent check confirmed the cause on a running node: with the first sandbox paused during the warm-up, the sort was answered by another, and only the first one's folder stayed, without files. Otherwise none stayed. A first fix allowed one such folder, of a sandbox at the usual priority. That was less strict: it would have passed if the sort's own process had kept its priority and stayed. The check replaced it with the fix above.
 
 **Cost.** One more sort in the test.
+
+**Third reading.** The replacement keeps the old demand and its time limit, and only adds a sort. It is as strict.
