@@ -112,9 +112,17 @@ fn nanos(text: &str) -> Option<i128> {
     Some(i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos()))
 }
 
-/// Arrow gives four abbreviations a summer time. To PostgreSQL they are fixed offsets.
+/// Arrow gives these abbreviations some city's past and summer time. To PostgreSQL they are fixed offsets.
 fn with_fixed_offset(text: &str) -> Option<String> {
-    let zones = [("WET", "+00"), ("CET", "+01"), ("MET", "+01"), ("EET", "+02")];
+    let zones = [
+        ("WET", "+00"),
+        ("CET", "+01"),
+        ("MET", "+01"),
+        ("EET", "+02"),
+        ("EST", "-05"),
+        ("MST", "-07"),
+        ("HST", "-10"),
+    ];
     zones.iter().find_map(|(zone, offset)| Some(format!("{}{offset}", text.strip_suffix(zone)?)))
 }
 
