@@ -31,7 +31,7 @@ use tallyfold_model::{Predicate, Result, Table};
 use tallyfold_store::CompilePredicate;
 
 pub use bases::DeltaBases;
-pub use check::{Format, check, conform};
+pub use check::{Format, check, conform, require_one_parquet_file};
 pub use copies::ask_holder;
 pub use fetcher::{CopyDecoder, Fetcher};
 pub use intake::{Intake, Original, Receipt, StagedBatch, with_token};

@@ -30,6 +30,7 @@ use tallyfold_host::job;
 use tallyfold_model::{Code, Column, Error, Result, TableSpec};
 
 use self::parquet::Int96;
+pub use self::parquet::require_one_parquet_file;
 
 /// How a batch's rows are written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

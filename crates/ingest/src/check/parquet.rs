@@ -11,13 +11,17 @@ use arrow::{
     error::ArrowError,
 };
 use bytes::Bytes;
+use memchr::memmem;
 use parquet::{
     arrow::{
         ProjectionMask,
         arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder},
     },
     basic::Type,
-    file::metadata::{ParquetMetaData, ParquetMetaDataReader},
+    file::{
+        metadata::{ParquetMetaData, ParquetMetaDataReader},
+        reader::ChunkReader,
+    },
     schema::types::ColumnDescPtr,
 };
 use tallyfold_model::{Result, TableSpec};
@@ -42,6 +46,7 @@ pub(super) fn read(
     let metadata = Arc::new(ParquetMetaDataReader::decode_metadata(&footer).map_err(bad)?);
     let file = describe(&metadata, TimeUnit::Microsecond).map_err(bad)?;
     let widest_row_bytes = parquet_claims::pay_for_pages(body, &metadata, budget.clone())?;
+    require_one_parquet_file(body, &metadata)?;
     let rows_at_once = (budget.limit_bytes / widest_row_bytes.max(1)).clamp(1, MOST_ROWS_AT_ONCE);
     let open = |file, columns| {
         let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(body.clone(), file);
@@ -76,6 +81,23 @@ pub(super) fn read(
         )));
     }
     gatherer.finish()
+}
+
+/// Refuses files that were put one after another. Only the last footer is read, but its offsets lead
+/// into the first file, whose rows would pass for all.
+pub fn require_one_parquet_file(file: &impl ChunkReader, metadata: &ParquetMetaData) -> Result<()> {
+    /// The highest byte of a footer's length, the end of its file, and the start of the next.
+    const SEAM: &[u8] = b"\0PAR1PAR1";
+    const STEP_BYTES: usize = 1 << 20;
+    let chunks = metadata.row_groups().iter().flat_map(|group| group.columns());
+    let ends = chunks.map(|chunk| chunk.byte_range()).map(|(start, bytes)| start + bytes);
+    for start in (ends.max().unwrap_or(0)..file.len()).step_by(STEP_BYTES) {
+        let bytes = (STEP_BYTES + SEAM.len()).min((file.len() - start) as usize);
+        if memmem::find(&file.get_bytes(start, bytes).map_err(bad)?, SEAM).is_some() {
+            return Err(bad("several Parquet files have been joined; send each by itself"));
+        }
+    }
+    Ok(())
 }
 
 /// How to read a file, with its `INT96` times in some unit.

@@ -97,6 +97,14 @@ fn a_wrong_shape_is_refused() {
 }
 
 #[test]
+fn parquet_files_that_were_joined_are_refused() {
+    let file = |text| parquet_file(&v(StringArray::from(vec![text])), Compression::SNAPPY, false);
+    let table = table(&[("v", Text)]);
+    assert_bad_row(read(&table, Format::Parquet, [file("a"), file("b")].concat()), "joined");
+    read(&table, Format::Parquet, file("PAR1PAR1")).unwrap();
+}
+
+#[test]
 fn a_column_left_out_is_null() {
     let file = parquet_file(&batch_of("id", Int8Array::from(vec![4])), Compression::SNAPPY, false);
     assert_eq!(

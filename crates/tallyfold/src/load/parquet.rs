@@ -18,7 +18,7 @@ use parquet::{
     },
     basic::Type,
 };
-use tallyfold_ingest::Format;
+use tallyfold_ingest::{Format, require_one_parquet_file};
 
 use super::piece::{Piece, Rows, arrow_stream};
 
@@ -88,6 +88,7 @@ fn first_row(file: &File) -> Result<Option<Vec<u8>>> {
 
 impl Parquet {
     pub fn new(file: &File, progress: ProgressBar) -> Result<Self> {
+        require_one_parquet_file(file, open(file)?.metadata())?;
         let first_row = first_row(file)?;
         let file = open_without_wrapping(file)?;
         progress.set_length(file.metadata().file_metadata().num_rows().unsigned_abs());

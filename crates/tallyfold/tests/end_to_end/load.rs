@@ -161,6 +161,8 @@ async fn every_format_is_known_by_its_bytes_and_can_make_a_table() {
     load(&cluster, "j", &gzip.finish().unwrap(), &[]).unwrap();
     holds_once_each(&cluster, BATCH + 6).await;
 
+    let one = |n: i64| parquet(Arc::new(Int64Array::from(vec![n])));
+    says(load(&cluster, "two", &[one(-1), one(-2)].concat(), &[]).unwrap_err(), "joined");
     let words = parquet(Arc::new(StringArray::from(vec!["1", "two"])));
     says(load(&cluster, "w", &words, &[]).unwrap_err(), "w: row 2: column \"n\"");
 }
