@@ -21,6 +21,8 @@ use super::{Failure, Reply, Shared, TIMEOUT, body, home, within};
 
 /// Names the node to which the producer had best send its next batch.
 const HOME: HeaderName = HeaderName::from_static("tallyfold-home");
+/// In the charsets of ISO 2022, it gives the bytes that follow another meaning.
+const ESCAPE: u8 = 0x1b;
 
 #[derive(Deserialize)]
 pub struct Name {
@@ -82,12 +84,20 @@ pub async fn save(
         Err(why) => return Err(body::decline(request, why).await),
     };
     let batch = BatchId { producer: producer.clone(), seq };
+    let charset = foreign_charset(request.headers(), format);
     let upload = app.uploads.batch(request).await;
     // It may have been saved through a node with a higher limit.
     if upload.as_ref().is_err_and(|error| error.code == Code::TooLarge) {
         within(TIMEOUT, Error::NO_LEDGER, intake.require_unsaved(&table, &batch)).await?;
     }
     let upload = upload?;
+    // Some clients name such a charset unasked, which is harmless as long as they send plain ASCII.
+    if let Some(charset) = charset
+        && (!upload.bytes.is_ascii() || upload.bytes.contains(&ESCAPE))
+    {
+        let error = Error::new(Code::BadRequest, format!("text must be UTF-8, not {charset:?}"));
+        return Err(Failure::with_status(StatusCode::UNSUPPORTED_MEDIA_TYPE, error));
+    }
     let saving = intake.save_in_version(
         &table,
         version.as_deref(),
@@ -113,6 +123,9 @@ pub async fn retract(State(app): Shared, Path(name): Path<Name>) -> Reply {
 }
 
 fn format(headers: &HeaderMap) -> Reply<Format> {
+    if headers.contains_key(header::CONTENT_RANGE) {
+        return Err(Failure::new(Code::BadRequest, "a batch is sent whole, with no Content-Range"));
+    }
     let format = match text(headers, header::CONTENT_ENCODING) {
         "" | "identity" => Format::of_content_type(text(headers, header::CONTENT_TYPE)),
         other => {
@@ -120,6 +133,15 @@ fn format(headers: &HeaderMap) -> Reply<Format> {
         }
     };
     format.map_err(|error| Failure::with_status(StatusCode::UNSUPPORTED_MEDIA_TYPE, error))
+}
+
+/// The charset that a body of text is said to have, unless that is UTF-8 or a part of it.
+fn foreign_charset(headers: &HeaderMap, format: Format) -> Option<String> {
+    let content_type = text(headers, header::CONTENT_TYPE).to_ascii_lowercase();
+    let charset = content_type.split(';').find_map(|it| it.trim().strip_prefix("charset="))?;
+    let charset = charset.trim_matches('"');
+    let is_text = matches!(format, Format::Csv | Format::Ndjson);
+    (is_text && !["utf-8", "utf8", "us-ascii"].contains(&charset)).then(|| charset.into())
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> &str {

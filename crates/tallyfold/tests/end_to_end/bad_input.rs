@@ -66,6 +66,25 @@ async fn a_parameter_that_is_not_utf8_names_no_other_batch() {
 }
 
 #[tokio::test]
+async fn a_body_is_not_saved_as_something_else_than_its_headers_say() {
+    let cluster = Cluster::start(1);
+    cluster.ask("CREATE TABLE t (s TEXT)").await;
+    let cases = [
+        ("; charset=ISO-8859-1", "é", 415),
+        ("; header=present; Charset=\"iso-2022-jp\"", "\x1b$BF|\x1b(B", 415),
+        ("\r\ncontent-range: bytes 0-3/8", "a", 400),
+        ("; charset=ISO-8859-1", "b", 200),
+        ("; charset=\"UTF-8\"", "ü", 200),
+    ];
+    for (seq, (more, text, status)) in cases.into_iter().enumerate() {
+        let head = format!("content-type: text/csv{more}\r\ncontent-length: {}", text.len() + 3);
+        let put = format!("PUT /v1/tables/t/batches/p/{seq} HTTP/1.1\r\n{head}\r\n\r\ns\n{text}\n");
+        assert_eq!(raw(cluster.node(0).http, &put, false).0, status, "{more}");
+    }
+    assert_eq!(cluster.rows("SELECT s FROM t ORDER BY s").await, json!([["b"], ["ü"]]));
+}
+
+#[tokio::test]
 async fn bad_questions_are_refused_by_name() {
     let cluster = with_table().await;
     cluster.put(0, 0, "id,amount\n0,9223372036854775807\n").await.unwrap();
