@@ -31,3 +31,13 @@ What else differed is among the [differences of width and precision](../docs/sql
 | An `int2` parameter of `40000`, sent as text, is taken. | It is an `INT` here and keeps its value. Nothing is wrapped or cut. |
 | A Bind to the name of an open portal replaces it. | The name then gives just the rows of what was last bound to it. What the former had executed stays in the transaction. |
 | `DISCARD ALL` is taken after a write in the same message. | The write is confirmed and commits with the message. The transaction keeps its isolation level and its read-only mode. |
+
+## What a batch may carry without a refusal
+
+| what was seen | why it is left |
+| --- | --- |
+| A binary float for a `DECIMAL` column is read by its shortest spelling, so 2^62 becomes 4611686018427388000. | That is the same float, and what its CSV would give. PostgreSQL keeps fewer digits. |
+| Arrow's duration in a Parquet file is saved as its number of ticks. | To Parquet it is a plain `INT64`. |
+| `EST5EDT` or `Europe/Amsterdam` in 1930 has another offset than in one PostgreSQL 15. | The zones' rules have made them other names for New York and Brussels, and that PostgreSQL's tables keep them apart. |
+| `Content-MD5` and `If-Match` are not read. | The bytes that were sent are saved, and no document offers either. |
+| A batch that was saved without `from_offset` and is repeated with it is a duplicate, and the offset stays. | Its rows count once, and the next batch gets a 409 that names the offset. |

@@ -11,3 +11,4 @@
 **Cost.** A `FETCH` in a suspended portal must have taken all the rows that it asks for, or met the end, before the next, which PostgreSQL does not ask.
 
 **Attack.** An independent check found that the first fix broke asyncpg's `fetchrow` and `fetchval` of a `FETCH`. They ask for one row and leave the portal suspended, so the second was refused. A move now ends with the last row that it takes: `a_cursor_goes_on_after_a_fetch_that_has_taken_all_its_rows`.
+Another check mixed suspended, unexecuted and whole `FETCH`es, on the wire and by asyncpg. No row was skipped or repeated.

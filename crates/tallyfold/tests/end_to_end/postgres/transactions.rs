@@ -45,10 +45,13 @@ async fn a_table_outlives_a_drop_that_is_not_committed() {
             ("END", "C Z"),
         ],
     );
-    for sql in ["DROP TABLE t", "SELECT nope"] {
-        client.say(b'P', format!("\0{sql}\0\0\0")).say(b'B', [0; 8]).say(b'E', [0; 5]);
+    // The first fails at its Bind, and the second at its Execute.
+    for (failing, heard) in [("SELECT nope", "1 2 C 1 42703 Z"), ("FETCH k", "1 2 C 1 2 34000 Z")] {
+        for sql in ["DROP TABLE t", failing] {
+            client.say(b'P', format!("\0{sql}\0\0\0")).say(b'B', [0; 8]).say(b'E', [0; 5]);
+        }
+        assert_eq!(client.say(b'S', "").hear(), heard);
     }
-    assert_eq!(client.say(b'S', "").hear(), "1 2 C 1 42703 Z");
     assert_eq!(client.ask("BEGIN; DROP TABLE t"), "C C ZT");
     assert_eq!(client.say(b'X', "").hear(), "");
 
