@@ -153,15 +153,11 @@ impl Backups {
         if losses.is_empty() || table.losses_in(Loss::BEFORE_RESTORE).next().is_some() {
             return Ok(());
         }
-        let loss = |LostRows { mut cohorts, extent }| {
-            // Older manifests say only where a cohort begins, and the last must not end too soon.
-            let last = cohorts.range(table.floor..).rfind(|(_, amount)| amount.batches > 0);
-            if let Some(((&first, &amount), times)) = last.zip(extent.times) {
-                let end = times.last.min(Floor::over(first.0, Duration::MAX).0 - 1);
-                cohorts.remove(&first);
-                *cohorts.entry(first.max(Floor(end))).or_default() += amount;
-            }
-            Loss { partition: Loss::BEFORE_RESTORE, cohorts, extent, ..Loss::default() }
+        let loss = |LostRows { cohorts, extent }| Loss {
+            partition: Loss::BEFORE_RESTORE,
+            cohorts,
+            extent,
+            ..Loss::default()
         };
         self.ledger.give_up(&table, losses.into_iter().map(loss).collect()).await.map(drop)
     }

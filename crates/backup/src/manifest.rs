@@ -60,7 +60,7 @@ pub struct TableManifest {
 /// What answers say of a [`Loss`](tallyfold_model::Loss).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LostRows {
-    /// How much was lost, by the highest floor that it would have outlasted.
+    /// How much was lost, by [when it would have expired](tallyfold_model::Loss::restored_key).
     pub cohorts: BTreeMap<Floor, Amount>,
     /// The times and `cluster_by` values that it lay within.
     pub extent: Extent,

@@ -27,12 +27,15 @@ impl LedgerHead {
     /// What answers lack for a loss, by the highest floor that any of it may have outlasted. Where no
     /// floor waits for the loss's cohorts, it is then never named too briefly.
     pub fn lost_until(&self, table: TableId, loss: &Loss) -> BTreeMap<Floor, Amount> {
+        if loss.partition == Loss::BEFORE_RESTORE {
+            return loss.cohorts.clone();
+        }
         let status = self.state.status(Shard { table, partition: loss.partition });
         let last = loss.extent.times.map_or(Floor::NONE, |times| Floor(times.last));
         let mut lost = BTreeMap::<_, Amount>::new();
         for (cohort, amount) in loss.counted_cohorts() {
             let end = status.and_then(|it| it.end_of_cohort(cohort)).unwrap_or(cohort);
-            *lost.entry(end.min(last).max(cohort)).or_default() += amount;
+            *lost.entry(Loss::restored_key(end.min(last).max(cohort))).or_default() += amount;
         }
         lost
     }

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     ops::Bound::{Excluded, Unbounded},
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -141,6 +142,27 @@ impl Loss {
 
     /// The amount of those that still counted. That is what answers lack.
     pub fn counted_amount(&self, floor: Floor) -> Amount {
-        self.amount(floor).less(self.removed_amount(floor))
+        if self.partition != Self::BEFORE_RESTORE {
+            return self.amount(floor).less(self.removed_amount(floor));
+        }
+        let counted = self.cohorts.iter().filter(|&(&key, _)| floor <= self.restored_end(key));
+        counted.map(|(_, amount)| *amount).sum()
+    }
+
+    /// The key of a restored cohort with this newest time. No floor waits for such a cohort, so it goes
+    /// by its end. Floors are whole seconds, so an odd key tells an end from the beginning that older
+    /// backups have, and is passed by the same floors as the time.
+    pub fn restored_key(newest: Floor) -> Floor {
+        Floor(newest.0 | 1)
+    }
+
+    /// Of a cohort that is known only by its beginning, nothing outlasts that day.
+    fn restored_end(&self, key: Floor) -> Floor {
+        match self.extent.times {
+            Some(times) if key != Self::restored_key(key) => {
+                key.max(Floor(times.last.min(Floor::over(key.0, Duration::MAX).0 - 1)))
+            }
+            _ => key,
+        }
     }
 }

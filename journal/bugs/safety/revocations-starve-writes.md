@@ -9,3 +9,5 @@
 **Test.** `resending::a_stream_of_revocations_starves_no_batch_and_no_other_revocation`, in the suite `stories` of `tallyfold-ingest`.
 
 **Cost.** A script that revokes tokens one by one waits about 4 s more after every third, and any other revocation in that gap waits too. Writes may still stall for the 2 s of a run.
+
+**Attacked.** An independent check found nothing. On four processes under writes it revoked 8 tokens in turn with the command, 150 at once, and 260 at ten a second, through three gateways. None took over 8.2 s of the 30 s allowed, no write over 1.4 s, and no node honoured a token afterwards. A wait grows only by revocations that were already past the pause, or by a gateway that has seen a gap which this one has not.

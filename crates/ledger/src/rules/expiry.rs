@@ -89,9 +89,10 @@ impl ShardStatus {
         near.find(|(_, cohort)| floor.0 <= cohort.newest_time).map_or(floor, |(&first, _)| first)
     }
 
-    /// The highest floor that some batch of a cohort outlasts.
+    /// The highest floor that some batch of a cohort outlasts, or of one that it is [around](Self::cohort_around).
     pub(crate) fn end_of_cohort(&self, cohort: Floor) -> Option<Floor> {
-        self.ages.cohorts.get(&cohort).map(|it| Floor(it.newest_time))
+        let end = Floor(self.ages.cohorts.get(&cohort)?.newest_time).max(cohort);
+        self.ages.cohorts.range(cohort..=end).map(|(_, it)| Floor(it.newest_time)).max()
     }
 
     /// The cohorts that a limit would cut, with all that overlap those. They have just the batches

@@ -558,3 +558,18 @@ fn no_cohort_begins_below_the_floor_and_no_split_takes_what_is_not_there() {
     story.apply(Command::Split(Split { table: shard.table, basis: story.at, shards })).unwrap();
     assert_eq!(story.state.status(shard), Some(&status));
 }
+
+/// A loss tallies the batches of both under the wider.
+#[test]
+fn a_cohort_ends_with_the_narrower_one_that_begins_in_it() {
+    let mut story = Story::new();
+    for (seq, retention, last) in [(1, None, 100_000_000), (2, Some(3600), 110_000_000)] {
+        let table = story.state.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
+        Arc::make_mut(table).spec.retention = retention.map(std::time::Duration::from_secs);
+        let extent = Extent { times: Some(TimeSpan { first: 0, last }), ..Extent::default() };
+        story.apply(Command::Commit(Commit { extent, ..commit(seq, seq, 1) })).unwrap();
+    }
+    let status = story.state.status(commit(1, 1, 1).shard).unwrap();
+    assert_eq!(status.cohort_around(Floor(60_000_000)), Floor(0));
+    assert_eq!(status.end_of_cohort(Floor(0)), Some(Floor(110_000_000)));
+}

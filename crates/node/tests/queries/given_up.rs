@@ -34,6 +34,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_loss_without_manifests_is_split_too", || split(&SEALED).boxed_local()),
     ("a_restored_loss_is_named_under_a_shorter_retention", || restored(false).boxed_local()),
     ("a_loss_from_an_older_backup_is_named_too", || restored(true).boxed_local()),
+    ("no_cohort_of_an_older_backup_ends_early", || cohorts(true, [2, 2]).boxed_local()),
+    ("each_cohort_of_a_backup_ends_in_time", || cohorts(false, [2, 1]).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
 ];
@@ -381,6 +383,39 @@ async fn restored(is_old: bool) -> Result<()> {
         ensure!(reply.rows.len() == count, "{:?}", reply.rows);
         ensure!(reply.given_up.len() == count, "beside {count} rows: {:?}", reply.given_up);
     }
+    Ok(())
+}
+
+/// `counts` are the batches that answers name after 5 and 13 minutes.
+async fn cohorts(is_old: bool, counts: [u64; 2]) -> Result<()> {
+    let mut scene = Scene::with(&OPEN, 0..0).await?;
+    scene.run("ALTER TABLE t SET (retention = '6 hours')").await?;
+    for (seq, seconds) in [(0, 600), (1, 1080)] {
+        scene.0.save("t", "p", seq, &timed(seq, seconds)).await?;
+    }
+    scene.destroy_rows().await;
+    scene.give_up(2).await?;
+    let backups = &scene.0.nth_front(0).backups;
+    let back_up = async || anyhow::Ok(backups.outline().await?.manifest.tables.remove(0).losses);
+    let mut losses = back_up().await?;
+    if is_old {
+        losses[0].cohorts = scene.0.ledger.catalog().table("t")?.losses[0].counted_cohorts();
+    }
+    scene.run("DROP TABLE t").await?;
+    scene.run("CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts')").await?;
+    backups.restore_losses("t", losses.clone()).await?;
+    let again = back_up().await?;
+    for (seq, seconds) in [(2, 200), (3, 610)] {
+        scene.0.save("t", "p", seq, &timed(seq, seconds)).await?;
+    }
+    scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
+    for (seconds, count) in [300, 480].into_iter().zip(counts) {
+        sleep(Duration::from_secs(seconds)).await;
+        let named = scene.0.ask("SELECT n FROM t", None).await?.given_up;
+        let batches = named.iter().filter_map(|it| it["batches"].as_u64());
+        ensure!(batches.sum::<u64>() == count, "not {count}: {named:?}");
+    }
+    ensure!(json!(again) == json!(losses), "a backup of the restore has {again:?}");
     Ok(())
 }
 
