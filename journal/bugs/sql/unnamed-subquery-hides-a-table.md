@@ -9,3 +9,5 @@
 **Test.** The two `a_subquery_without_a_name_…` in `renames`, in the suite of `sql`.
 
 **Cost.** Within an expression or a `LATERAL`, a query or a view that reaches into such a subquery by a table's name is now refused, as in PostgreSQL.
+
+**Attack.** An independent check compared generated statements with PostgreSQL. In an outermost query, the `t.*` of `FROM (SELECT a FROM t), (SELECT 1 b) t` still had `a` in it. Such a subquery now has a name beside a `t.*` too: see `names` in the suite of `sql`. The same search found [other hidden names](nearer-name-hides-a-column.md).

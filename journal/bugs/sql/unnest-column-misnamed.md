@@ -9,3 +9,5 @@
 **Test.** Three lines with `FROM unnest` in `dialect/cases.txt`, of `dialect` in `queries`.
 
 **Cost.** Such a column has its new name in an older view too. As in PostgreSQL, two `unnest`s in one `FROM` need aliases, and a column beside one that has its name must be qualified.
+
+**Attack.** An independent check put `unnest` into generated joins, subqueries and keys, with and without aliases. It got no wrong answer. The fix also mends `unnest(…) a NATURAL JOIN t`, which had matched on nothing. That column is now shared, so if a third table is joined it may need its table's name, like any other. [Other default names](default-names-differ.md) were wrong.

@@ -5,7 +5,7 @@
 //! - If several tables of a subquery have a name, DataFusion looks for it in the query around. It does
 //!   so even for a column that `USING` shares, which is therefore written with its table here.
 
-use std::ops::ControlFlow;
+use std::{borrow::Cow, ops::ControlFlow};
 
 use datafusion::{
     error::{DataFusionError, Result},
@@ -45,6 +45,9 @@ pub(super) fn resolve_select(select: &mut Select, scope: &Scope, is_inner: bool)
             return Err(ambiguous(&twin.name));
         }
     }
+    for item in from.iter().filter(|_| !search.twins.is_empty()) {
+        check_natural_joins(item, &search.twins, scope)?;
+    }
     search.joined.clear();
     search.through(&mut from)?;
     // An `ON` sees only the tables that have been joined so far.
@@ -61,6 +64,23 @@ pub(super) fn resolve_select(select: &mut Select, scope: &Scope, is_inner: bool)
     Ok(())
 }
 
+/// A natural join cannot match a twin.
+fn check_natural_joins(item: &TableWithJoins, twins: &[Column], scope: &Scope) -> Result<()> {
+    let joins = item.joins.iter().enumerate();
+    for (at, join) in joins.filter(|(_, it)| constraint(it) == Some(&JoinConstraint::Natural)) {
+        let left =
+            TableWithJoins { relation: item.relation.clone(), joins: item.joins[..at].to_vec() };
+        let sides = [scope.of_from(&[left]), scope.of_table(&join.relation)];
+        let is_shared = |twin: &&Column| {
+            sides.iter().all(|side| side.iter().flatten().any(|it| it.name == twin.name))
+        };
+        if let Some(twin) = twins.iter().find(is_shared) {
+            return Err(ambiguous(&twin.name));
+        }
+    }
+    Ok(())
+}
+
 pub(super) fn resolve_order(query: &mut Query, scope: &Scope, is_inner: bool) -> Result<()> {
     let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else {
         return Ok(());
@@ -68,6 +88,17 @@ pub(super) fn resolve_order(query: &mut Query, scope: &Scope, is_inner: bool) ->
     let OrderByKind::Expressions(keys) = &mut order.kind else { return Ok(()) };
     let mut search = Search::new(&select.from, scope, is_inner)?;
     keys.iter_mut().try_for_each(|key| search.through_key(&mut key.expr, select))
+}
+
+/// Refuses the expressions if they read one of these bare names, other than from a subquery's own tables.
+pub(super) fn check_is_unread<'a>(
+    names: &[String],
+    mut exprs: impl Iterator<Item = &'a mut Expr>,
+    scope: &Scope,
+) -> Result<()> {
+    let mut search = Search::new(&[], scope, false)?;
+    search.twins.extend(names.iter().map(|name| Column { table: None, name: name.clone() }));
+    exprs.try_for_each(|expr| search.through(expr))
 }
 
 fn outputs_called<'a>(name: &str, select: &'a Select) -> Vec<&'a Expr> {
@@ -117,7 +148,7 @@ struct Search<'a> {
     /// The columns of the joined tables, if a name that several have could be taken for an outer column.
     joined: Vec<Column>,
     shares_columns: bool,
-    scope: &'a Scope<'a>,
+    scope: Cow<'a, Scope<'a>>,
     levels: Vec<Level>,
 }
 
@@ -132,7 +163,7 @@ impl<'a> Search<'a> {
             twins: scope.twins(from),
             joined: joined.unwrap_or_default(),
             shares_columns: shares_columns(from)?,
-            scope,
+            scope: Cow::Borrowed(scope),
             levels: Vec::new(),
         })
     }
@@ -169,12 +200,14 @@ impl<'a> Search<'a> {
 impl VisitorMut for Search<'_> {
     type Break = DataFusionError;
 
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        self.scope.to_mut().enter(query);
         self.levels.push(Level::Query);
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        self.scope.to_mut().leave(query);
         self.levels.pop();
         ControlFlow::Continue(())
     }

@@ -5,7 +5,8 @@ use std::{cell::LazyCell, collections::BTreeSet, ops::ControlFlow};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        self, Expr, Ident, OrderByKind, Query, SelectItem, SetExpr, VisitMut, VisitorMut,
+        self, ExactNumberInfo::Precision, Expr, Ident, OrderByKind, Query, SelectItem, SetExpr,
+        VisitMut, VisitorMut,
     },
 };
 
@@ -36,6 +37,10 @@ pub(super) fn is_star(item: &SelectItem) -> bool {
 
 /// `starred` has the names of the columns that the stars among the items stand for, if they are known.
 pub(crate) fn name_columns(items: &mut [SelectItem], starred: Option<&[String]>) {
+    name_columns_in(items, starred, &Scope::new(&|_| None));
+}
+
+pub(super) fn name_columns_in(items: &mut [SelectItem], starred: Option<&[String]>, scope: &Scope) {
     let has_star = items.iter().any(is_star);
     let may_be_starred = |name: &String| has_star && starred.is_none_or(|all| all.contains(name));
     let mut taken = BTreeSet::new();
@@ -45,7 +50,7 @@ pub(crate) fn name_columns(items: &mut [SelectItem], starred: Option<&[String]>)
             SelectItem::ExprWithAlias { expr, alias } => (&*expr, name_of(alias), false),
             SelectItem::UnnamedExpr(expr) => {
                 let is_bare = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-                (&*expr, default_name(expr).unwrap_or_else(|| "?column?".into()), is_bare)
+                (&*expr, column_name(expr, scope), is_bare)
             }
             _ => continue,
         };
@@ -61,46 +66,58 @@ pub(crate) fn name_columns(items: &mut [SelectItem], starred: Option<&[String]>)
 }
 
 /// The name that PostgreSQL gives a column: one that is found in the expression, or else that of its form.
-fn default_name(expr: &Expr) -> Option<String> {
-    let of_type = |data_type: &ast::DataType| {
-        let name = data_type.to_string().to_lowercase();
-        let name = name.split(['(', ' ']).next().unwrap_or_default();
-        let internal = [("int", "int4"), ("integer", "int4"), ("bigint", "int8")].into_iter();
-        let mut internal = internal.chain([("double", "float8"), ("decimal", "numeric")]);
-        internal.find(|(written, _)| *written == name).map_or(name, |(_, name)| name).to_owned()
-    };
-    own_name(expr).or_else(|| match expr {
-        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => default_name(inner),
-        Expr::Cast { data_type, .. } => Some(of_type(data_type)),
-        Expr::TypedString(typed) => Some(of_type(&typed.data_type)),
-        Expr::Case { .. } => Some("case".into()),
-        Expr::Interval(_) => Some("interval".into()),
-        _ => None,
-    })
+pub(super) fn column_name(expr: &Expr, scope: &Scope) -> String {
+    own_name(expr, scope).unwrap_or_else(|| form_name(expr))
+}
+
+fn form_name(expr: &Expr) -> String {
+    match expr {
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => form_name(inner),
+        Expr::Cast { data_type, .. } => type_name(data_type),
+        Expr::TypedString(typed) => type_name(&typed.data_type),
+        Expr::Case { .. } => "case".into(),
+        Expr::Interval(_) => "interval".into(),
+        _ => "?column?".into(),
+    }
+}
+
+/// PostgreSQL's own name for a type, or for that of an array's elements.
+fn type_name(data_type: &ast::DataType) -> String {
+    let written = data_type.to_string().to_lowercase();
+    match written.split(['(', ' ', '[']).next().unwrap_or_default() {
+        "smallint" => "int2",
+        "int" | "integer" => "int4",
+        "bigint" => "int8",
+        "real" => "float4",
+        _ if matches!(data_type, ast::DataType::Float(Precision(..=24))) => "float4",
+        "double" | "float" => "float8",
+        "decimal" | "dec" => "numeric",
+        "boolean" => "bool",
+        "character" | "char" if written.contains("varying") => "varchar",
+        "timestamp" if written.contains("with time zone") => "timestamptz",
+        other => other,
+    }
+    .into()
 }
 
 /// The name of a column or a function, which shows through a cast and from the `ELSE` of a `CASE`.
-fn own_name(expr: &Expr) -> Option<String> {
+fn own_name(expr: &Expr, scope: &Scope) -> Option<String> {
     Some(match expr {
         Expr::Identifier(name) => name_of(name),
         Expr::CompoundIdentifier(parts) => name_of(parts.last()?),
         Expr::Function(function) => parts_of(&function.name).pop()?,
         Expr::Nested(inner)
         | Expr::Cast { expr: inner, .. }
-        | Expr::Collate { expr: inner, .. } => own_name(inner)?,
-        Expr::Case { else_result, .. } => own_name(else_result.as_ref()?)?,
+        | Expr::Collate { expr: inner, .. } => own_name(inner, scope)?,
+        Expr::Case { else_result, .. } => own_name(else_result.as_ref()?, scope)?,
         Expr::CompoundFieldAccess { root, access_chain } => {
             let mut fields = access_chain.iter().rev().filter_map(|step| match step {
                 ast::AccessExpr::Dot(field) => Some(field),
                 ast::AccessExpr::Subscript(_) => None,
             });
-            own_name(fields.next().unwrap_or(root))?
+            own_name(fields.next().unwrap_or(root), scope)?
         }
-        Expr::Subquery(query) => match query.body.as_select()?.projection.first()? {
-            SelectItem::UnnamedExpr(expr) => default_name(expr)?,
-            SelectItem::ExprWithAlias { alias, .. } => name_of(alias),
-            _ => return None,
-        },
+        Expr::Subquery(query) => scope.first_name(query)?,
         Expr::Extract { .. } => "extract".into(),
         Expr::Floor { .. } => "floor".into(),
         Expr::Ceil { .. } => "ceil".into(),
@@ -119,18 +136,25 @@ fn own_name(expr: &Expr) -> Option<String> {
     })
 }
 
+/// Parentheses do not make an expression of a name or a position.
+pub(super) fn bare_sort_keys(query: &mut Query) {
+    let Some(OrderByKind::Expressions(keys)) = query.order_by.as_mut().map(|it| &mut it.kind)
+    else {
+        return;
+    };
+    for key in keys {
+        while let Expr::Nested(inner) = &key.expr {
+            key.expr = (**inner).clone();
+        }
+    }
+}
+
 /// A sort key that repeats an output column's expression means that column.
 pub(super) fn number_sort_keys(query: &mut Query) {
     let (SetExpr::Select(select), Some(order)) = (&*query.body, &mut query.order_by) else {
         return;
     };
     let OrderByKind::Expressions(keys) = &mut order.kind else { return };
-    // Parentheses do not make an expression of a name or a position.
-    for key in keys.iter_mut() {
-        while let Expr::Nested(inner) = &key.expr {
-            key.expr = (**inner).clone();
-        }
-    }
     for key in
         keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_)))
     {

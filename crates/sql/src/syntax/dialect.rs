@@ -15,9 +15,9 @@ use datafusion::{
 
 use super::{
     LABEL,
-    columns::{name_columns, number_sort_keys, qualify_sort_keys},
+    columns::{bare_sort_keys, name_columns_in, number_sort_keys, qualify_sort_keys},
     flow, name_of, parts_of,
-    scope::{Scope, Tables},
+    scope::{Scope, Tables, table_called},
 };
 use crate::{
     error::{bad_sql, carry, suggestion, unsupported},
@@ -30,8 +30,14 @@ const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofda
 
 pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<()> {
     super::clauses::check(query)?;
-    let mut dialect = Dialect { scope: Scope::new(tables), inner_depth: 0, unnamed: 0 };
+    let mut dialect = Dialect {
+        scope: Scope::new(tables),
+        inner_depth: 0,
+        unnamed: 0,
+        has_table_star: Vec::new(),
+    };
     query.visit(&mut dialect).break_value().map_or(Ok(()), Err)?;
+    super::hiding::check(query, tables)?;
     super::labels::add(query);
     Ok(())
 }
@@ -42,6 +48,8 @@ struct Dialect<'a> {
     inner_depth: usize,
     /// How many subqueries have been given a name.
     unnamed: usize,
+    /// For each `SELECT` around the visited node, whether it has the `t.*` of one of its tables.
+    has_table_star: Vec<bool>,
 }
 
 impl VisitorMut for Dialect<'_> {
@@ -55,6 +63,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         flow(write_out_windows(&mut query.body, &mut query.order_by))?;
+        bare_sort_keys(query);
         flow(super::ambiguity::resolve_order(query, &self.scope, self.inner_depth > 0))?;
         number_sort_keys(query);
         flow(qualify_sort_keys(query, &self.scope))?;
@@ -63,21 +72,24 @@ impl VisitorMut for Dialect<'_> {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        self.has_table_star.push(has_table_star(select));
         let starred = self.scope.of_stars(select);
-        name_columns(&mut select.projection, starred.as_deref());
+        name_columns_in(&mut select.projection, starred.as_deref(), &self.scope);
         flow(super::keys::spell_out(select))
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        self.has_table_star.pop();
         flow(select.selection.iter_mut().try_for_each(super::rows::listed_as_exists))?;
         flow(super::ambiguity::resolve_select(select, &self.scope, self.inner_depth > 0))?;
         flow(super::joins::mend(select, &self.scope))
     }
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
-        // DataFusion lets a subquery without a name show its tables, which would hide outer ones.
+        // DataFusion lets a subquery without a name show its tables, which would hide outer ones
+        // and add to a `t.*`.
         if let TableFactor::Derived { alias: alias @ None, .. } = from
-            && self.inner_depth > 0
+            && (self.inner_depth > 0 || self.has_table_star.last() == Some(&true))
         {
             self.unnamed += 1;
             let name = Ident::with_quote('"', format!("subquery {}", self.unnamed));
@@ -124,6 +136,14 @@ impl VisitorMut for Dialect<'_> {
         self.inner_depth -= 1;
         flow(respell(std::mem::replace(expr, Expr::value(Value::Null))).map(|new| *expr = new))
     }
+}
+
+fn has_table_star(select: &Select) -> bool {
+    use ast::{SelectItem::QualifiedWildcard, SelectItemQualifiedWildcardKind::ObjectName};
+    select.projection.iter().any(|item| {
+        matches!(item, QualifiedWildcard(ObjectName(name), _)
+            if parts_of(name).last().is_some_and(|it| table_called(&select.from, it).is_some()))
+    })
 }
 
 fn is_lateral(from: &TableFactor) -> bool {

@@ -6,6 +6,7 @@ mod clauses;
 mod columns;
 mod dialect;
 mod grouping_sets;
+mod hiding;
 mod intervals;
 mod joins;
 mod keys;

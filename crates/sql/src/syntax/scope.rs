@@ -11,8 +11,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::{
-    called, columns::is_star, joins::constraint, limits::MOST_COLUMNS, name_of, parts_of,
-    shown_name,
+    called,
+    columns::{column_name, is_star},
+    joins::constraint,
+    limits::MOST_COLUMNS,
+    name_of, parts_of, shown_name,
 };
 
 /// The names of the columns of a table or a view, if there is one of that name.
@@ -135,7 +138,7 @@ impl<'a> Scope<'a> {
         Some(left)
     }
 
-    fn of_table(&self, table: &TableFactor) -> Option<Vec<Column>> {
+    pub(super) fn of_table(&self, table: &TableFactor) -> Option<Vec<Column>> {
         let (alias, names) = match table {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 return self.of_joins(table_with_joins);
@@ -145,7 +148,8 @@ impl<'a> Scope<'a> {
                 (alias, Some(columns.into_iter().map(|column| column.name).collect()))
             }
             TableFactor::Table { name, alias, args: None, .. } => (alias, self.of_name(name)),
-            TableFactor::Table { name, alias: None, .. } => {
+            TableFactor::Table { name, alias: None, .. }
+            | TableFactor::Function { name, alias: None, .. } => {
                 return Some(vec![Column { table: None, name: parts_of(name).pop()? }]);
             }
             TableFactor::UNNEST { alias, array_exprs, .. } => {
@@ -166,10 +170,38 @@ impl<'a> Scope<'a> {
         self.cte(name).map_or_else(|| (self.tables)(name), Clone::clone)
     }
 
+    /// The columns of each table of a `FROM`, shared or not, and whether that is a table or a view
+    /// under its own name.
+    #[recursive::recursive]
+    pub(super) fn of_each_table(&self, from: &[TableWithJoins]) -> Vec<(Column, bool)> {
+        let joined = from.iter().flat_map(|item| &item.joins).map(|join| &join.relation);
+        let tables = from.iter().map(|item| &item.relation).chain(joined);
+        let columns = tables.flat_map(|table| {
+            let has_own_name = match table {
+                TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                    return self.of_each_table(std::slice::from_ref(table_with_joins));
+                }
+                TableFactor::Table { name, alias: None, .. } => self.cte(name).is_none(),
+                _ => false,
+            };
+            self.of_table(table).into_iter().flatten().map(|it| (it, has_own_name)).collect()
+        });
+        columns.collect()
+    }
+
+    pub(super) fn has_cte(&self, name: &str) -> bool {
+        self.ctes.iter().any(|(cte, _)| cte == name)
+    }
+
     /// The columns of the query of a `WITH` that has this name, if there is one.
     fn cte(&self, name: &ObjectName) -> Option<&Option<Vec<String>>> {
         let parts = parts_of(name);
         self.ctes.iter().rev().find(|(cte, _)| parts == [cte.as_str()]).map(|(_, columns)| columns)
+    }
+
+    /// The name of a query's first column.
+    pub(super) fn first_name(&self, query: &Query) -> Option<String> {
+        Some(shown_name(self.of_query(query)?.first()?).into())
     }
 
     fn of_query(&self, query: &Query) -> Option<Vec<String>> {
@@ -182,9 +214,9 @@ impl<'a> Scope<'a> {
         inner.of_body(&query.body)
     }
 
-    /// The names of the output columns, which [`super::name_columns`] must have written out.
+    /// The names of the output columns. Those that repeat differ once [`super::name_columns`] has run.
     #[recursive::recursive]
-    fn of_body(&self, body: &SetExpr) -> Option<Vec<String>> {
+    pub(super) fn of_body(&self, body: &SetExpr) -> Option<Vec<String>> {
         let select = match body {
             SetExpr::Select(select) => select,
             SetExpr::Query(query) => return self.of_query(query),
@@ -209,6 +241,7 @@ impl<'a> Scope<'a> {
                     let table = table_called(&select.from, &parts_of(name).pop()?)?;
                     names.extend(self.of_table(table)?.into_iter().map(|column| column.name));
                 }
+                SelectItem::UnnamedExpr(expr) => names.push(column_name(expr, self)),
                 other => names.push(output_name(other)?),
             }
             if names.len() > MOST_COLUMNS {
@@ -221,7 +254,7 @@ impl<'a> Scope<'a> {
 
 /// The table of a `FROM` that has this name, also within brackets.
 #[recursive::recursive]
-fn table_called<'a>(from: &'a [TableWithJoins], name: &str) -> Option<&'a TableFactor> {
+pub(super) fn table_called<'a>(from: &'a [TableWithJoins], name: &str) -> Option<&'a TableFactor> {
     let joined = from.iter().flat_map(|item| &item.joins).map(|join| &join.relation);
     from.iter().map(|item| &item.relation).chain(joined).find_map(|table| {
         let own = match table {

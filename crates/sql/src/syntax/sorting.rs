@@ -21,6 +21,9 @@ pub(super) fn free_input_names(query: &mut Query) -> Result<()> {
     };
     let OrderByKind::Expressions(keys) = &mut order.kind else { return Ok(()) };
     let read = BTreeSet::from_iter(keys.iter().flat_map(|key| inputs_read(&key.expr)));
+    // DataFusion finds an aggregate or a window by its text, which an output may have as its name.
+    let is_computed =
+        keys.iter().any(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_)));
     let names = select.projection.iter().map(output_name).collect::<Option<Vec<_>>>();
     let Some(names) = names.filter(|_| select.distinct.is_none()) else { return Ok(()) };
 
@@ -28,7 +31,7 @@ pub(super) fn free_input_names(query: &mut Query) -> Result<()> {
     let mut inner_names = names.clone();
     for (at, item) in select.projection.iter_mut().enumerate() {
         if let SelectItem::ExprWithAlias { alias, .. } = item
-            && read.contains(&names[at])
+            && (read.contains(&names[at]) || is_computed && names[at].contains('('))
         {
             inner_names[at] = marked_name(&names[at], at);
             *alias = quoted(&inner_names[at]);

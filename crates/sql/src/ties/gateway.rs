@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use arrow::{compute::SortOptions, datatypes::Schema};
 use datafusion::{
+    common::tree_node::TreeNode,
     error::Result,
     logical_expr::{
         Aggregate, Distinct, DistinctOn, Expr, LogicalPlan, LogicalPlanBuilder, Projection, Window,
@@ -146,8 +147,18 @@ fn first_rows(on: DistinctOn, is_ordered: bool) -> Result<LogicalPlan> {
     let number = "\0number";
     let rows = windowed(Window::try_new(vec![Expr::from(call).alias(number)], input)?, is_ordered)?;
     let first = LogicalPlanBuilder::from(rows).filter(ident(number).eq(lit(1u64)))?;
+    // A subquery may become a join, which keeps no order. So it is computed before the sort.
+    let mut outputs = Vec::from_iter(select_expr.into_iter().map(Expr::unalias));
+    let mut computed = Vec::new();
+    for output in &mut outputs {
+        if output.exists(|it| Ok(matches!(it, Expr::ScalarSubquery(_))))? {
+            let name = format!("\0output {}", computed.len());
+            computed.push(std::mem::replace(output, ident(&name)).alias(name));
+        }
+    }
+    let first = LogicalPlanBuilder::from(with_columns(Arc::new(first.build()?), computed)?);
     let first = if is_sorted { first.sort(order)? } else { first };
-    renamed(select_expr.into_iter().map(Expr::unalias).collect(), Arc::new(first.build()?), &schema)
+    renamed(outputs, Arc::new(first.build()?), &schema)
 }
 
 fn lists_as_rows_come(call: &AggregateFunction) -> bool {

@@ -3,6 +3,7 @@
 mod answers;
 mod fragments;
 mod harness;
+mod names;
 mod renames;
 mod reuse;
 mod statements;

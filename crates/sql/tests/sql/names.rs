@@ -1,0 +1,46 @@
+//! A name means the column that it means in PostgreSQL, or is refused.
+
+use crate::harness::Database;
+
+/// Asserts that the query is refused with `name` in the place of its `#`, and only then.
+fn check_is_hidden(sql: &str, name: &str) {
+    let database = Database::new();
+    assert!(database.plan(&sql.replace('#', name)).is_err(), "{sql}");
+    let other = database.plan(&sql.replace('#', "other"));
+    assert!(other.is_ok(), "{sql}: {other:?}");
+}
+
+#[test]
+fn a_subquery_of_a_sort_key_takes_no_output_for_an_input() {
+    let key = "SELECT max(d) FROM s WHERE d = id";
+    let with = "WITH s AS (SELECT feeder AS d FROM r)";
+    check_is_hidden(&format!("{with} SELECT feeder AS # FROM r ORDER BY ({key})"), "id");
+    check_is_hidden(&format!("SELECT feeder AS # FROM r ORDER BY ({with} {key})"), "id");
+}
+
+#[test]
+fn a_name_with_a_schema_is_that_of_a_table() {
+    check_is_hidden("SELECT id FROM r WHERE EXISTS (SELECT 1 FROM r # WHERE public.r.id = 2)", "r");
+    check_is_hidden("WITH # AS (SELECT 9 AS id) SELECT id FROM public.r", "\"public.r\"");
+}
+
+#[test]
+fn an_output_name_is_usable_where_no_outer_column_has_it() {
+    let counts = "SELECT count(*) AS n FROM r HAVING n > 1";
+    for sql in [
+        format!("SELECT n FROM ({counts}) s"),
+        format!("SELECT n FROM r, LATERAL ({counts}) s"),
+        format!("SELECT id FROM r WHERE id IN (SELECT n FROM ({counts}) s)"),
+    ] {
+        assert!(Database::new().plan(&sql).is_ok(), "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn the_star_of_a_table_has_nothing_of_a_subquery_without_a_name() {
+    let sql = |alias: &str| {
+        format!("WITH t AS (SELECT 2 a) SELECT t.* FROM (SELECT a FROM t) {alias}, (SELECT 1 b) t")
+    };
+    let database = Database::new();
+    assert_eq!(database.ask(&sql("")).await, database.ask(&sql("s")).await);
+}
