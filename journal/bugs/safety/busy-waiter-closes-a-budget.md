@@ -10,3 +10,5 @@ or waits for the ledger. For that long every other batch would have got a 429, e
 **Test.** `budget::tests::one_whose_task_is_busy_elsewhere_holds_up_nobody` in `tallyfold-host`.
 
 **Cost.** None.
+
+**Attack.** An independent check had 64 tasks on four threads make 320,000 reservations, and give up half of them, before or after they were served. None was left waiting, the budget was never overdrawn, and all of it came back.

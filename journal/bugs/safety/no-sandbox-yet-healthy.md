@@ -9,3 +9,5 @@
 **Test.** `process::tests::a_pool_says_for_a_while_why_it_cannot_start_a_process` in `tallyfold-sandbox`, and the case of this name.
 
 **Cost.** None.
+
+**Attack.** An independent check found nothing by reading: only a failure to make the socket or the process counts, and neither a cancelled query nor a lack of room in the budget does.

@@ -11,3 +11,5 @@ The scrubber and the audit are not contained, since a replica that has stopped c
 Three processes with a panic planted in each of those, in rollups and in the cache, stayed up and gave 40 right answers. Their erasure waited, and ended once the panic was taken out.
 
 **Cost.** None.
+
+**Attack.** An independent check found nothing by reading: after a panic in a write the file is written anew, and an erasure counts as done only once that has succeeded.

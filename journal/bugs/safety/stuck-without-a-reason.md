@@ -9,3 +9,5 @@
 **Test.** `layout::a_cluster_without_workers_is_not_healthy` and `layout::a_ledger_that_its_disks_have_stopped_says_so` in the suite `stories` of `tallyfold-ingest`.
 
 **Cost.** None.
+
+**Attack.** An independent check found nothing by reading: a failed ledger is named only beside another problem, so it cannot make a sound cluster unhealthy.

@@ -10,14 +10,16 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Expr, ExprSchemable, Filter, LogicalPlan, Operator, Subquery, lit,
+        Distinct, Expr, ExprSchemable, Filter, LogicalPlan, Operator, Subquery, lit,
         utils::{merge_schema, split_conjunction_owned},
     },
 };
 
 use crate::{
+    scalar,
     subquery::guarded,
-    typing::{self, fold, guarded_logic},
+    types::{INTERVAL, holds},
+    typing::{self, fold, guarded_logic, renamed},
 };
 
 pub(super) fn any_node(expr: &Expr, is_sought: impl Fn(&Expr) -> bool) -> bool {
@@ -159,6 +161,35 @@ pub(super) fn hoist(
         })
     });
     hoisted.data()
+}
+
+/// Whether a group makes one value of some that an expression can tell apart: of 0 and -0, or of a
+/// month and 30 days. What is grouped only to spare rows is then grouped by its text.
+pub(super) fn is_blurred_by_grouping(data_type: &DataType) -> bool {
+    *data_type == INTERVAL || holds(data_type, DataType::is_floating)
+}
+
+/// The rows without those that no expression can tell from another. The first so many columns are
+/// only `compared`.
+pub(super) fn without_copies(rows: LogicalPlan, compared: usize) -> Result<LogicalPlan> {
+    let schema = rows.schema().clone();
+    let distinct = |rows| LogicalPlan::Distinct(Distinct::All(Arc::new(rows)));
+    // A group gives an interval's length in its place, which cannot even be compared with one.
+    let needs_text = |at: usize| match schema.field(at).data_type() {
+        own if at < compared => *own == INTERVAL,
+        own => is_blurred_by_grouping(own),
+    };
+    if !(0..schema.fields().len()).any(needs_text) {
+        return Ok(distinct(rows));
+    }
+    let cast = |rows, to: Option<&DataType>| {
+        let columns = columns_of(&schema).into_iter().enumerate().map(|(at, column)| {
+            let to = to.unwrap_or(schema.field(at).data_type());
+            if needs_text(at) { scalar::cast(column, to) } else { Ok(column) }
+        });
+        renamed(columns.collect::<Result<_>>()?, Arc::new(rows), &schema)
+    };
+    cast(distinct(cast(rows, Some(&DataType::Utf8))?), None)
 }
 
 /// An expression as a subquery would have it, in which these columns are the outer query's.

@@ -12,14 +12,14 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Aggregate, BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection,
-        binary_expr, ident, lit,
+        Aggregate, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, binary_expr,
+        ident, lit,
     },
 };
 use tallyfold_model::ColumnType;
 
 use super::{
-    expressions::{as_own, conjoin, hoist, may_fail},
+    expressions::{as_own, conjoin, hoist, may_fail, without_copies},
     guards::only_if,
 };
 use crate::{
@@ -131,7 +131,7 @@ impl Matching {
     /// As few rows as show whether a row has any match.
     pub(super) fn witnesses(&self, side: LogicalPlan) -> Result<LogicalPlan> {
         let Some(extreme) = self.deciding_extreme() else {
-            return Ok(LogicalPlan::Distinct(Distinct::All(Arc::new(self.each_row(side)?))));
+            return without_copies(self.each_row(side)?, self.keys);
         };
         let mut keys = self.named_columns();
         let value = keys.remove(self.keys).unalias();

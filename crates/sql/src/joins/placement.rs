@@ -15,7 +15,9 @@ use datafusion::{
 
 use super::{
     JoinSite, JoinStatistics,
-    expressions::{as_correlated, columns_of, conjuncts, filtered, has_subquery, reads_only},
+    expressions::{
+        as_correlated, columns_of, conjuncts, filtered, has_subquery, reads_only, without_copies,
+    },
     gather, has_rows, is_in_place, is_rows,
     matching::Matching,
     preaggregation::preaggregate,
@@ -241,7 +243,8 @@ impl<'a> Placer<'a> {
         if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
             && is_in_place(&join.right)
         {
-            join.right = Arc::new(LogicalPlan::Distinct(Distinct::All(join.right)));
+            let compared = join.right.schema().fields().len();
+            join.right = Arc::new(without_copies(Arc::unwrap_or_clone(join.right), compared)?);
         }
         if has_rows(&join.left) || has_rows(&join.right) {
             let left = self.estimate(&join.left);

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::{
     common::{DFSchema, ScalarValue},
     error::Result,
@@ -20,8 +21,8 @@ use tallyfold_summary::{Kind, Statistic};
 use super::{
     combine::combine,
     expressions::{
-        any_node, columns_of, conjuncts, filtered, has_subquery, hoist, is_correlated, is_null,
-        may_fail, reads_only, subquery_of, substitute, when_padded,
+        any_node, columns_of, conjuncts, filtered, has_subquery, hoist, is_blurred_by_grouping,
+        is_correlated, is_null, may_fail, reads_only, subquery_of, substitute, when_padded,
     },
     gathered_rows, has_rows, is_in_place,
     placement::Placer,
@@ -193,6 +194,11 @@ impl Early<'_> {
             && !(self.way.drops_rows && may_fail(expr, self.schema))
     }
 
+    fn key(&mut self, value: Expr) -> Expr {
+        let at = position(&mut self.keys, value);
+        ident(self.name("key", at))
+    }
+
     fn over_keys(&mut self, expr: Expr) -> Result<Expr> {
         let whole = expr.clone();
         hoist(expr, |part| {
@@ -201,12 +207,16 @@ impl Early<'_> {
             if !part.any_column_refs() || !self.can_compute(part) || is_guarded {
                 return Ok(None);
             }
-            if ColumnType::from_arrow(&part.get_type(self.schema)?).is_none() {
+            let data_type = part.get_type(self.schema)?;
+            if ColumnType::from_arrow(&data_type).is_none() {
                 self.has_failed |= part.try_as_col().is_some();
                 return Ok(None);
             }
-            let at = position(&mut self.keys, part.clone());
-            let key = ident(self.name("key", at));
+            let key = if *part != whole && is_blurred_by_grouping(&data_type) {
+                scalar::cast(self.key(scalar::cast(part.clone(), &DataType::Utf8)?), &data_type)?
+            } else {
+                self.key(part.clone())
+            };
             match self.padding(part)? {
                 Some(padding) => when(self.rows().is_null(), padding).otherwise(key).map(Some),
                 None => Ok(Some(key)),

@@ -25,7 +25,7 @@ use super::{
     JoinInput, JoinStatistics,
     expressions::{
         columns_of, conjoin, conjuncts, filtered, has_subquery, is_correlated, is_null, may_fail,
-        reads_only, substitute, when_padded,
+        reads_only, substitute, when_padded, without_copies,
     },
     has_rows,
 };
@@ -263,7 +263,7 @@ fn matched_columns(side: LogicalPlan, on: &[Expr]) -> Result<LogicalPlan> {
             columns.push(when_padded(&column, &schema)?);
         }
     }
-    let distinct = LogicalPlanBuilder::from(side).project(matched)?.distinct()?.build()?;
+    let distinct = without_copies(LogicalPlanBuilder::from(side).project(matched)?.build()?, 0)?;
     renamed(columns, Arc::new(distinct), &schema)
 }
 

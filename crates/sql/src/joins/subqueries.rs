@@ -27,7 +27,7 @@ use datafusion::{
 use super::{
     expressions::{
         any_node, as_correlated, as_own, columns_of, conjoin, conjuncts, filtered, has_subquery,
-        is_correlated, outer_columns, subquery_of, substitute,
+        is_correlated, outer_columns, subquery_of, substitute, without_copies,
     },
     gather, has_rows, is_in_place, is_rows,
     matching::Matching,
@@ -362,8 +362,8 @@ fn at_gateway(placer: &mut Placer, node: Expr, outer: &DFSchema) -> Result<Expr>
         Needs::EachValue if peeled.has_plain_values() => {
             let mut matching = peeled.matching(None)?;
             let listed = ident(column_name(matching.add_column(peeled.values[0].clone())));
-            let distinct = LogicalPlanBuilder::from(matching.each_row(peeled.rows)?).distinct()?;
-            let matches = filtered(distinct.build()?, matching.correlated_conditions()?)?;
+            let distinct = without_copies(matching.each_row(peeled.rows)?, matching.keys)?;
+            let matches = filtered(distinct, matching.correlated_conditions()?)?;
             Some(LogicalPlanBuilder::from(matches).project([listed])?.build()?)
         }
         Needs::EachValue => None,
