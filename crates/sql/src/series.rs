@@ -8,7 +8,7 @@ use arrow::{
     datatypes::DataType,
 };
 use datafusion::{
-    common::ScalarValue,
+    common::{ScalarValue, TableReference},
     error::Result,
     logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident},
 };
@@ -74,7 +74,9 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
     let values = cast(&values, &with_timestamps(&of, &TIMESTAMP))?;
     let rows = in_memory(RecordBatch::try_from_iter([("value", values)])?)?;
     let column = scalar::cast(ident("value"), &shown)?.alias("generate_series");
-    LogicalPlanBuilder::scan("series", rows, None)?.project([column])?.build()
+    // Two scans of one name count as equal whatever their rows, and only one of them may be run.
+    let name = TableReference::bare(format!("series {constants:?}"));
+    LogicalPlanBuilder::scan(name, rows, None)?.project([column])?.build()
 }
 
 fn steps(first: i64, last: i64, next: impl Fn(i64) -> Option<i64>) -> Result<Vec<i64>> {
