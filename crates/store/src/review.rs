@@ -213,7 +213,7 @@ impl Folder {
             self.holdings.lock().aside.logs.remove(path);
             return Ok(());
         }
-        let (mut found, mut failed): (Vec<_>, Vec<_>) =
+        let (readable, mut failed): (Vec<_>, Vec<_>) =
             doubt.failed.iter().cloned().partition(|(_, place)| place.read().is_some());
         let salvage = if doubt.is_unopened {
             let recovered = self.log.lock().recover(&self.around.host, path.into());
@@ -225,12 +225,13 @@ impl Folder {
             let salvage = file.filter(|_| doubt.is_partly_unread).map(|file| Salvage::of(&file));
             salvage.transpose()?.unwrap_or_default()
         };
-        found.extend(salvage.copies);
         let is_refused = salvage.is_partly_unread || failed.iter().any(|it| it.1.is_refused());
 
         let mut holdings = self.holdings.lock();
         let mut late = doubt.late;
-        for (name, place) in found {
+        // These are tried only once for each failure, so they count however often they were given.
+        readable.iter().for_each(|(name, _)| _ = late.remove(name));
+        for (name, place) in readable.into_iter().chain(salvage.copies) {
             // A file that stays partly unread gives the same copies at each try, and must still go.
             if !holdings.copies().contains_key(&name)
                 && (late.insert(name) || holdings.awaited(name.0).is_some())

@@ -8,4 +8,6 @@
 
 **Test.** `doubts::a_log_file_with_a_bad_sector_goes_in_the_end_though_its_other_copies_can_be_read`, in the store's suite.
 
+**Attack.** An independent check had the reads of uncommitted copies fail more than once, and found [one new bug](copy-given-back-only-once.md).
+
 **Cost.** None.

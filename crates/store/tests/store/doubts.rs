@@ -161,6 +161,27 @@ fn a_copy_that_awaits_its_commit_outlasts_failed_reads() {
 }
 
 #[test]
+fn a_copy_that_awaits_its_commit_outlasts_reads_that_fail_again_and_again() {
+    for_seeds(4, async |mut world| {
+        world.save(1).await;
+        world.send(8).await;
+        // So that they stay in one file.
+        world.machine.set_capacity(Some(0));
+        for _ in 0..3 {
+            world.machine.fail_reads(Some(".log"));
+            world.scrub().await;
+            world.machine.fail_reads(None);
+            world.feed();
+            tokio::time::sleep(Duration::from_secs(130)).await;
+        }
+        world.machine.set_capacity(None);
+        world.commit();
+        go_on_alone(&world).await;
+        assert_whole(&world).await;
+    });
+}
+
+#[test]
 fn a_segment_that_returns_after_some_of_its_batches_were_fetched_gives_the_others() {
     for_seeds_and_setups(4, async |mut world| {
         world.save(16).await;
