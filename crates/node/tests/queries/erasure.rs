@@ -94,7 +94,7 @@ async fn directory() -> Result<()> {
         [a as u8 | 128, b as u8 | 128, c as u8 | 128, d as u8 | 128, (twice >> 28) as u8]
     };
     for options in ["", "WITH (cluster_by = 'meter')"] {
-        let homes = TwoHomes::start().await?;
+        let mut homes = TwoHomes::start().await?;
         let cluster = &homes.cluster;
         cluster.ask(&format!("CREATE TABLE t (meter BIGINT) {options}"), None).await?;
         cluster.save("t", "secret", 0, &format!("meter\n{METER}")).await?;
@@ -109,12 +109,17 @@ async fn directory() -> Result<()> {
         let before = by_meter().await?.rows.len();
         sleep(IDLE).await;
         ensure!(!options.is_empty() || !files_with(cluster, "directories", &STORED).is_empty());
+        let old_folder = cluster.machines[0].image();
 
         cluster.ask(&format!("DELETE FROM t WHERE meter = {METER}"), None).await?;
         expect_erased(cluster, "directories", &STORED).await?;
         ensure!(by_meter().await?.rows.len() == before - 1);
         sleep(IDLE).await;
         expect_erased(cluster, "directories", &STORED).await?;
+
+        homes.cluster.restart_from(NodeId(0), old_folder).await;
+        sleep(IDLE).await;
+        expect_erased(&homes.cluster, "directories", &STORED).await?;
     }
     Ok(())
 }

@@ -1,7 +1,10 @@
 //! Keeps a directory ready for each column that a rollup counts, before anyone asks. It also saves
 //! all directories, and replaces those that are full of expired keys or may have erased ones.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table, TableId, View};
@@ -58,9 +61,18 @@ async fn keep_counting(gateway: &Shared) {
 }
 
 async fn keep_saving(gateway: &Shared) {
-    let host = &gateway.tree.host;
-    let mut swept_at = Default::default();
+    let mut swept = None;
     loop {
+        let catalog = gateway.ledger.catalog();
+        let tables = catalog.tables.keys().copied();
+        let kept = BTreeSet::from_iter(tables.filter(|&table| may_be_stored(gateway, table)));
+        let now = Some((catalog.version, kept.clone()));
+        if catalog.version > Default::default() && now != swept {
+            let mut erased = gateway.directories.erased.lock().await;
+            erased.retain(|table, _| catalog.tables.contains_key(table));
+            let sweep = stored::retain(&gateway.tree.host, move |table| kept.contains(&table));
+            swept = sweep.await.ok().and(now);
+        }
         sleep(SAVE_PAUSE).await;
         for directory in gateway.directories.in_use() {
             let directory = renewed(gateway, directory).await;
@@ -68,26 +80,23 @@ async fn keep_saving(gateway: &Shared) {
                 tracing::debug!(%error, "a key directory cannot be saved");
             }
         }
-        let catalog = gateway.ledger.catalog();
-        if catalog.version > std::mem::replace(&mut swept_at, catalog.version) {
-            let exists = move |table| catalog.tables.contains_key(&table);
-            gateway.directories.erased.lock().await.retain(|&table, _| exists(table));
-            // Should this fail, the next change of the catalog tries again.
-            stored::retain(host, exists).await.ok();
-        }
     }
 }
 
+/// Not once a table has had an erasure: an old file may have been put back, and the ledger's outlines,
+/// which no erasure narrows, tell a directory of values too.
+fn may_be_stored(gateway: &Shared, table: TableId) -> bool {
+    gateway.ledger.removals(table).erasing() == Snapshot::EMPTY
+}
+
 async fn save(gateway: &Shared, directory: &Directory) -> Result<()> {
-    let Shared { ledger, tree, directories, .. } = gateway;
+    let Shared { tree, directories, .. } = gateway;
     let _disk = directories.erased.lock().await;
-    let catalog = ledger.catalog();
-    let cluster_by = catalog.tables.get(&directory.table).and_then(|table| table.spec.cluster_by);
-    // Such a directory is also told of values by the ledger, whose outlines no erasure narrows.
-    let may_have_erased_keys = cluster_by == Some(directory.column)
-        && ledger.removals(directory.table).erasing() > Snapshot::EMPTY;
     let is_in_use = directories.in_use().iter().any(|it| it.id == directory.id);
-    if is_in_use && !may_have_erased_keys { directory.save(&tree.host).await } else { Ok(()) }
+    match is_in_use && may_be_stored(gateway, directory.table) {
+        true => directory.save(&tree.host).await,
+        false => Ok(()),
+    }
 }
 
 /// Drops a table's directories if an erasure has begun since they were last dropped, since a small
