@@ -9,6 +9,7 @@ That worker had the last copies under `set-aside`, and gave back no batch from b
 
 **Attack.** At first era zero was among them. An independent check ran two histories on 516628f, of which one erased a row, and the other had its first erasure after the upgrade. The ledger of the first took the row back from the store of the second.
 That is worse than a refusal, so era zero is no longer listed. A ledger from before the upgrade thus still gets no old batch from a store that knows only later erasures. See [what is open](parted-before-the-upgrade.md).
+A second check read that change and ran `ledger/ledger-from-before-the-upgrade` again, and found nothing new.
 
 **Test.** `old_batches_come_back_from_a_store_that_got_them_in_a_forgotten_era`, in ingest's `set_aside.rs`, and `a_later_erasure_does_not_vouch_for_one_from_before_the_upgrade`, in the ledger's `rules/eras.rs`.
 

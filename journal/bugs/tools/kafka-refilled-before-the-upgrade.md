@@ -16,4 +16,6 @@ That cannot be decided. Take two histories in which the table has saved offsets 
 
 **Test.** `offsets_that_kafka_has_filled_anew_are_not_passed_over` in `tests/kafka`. Its end expects the loss where there is no batch.
 
+**Attack.** An independent check read the comparison, without running it against a broker, and found nothing new.
+
 **Cost.** One listing of the table's batches, and one batch of each partition read again, at each start until those partitions have epochs. A consumer whose flags or columns now make other rows of those records stops, until its `:epoch` is set.
