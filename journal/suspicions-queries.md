@@ -23,6 +23,12 @@ What else differed is among the [differences of width and precision](../docs/sql
 - PostgreSQL 15 drops the total's row of `SELECT DISTINCT … WHERE k = 0 GROUP BY ROLLUP (k)`, though it has that row without `DISTINCT`. Tallyfold keeps it.
 - `Africa/Casablanca` has another offset from 2027 on. Tallyfold has the zones' rules of release 2026f, and that PostgreSQL had those of 2025b.
 
+## Ambiguous names that are answered
+
+A few statements that PostgreSQL rejects as ambiguous are answered. In `SELECT y.* FROM v y, t ORDER BY b + 1`, where both have a `b`, the key
+reads the one that is selected. PostgreSQL has no answer from which that could differ, and a refusal would break older views. `docs/sql.md` lists
+it under "Accepted here only".
+
 ## Where the PostgreSQL port is more lenient
 
 | the difference | why it breaks no promise |

@@ -16,3 +16,5 @@ written as a `LIMIT`. The bound of a window's frame still cannot be a parameter,
 
 **Attack.** An independent check tried quoted counts, and `FETCH` with NULL, fractions and ties, and found no difference. It confirmed one
 nearby: PostgreSQL gives all of `s` for `right(s, -2147483648)`, whose count it cannot negate, and we gave nothing. `right` is now our own, and agrees.
+
+A further check of `right`, with NULLs, counts of each sign and width, and as a key of groups, got no wrong answer.

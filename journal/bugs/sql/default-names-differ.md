@@ -9,3 +9,5 @@
 **Test.** Four lines of "Names that meet" in `dialect/cases.txt`, of `dialect` in `queries`.
 
 **Cost.** Such a column has its new name in an older view too, such as `bool` for `boolean`.
+
+**Attack.** An independent check opened a folder with older views, plain and materialized. They gave the same rows, under PostgreSQL's names. A view that reads such a column of another by its old name, such as `"boolean"`, is refused until it is made anew.

@@ -9,3 +9,5 @@
 **Test.** The line with `DISTINCT ON (g)` in `dialect/cases.txt`, of `dialect` in `queries`.
 
 **Cost.** None.
+
+**Attack.** An independent check tried `DISTINCT ON` with plain and correlated subqueries, and with computed keys. It got no wrong answer.

@@ -17,3 +17,5 @@ decimal, and rounds to one, as the whole number would. Only a constant that is t
 it that was made before the fix. An operand of arithmetic, `CASE`, `coalesce`, `greatest`, `least` or `sum` now keeps 20 places, or 20 digits
 if it is small, which is more than the double had (`dialect/cases.txt`). Rollups of such views are built anew, as decimals. Beside a large number
 in `VALUES` or `UNION`, or behind another function, it still overflows. Two constants that differ only after 38 digits are equal.
+
+A further check of long constants beside decimals and doubles, and in `coalesce`, got no wrong answer.

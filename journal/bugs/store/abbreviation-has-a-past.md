@@ -9,3 +9,5 @@
 **Test.** `text_formats::values_are_read_exactly_or_refused` in the ingest crate's `check`.
 
 **Cost.** A replay of a batch that was saved with the wrong time gets a 409.
+
+**Attack.** An independent check sent zones that look alike. `CEST`, `AEST`, `WEST` and `EEST` are refused, and `EST5EDT` and `Europe/Budapest` keep their summer time.

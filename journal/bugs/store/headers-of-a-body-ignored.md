@@ -9,3 +9,5 @@
 **Test.** `bad_input::a_body_is_not_saved_as_something_else_than_its_headers_say` in `end_to_end`.
 
 **Cost.** A client that sends UTF-8 under the name of another charset must mend its header.
+
+**Attack.** An independent check sent UTF-8 in capitals, in quotes and before another parameter, and ASCII and Parquet under ISO-8859-1. All were saved. Python's own names `utf_8` and `utf-8-sig` count as other charsets.

@@ -9,3 +9,5 @@
 **Test.** `typed_formats::parquet_files_that_were_joined_are_refused` in the ingest crate's `check`, and `load::every_format_is_known_by_its_bytes_and_can_make_a_table` in `end_to_end`.
 
 **Cost.** A file's indexes and footer are searched once. A replay of such a body gets a 400, and so does a file whose statistics have a text with a NUL before `PAR1PAR1`.
+
+**Attack.** An independent check sent files from pyarrow and DuckDB: empty ones, and ones with page indexes, bloom filters or `PAR1PAR1` in their texts. All were saved. All joined ones were refused, also of unequal sizes or with an empty one.

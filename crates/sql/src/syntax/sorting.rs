@@ -31,7 +31,7 @@ pub(super) fn free_input_names(query: &mut Query) -> Result<()> {
     let mut inner_names = names.clone();
     for (at, item) in select.projection.iter_mut().enumerate() {
         if let SelectItem::ExprWithAlias { alias, .. } = item
-            && (read.contains(&names[at]) || is_computed && names[at].contains('('))
+            && (read.contains(&names[at]) || is_computed && looks_computed(&names[at]))
         {
             inner_names[at] = marked_name(&names[at], at);
             *alias = quoted(&inner_names[at]);
@@ -59,6 +59,16 @@ pub(super) fn free_input_names(query: &mut Query) -> Result<()> {
     std::mem::swap(&mut **subquery, query);
     *query = *outer;
     Ok(())
+}
+
+/// Whether a name has what DataFusion writes for a call or a constant, such as `max(` or `Int64(`.
+/// Others, such as `Energy (kWh)`, are left alone, since `GROUP BY` and `HAVING` may use them.
+fn looks_computed(name: &str) -> bool {
+    name.match_indices('(').any(|(at, _)| {
+        let mut words = name[..at].rsplit(|it: char| !it.is_ascii_alphanumeric());
+        let word = words.next().unwrap_or_default();
+        word.starts_with(char::is_lowercase) || word.ends_with(char::is_numeric)
+    })
 }
 
 /// The names of the columns that a key reads with their tables. One with an aggregate, a window function
