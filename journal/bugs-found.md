@@ -253,7 +253,7 @@ It had also taken `psql`, `cc` and `make` for granted.
 
 **`ORDER BY sum(DISTINCT x) DESC LIMIT 16` gave ties to any keys.** The keys were added to a sort only when its `LIMIT` could be pushed into a fragment, so the promise rested on an optimization.
 It failed as well under grouping sets, a window function, a subquery in `HAVING`, a second filter, and an aggregate of aggregates. The tests of ties all ranked by plain aggregates, and the random queries
-sort by every column. [A pass of its own](../crates/sql/src/ties.rs) now makes each such order total, and [a script](../crates/node/tests/queries/scripts/ties.slt) tries twelve shapes on every kind of cluster.
+sort by every column. [A pass of its own](../crates/sql/src/ties/mod.rs) now makes each such order total, and [a script](../crates/node/tests/queries/scripts/ties.slt) tries twelve shapes on every kind of cluster.
 
 **Documented differences were wrong answers.** `-x ^ 2`, casts to `VARCHAR(n)`, `SMALLINT`, `REAL` and `BYTEA`, −0, underflow, `acos(2)`, base64, `$1` in `regexp_replace`, arrays as text, negative
 subscripts, the order of `*` under `USING` and `round(avg(x))` all gave other values than PostgreSQL's. The random tests had been written to avoid them.

@@ -3,7 +3,7 @@
 A cache is right if everything that can change its value is in its key, or is checked before each use. Two were not: small sides left out rows in
 memory, and all of a gateway's caches could move a query past a change of the catalog. This is the list that was gone through afterwards.
 
-The rows of a table can change by a new batch, a removal, a rising floor, a loss and an erasure. A replica that finds wrong rows records a *correction*, which counts as a loss. Its meaning can change by DDL. An answer can also
+The rows of a table can change by a new batch, a removal, a rising floor, a loss and an erasure. A replica that finds wrong rows records a [*correction*](bugs/store/outvoted-value-stays-cached.md), which counts as a loss. A table's meaning can change by DDL. An answer can also
 depend on the clock, on the asker's token, on an open transaction and on the partitions that are out of reach. No function is volatile, and a table's id is never used again.
 
 ## On a gateway
@@ -19,7 +19,7 @@ the result cache, cached partials or small sides.
 | [partials and rounds](../crates/query/src/gateway/cache/key.rs) | the fragment, with the versions of its sides; its window; the table's columns, floor and losses; partitions left out; batches and removals; strays | All but the last two are the key. Batches and removals are checked as for results. A gathering begins again under other directories, or new strays among its keys. A wider partial serves only a query that holds all its sides. |
 | [small sides](../crates/query/src/gateway/joins/sides.rs) | the fragments; the steps after them; rows in memory; the tables; partitions left out; batches and removals | Fragments, steps and partitions are the key. A stage with rows in memory is not kept. The tables are compared, and the rest is checked as for results. |
 | [placed joins and filled stages](../crates/sql/src/sandboxed/query.rs) | the plan; the sizes of its inputs; the results of earlier stages | They live in the plan, and both are compared. |
-| [key directories](../crates/query/src/gateway/directory/mod.rs) | new keys; an erasure; a correction | Each partition is registered through a snapshot, and its worker says if it has later keys. Keys that have gone only make a value seem a stray. Each round of erasure drops them, and so does a correction. |
+| [key directories](../crates/query/src/gateway/directory/mod.rs) | new keys; an erasure; a correction | Each partition is registered through a snapshot, and its worker says if it has later keys. Keys that have gone only make a value seem a stray. Each round of erasure drops them, and so does a correction. They are [stored](bugs/store/old-folder-keeps-directory-keys.md) only until their table's first erasure. |
 
 ## In a sandbox
 

@@ -23,12 +23,17 @@ Every place in `store` and in a worker's part of `ingest` that removes, cuts or 
 | a copy that is in a segment too | `recover` | The segment has just passed its check. **Mended:** a check that could not open the file counted as passed. |
 | a copy with removed rows | `trim_log` | The ledger has ordered the erasure, and the trimmed copy is durable. |
 | a file of the log | `tidy_log`, `delete_dead_log_files` | No copy in it is in use, and it is not set aside. **Mended:** copies that failed a read counted as dead. |
-| a file of the log with bad records | `review::retry_log` | The ledger has been heard, and no batch is lacking. If the disk refuses to give some of its bytes, that must also have lasted ten minutes. |
+| a file of the log with bad records | `review::retry_log` | The ledger has been heard, and no batch is lacking. If the disk refuses to give some of its bytes, that must also have lasted ten minutes. Each copy that it gave late is committed or fenced. |
+| a file of the log that [cannot be opened](bugs/store/unopenable-log-stops-start.md) | nowhere | Nothing says what it holds, so only an operator removes it. |
+| a trimmed copy that is [outvoted](bugs/store/hearsay-outvotes-the-right-copy.md) | the audit | Two other holders with votes agree against it. The ledger has a [correction](bugs/store/outvoted-value-stays-cached.md) before the right one is fetched. In a dispute every copy stays. |
+| the note `disputed` | the audit | A [whole round](bugs/store/dispute-ends-unread.md) has found no dispute. The note `hearsay` goes only with its folder. |
 | the end of a file of the log | `Log::append` | That very write has failed, and was not acknowledged. |
 | an older mark | `mark_erased` | Both twins of the newer one are durable. A mark's list is only added to. |
 | a file that is being shipped | `shipping`, `mark_erased` | It does not count yet, and its holder has it. |
 | the format's marker | `format::mark` | It is written at each start, and has no row. |
 | summaries, bases of deltas, the trial of a disk | `Blobs`, `discard_summaries`, `bases`, `replica` | They can be recomputed. |
+
+A gateway's key directories can be recomputed too. It [deletes the files](bugs/store/old-folder-keeps-directory-keys.md) of every table that has had an erasure, also at its start.
 
 One doubt is left. A bad sector of a log may hold a copy that was acknowledged and is committed more than ten minutes later. That replica then lacks the batch, and fetches it.
 It is lost only if the same befell every replica.

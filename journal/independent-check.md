@@ -678,6 +678,24 @@ Eight runs were planned. With up to six times more work than cores these took up
 On 2 January 2027 an independent check ran the history check on a release build of `5e3f0b5`, against the same [list of promises](../docs/promises.md). The seeds were fresh, and no fault or request was left out.
 Three ran at a time, on a machine with up to two and a half times more work than cores. No seed was run twice.
 
+### Changes to our own tests
+
+Someone who wrote none of them read every changed or removed line of a test, case or judge from `5e3f0b5` to `635fd7d`, and ran nothing. **None is looser.** No test was dropped, and no time limit, seed or judge was changed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_sort_spills_and_its_files_go_with_its_process` | It [sorts twice](bugs/safety/test-of-spills-meets-warm-up.md). | As strict: both answers must be right, and the folder empty within the same time. |
+| `a_table_outlives_a_drop_that_is_not_committed` | An error [now comes at the Bind](bugs/txn/portal-sees-later-writes.md). | As strict: every message is demanded, and a second round fails at an Execute. |
+| `a_trimmed_copy_stands_unless_it_is_contradicted_and_unsupported` | Two copies that must stand are now [read twice](bugs/store/trimming-unchecked.md). | The rule is stricter. All refusals stay, and a new test demands that of a copy that was read once. |
+| the test of a producer's home | It demands the whole URL, and uses it. | Stricter. |
+| the tests of closed tombstones and of a log file that cannot be opened | They were expected to fail, and must now pass. | Stricter. The second shuts only the file that was there at the restart, runs on its former seed and others, and demands more. |
+| `open-bugs.txt` | Two cases have left it, and must hold. One new case has what is left of one of them. | Stricter. |
+| the planter | It looks at all of a query's tables, as told below. | As strict. |
+| three tests of budgets, and those of eras, fingerprints and `set-aside` | They use new types or shared steps. | The same demands. "All is free" now reads "nothing is reserved". |
+| the tests' PostgreSQL client | It reports a row without columns, at which it used to panic. | As strict, since each exchange is compared whole. |
+
+### The runs
+
 | seed | voters | faults | writes | answers | breaks |
 | --- | --- | --- | --- | --- | --- |
 | 27010201 | 3 | 33 | 7,972 | 14,022 | none |
@@ -801,7 +819,7 @@ Power was cut on loop-mounted ext4 images, which were shut down without a flush:
 | `8c763dd` | all the cases | 310 of 314 hold, and the others are in `open-bugs.txt` |
 | `8ad2d25` | `bench --differential 600 --seed 940003` | every promise kept, over 75 faults and 87,936 answers |
 | `8ad2d25` | `bench --faults --seconds 600 --seed 940001` | stopped in its first fault, since the seconds are for each of 28 |
-| `8c763dd` | `bench --faults --seconds 22 --seed 940001` | **failed**: 36 [renames were refused](bugs/sql/renames-wear-out-a-view.md), which is a new case. Nothing else broke, over 69,304 batches and 50,324 answers |
+| `8c763dd` | `bench --faults --seconds 22 --seed 940001` | **failed**: 36 [renames were refused](bugs/sql/renames-wear-out-a-view.md), which has since been mended. Nothing else broke, over 69,304 batches and 50,324 answers |
 
 `bench --greedy 200 --seed 2296757753` had failed twice on timing, at a load of 50 to 300. It was run once more, on `5e3f0b5`, at a raised priority, and **passed**.
 The machine of 32 cores was quiet only at its start: the load was 5 then, and between 19 and 95 afterwards, with a median of 67.

@@ -101,7 +101,7 @@ The longest read / write, in seconds; six voters, the median of three seeds:
 
 With real processes, a debug build and syncs of a second, two runs of `pause-worker` failed 6 and 5 requests before, and none after.
 
-The last two rows are not mended. The library refuses writes unless a majority has answered within the fixed 500 ms, so round trips of
+The last two rows were mended only [later](bugs/ledger/slow-links-never-lead.md). The library refuses writes unless a majority has answered within the fixed 500 ms, so round trips of
 300 ms keep unseating the leader. Keeping a leader without a majority silent for 4 s, not 1.5 s, halved the third row, but made a standstill
 of 1.2 s cost 6.7 s instead of 2.1, and was dropped. Two wrong guesses: that heartbeats wait behind syncs, and that the hand-over to a
 faster disk was firing.

@@ -17,7 +17,7 @@ that had to exist anyway. It also makes a rollup that is still being built, over
 newer than an `as_of` no special case: B is then 0.
 
 A second proved too short. A question that is delayed by more than the lag cannot use the rollup, and its scan delays the next.
-The lag is now 12 s while batches keep coming ([`lag.rs`](../crates/query/src/worker/rollup/lag.rs)).
+The lag is now 12 s while batches keep coming ([`lag.rs`](../crates/query/src/worker/summaries/lag.rs)).
 
 A view's time bucket is stored as the bucket's start, however the view wrote it. One test then
 decides every question: can this expression tell two times of one bucket apart? That serves
