@@ -23,6 +23,13 @@ What else differed is among the [differences of width and precision](../docs/sql
 - PostgreSQL 15 drops the total's row of `SELECT DISTINCT … WHERE k = 0 GROUP BY ROLLUP (k)`, though it has that row without `DISTINCT`. Tallyfold keeps it.
 - `Africa/Casablanca` has another offset from 2027 on. Tallyfold has the zones' rules of release 2026f, and that PostgreSQL had those of 2025b.
 
+## Complete answers while a partition is away
+
+With all replicas of a partition killed and partial answers allowed, some answers were marked complete though the surviving rows give another. They are right: they equal the answer over all rows.
+An independent check asked 31 queries (joins, subqueries, top-k, a view) on nine nodes: repeated, without the cache, after further batches, and with caches that lacked the lost partition's last batch.
+Of 372 answers in that state, 165 were marked complete and equalled DuckDB's over all rows. The other 207 were marked partial and equalled its answer over all but what `missing` named.
+With `cache: false` only 1 query of the 31 stayed complete, so the others had come from what earlier queries left behind. Deletions were not part of this check.
+
 ## Where the PostgreSQL port is more lenient
 
 | the difference | why it breaks no promise |

@@ -11,3 +11,5 @@ With a computed interval in place of the double, the query failed with a type er
 **Test.** The ends of `script::doubles` and `script::time` in the node's `queries` suite.
 
 **Cost.** A join at the gateway or a subquery that holds a double of one side against the other writes that double as text for each row. That was not timed.
+
+**Attack.** An independent check held some 200 joins, subqueries and set operations against PostgreSQL, over both zeros, NaN, arrays of them, and equal intervals of different spelling. No row was lost or doubled. One query had [begun to fail](in-beside-or-over-results.md), which is mended.

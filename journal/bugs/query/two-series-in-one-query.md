@@ -10,3 +10,5 @@ Two joins, or two subqueries that stand for a value, went wrong likewise if they
 **Test.** The end of `script::sides` in the node's `queries` suite.
 
 **Cost.** None.
+
+**Attack.** An independent check against PostgreSQL found no wrong answer: pairs of series, `VALUES` and `unnest`, empty and falling series, parameters, `now()`, steps of a month and of 30 days, aliases and the columns' names, and two tables of a transaction under one alias.

@@ -364,7 +364,8 @@ fn at_gateway(placer: &mut Placer, node: Expr, outer: &DFSchema) -> Result<Expr>
             let listed = ident(column_name(matching.add_column(peeled.values[0].clone())));
             let distinct = without_copies(matching.each_row(peeled.rows)?, matching.keys)?;
             let matches = filtered(distinct, matching.correlated_conditions()?)?;
-            Some(LogicalPlanBuilder::from(matches).project([listed])?.build()?)
+            // Beside an OR, DataFusion would select a column twice that kept its bare name.
+            Some(LogicalPlanBuilder::from(matches).project([listed.alias("\0value")])?.build()?)
         }
         Needs::EachValue => None,
     };
