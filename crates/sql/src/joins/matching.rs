@@ -113,6 +113,12 @@ impl Matching {
         position(&mut self.columns, value)
     }
 
+    /// The same, in a column that no condition reads.
+    pub(super) fn add_own_column(&mut self, value: Expr) -> usize {
+        self.columns.push(value);
+        self.columns.len() - 1
+    }
+
     fn named_columns(&self) -> Vec<Expr> {
         let named =
             self.columns.iter().enumerate().map(|(at, it)| it.clone().alias(column_name(at)));

@@ -361,10 +361,11 @@ fn at_gateway(placer: &mut Placer, node: Expr, outer: &DFSchema) -> Result<Expr>
         }
         Needs::EachValue if peeled.has_plain_values() => {
             let mut matching = peeled.matching(None)?;
-            let listed = ident(column_name(matching.add_column(peeled.values[0].clone())));
+            // Beside an OR, DataFusion would select the column twice if it kept its bare name, or
+            // if a condition read it too.
+            let listed = ident(column_name(matching.add_own_column(peeled.values[0].clone())));
             let distinct = without_copies(matching.each_row(peeled.rows)?, matching.keys)?;
             let matches = filtered(distinct, matching.correlated_conditions()?)?;
-            // Beside an OR, DataFusion would select a column twice that kept its bare name.
             Some(LogicalPlanBuilder::from(matches).project([listed.alias("\0value")])?.build()?)
         }
         Needs::EachValue => None,
