@@ -115,7 +115,10 @@ impl Place {
     /// The copy, unless it is damaged or known to be wrong.
     pub fn read(&self) -> Option<LogCopy> {
         (self.is_right() != Some(false)).then_some(())?;
-        let frame = self.file.file.read_at(self.offset, self.length as usize).ok()?;
+        self.copy_in(self.file.file.read_at(self.offset, self.length as usize).ok()?)
+    }
+
+    fn copy_in(&self, frame: Bytes) -> Option<LogCopy> {
         let payload = Framing::new(&self.file.path, FORMAT).payload(&frame, self.offset).ok()??;
         match Record::read(payload).ok()? {
             Record::Copy(name, hash, bytes) => {
@@ -133,10 +136,12 @@ impl Place {
         Some(frame.slice_ref(Record::unchecked_copy(payload)?.1))
     }
 
-    /// Whether the disk refuses to give the bytes, which may be sound for all that is known.
-    pub fn is_refused(&self) -> bool {
-        let read = self.file.file.read_at(self.offset, self.length as usize);
-        read.is_err_and(|error| error.kind() != ErrorKind::UnexpectedEof)
+    /// Whether one more read fails to show that the copy is bad, if only because the disk refuses it.
+    pub fn may_be_sound(&self) -> bool {
+        match self.file.file.read_at(self.offset, self.length as usize) {
+            Ok(frame) => self.is_right() != Some(false) && self.copy_in(frame).is_some(),
+            Err(error) => error.kind() != ErrorKind::UnexpectedEof,
+        }
     }
 }
 

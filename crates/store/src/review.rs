@@ -225,7 +225,7 @@ impl Folder {
             let salvage = file.filter(|_| doubt.is_partly_unread).map(|file| Salvage::of(&file));
             salvage.transpose()?.unwrap_or_default()
         };
-        let is_refused = salvage.is_partly_unread || failed.iter().any(|it| it.1.is_refused());
+        let is_refused = salvage.is_partly_unread || failed.iter().any(|it| it.1.may_be_sound());
 
         let mut holdings = self.holdings.lock();
         let mut late = doubt.late;

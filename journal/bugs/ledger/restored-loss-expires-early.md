@@ -12,3 +12,4 @@ That time is made an odd number of microseconds, which tells it from the first f
 **Cost.** A restored loss may be named for up to a day too long. If it comes from an older manifest, its count may be too high for as long, since the cohorts' widths were not recorded.
 
 **Attacked.** An independent check found that a count still fell early in all but the last cohort of an older manifest, in a table that an older version had restored, and where a narrow cohort began within a wide one. The fix above covers these. On running processes, backups of formats 1 and 2 by older versions restored, and a backup of a restore had the same losses.
+A second check, by reading alone, found nothing in the odd keys, in losses without times, or in a backup of a restore.

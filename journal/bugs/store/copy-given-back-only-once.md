@@ -9,3 +9,5 @@
 **Test.** `doubts::a_copy_that_awaits_its_commit_outlasts_reads_that_fail_again_and_again`, in the store's suite.
 
 **Cost.** None.
+
+**Attack.** An independent check found two more ways to lose such a copy: [reads that fail at random](flaky-read-taken-for-damage.md), and [a count that was used up](copy-pays-for-earlier-refusals.md). With those mended, random stories of failing reads and opens, bad sectors, a full disk, commits, erasures, restarts and power cuts lost no batch, and left no file in doubt.

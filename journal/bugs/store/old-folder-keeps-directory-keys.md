@@ -9,3 +9,5 @@
 **Test.** The end of `erasure::a_directory_forgets`, in the node's `queries` suite.
 
 **Cost.** A gateway that restarts takes a whole census for each directory of a table that has had an erasure.
+
+**Attack.** An independent check, by reading alone, found nothing. It followed a gateway that hears of the catalog before the erasure, a sweep that fails, and a save that races an erasure.

@@ -50,6 +50,8 @@ struct State {
     open_files: Vec<Weak<MemoryFile>>,
     syncs_fail: bool,
     unreadable: Option<(String, u64)>,
+    /// See [`MemoryMachine::fail_reads_at_random`].
+    are_reads_flaky: bool,
     unopenable: Option<String>,
     /// See [`MemoryMachine::panic_on`].
     cursed: Option<&'static str>,
@@ -75,6 +77,7 @@ impl MemoryMachine {
             open_files: Vec::new(),
             syncs_fail: false,
             unreadable: None,
+            are_reads_flaky: false,
             unopenable: None,
             cursed: None,
             steps_left: None,
@@ -180,7 +183,15 @@ impl MemoryMachine {
 
     /// The same for the reads that begin at an offset, or later.
     pub fn fail_reads_from(&self, part: Option<&str>, offset: u64) {
-        self.state.lock().unreadable = part.map(|part| (part.into(), offset));
+        let mut state = self.state.lock();
+        state.unreadable = part.map(|part| (part.into(), offset));
+        state.are_reads_flaky = false;
+    }
+
+    /// The same for about half of the reads.
+    pub fn fail_reads_at_random(&self, part: &str) {
+        self.fail_reads(Some(part));
+        self.state.lock().are_reads_flaky = true;
     }
 
     /// The same for opening such files.
@@ -339,7 +350,9 @@ impl File for MemoryFile {
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
         let (mut state, file) = (self.machine.alive()?, self.inode.lock());
+        let is_spared = state.are_reads_flaky && state.chance.random::<bool>();
         if let Some((part, first)) = &state.unreadable
+            && !is_spared
             && *first <= offset
             && let mut names = state.volume.names.iter()
             && names.any(|(path, inode)| path.contains(part) && Arc::ptr_eq(inode, &self.inode))

@@ -44,7 +44,7 @@ pub struct AsideLog {
     pub failed: Vec<(CopyName, Place)>,
     /// Whether the disk has yet to give some of its bytes for the first time in this life.
     pub is_partly_unread: bool,
-    /// How often the disk has refused a read of it since.
+    /// How often the disk has refused a read of it since the last of its copies failed.
     pub refusals: u32,
     /// Whether this life has yet to open it. Nothing is known of such a file, so it is never let go.
     pub is_unopened: bool,
@@ -99,6 +99,7 @@ impl Holdings {
             self.drop_copy(name);
             let log = self.aside.logs.entry(place.file.path.clone()).or_default();
             log.failed.push((name, place.clone()));
+            log.refusals = 0;
         }
     }
 

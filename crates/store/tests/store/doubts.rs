@@ -182,6 +182,49 @@ fn a_copy_that_awaits_its_commit_outlasts_reads_that_fail_again_and_again() {
 }
 
 #[test]
+fn a_copy_that_awaits_its_commit_outlasts_reads_that_fail_at_random() {
+    for_seeds(16, async |mut world| {
+        world.save(1).await;
+        world.send(4).await;
+        world.machine.fail_reads_at_random(".log");
+        for _ in 0..4 {
+            world.scrub().await;
+            rest().await;
+        }
+        world.machine.fail_reads(None);
+        world.commit();
+        go_on_alone(&world).await;
+        assert_whole(&world).await;
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_awaits_its_commit_does_not_pay_for_the_earlier_failures_of_its_file() {
+    let mut world = World::new(0).await;
+    world.save(1).await;
+    rest().await;
+    let path = world.files(".log").remove(0);
+    let bad_sector = world.machine.open(&path).unwrap().size().unwrap();
+    let failed = Attempt { writer: WriterId(2), serial: 0 };
+    world.store.put(SHARD, failed, Digest([0; 16]), vec![1; 10].into()).await.unwrap();
+    world.machine.fail_reads_from(Some(&path), bad_sector);
+    world.scrub().await;
+    // A lacking batch keeps the file in doubt, and it is still the one that takes new copies.
+    world.miss(1);
+    world.feed();
+    tokio::time::sleep(Duration::from_secs(1200)).await;
+
+    world.send(1).await;
+    world.scrub().await;
+    world.repair().await;
+    rest().await;
+    world.machine.fail_reads(None);
+    world.commit();
+    go_on_alone(&world).await;
+    assert_whole(&world).await;
+}
+
+#[test]
 fn a_segment_that_returns_after_some_of_its_batches_were_fetched_gives_the_others() {
     for_seeds_and_setups(4, async |mut world| {
         world.save(16).await;
