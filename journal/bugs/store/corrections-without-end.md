@@ -8,4 +8,6 @@
 
 **Test.** `proofs::a_copy_with_erased_rows_is_not_taken_back_from_a_store_that_is_set_aside` in the stories of ingest.
 
+An independent check read the fix and found no fault in it. Its [random stories](overtaken-audit-corrects-nothing-wrong.md) gave no correction, and each healed, but none had a store that was set aside.
+
 **Cost.** None.

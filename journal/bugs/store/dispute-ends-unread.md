@@ -8,4 +8,6 @@
 
 **Test.** `proofs::a_dispute_does_not_end_because_its_segment_could_not_be_read` in the stories of ingest. A copy in the log that cannot be read fails the audit too, but no story could show that this is needed.
 
+An independent check read the fix for a dispute that never ends though the shard is whole and its holders agree, and found none. It ran no story of its own with a dispute.
+
 **Cost.** A replica that restarts in a dispute answers half a minute later at best. A damaged old segment holds a first audit up for two seconds.

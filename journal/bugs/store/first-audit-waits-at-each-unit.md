@@ -8,4 +8,6 @@
 
 **Test.** `proofs::a_first_audit_does_not_wait_for_a_silent_holder_at_each_unit` in the stories of ingest.
 
+An independent check read the fix for a first audit that never ends, and found none: one that fails stops at the same deadline. It ran no story of its own with files of format 3.
+
 **Cost.** A holder that comes back just then is left to the later audits.

@@ -8,4 +8,6 @@
 
 **Test.** `proofs::copies_that_may_repeat_each_other_do_not_outvote_one_with_more_rows` in the stories of ingest.
 
+An independent check tried to bring a sound replica into this dispute, by [random stories](overtaken-audit-corrects-nothing-wrong.md) in which the others emptied batches first or were marked as hearsay, and failed.
+
 **Cost.** Such a replica answers nobody, and the cluster is not healthy, until [an operator](../../../docs/operations.md#when-holders-differ) decides. The two others go on answering, since a holder that sees more rows elsewhere takes that for no contradiction.

@@ -8,4 +8,6 @@
 
 **Test.** `proofs::an_audit_that_an_erasure_overtakes_finds_nothing_wrong` in the stories of ingest.
 
+An independent check attacked the fix with 47 random stories of sound workers. Erasures that trimmed batches and then emptied them ran beside cuts, restarts, empty and old disks, a gateway that lagged, and marks of `hearsay`. None gave a correction or a dispute. Nor did workers that restarted within reach of only a gateway that had missed an erasure.
+
 **Cost.** None.
