@@ -714,6 +714,32 @@ Both are mended, by the check that found them. Their files tell of a second chec
 
 Two attacks failed to reach their aim at first. One froze the gateway before a lone retraction, which asks for the catalog first, and so held. The other killed three of six voters by mistake, and could then save nothing.
 
+### Again, after the last fixes
+
+Another independent check ran it on a release build of `77d0209`, on eight fresh seeds with nothing left out. Four ran at a time, at a load of 60 to 140 on 32 cores. No run failed, and no seed was run twice.
+
+| seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 27010401 | 3 | 33 | 6,824 | 10,244 | none |
+| 27010402 | 6 | 33 | 7,123 | 8,865 | none |
+| 27010403 | 3 | 33 | 6,143 | 9,079 | none |
+| 27010404 | 6 | 33 | 6,622 | 9,387 | none; P32 not judged |
+| 27010405 | 3 | 33 | 6,554 | 10,252 | none |
+| 27010406 | 6 | 33 | 7,427 | 10,891 | none |
+| 27010407 | 3 | 33 | 6,984 | 9,600 | none; P32 not judged |
+| 27010408 | 6 | 33 | 6,811 | 9,063 | none; P32 not judged |
+
+That is 264 faults, 54,488 confirmed writes and 77,381 recomputed answers. From 25 to 134 more answers in each could not be judged. Three seeds drew an `erase_within_ms` of a day, and so could not judge P32.
+Two estimates missed their bound, which P14 allows. All 45 errors that were planted in the record of seed 27010403 were caught. The cases were not run.
+
+No log says that holders differ. The folders were searched about every five seconds, and had no file `disputed` and no key directory that belongs to a correction. The ledgers themselves were not read, so a correction
+of a table without such a directory could have been missed. All five runs with erasures left files `hearsay`. Two warnings came without a reason for alarm. Their causes were read from the code and not reproduced, and they are not mended:
+
+- `a holder may have other rows than were saved` came in each of those five runs, mostly at workers that were filling a shard. It is also logged when no holder confirms a trimmed copy, as when an erasure overtakes a shipment. The batch is then fetched again.
+- `a file is damaged, unreadable or gone` named a log four times on a worker whose disk no fault was harming. Upkeep deletes a log's file before it takes it off the list, and the scrubber may look in between. That costs one rewrite of the log.
+
+The same check [attacked the last fixes to audits and disputes](bugs/store/overtaken-audit-corrects-nothing-wrong.md), and did not break them.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
