@@ -27,9 +27,6 @@ use crate::{
 /// An operator makes a file of this name in a shard's folder to have its old files count again,
 /// removed rows and all.
 const READMIT: &str = "readmit";
-/// A file of the log may have copies that are committed later, so it is not given up at once even if
-/// nothing is lacking. This many tries take at least ten minutes.
-const MOST_REFUSALS: u32 = 300;
 
 /// Keeps a disk that is damaged for good from being read all the time.
 #[derive(Default)]
@@ -242,7 +239,7 @@ impl Folder {
         salvage.listings.into_iter().for_each(|listing| holdings.learn(listing));
         let is_needless = holdings.is_whole()
             && !late.iter().any(|&name| holdings.is_unclaimed(name))
-            && (!is_refused || doubt.refusals >= MOST_REFUSALS);
+            && (!is_refused || doubt.wait.is_over);
         let Some(log) = holdings.aside.logs.get_mut(path) else { return Ok(()) };
         // More of its copies may have failed meanwhile.
         let later = log.failed.split_off(doubt.failed.len());
@@ -254,7 +251,9 @@ impl Folder {
             log.late = late;
             log.is_unopened = false;
             log.is_partly_unread = salvage.is_partly_unread;
-            log.refusals += u32::from(is_refused);
+            if is_refused {
+                log.wait.count_refusal();
+            }
         }
         Ok(())
     }

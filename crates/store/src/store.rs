@@ -213,6 +213,7 @@ impl Store {
         let batches =
             Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
         holdings.learn(Listing { span, batches });
+        holdings.aside.hear_ledger();
         let was_fed = std::mem::replace(&mut holdings.is_fed, true);
         if !was_fed && self.around.awaits_first_audits.load(Relaxed) {
             holdings.plan_first_audit();
@@ -381,7 +382,8 @@ impl Store {
     }
 
     /// Drops the uncommitted copies whose attempts the ledger had fenced by the snapshot `as_of`,
-    /// in each shard whose entries are known that far.
+    /// in each shard whose entries are known that far. That is the ledger's newest when it was last
+    /// heard, so it also tells a shard that it has caught up.
     pub fn collect(&self, as_of: Snapshot, is_fenced: impl Fn(Attempt) -> bool) {
         for folder in self.shards().into_iter().filter_map(|shard| self.folder(shard).ok()) {
             if folder.holdings.lock().collect(as_of, &is_fenced) {

@@ -9,3 +9,5 @@
 **Test.** `doubts::a_copy_that_awaits_its_commit_does_not_pay_for_the_earlier_failures_of_its_file`, in the store's suite.
 
 **Cost.** A file whose copies fail one after another stays longer, and an erasure waits for it.
+
+**Attack.** An independent check, by reading alone, found no way to use the count up early. But its end did not show that a copy was needless, if [the ledger was not heard](cut-off-replica-lets-copy-go.md).

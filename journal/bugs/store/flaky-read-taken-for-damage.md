@@ -9,3 +9,5 @@
 **Test.** `doubts::a_copy_that_awaits_its_commit_outlasts_reads_that_fail_at_random`, in the store's suite.
 
 **Cost.** None.
+
+**Attack.** An independent check, by reading alone, found nothing in any order of failed and good reads, or in a copy that fails during a try.

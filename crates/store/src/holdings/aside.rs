@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, Span};
+use tallyfold_model::{Attempt, Snapshot, Span};
 
 use super::{Holdings, positions};
 use crate::{
@@ -18,6 +18,10 @@ use crate::{
     log::Place,
     segment::Segment,
 };
+
+/// A file of the log may have copies that are committed later, so it is not given up at once even if
+/// nothing is lacking. This many tries take at least ten minutes.
+const MOST_REFUSALS: u32 = 300;
 
 /// By their paths.
 #[derive(Default)]
@@ -44,15 +48,38 @@ pub struct AsideLog {
     pub failed: Vec<(CopyName, Place)>,
     /// Whether the disk has yet to give some of its bytes for the first time in this life.
     pub is_partly_unread: bool,
-    /// How often the disk has refused a read of it since the last of its copies failed.
-    pub refusals: u32,
+    /// It begins anew whenever one of its copies fails.
+    pub wait: Wait,
     /// Whether this life has yet to open it. Nothing is known of such a file, so it is never let go.
     pub is_unopened: bool,
     /// The copies that it has given late. An erasure may have ended without waiting for their fate.
     pub late: BTreeSet<CopyName>,
 }
 
+/// What must happen, in this order, before a file goes whose bytes the disk refuses to give.
+#[derive(Clone, Copy, Default)]
+pub struct Wait {
+    refusals: u32,
+    /// Whether the ledger has been heard after [`MOST_REFUSALS`].
+    is_heard: bool,
+    /// Whether all its entries have been known since. Until then, a commit may have been missed.
+    pub is_over: bool,
+}
+
+impl Wait {
+    pub fn count_refusal(&mut self) {
+        self.refusals += 1;
+    }
+}
+
 impl Aside {
+    /// Notes that the ledger has sent entries, or said that there are none.
+    pub fn hear_ledger(&mut self) {
+        for AsideLog { wait, .. } in self.logs.values_mut() {
+            wait.is_heard = wait.refusals >= MOST_REFUSALS;
+        }
+    }
+
     pub fn files(&self) -> usize {
         self.segments.len() + self.logs.len()
     }
@@ -99,7 +126,14 @@ impl Holdings {
             self.drop_copy(name);
             let log = self.aside.logs.entry(place.file.path.clone()).or_default();
             log.failed.push((name, place.clone()));
-            log.refusals = 0;
+            log.wait = Wait::default();
+        }
+    }
+
+    /// Ends the waits that lack only the news through `newest`, if the last page has ended just there.
+    pub(super) fn end_waits(&mut self, newest: Snapshot) {
+        for AsideLog { wait, .. } in self.aside.logs.values_mut() {
+            wait.is_over |= wait.is_heard && self.cursor == newest;
         }
     }
 

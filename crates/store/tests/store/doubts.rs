@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyfold_host::{Disk, DiskImage};
-use tallyfold_model::{Attempt, Digest, Span, WriterId};
+use tallyfold_model::{Attempt, Digest, Snapshot, Span, WriterId};
 
 use crate::world::*;
 
@@ -221,6 +221,54 @@ async fn a_copy_that_awaits_its_commit_does_not_pay_for_the_earlier_failures_of_
     world.machine.fail_reads(None);
     world.commit();
     go_on_alone(&world).await;
+    assert_whole(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_copy_stays_until_the_store_has_caught_up_with_the_ledger() {
+    let mut world = World::new(0).await;
+    world.save(1).await;
+    world.send(1).await;
+    rest().await;
+    world.machine.fail_reads(Some(".log"));
+    world.scrub().await;
+    world.repair().await;
+    let heard = world.newest;
+    world.commit();
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        // A worker also collects by the last that it has heard.
+        world.store.collect(heard, |_| false);
+    }
+
+    // The first page ends before the commit.
+    let after = world.store.cursor(SHARD);
+    world.store.follow(SHARD, Span { after, through: Snapshot(after.0 + 1) }, &[]).unwrap();
+    world.store.collect(world.newest, |_| false);
+    rest().await;
+    go_on_alone(&world).await;
+    world.machine.fail_reads(None);
+    go_on_alone(&world).await;
+    assert_whole(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_file_goes_once_an_idle_ledger_is_heard_again() {
+    let mut world = World::new(0).await;
+    world.save(1).await;
+    rest().await;
+    let path = world.files(".log").remove(0);
+    let bad_sector = world.machine.open(&path).unwrap().size().unwrap();
+    let failed = Attempt { writer: WriterId(2), serial: 0 };
+    world.store.put(SHARD, failed, Digest([0; 16]), vec![1; 10].into()).await.unwrap();
+    world.machine.fail_reads_from(Some(&path), bad_sector);
+    world.scrub().await;
+    tokio::time::sleep(Duration::from_secs(1200)).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 1);
+
+    go_on_alone(&world).await;
+    assert_eq!(world.store.files_set_aside(SHARD), 0);
+    assert!(!world.files(".log").contains(&path));
     assert_whole(&world).await;
 }
 
