@@ -10,4 +10,4 @@
 
 **Cost.** A file whose copies fail one after another stays longer, and an erasure waits for it.
 
-**Attack.** An independent check, by reading alone, found no way to use the count up early. But its end did not show that a copy was needless, if [the ledger was not heard](cut-off-replica-lets-copy-go.md).
+**Attack.** An independent check, by reading alone, found no way to use the count up early. But its end did not show that a copy was needless, if [the ledger was not heard](cut-off-replica-lets-copy-go.md) or [the commit came late](late-commit-of-unreadable-copy.md).

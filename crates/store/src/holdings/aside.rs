@@ -50,6 +50,8 @@ pub struct AsideLog {
     pub is_partly_unread: bool,
     /// It begins anew whenever one of its copies fails.
     pub wait: Wait,
+    /// The attempts of its failed copies that may yet be committed.
+    pub undecided: BTreeSet<Attempt>,
     /// Whether this life has yet to open it. Nothing is known of such a file, so it is never let go.
     pub is_unopened: bool,
     /// The copies that it has given late. An erasure may have ended without waiting for their fate.
@@ -123,17 +125,20 @@ impl Holdings {
     /// Takes a copy out of use, and keeps its file.
     pub fn set_copy_aside(&mut self, name: CopyName, place: &Place) {
         if self.copies.get(&name) == Some(place) {
+            let undecided = self.is_unclaimed(name).then_some(name.0);
             self.drop_copy(name);
             let log = self.aside.logs.entry(place.file.path.clone()).or_default();
             log.failed.push((name, place.clone()));
             log.wait = Wait::default();
+            log.undecided.extend(undecided);
         }
     }
 
-    /// Ends the waits that lack only the news through `newest`, if the last page has ended just there.
-    pub(super) fn end_waits(&mut self, newest: Snapshot) {
-        for AsideLog { wait, .. } in self.aside.logs.values_mut() {
-            wait.is_over |= wait.is_heard && self.cursor == newest;
+    /// Ends the waits for files whose failed copies are all decided, if the last page ended at `newest`.
+    pub(super) fn end_waits(&mut self, newest: Snapshot, is_fenced: impl Fn(Attempt) -> bool) {
+        for AsideLog { wait, undecided, .. } in self.aside.logs.values_mut() {
+            undecided.retain(|&attempt| !is_fenced(attempt));
+            wait.is_over |= wait.is_heard && self.cursor == newest && undecided.is_empty();
         }
     }
 

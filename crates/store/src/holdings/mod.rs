@@ -297,7 +297,7 @@ impl Holdings {
         if self.cursor < as_of {
             return false;
         }
-        self.end_waits(as_of);
+        self.end_waits(as_of, &is_fenced);
         let is_garbage = |name: &&CopyName| is_fenced(name.0) && self.awaited(name.0).is_none();
         let fenced = Vec::from_iter(self.unclaimed.iter().filter(is_garbage).copied());
         fenced.iter().for_each(|&name| self.drop_copy(name));

@@ -272,6 +272,51 @@ async fn an_unreadable_file_goes_once_an_idle_ledger_is_heard_again() {
     assert_whole(&world).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_copy_stays_for_as_long_as_it_may_be_committed() {
+    let mut world = World::new(0).await;
+    world.save(1).await;
+    world.send(1).await;
+    rest().await;
+    world.machine.fail_reads(Some(".log"));
+    world.scrub().await;
+    world.repair().await;
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        world.feed();
+        world.store.collect(world.newest, |attempt| attempt.serial == 0);
+    }
+    world.machine.fail_reads(None);
+    world.commit();
+    go_on_alone(&world).await;
+    assert_whole(&world).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: [1]")]
+async fn a_copy_that_is_unread_since_the_start_stays_for_as_long_as_it_may_be_committed() {
+    const BAD_SECTOR: u64 = 64 << 10;
+    let mut world = World::new(0).await;
+    world.save(1).await;
+    let path = world.files(".log").remove(0);
+    let (failed, bytes) = (Attempt { writer: WriterId(2), serial: 0 }, BAD_SECTOR as usize);
+    world.store.put(SHARD, failed, Digest([0; 16]), vec![1; bytes].into()).await.unwrap();
+    world.send(1).await;
+    world.machine.fail_reads_from(Some(&path), BAD_SECTOR);
+    world.begin_life(world.machine.restart()).await;
+    world.repair().await;
+    assert!(world.store.files_set_aside(SHARD) == 1);
+    for _ in 0..20 {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        world.feed();
+        world.store.collect(world.newest, |attempt| attempt.serial == 0);
+    }
+    world.machine.fail_reads(None);
+    world.commit();
+    go_on_alone(&world).await;
+    assert_whole(&world).await;
+}
+
 #[test]
 fn a_segment_that_returns_after_some_of_its_batches_were_fetched_gives_the_others() {
     for_seeds_and_setups(4, async |mut world| {
