@@ -23,7 +23,7 @@ Every place in `store` and in a worker's part of `ingest` that removes, cuts or 
 | a copy that is in a segment too | `recover` | The segment has just passed its check. **Mended:** a check that could not open the file counted as passed. |
 | a copy with removed rows | `trim_log` | The ledger has ordered the erasure, and the trimmed copy is durable. |
 | a file of the log | `tidy_log`, `delete_dead_log_files` | No copy in it is in use, and it is not set aside. **Mended:** copies that failed a read counted as dead. |
-| a file of the log with bad records | `review::retry_log` | The ledger has been heard, and no batch is lacking. If the disk refuses to give some of its bytes, that must also have lasted ten minutes, and the shard must have [caught up with the ledger](bugs/store/cut-off-replica-lets-copy-go.md) after them. The attempts of the uncommitted copies that failed must be [fenced](bugs/store/late-commit-of-unreadable-copy.md). Each copy that it gave late is committed or fenced. |
+| a file of the log with bad records | `review::retry_log` | The ledger has been heard, and no batch is lacking. If the disk refuses to give some of its bytes, that must also have lasted ten minutes, and the shard must have [caught up with the ledger](bugs/store/cut-off-replica-lets-copy-go.md) after them. The attempts of the uncommitted copies that failed must be [fenced](bugs/store/late-commit-of-unreadable-copy.md), and if some bytes have never been read, the worker's start must have been announced. Each copy that it gave late is committed or fenced. |
 | a file of the log that [cannot be opened](bugs/store/unopenable-log-stops-start.md) | nowhere | Nothing says what it holds, so only an operator removes it. |
 | a trimmed copy that is [outvoted](bugs/store/hearsay-outvotes-the-right-copy.md) | the audit | Two other holders with votes agree against it. The ledger has a [correction](bugs/store/outvoted-value-stays-cached.md) before the right one is fetched. In a dispute every copy stays. |
 | the note `disputed` | the audit | A [whole round](bugs/store/dispute-ends-unread.md) has found no dispute. The note `hearsay` goes only with its folder. |
@@ -35,8 +35,6 @@ Every place in `store` and in a worker's part of `ingest` that removes, cuts or 
 
 A gateway's key directories can be recomputed too. It [deletes the files](bugs/store/old-folder-keeps-directory-keys.md) of every table that has had an erasure, also at its start.
 
-One doubt is left. A sector of a log that has been bad since the start may hold a copy that was acknowledged and is committed more than ten minutes later. That replica then lacks the batch, and fetches it.
-It is lost only if the same befell every replica.
 
 The suspicions that were tried:
 

@@ -39,6 +39,8 @@ pub struct Surroundings {
     pub tables: OnceLock<Tables>,
     /// See [`crate::Store::await_first_audits`].
     pub awaits_first_audits: AtomicBool,
+    /// See [`crate::Store::end_earlier_lives`].
+    pub earlier_lives_end: OnceLock<Snapshot>,
     /// Held while a large batch is decoded for its proof.
     pub proving: Mutex<()>,
     pub damage_found: Notify,

@@ -237,7 +237,11 @@ impl Folder {
             }
         }
         salvage.listings.into_iter().for_each(|listing| holdings.learn(listing));
+        // Unread bytes name no attempt whose fence could be awaited.
+        let earlier_lives_end = self.around.earlier_lives_end.get();
+        let knows_old_commits = earlier_lives_end.is_some_and(|&end| end <= holdings.cursor());
         let is_needless = holdings.is_whole()
+            && (!salvage.is_partly_unread || knows_old_commits)
             && !late.iter().any(|&name| holdings.is_unclaimed(name))
             && (!is_refused || doubt.wait.is_over);
         let Some(log) = holdings.aside.logs.get_mut(path) else { return Ok(()) };

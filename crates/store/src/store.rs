@@ -142,6 +142,7 @@ impl Store {
             config,
             tables: Default::default(),
             awaits_first_audits: Default::default(),
+            earlier_lives_end: Default::default(),
             proving: Default::default(),
             damage_found: Default::default(),
             uncommitted_copies_lost: Default::default(),
@@ -379,6 +380,12 @@ impl Store {
     ) -> Vec<Option<Bytes>> {
         let Ok(folder) = self.folder(shard) else { return vec![None; wanted.len()] };
         self.around.host.io(move || folder.fetch(&wanted, budget_bytes)).await
+    }
+
+    /// Notes a snapshot after which no batch is committed on the word of this store's earlier lives.
+    /// Until a shard has come that far, it keeps each file of its log that it has not read whole.
+    pub fn end_earlier_lives(&self, at: Snapshot) {
+        self.around.earlier_lives_end.get_or_init(|| at);
     }
 
     /// Drops the uncommitted copies whose attempts the ledger had fenced by the snapshot `as_of`,

@@ -5,9 +5,8 @@
 **Cause.** Ten minutes without a commit were taken to mean that none would come.
 
 **Fix.** If an uncommitted copy fails and the disk refuses its bytes, its file stays until the ledger has fenced its attempt. A gateway fences every attempt that is over, committed or not, also when it is idle.
+A sector that has not been read since the start gives no names, so there is no attempt to wait for. But a worker that starts has the ledger refuse all commits on the word of its earlier lives. Such a file stays until the shard knows every entry up to then.
 
-**Test.** `doubts::an_unreadable_copy_stays_for_as_long_as_it_may_be_committed`, in the store's suite.
+**Test.** `doubts::an_unreadable_copy_stays_for_as_long_as_it_may_be_committed` and `doubts::a_copy_that_is_unread_since_the_start_stays_for_as_long_as_it_may_be_committed`, in the store's suite.
 
 **Cost.** An erasure waits for a transaction that has staged such a copy.
-
-**Still open.** A sector that has not been read since the start gives no names, so there is no attempt to wait for. Its file goes after ten minutes, once the shard has [caught up](cut-off-replica-lets-copy-go.md). Keeping it for good would [block every erasure](bad-sector-keeps-log-for-ever.md). Waiting for every attempt that was open at the start would mend it, but the fences do not say how far a writer had come; that was not tried. `doubts::a_copy_that_is_unread_since_the_start_stays_for_as_long_as_it_may_be_committed` is expected to fail.

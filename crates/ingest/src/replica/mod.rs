@@ -167,6 +167,7 @@ impl Replica {
             if let Some(source) = self.follower.source()
                 && let Ok(snapshot) = self.net.call(source, &AnnounceStart, ANNOUNCE_TIMEOUT).await
             {
+                self.store.end_earlier_lives(snapshot);
                 *self.announced.lock() = Some(Announcement { snapshot, copies_lost });
                 while self.announced_at().is_some() {
                     self.must_announce.notified().await;

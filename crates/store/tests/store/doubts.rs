@@ -11,6 +11,7 @@ const NONE: [u64; 0] = [];
 
 /// Lets the store hear the ledger and do its chores, with no peer to fetch from.
 pub async fn go_on_alone(world: &World) {
+    world.store.end_earlier_lives(world.newest);
     for _ in 0..2 {
         world.feed();
         world.store.collect(world.newest, |_| true);
@@ -293,7 +294,6 @@ async fn an_unreadable_copy_stays_for_as_long_as_it_may_be_committed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: [1]")]
 async fn a_copy_that_is_unread_since_the_start_stays_for_as_long_as_it_may_be_committed() {
     const BAD_SECTOR: u64 = 64 << 10;
     let mut world = World::new(0).await;
