@@ -39,3 +39,27 @@ The second run of `b7bce3e` had one stall of a quarter of a second, which was no
 
 By the medians, the nodes use 26% more CPU and 14% more memory, the whole run takes 17% more CPU, and the slowest dashboard's p99 is 4 ms longer. None of that was traced.
 The bytes between nodes are 1.5% more, which is within the range of `516628f`. Q5's p99 is the slowest of only 60 queries, and shows no clear change. No request took longer than 96 ms.
+
+## At `635fd7d`
+
+`516628f` and `635fd7d` ran the same command in turn, three times each with no warm-up, on a fresh machine of the same kind. Nothing after `635fd7d` was measured.
+These are all the runs, in order, with each median in bold. All of them count, with no failed request and no wrong answer.
+
+| | `516628f` | `635fd7d` |
+| --- | --- | --- |
+| all bytes between nodes, KB/s | 195.5, **198.8**, 200.0 | **197.4**, 197.3, 200.8 |
+| cores in use by the nodes | 1.90, 2.26, **2.00** | **2.77**, 3.02, 2.50 |
+| CPU seconds of the whole run, with its loading and checking | 168, 181, **180** | **232**, 245, 209 |
+| p99 of writes, ms | 50.6, 62.6, **50.7** | **54.0**, 70.0, 51.1 |
+| p99 of the slowest dashboard (Q1 to Q4), ms | **56.0**, 68.7, 55.9 | **57.8**, 75.2, 56.1 |
+| p99 of Q5, ms | 83.8, 124.8, **84.7** | 84.9, 102.3, **87.0** |
+| the longest request, ms | 84, 125, **85** | 86, 205, **87** |
+| bytes of disk for a stored row | 1.82, **1.82**, 1.82 | 1.84, **1.84**, 1.87 |
+| memory of the mean node, MB | 117.0, **118.5**, 119.8 | 132.0, 131.5, **131.9** |
+| seconds that the machine's cores waited for their host, summed | 2, **30**, 42 | **17**, 158, 13 |
+
+By the medians, the nodes use about 39% more CPU and 11% more memory, the whole run takes 29% more CPU, and a row takes 1% more disk. In each of these, every run of `635fd7d` lies above every run of `516628f`. None of that was traced.
+The bytes between nodes are as they were. The three p99s are 2 to 3 ms longer, which is within the range of `516628f`.
+
+The machine ran nothing else, but its host was busy, as the last row shows, and the ranges are wider than above. Pair by pair, the nodes' CPU rose by 46%, 34% and 25%.
+`6f70a2d` did not run beside them, so these runs do not show how much of the step from 26% to 39% is due to the fixes after it.
