@@ -9,3 +9,5 @@
 **Test.** `doubts::an_unreadable_copy_stays_until_the_store_has_caught_up_with_the_ledger` and `doubts::an_unreadable_file_goes_once_an_idle_ledger_is_heard_again`, in the store's suite.
 
 **Cost.** Such a file stays for as long as its replica is cut off or behind, and an erasure waits for it.
+
+**Attack.** An independent check did not break it, in [stories with whole simulated nodes](late-commit-of-unreadable-copy.md). Workers with a bad sector were cut off from the voters for 13 minutes, from their start or later. Each kept its file meanwhile. A lone one then fetched the batch that had been committed without it, and let the file go.

@@ -10,3 +10,7 @@ A sector that has not been read since the start gives no names, so there is no a
 **Test.** `doubts::an_unreadable_copy_stays_for_as_long_as_it_may_be_committed` and `doubts::a_copy_that_is_unread_since_the_start_stays_for_as_long_as_it_may_be_committed`, in the store's suite.
 
 **Cost.** An erasure waits for a transaction that has staged such a copy.
+
+**Attack.** An independent check did not break it, in 13 stories with whole simulated nodes, which were not kept. One, two or all three replicas could not read their log past 64 KiB, from their start or later, and a staged batch lay there for 13 minutes. The cluster was idle or busy, or the workers were cut off or restarted, or the gateway died.
+In 12 the file went, an erasure finished, the cluster became healthy and no confirmed batch was lost. That took 10 s more in nine, 185 s after a second restart, and 605 s in two whose sector went bad while the worker ran; what began their wait anew was not traced.
+The other story failed, since it demanded too much: all three were cut off from their start, the batch was committed before they could announce themselves, and no disk ever gave its copy (X6). All kept their files, and the cluster was not healthy. One of the 12 is that story with disks that mend twelve minutes later, and the batch came back.
