@@ -758,6 +758,24 @@ of a table without such a directory could have been missed. All five runs with e
 
 The same check [attacked the last fixes to audits and disputes](bugs/store/overtaken-audit-corrects-nothing-wrong.md), and did not break them.
 
+### On the final code
+
+A third independent check ran it on a release build of `fb37035`, on six fresh seeds with nothing left out. All ran at once, at a load of 83 to 285 on 32 cores. No run failed, and no seed was run twice.
+
+| seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 27010701 | 3 | 33 | 7,286 | 11,402 | none |
+| 27010702 | 6 | 33 | 6,801 | 9,345 | none |
+| 27010703 | 3 | 33 | 7,042 | 10,872 | none |
+| 27010704 | 6 | 33 | 7,225 | 9,429 | none |
+| 27010705 | 3 | 33 | 6,544 | 9,661 | none |
+| 27010706 | 6 | 33 | 6,982 | 10,149 | none |
+
+That is 198 faults, 41,880 confirmed writes and 60,858 recomputed answers. From 25 to 163 more answers in each could not be judged. Each run judged all 48 promises that the check knows, P32 among them.
+One estimate missed its bound, which P14 allows. All 45 errors that were planted in the record of seed 27010702 were caught. The cases were not run, and the nodes' logs were not searched for warnings.
+
+These runs are too short for the ten minutes after which an unreadable log file may go. The same check [attacked the last three fixes of that](bugs/store/late-commit-of-unreadable-copy.md) in stories, and did not break them.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
