@@ -77,6 +77,20 @@ struct AskVote {
 }
 message!(AskVote => (Result<VoteResponse<Types>>, Known), 3, Ledger);
 
+/// Whether a request shows that its leader lacks a committed entry. Each entry of a leader that has them
+/// all lies on the same side of that one by its id as by its place. One that this replica's `ballot` has
+/// unseated meanwhile rightly lacks those of its successor, and Raft turns it away.
+fn has_forgotten(
+    request: &AppendEntriesRequest<Types>,
+    committed: LogId,
+    ballot: Option<Ballot>,
+) -> bool {
+    let entries = request.entries.iter().map(|it| &it.log_id);
+    let mut ids = request.prev_log_id.iter().chain(entries).chain(&request.leader_commit);
+    ballot <= Some(request.vote.leader_id)
+        && ids.any(|id| id.cmp(&committed) != id.index.cmp(&committed.index))
+}
+
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, leader, Append { ends, mut request, .. }| async move {
         let life = node.life()?;
@@ -90,14 +104,11 @@ pub(super) fn serve(node: &Arc<Node>) {
         // Until it has committed an entry of its own, a leader passes on what its predecessor called
         // committed. If the ledger has forgotten that, the library would skip the entries in its place.
         request.leader_commit.take_if(|id| id.leader_id != request.vote.leader_id);
-        // Each entry of a leader that has all that was committed lies on the same side of a committed
-        // one by its id as by its place.
-        if let Some((committed, _)) = life.last_committed(&node.view()?.head) {
-            let entries = request.entries.iter().map(|it| &it.log_id);
-            let mut ids = request.prev_log_id.iter().chain(entries).chain(&request.leader_commit);
-            if ids.any(|id| id.cmp(&committed) != id.index.cmp(&committed.index)) {
-                *life.refused.lock() = Some(request.vote.leader_id);
-            }
+        // The ballot is read second, so that it is no lower than that of the committed entry.
+        if let Some((committed, _)) = life.last_committed(&node.view()?.head)
+            && has_forgotten(&request, committed, life.log.ballot())
+        {
+            *life.refused.lock() = Some(request.vote.leader_id);
         }
         // Not even its heartbeats are acknowledged, since those let it give snapshots.
         if *life.refused.lock() == Some(request.vote.leader_id) {
@@ -355,6 +366,27 @@ impl RaftNetworkV2<Types> for Peer {
             vote = transfer::send(&self.peers.node, self.to, vote, snapshot.snapshot) => {
                 Ok(SnapshotResponse::new(vote.map_err(unreachable)?))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_that_was_unseated_while_its_request_was_read_has_forgotten_nothing() {
+        let [old, new, newest] = [1, 2, 3].map(|term| Ballot { term, node_id: NodeId(0) });
+        let request = |leader_id| AppendEntriesRequest {
+            vote: Vote { leader_id, committed: true },
+            prev_log_id: Some(LogId::new(old, 11)),
+            entries: Vec::new(),
+            leader_commit: None,
+        };
+        let committed = LogId::new(new, 10);
+        assert!(!has_forgotten(&request(old), committed, Some(new)));
+        for ballot in [None, Some(new), Some(newest)] {
+            assert!(has_forgotten(&request(newest), committed, ballot));
         }
     }
 }
