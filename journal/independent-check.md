@@ -776,6 +776,20 @@ One estimate missed its bound, which P14 allows. All 45 errors that were planted
 
 These runs are too short for the ten minutes after which an unreadable log file may go. The same check [attacked the last three fixes of that](bugs/store/late-commit-of-unreadable-copy.md) in stories, and did not break them.
 
+### One fix later
+
+A fourth independent check ran it on a release build of `7c05487`, which [mends one more bug](bugs/ledger/unseated-leader-taken-for-forgetful.md), on four fresh seeds with nothing left out. All ran at once, at a load of 49 to 178 on 32 cores. No run failed, and no seed was run twice.
+
+| seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 27010801 | 3 | 33 | 6,700 | 10,392 | none |
+| 27010802 | 6 | 33 | 6,486 | 8,457 | none |
+| 27010803 | 3 | 33 | 6,416 | 9,639 | none |
+| 27010804 | 6 | 33 | 7,680 | 11,010 | none |
+
+That is 132 faults, 27,282 confirmed writes and 39,498 recomputed answers. In each, from 35 to 139 more answers could not be judged since a write had no known outcome, nor could 6 to 13 partial ones. Each run judged all 48 promises that the check knows.
+No errors were planted, the cases were not run, and the nodes' logs were not searched for warnings. It is not known that any run met the race which that fix mends.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
