@@ -799,12 +799,15 @@ Statements that PostgreSQL itself rejects are not counted.
 | --- | --- | --- | --- | --- |
 | `b7bce3e` | 710100–11, 710200–11, 710300–11 | 256,856 | 73,779 | **3** |
 | `86b87c0` | 811100–11, 811200–11, 811300–11, 811400–11 | 324,483 | 93,430 | 0 |
+| `d61db17` | 27010501–40 | 175,639 | 49,616 | 0 |
+| `7c05487`, with the same SQL | 27010541–46 | 31,511 | 8,996 | 0 |
 
 | commit | seeds of `shapes.py` | pass | fail |
 | --- | --- | --- | --- |
 | `b7bce3e` | 720100–19, 720200–19 | 40 | 0 |
 | `86b87c0` | 822100–09, and so on to 822600–09 | 60 | 0 |
 | `8c763dd` | 932100–09, side by side; one after another they had not ended within the runner's 15 minutes | 10 | 0 |
+| `d61db17` | 27010601–20 | 20 | 0 |
 
 Seed 710202 met [an internal error](bugs/sql/lookup-at-the-gateway.md), and 710210 [a constant key of a `CUBE`](bugs/sql/rollup-of-a-constant.md). Both forms are refused now.
 In 710306 it was PostgreSQL that [dropped a total's row](suspicions-queries.md#a-search-by-hand). So `differ.py` now asks it a second time where a statement with grouping sets differs, with the keys hidden in a function, and counts
@@ -816,7 +819,7 @@ On 2 January 2027 the simulation gained [offsets, `TRUNCATE` and streamed rows](
 [voters that go back together](../crates/simulation/src/forgetting.rs) from 6,000,000 on. Seeds 1, 1000000, 2000001, 3001254 and 4000000 gave the same history, byte for byte, before and after the first two were added.
 Fifteen errors that are planted in the new clients' record are all caught. None was planted in the nodes, nor for the check that retention is never early. The new clients ask for no partial answers.
 
-A `+` is a commit with the fixes and stories that were to follow it. The machine had up to ten times more work than cores, so **the 5,000 seeds that were wanted on the final ledger were not reached**.
+A `+` is a commit with the fixes and stories that were to follow it. The machine had up to ten times more work than cores.
 Runs that were stopped count only as far as they had reported.
 
 | commit | first seed | seeds | failed, by the numbers below |
@@ -844,6 +847,13 @@ Runs that were stopped count only as far as they had reported.
 | `6f70a2d` | 850000, and so on to 7850000 | 360 in all | none |
 | `cacd232` | 860000, and so on to 7860000 | 760 in all | none |
 | `8ad2d25` | 870000, and so on to 7870000; 3001254; 7200043 | 800 in all; 1; 1 | none |
+| `5e3f0b5` | 900000, and so on to 7900000; 910000, 1910000 and 2910000 | 920 in all | none |
+| `8278d40` | 920000, likewise | 440 in all | none |
+| `abca7aa` | 930000 and 940000, likewise | 1,350 in all | none |
+| `635fd7d` | 950000, likewise | 930 in all | none |
+| `d61db17` | 960000, likewise | 500 in all | none |
+| `fb37035` | 970000, likewise | 1,530 in all | none |
+| `7c05487` | 980000, likewise | 2,370 in all, when this was written | none |
 
 1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
 2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
@@ -878,6 +888,12 @@ Power was cut on loop-mounted ext4 images, which were shut down without a flush:
 | `8ad2d25` | `bench --differential 600 --seed 940003` | every promise kept, over 75 faults and 87,936 answers |
 | `8ad2d25` | `bench --faults --seconds 600 --seed 940001` | stopped in its first fault, since the seconds are for each of 28 |
 | `8c763dd` | `bench --faults --seconds 22 --seed 940001` | **failed**: 36 [renames were refused](bugs/sql/renames-wear-out-a-view.md), which has since been mended. Nothing else broke, over 69,304 batches and 50,324 answers |
+| `77d0209` | the same, once that was mended | every promise kept, over 28 faults, 67,578 batches and 44,752 answers, at a load of up to 200 |
+| `8278d40` | all the cases | 316 of 320 hold, and the others are in `open-bugs.txt` |
+| `8278d40` | the steps of `.ci/run` | **one test failed**, by [a race of its own](bugs/safety/test-of-spills-meets-warm-up.md) |
+| `635fd7d` | the steps of `.ci/run` | all passed, at a load of up to 285 |
+| `d61db17` | `bench --differential 600 --seed 940005` | **failed** in its 42nd fault: a gateway [took an unseated leader for one that had forgotten](bugs/ledger/unseated-leader-taken-for-forgetful.md), which has since been mended. None of 80,774 answers was wrong |
+| `fb37035` | all the cases | 317 of 321 hold, and the others are in `open-bugs.txt` |
 
 `bench --greedy 200 --seed 2296757753` had failed twice on timing, at a load of 50 to 300. It was run once more, on `5e3f0b5`, at a raised priority, and **passed**.
 The machine of 32 cores was quiet only at its start: the load was 5 then, and between 19 and 95 afterwards, with a median of 67.
