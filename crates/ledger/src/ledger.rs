@@ -490,9 +490,14 @@ impl Ledger {
     /// A name for this node's attempts from now on. Fences its earlier ones.
     pub async fn open_writer(&self) -> Result<WriterId> {
         self.newest().await?;
-        match self.once(Change::OpenWriter(self.0.config.me.id)).await? {
-            Done::Writer(writer) => Ok(writer),
-            other => Err(unexpected(other)),
+        let node = self.0.config.me.id;
+        loop {
+            let seen = self.fences().writer_of(node);
+            match self.once(Change::ReplaceWriter { node, seen }).await? {
+                Done::Writer(writer) => return Ok(writer),
+                Done::CheckAgain => continue,
+                other => return Err(unexpected(other)),
+            }
         }
     }
 

@@ -63,6 +63,10 @@ impl Fences {
         self.open.iter().map(|(&id, writer)| (id, writer.node))
     }
 
+    pub(crate) fn writer_of(&self, node: NodeId) -> Option<WriterId> {
+        self.writers().find(|&(_, owner)| owner == node).map(|(id, _)| id)
+    }
+
     pub(super) fn admits(&self, attempt: Attempt) -> bool {
         self.open.get(&attempt.writer).is_some_and(|writer| writer.admits(attempt.serial))
     }

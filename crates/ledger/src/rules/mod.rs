@@ -143,7 +143,7 @@ pub(crate) enum Command {
 /// A command that would do harm if it took effect twice.
 ///
 /// The log stores these by position, so a new variant goes last. The first four are only read, from
-/// logs that were written before there were transactions.
+/// logs that were written before there were transactions. So is `OpenWriter`, which could come late.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     CreateTable { spec: TableSpec, floor: Floor, if_not_exists: bool },
@@ -165,6 +165,7 @@ pub(crate) enum Change {
     CorrectTime { correction_micros: i64 },
     RetireIfSpare(NodeId),
     Move { node: NodeId, peer: String },
+    ReplaceWriter { node: NodeId, seen: Option<WriterId> },
 }
 
 /// What a command answers.
@@ -174,7 +175,7 @@ pub(crate) enum Done {
     Changed(Snapshot),
     Writer(WriterId),
     Home(Option<PartitionId>),
-    /// What the sender looked up is out of date: batches have been sealed or removed since.
+    /// What the sender looked up is out of date: batches were sealed or removed since, or a writer opened.
     CheckAgain,
     /// The producer is not at the offset that the commit begins at.
     WrongOffset {
@@ -396,7 +397,11 @@ impl State {
             Change::DropView(view) => self.drop_view(at, view),
             Change::AddToken(hash, token) => self.add_token(hash, token)?,
             Change::RevokeToken(name) => self.revoke_token(at, &name)?,
-            Change::OpenWriter(node) => {
+            // It may be from a request that was given up, or from the node's last life.
+            Change::ReplaceWriter { node, seen } if self.fences.writer_of(node) > seen => {
+                return Ok(Done::CheckAgain);
+            }
+            Change::OpenWriter(node) | Change::ReplaceWriter { node, .. } => {
                 return Ok(Done::Writer(Arc::make_mut(&mut self.fences).open(at, node)));
             }
             Change::Join(member) => self.join(at, member)?,

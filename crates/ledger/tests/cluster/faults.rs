@@ -186,3 +186,22 @@ async fn failing_disks_acknowledge_nothing_and_recover() {
         cluster.check(0..voters).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_request_of_a_gateway_s_last_life_does_not_fence_its_writer() {
+    // Whatever the gateway sends in its last 20 ms is held up. At some of these times, that is the request.
+    for lived_ms in (0..150).step_by(10) {
+        let mut cluster = Cluster::new(1, 3, 3, |_| {}).await;
+        let gateway = (cluster.leader(0).await + 1) % 3;
+        let opening = tokio::spawn(Writer::open(cluster.ledger(gateway)));
+        sleep(ms(lived_ms)).await;
+        cluster.network.set_distance(NodeId(gateway), ms(5000));
+        sleep(ms(20)).await;
+        opening.abort();
+        cluster.network.set_distance(NodeId(gateway), ms(0));
+        cluster.restart(gateway).await;
+        let writer = Writer::open(cluster.ledger(gateway)).await;
+        sleep(ms(6000)).await;
+        soon(writer.save(0)).await.unwrap();
+    }
+}
