@@ -68,6 +68,11 @@ impl Evidence {
         Some(if witnesses.max()? > 1 { Standing::Wrong } else { Standing::Disputed })
     }
 
+    /// Whether there are other copies, and all have fewer rows.
+    pub fn has_most_rows(self, others: &[Self]) -> bool {
+        others.iter().map(|it| it.rows).max().is_some_and(|rows| rows < self.rows)
+    }
+
     /// Whether a copy that has been fetched may be used. One that no digest proves must have been read
     /// twice, from one holder or from two, since it may have gone wrong on its way from the disk.
     pub fn stands_beside(self, others: &[Self]) -> bool {

@@ -11,11 +11,18 @@ use std::{
 };
 
 use bytes::Bytes;
+use tallyfold_codec::Reader;
 use tallyfold_model::{Attempt, Entry, Result, Shard, Snapshot, Span};
 
 use crate::{
-    Store, Unpacker, Wanted, batch::Batch, folder::Folder, holdings::Holdings, log::Place,
-    segment::Segment, source::Source, witnesses::FirstAudit,
+    Store, Unpacker, Wanted,
+    batch::Batch,
+    folder::Folder,
+    holdings::{Holdings, is_given_up},
+    log::Place,
+    segment::Segment,
+    source::Source,
+    witnesses::FirstAudit,
 };
 
 /// The log's copies are given out in pages of about this size.
@@ -68,6 +75,12 @@ impl Store {
     /// Whether they are still waiting.
     pub fn is_in_first_audit(&self, shard: Shard) -> bool {
         self.inspect(shard, |holdings| holdings.witnesses.awaits_first_audit()).unwrap_or_default()
+    }
+
+    /// How many rows there are here of each of some batches, for another holder's audit.
+    pub async fn count_rows(&self, shard: Shard, wanted: Vec<Wanted>) -> Vec<Option<usize>> {
+        let Ok(folder) = self.folder(shard) else { return vec![None; wanted.len()] };
+        self.around.host.io(move || folder.count_rows(&wanted)).await
     }
 
     /// Begins the audit of a segment that has not had one, or of the log, if there is any.
@@ -140,6 +153,26 @@ impl Audit {
         self.folder.around.host.io(read).await
     }
 
+    /// How many rows a segment lists of each batch that has been through an erasure, and still counts.
+    pub async fn row_counts(&self) -> Result<Vec<(Wanted, usize)>> {
+        let Self { folder, subject: Subject::Segment(segment), clean, .. } = self.clone() else {
+            return Ok(Vec::new());
+        };
+        if clean <= segment.span().after {
+            return Ok(Vec::new());
+        }
+        let read = move || {
+            let source = Source::open(&folder, &segment)?;
+            let batches = source.contents()?.listing.batches.iter();
+            let holdings = folder.holdings.lock();
+            let counting = batches.filter(|batch| {
+                !holdings.floor().is_above(batch.times) && !is_given_up(holdings.losses(), batch)
+            });
+            Ok(counting.map(|batch| (batch.id, batch.rows as usize)).collect())
+        };
+        self.folder.around.host.io(read).await
+    }
+
     /// Has the segment written anew with the seqs of these entries, so that a lost manifest can be
     /// made again from its listing.
     pub fn learn_seqs<'a>(&self, entries: impl Iterator<Item = &'a Entry>) {
@@ -203,6 +236,30 @@ impl Audit {
 }
 
 impl Folder {
+    fn count_rows(self: &Arc<Self>, wanted: &[Wanted]) -> Vec<Option<usize>> {
+        // Neighbours in one segment share the reading of its index.
+        let mut last: Option<Arc<Source>> = None;
+        let count = |id: &Wanted| {
+            let holdings = self.holdings.lock();
+            let name = holdings.copy_name(id);
+            let place = holdings.copies().get(&name).cloned();
+            let segment = holdings.segment_at(id.snapshot).cloned();
+            let segment = segment.filter(|_| !holdings.is_lacking(id));
+            drop(holdings);
+            if let Some(place) = place {
+                return Reader::new(&self.read_copy(name, &place)?.bytes).row_count().ok();
+            }
+            let segment = segment?;
+            if last.as_ref().is_none_or(|it| !Arc::ptr_eq(&it.segment, &segment)) {
+                last = Source::open(self, &segment).ok();
+            }
+            let batches = &last.as_ref()?.contents().ok()?.listing.batches;
+            let at = batches.binary_search_by_key(&id.position(), |it| it.id.position()).ok()?;
+            Some(batches[at].rows as usize)
+        };
+        wanted.iter().map(count).collect()
+    }
+
     fn audited_unit(
         self: &Arc<Self>,
         segment: &Arc<Segment>,

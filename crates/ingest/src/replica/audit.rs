@@ -2,7 +2,8 @@
 //!
 //! A trimmed batch has no digest, so other holders must confirm or outvote it. Until they have, it is
 //! kept, and audited again. If they differ and none is outvoted, nobody knows which is right, so the
-//! shard answers no more until that is decided.
+//! shard answers no more until that is decided. The same goes for a batch that has been through an
+//! erasure, trimmed or not, until another holder has [as many rows](super::row_counts) of it.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -10,7 +11,7 @@ use tallyfold_model::{NodeId, Result, Shard};
 use tallyfold_store::{Audit, Erasure, Wanted};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Replica, SCRUB_REST, repair::Sweep};
+use super::{Replica, SCRUB_REST, repair::Sweep, row_counts::Unmatched};
 use crate::{copies::Fetch, proof::Standing};
 
 /// The rest after each unit is so many times as long as the work on it.
@@ -122,6 +123,8 @@ impl Replica {
         mut patience: Option<&mut Patience>,
     ) -> Result<Vec<Wanted>> {
         let (mut rest, mut undecided) = (Duration::ZERO, Vec::new());
+        let (mut uncounted, mut unmatched) =
+            (Some(audit.row_counts().await?), Unmatched::default());
         loop {
             sleep(rest).await;
             let began = Instant::now();
@@ -138,10 +141,18 @@ impl Replica {
                 patience.silent.extend(peers.iter().filter(|&&peer| self.net.is_suspect(peer)));
                 peers.retain(|peer| !patience.silent.contains(peer));
             }
-            let compared =
-                sweep.compare(copies, peers, erasure, !self.store.is_hearsay(shard)).await;
             // A pass may have ended since, and have put other copies in the place of these.
             let of_copies = Erasure { clean: audit.clean(), ..erasure };
+            if let Some(own) = uncounted.take().filter(|_| self.other_replicas(shard) > 0) {
+                unmatched = sweep.match_row_counts(own, &peers, of_copies).await;
+                peers.retain(|peer| !unmatched.silent.contains(peer));
+                if let Some(patience) = patience.as_mut().filter(|it| it.deadline <= Instant::now())
+                {
+                    patience.silent.extend(&unmatched.silent);
+                }
+            }
+            let (doubted, have_votes) = (&unmatched.fewer_elsewhere, !self.store.is_hearsay(shard));
+            let compared = sweep.compare(copies, doubted, peers, erasure, have_votes).await;
             let (mut wrong, mut disputed) = (Vec::new(), Vec::new());
             for batch in batches {
                 let Some((own, others)) = compared.get(&batch.attempt) else {
@@ -150,6 +161,14 @@ impl Replica {
                 };
                 let agreeing = others.iter().filter(|it| own.agrees_with(it)).count();
                 match own.against_more_rows(others, of_copies).unwrap_or(own.standing(others)) {
+                    Standing::Right | Standing::Unconfirmed
+                        if doubted.contains(&batch.attempt) && own.has_most_rows(others) =>
+                    {
+                        disputed.push(batch);
+                    }
+                    Standing::Right if unmatched.all.contains(&batch.attempt) => {
+                        undecided.push(batch);
+                    }
                     Standing::Right => {}
                     Standing::Unconfirmed if agreeing >= self.other_replicas(shard) => {}
                     Standing::Unconfirmed => undecided.push(batch),

@@ -11,6 +11,7 @@ mod follow;
 mod remains;
 mod repair;
 mod replay;
+mod row_counts;
 mod serve;
 mod set_aside;
 mod shipping;
@@ -144,6 +145,7 @@ impl Replica {
         replica.serve_segments();
         replica.serve_remains();
         replica.serve_set_aside();
+        replica.serve_row_counts();
         replica.serve_summaries();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());

@@ -5,7 +5,11 @@
 //! takes the files that are worth [`shipping`](super::shipping), and then single batches: those in the
 //! holder's log, and small gaps.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
@@ -211,7 +215,8 @@ impl Sweep<'_> {
         erasure: Erasure,
     ) -> Vec<(Wanted, Bytes)> {
         let Self { replica: Replica { store, .. }, shard, .. } = *self;
-        let compared = self.compare(copies.clone(), self.peers(), erasure, false).await;
+        let compared =
+            self.compare(copies.clone(), &BTreeSet::new(), self.peers(), erasure, false).await;
         let (count, mut is_hearsay) = (copies.len(), false);
         copies.retain(|(batch, _)| {
             let Some((own, others)) = compared.get(&batch.attempt) else { return false };
@@ -232,16 +237,19 @@ impl Sweep<'_> {
     }
 
     /// The evidence for each of some copies that is not seen to be wrong, and for those of some
-    /// peers unless it is proven. A holder's copies have no vote here, since it is asked again.
+    /// peers unless it is proven and not `doubted`. A holder's copies have no vote here, since it is
+    /// asked again.
     pub(super) async fn compare(
         &self,
         copies: Vec<(Wanted, Bytes)>,
+        doubted: &BTreeSet<Attempt>,
         peers: Vec<NodeId>,
         erasure: Erasure,
         have_votes: bool,
     ) -> BTreeMap<Attempt, (Evidence, Vec<Evidence>)> {
         let own = self.examine(copies, erasure).await;
-        let unproven = Vec::from_iter(own.iter().filter(|it| !it.1.is_proven).map(|it| it.0));
+        let unproven = own.iter().filter(|it| !it.1.is_proven || doubted.contains(&it.0.attempt));
+        let unproven = Vec::from_iter(unproven.map(|it| it.0));
         let mut others = BTreeMap::<Attempt, Vec<Evidence>>::new();
         for other in peers {
             let mut rest = &unproven[..];

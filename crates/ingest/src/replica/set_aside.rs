@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tallyfold_codec::Reader;
 use tallyfold_ledger::SetAside;
 use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
 use tallyfold_net::{Method, Purpose, Request};
@@ -151,6 +152,11 @@ impl Sweep<'_> {
                 let shared = replica.follower.shared_with(shard.table, &page.eras);
                 let clean = page.clean.min(shared);
                 copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
+                // The audit would give up again a copy with rows that the holders have erased.
+                let rows = |copy| Reader::new(copy).row_count().unwrap_or_default();
+                let own = copies.iter().map(|(batch, copy)| (*batch, rows(copy))).collect();
+                let unmatched = self.match_row_counts(own, &self.peers(), erasure).await;
+                copies.retain(|(batch, _)| !unmatched.fewer_elsewhere.contains(&batch.attempt));
                 // After an erasure that the ledger has forgotten, only whole batches are the right ones.
                 // A store that knows no era may be in the midst of one, of which format 3 gave no notice.
                 let is_remembered =

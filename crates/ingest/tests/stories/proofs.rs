@@ -8,13 +8,18 @@ use tallyfold_codec::Writer;
 use tallyfold_host::{Disk, Host, MemoryMachine};
 use tallyfold_ledger::{ErasureStep, Step};
 use tallyfold_model::{Extent, NodeId, Placement, Predicate, Shard, TableSpec};
+use tallyfold_net::Purpose;
 use tallyfold_store::{Store, StoreConfig, Wanted};
 
 use crate::cluster::*;
 
 fn copy_of(value: i64) -> Bytes {
+    copy_of_rows(&[value])
+}
+
+fn copy_of_rows(values: &[i64]) -> Bytes {
     let mut copy = Writer::new();
-    copy.columns(1, &[Arc::new(Int64Array::from(vec![value]))]).unwrap();
+    copy.columns(values.len(), &[Arc::new(Int64Array::from(values.to_vec()))]).unwrap();
     copy.into_bytes().into()
 }
 
@@ -259,9 +264,9 @@ async fn a_copy_that_was_taken_on_one_holders_word_does_not_outvote_another() {
     }
 }
 
-/// Stops the first worker with this row as the trimmed batch, without a hash, as format 3 kept it.
+/// Stops the first worker with this copy as the trimmed batch, without a hash, as format 3 kept it.
 async fn stopped_with_old_copy(
-    value: i64,
+    copy: Bytes,
     is_flushed: bool,
 ) -> (Cluster, Shard, Wanted, MemoryMachine) {
     let (mut cluster, shard, batch) = cluster_with_trimmed_batch("v\n0\n-1").await;
@@ -273,7 +278,7 @@ async fn stopped_with_old_copy(
     cluster.start(3, MemoryMachine::new(33)).await;
     seconds(10).await;
     let digest = cluster.store(3).erasure(shard).digest_of(&batch);
-    cluster.store(3).put(shard, batch.attempt, digest, copy_of(value)).await.unwrap();
+    cluster.store(3).put(shard, batch.attempt, digest, copy).await.unwrap();
     let mut machine = cluster.kill(3);
     if is_flushed {
         let host = Host::new(machine.clone());
@@ -290,7 +295,8 @@ async fn stopped_with_old_copy(
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_format_3_has_trimmed_is_compared_before_the_first_answer() {
     for is_flushed in [false, true] {
-        let (mut cluster, shard, batch, machine) = stopped_with_old_copy(7, is_flushed).await;
+        let (mut cluster, shard, batch, machine) =
+            stopped_with_old_copy(copy_of(7), is_flushed).await;
         cluster.wires.heal();
         cluster.start(3, machine).await;
         assert_eq!(answered(&cluster, 3, shard, batch).await, Some(copy_of(0)));
@@ -301,11 +307,93 @@ async fn a_batch_that_format_3_has_trimmed_is_compared_before_the_first_answer()
 #[tokio::test(start_paused = true)]
 async fn such_a_batch_is_answered_if_no_other_holder_is_within_reach() {
     for is_flushed in [false, true] {
-        let (mut cluster, shard, batch, machine) = stopped_with_old_copy(0, is_flushed).await;
+        let (mut cluster, shard, batch, machine) =
+            stopped_with_old_copy(copy_of(0), is_flushed).await;
         cluster.start(3, machine).await;
         assert_eq!(answered(&cluster, 3, shard, batch).await, Some(copy_of(0)));
         assert_eq!(corrections(&cluster), 0);
     }
+}
+
+/// The same with a segment from before the erasure, in which the batch hashes to its digest.
+async fn stopped_with_whole_copy() -> (Cluster, Shard, Wanted, MemoryMachine) {
+    stopped_with_old_copy(copy_of_rows(&[0, -1]), true).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_batch_that_the_other_holders_have_trimmed_is_outvoted_before_the_first_answer() {
+    let (mut cluster, shard, batch, machine) = stopped_with_whole_copy().await;
+    cluster.wires.heal();
+    cluster.start(3, machine).await;
+    assert_eq!(answered(&cluster, 3, shard, batch).await, Some(copy_of(0)));
+    assert_eq!(corrections(&cluster), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_outvoted_later_if_its_segment_was_written_anew_while_they_were_away() {
+    let (mut cluster, shard, batch, machine) = stopped_with_whole_copy().await;
+    cluster.start(3, machine).await;
+    seconds(100).await;
+    assert!(cluster.machine(3).image().files.keys().any(|path| path.ends_with(".segment")));
+    cluster.wires.heal();
+    seconds(90).await;
+    assert_all_right(&cluster, shard, batch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_kept_and_not_answered_while_only_one_other_holder_can_be_asked() {
+    let (mut cluster, shard, batch, machine) = stopped_with_whole_copy().await;
+    let third = cluster.kill(5);
+    cluster.wires.heal();
+    cluster.start(3, machine).await;
+    assert_eq!(answered(&cluster, 3, shard, batch).await, None);
+    assert_eq!(cluster.store(3).read(shard, vec![batch], 0).await, [Some(copy_of_rows(&[0, -1]))]);
+    assert_eq!(answered(&cluster, 4, shard, batch).await, Some(copy_of(0)));
+    cluster.start(5, third).await;
+    seconds(100).await;
+    assert_eq!(answered(&cluster, 3, shard, batch).await, Some(copy_of(0)));
+}
+
+/// Open: journal/bugs/store/old-fingerprints-equal.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an erased row is answered")]
+async fn it_is_not_answered_while_no_other_holder_can_be_asked() {
+    let (mut cluster, shard, batch, machine) = stopped_with_whole_copy().await;
+    cluster.start(3, machine).await;
+    let answer = answered(&cluster, 3, shard, batch).await;
+    assert_ne!(answer, Some(copy_of_rows(&[0, -1])), "an erased row is answered");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_holder_with_fewer_rows_stops_neither_of_two_that_have_the_whole_batch() {
+    let (mut cluster, shard, batches) = cluster_with_trimmed_batches(&["v\n0\n1".into()]).await;
+    refill(&mut cluster, 3, shard, &[(batches[0], copy_of(0))]).await;
+    cluster.wires.heal();
+    for worker in [4, 5] {
+        let machine = cluster.kill(worker);
+        cluster.start(worker, machine).await;
+    }
+    seconds(70).await;
+    for worker in [4, 5] {
+        assert_eq!(
+            answered(&cluster, worker, shard, batches[0]).await,
+            Some(copy_of_rows(&[0, 1]))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_row_of_a_whole_batch_is_sent_for_its_audit() {
+    let noise = (0..10_000u64).map(|it| it.wrapping_mul(it).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let csv = format!("v{}", String::from_iter(noise.map(|it| format!("\n{}", it >> 1))));
+    let (cluster, ..) = cluster_with_trimmed_batches(&[csv]).await;
+    let before = cluster.sent_bytes(Purpose::Repair);
+    seconds(70).await;
+    let audited = cluster.sent_bytes(Purpose::Repair);
+    assert!((1..1000).contains(&(audited - before)), "{before} and {audited}");
+    seconds(70).await;
+    assert_eq!(cluster.sent_bytes(Purpose::Repair), audited);
+    assert_eq!(corrections(&cluster), 0);
 }
 
 /// Erases all that has been removed, and has the ledger forget it.
@@ -428,18 +516,18 @@ async fn a_first_audit_does_not_wait_for_a_silent_holder_at_each_unit() {
 
 #[tokio::test(start_paused = true)]
 async fn a_copy_with_erased_rows_is_not_taken_back_from_a_store_that_is_set_aside() {
-    let (mut cluster, shard, batches) =
-        cluster_with_trimmed_batches(&["v\n0\n-1\n-2".into()]).await;
-    let mut earlier = Writer::new();
-    earlier.columns(2, &[Arc::new(Int64Array::from(vec![0, -1]))]).unwrap();
-    refill(&mut cluster, 3, shard, &[(batches[0], earlier.into_bytes().into())]).await;
-    let former = Store::open(Host::new(cluster.kill(3)), cluster.store_config.clone()).await;
-    cluster.former_stores.push(former.unwrap());
-    cluster.wires.heal();
-    cluster.start(3, MemoryMachine::new(333)).await;
-    seconds(130).await;
-    assert_eq!(corrections(&cluster), 0);
-    assert_all_right(&cluster, shard, batches[0]).await;
+    for earlier in [&[0, -1][..], &[0, -1, -2]] {
+        let (mut cluster, shard, batches) =
+            cluster_with_trimmed_batches(&["v\n0\n-1\n-2".into()]).await;
+        refill(&mut cluster, 3, shard, &[(batches[0], copy_of_rows(earlier))]).await;
+        let former = Store::open(Host::new(cluster.kill(3)), cluster.store_config.clone()).await;
+        cluster.former_stores.push(former.unwrap());
+        cluster.wires.heal();
+        cluster.start(3, MemoryMachine::new(333)).await;
+        seconds(130).await;
+        assert_eq!(corrections(&cluster), 0);
+        assert_all_right(&cluster, shard, batches[0]).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -573,3 +573,30 @@ fn a_cohort_ends_with_the_narrower_one_that_begins_in_it() {
     assert_eq!(status.cohort_around(Floor(60_000_000)), Floor(0));
     assert_eq!(status.end_of_cohort(Floor(0)), Some(Floor(110_000_000)));
 }
+
+/// So no rule can tell which of the two a worker's files have been through. See
+/// journal/bugs/store/parted-before-the-upgrade.md and old-fingerprints-equal.md.
+#[test]
+fn two_histories_that_have_erased_different_rows_leave_the_same_ledger() {
+    let (id, written) =
+        (TableId(0), |story: &Story| postcard::to_stdvec(&(&story.state, &story.records)).unwrap());
+    let mut histories = ["v < 0", "v = 12345"].map(|condition| {
+        let mut story = Story::new();
+        story.state.is_upgraded = false;
+        story.commit(1, 0, 7);
+        let predicate = Some(Predicate { fragment: condition.into(), extent: Extent::EVERYTHING });
+        story.change(transact(&[Step::Delete { id, name: "t".into(), predicate }])).unwrap();
+        story
+    });
+    assert_ne!(written(&histories[0]), written(&histories[1]));
+
+    for story in &mut histories {
+        let (through, layout) = (story.at, story.state.layout.version);
+        let finish = ErasureStep::Finish { through, layout };
+        for step in [ErasureStep::Schedule(0), ErasureStep::Begin(through), finish] {
+            story.apply(Command::Erase(id, step)).unwrap();
+        }
+        assert_eq!(story.state.removals(id).unwrap().erased, through);
+    }
+    assert_eq!(written(&histories[0]), written(&histories[1]));
+}
