@@ -751,7 +751,7 @@ That is 264 faults, 54,488 confirmed writes and 77,381 recomputed answers. From 
 Two estimates missed their bound, which P14 allows. All 45 errors that were planted in the record of seed 27010403 were caught. The cases were not run.
 
 No log says that holders differ. The folders were searched about every five seconds, and had no file `disputed` and no key directory that belongs to a correction. The ledgers themselves were not read, so a correction
-of a table without such a directory could have been missed. All five runs with erasures left files `hearsay`. Two warnings came without a reason for alarm. Their causes were read from the code and not reproduced, and they are not mended:
+of a table without such a directory could have been missed. All five runs with erasures left files `hearsay`. Two warnings came without a reason for alarm. Their causes were read from the code and not reproduced. [The first](bugs/store/unconfirmed-copy-taken-for-wrong.md) and [the second](bugs/store/deleted-log-taken-for-damage.md) have been mended since:
 
 - `a holder may have other rows than were saved` came in each of those five runs, mostly at workers that were filling a shard. It is also logged when no holder confirms a trimmed copy, as when an erasure overtakes a shipment. The batch is then fetched again.
 - `a file is damaged, unreadable or gone` named a log four times on a worker whose disk no fault was harming. Upkeep deletes a log's file before it takes it off the list, and the scrubber may look in between. That costs one rewrite of the log.

@@ -68,6 +68,12 @@ impl Evidence {
         Some(if witnesses.max()? > 1 { Standing::Wrong } else { Standing::Disputed })
     }
 
+    /// Whether the holders speak against a copy, and have not just failed to confirm it.
+    pub fn is_contradicted(self, others: &[Self], erasure: Erasure) -> bool {
+        self.against_more_rows(others, erasure) == Some(Standing::Wrong)
+            || matches!(self.standing(others), Standing::Disputed | Standing::Wrong)
+    }
+
     /// Whether there are other copies, and all have fewer rows.
     pub fn has_most_rows(self, others: &[Self]) -> bool {
         others.iter().map(|it| it.rows).max().is_some_and(|rows| rows < self.rows)
@@ -132,6 +138,13 @@ mod tests {
     fn a_trimmed_copy_that_was_read_only_once_does_not_stand() {
         assert!(!copy(5, 1).stands_beside(&[]));
         assert!(!copy(5, 1).stands_beside(&[echo(5, 2)]));
+    }
+
+    #[test]
+    fn a_copy_that_nobody_confirms_is_not_thereby_contradicted() {
+        let is_contradicted = |others| echo(5, 1).is_contradicted(others, Erasure::default());
+        let cases = [vec![], vec![copy(4, 2)], vec![copy(5, 2)], vec![copy(4, 2), copy(4, 2)]];
+        assert_eq!(cases.each_ref().map(|it| is_contradicted(it)), [false, false, true, true]);
     }
 
     #[test]

@@ -384,8 +384,8 @@ impl Folder {
         }
         // A file that was deleted under us can still be read, and so be saved by a rewrite.
         let log = self.log.lock();
-        if let Some(gone) = log.files.iter().find(|file| self.around.host.open(&file.path).is_err())
-        {
+        let mut unopenable = log.files.iter().filter(|it| self.around.host.open(&it.path).is_err());
+        if let Some(gone) = unopenable.find(|file| !file.is_spent.load(SeqCst)) {
             let slack_bytes = self.around.config.log_slack_bytes;
             self.report(&gone.path, |held| held.dead_bytes += held.live_bytes() + slack_bytes);
         }

@@ -8,7 +8,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 
 use bytes::Bytes;
@@ -63,6 +63,8 @@ impl LogCopy {
 pub struct LogFile {
     pub path: String,
     file: Arc<dyn File>,
+    /// Whether upkeep has begun to delete it, so that its name may be gone while it is still listed.
+    pub is_spent: AtomicBool,
     /// Whether the copies at these offsets have [proved](crate::proof) right.
     verdicts: Mutex<BTreeMap<u64, bool>>,
     /// The offsets of the copies whose rows are known to lie within their listed times and keys.
@@ -71,7 +73,13 @@ pub struct LogFile {
 
 impl LogFile {
     fn new(file: Arc<dyn File>, path: String) -> Arc<Self> {
-        Arc::new(Self { path, file, verdicts: Mutex::default(), true_extents: Mutex::default() })
+        Arc::new(Self {
+            path,
+            file,
+            is_spent: false.into(),
+            verdicts: Mutex::default(),
+            true_extents: Mutex::default(),
+        })
     }
 }
 

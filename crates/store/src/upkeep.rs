@@ -7,7 +7,10 @@
 use std::{
     collections::HashSet,
     io::ErrorKind,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::Ordering::{Relaxed, SeqCst},
+    },
     time::Duration,
 };
 
@@ -291,6 +294,7 @@ impl Folder {
     }
 
     fn delete_log_file(&self, file: &Arc<LogFile>) -> Result<()> {
+        file.is_spent.store(true, SeqCst);
         self.delete(&file.path)?;
         self.log.lock().files.retain(|other| !Arc::ptr_eq(other, file));
         Ok(())
@@ -359,5 +363,36 @@ fn unless_gone(outcome: std::io::Result<()>) -> Result<()> {
     match outcome {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tallyfold_host::{Disk, Host, MemoryMachine};
+    use tallyfold_model::{Attempt, Digest, PartitionId, Shard, TableId, WriterId};
+
+    use crate::{Store, StoreConfig};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_log_file_that_is_gone_is_damage_unless_upkeep_is_deleting_it() {
+        for is_upkeep in [false, true] {
+            let machine = MemoryMachine::new(0);
+            let store = Store::open(Host::new(machine.clone()), StoreConfig::default());
+            let store = store.await.unwrap();
+            let shard = Shard { table: TableId(0), partition: PartitionId(0) };
+            let attempt = Attempt { writer: WriterId(1), serial: 0 };
+            store.put(shard, attempt, Digest([0; 16]), vec![0].into()).await.unwrap();
+            let folder = store.folder(shard).unwrap();
+            let file = folder.log.lock().files[0].clone();
+            if is_upkeep {
+                // This stops it before it takes the file off the list.
+                machine.fail_once_after(0);
+                folder.delete_log_file(&file).unwrap_err();
+            }
+            machine.remove(&file.path).unwrap();
+            folder.check_log();
+            assert_eq!(store.damage_found().now_or_never().is_none(), is_upkeep);
+        }
     }
 }

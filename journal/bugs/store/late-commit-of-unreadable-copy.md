@@ -12,5 +12,7 @@ A sector that has not been read since the start gives no names, so there is no a
 **Cost.** An erasure waits for a transaction that has staged such a copy.
 
 **Attack.** An independent check did not break it, in 13 stories with whole simulated nodes, which were not kept. One, two or all three replicas could not read their log past 64 KiB, from their start or later, and a staged batch lay there for 13 minutes. The cluster was idle or busy, or the workers were cut off or restarted, or the gateway died.
-In 12 the file went, an erasure finished, the cluster became healthy and no confirmed batch was lost. That took 10 s more in nine, 185 s after a second restart, and 605 s in two whose sector went bad while the worker ran; what began their wait anew was not traced.
+In 12 the file went, an erasure finished, the cluster became healthy and no confirmed batch was lost. That took 10 s more in nine, 185 s after a second restart, and 605 s in two whose sector went bad while the worker ran.
+That has since been traced in `doubts::a_repair_that_lands_in_the_bad_part_of_a_file_begins_its_wait_anew`, which takes 610 s without a restart and 10 s with one. A running worker still appends to that file. So the repaired copy lands in its bad part, fails, and [begins the wait anew](copy-pays-for-earlier-refusals.md), as it must.
+Nothing is lost, and it was left so: to begin a new file at each failed read would make one every few seconds while a disk refuses all reads, and keep them all open.
 The other story failed, since it demanded too much: all three were cut off from their start, the batch was committed before they could announce themselves, and no disk ever gave its copy (X6). All kept their files, and the cluster was not healthy. One of the 12 is that story with disks that mend twelve minutes later, and the batch came back.

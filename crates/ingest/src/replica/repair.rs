@@ -217,18 +217,21 @@ impl Sweep<'_> {
         let Self { replica: Replica { store, .. }, shard, .. } = *self;
         let compared =
             self.compare(copies.clone(), &BTreeSet::new(), self.peers(), erasure, false).await;
-        let (count, mut is_hearsay) = (copies.len(), false);
+        let (mut is_any_wrong, mut is_hearsay) = (false, false);
         copies.retain(|(batch, _)| {
-            let Some((own, others)) = compared.get(&batch.attempt) else { return false };
-            if own.against_more_rows(others, erasure) == Some(Standing::Wrong) {
+            let uncontradicted = compared
+                .get(&batch.attempt)
+                .filter(|(own, others)| !own.is_contradicted(others, erasure));
+            let Some((own, others)) = uncontradicted else {
+                is_any_wrong = true;
                 return false;
-            }
+            };
             let is_unconfirmed = own.standing(others) == Standing::Unconfirmed;
             let stands = own.stands_beside(others) || is_unconfirmed && origin == Origin::SetAside;
             is_hearsay |= stands && is_unconfirmed;
             stands
         });
-        if copies.len() < count {
+        if is_any_wrong {
             tracing::warn!(%shard, "a holder may have other rows than were saved");
         }
         let is_unnoted = is_hearsay && store.note_hearsay(shard).await.is_err();

@@ -274,6 +274,39 @@ async fn an_unreadable_file_goes_once_an_idle_ledger_is_heard_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repair_that_lands_in_the_bad_part_of_a_file_begins_its_wait_anew() {
+    for restarts in [false, true] {
+        const BAD_SECTOR: u64 = 64 << 10;
+        let mut world = World::new(0).await;
+        world.save(1).await;
+        let path = world.files(".log").remove(0);
+        let (other, bytes) = (Attempt { writer: WriterId(2), serial: 0 }, BAD_SECTOR as usize);
+        world.store.put(SHARD, other, Digest([0; 16]), vec![1; bytes].into()).await.unwrap();
+        world.send(1).await;
+        world.machine.fail_reads_from(Some(&path), BAD_SECTOR);
+        if restarts {
+            world.begin_life(world.machine.restart()).await;
+        }
+        world.scrub().await;
+        world.feed();
+        tokio::time::sleep(Duration::from_secs(780)).await;
+
+        world.commit();
+        let mut waited_s = 0;
+        while world.files(".log").contains(&path) {
+            world.repair().await;
+            world.scrub().await;
+            go_on_alone(&world).await;
+            waited_s += 10;
+            assert!(waited_s < 700);
+        }
+        // A new life appends to a new file.
+        assert_eq!(waited_s < 600, restarts, "{waited_s}");
+        assert_whole(&world).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unreadable_copy_stays_for_as_long_as_it_may_be_committed() {
     let mut world = World::new(0).await;
     world.save(1).await;

@@ -1,0 +1,11 @@
+# store/unconfirmed-copy-taken-for-wrong
+
+**Showed.** In an independent check, workers that were filling a shard during an erasure warned that `a holder may have other rows than were saved`. None had.
+
+**Cause.** The warning came for every copy that was not taken. That includes a trimmed one which no holder confirms, as when an erasure overtakes a shipment.
+
+**Fix.** It comes only for a copy that fails its digest, or that another holder contradicts. The same copies are taken as before.
+
+**Test.** `a_copy_that_nobody_confirms_is_not_thereby_contradicted`, in `ingest/src/proof.rs`, checks that distinction. No test reads the log.
+
+**Cost.** None.
