@@ -5,7 +5,11 @@
 //! takes the files that are worth [`shipping`](super::shipping), and then single batches: those in the
 //! holder's log, and small gaps.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
@@ -211,19 +215,23 @@ impl Sweep<'_> {
         erasure: Erasure,
     ) -> Vec<(Wanted, Bytes)> {
         let Self { replica: Replica { store, .. }, shard, .. } = *self;
-        let compared = self.compare(copies.clone(), self.peers(), erasure, false).await;
-        let (count, mut is_hearsay) = (copies.len(), false);
+        let compared =
+            self.compare(copies.clone(), &BTreeSet::new(), self.peers(), erasure, false).await;
+        let (mut is_any_wrong, mut is_hearsay) = (false, false);
         copies.retain(|(batch, _)| {
-            let Some((own, others)) = compared.get(&batch.attempt) else { return false };
-            if own.against_more_rows(others, erasure) == Some(Standing::Wrong) {
+            let uncontradicted = compared
+                .get(&batch.attempt)
+                .filter(|(own, others)| !own.is_contradicted(others, erasure));
+            let Some((own, others)) = uncontradicted else {
+                is_any_wrong = true;
                 return false;
-            }
+            };
             let is_unconfirmed = own.standing(others) == Standing::Unconfirmed;
             let stands = own.stands_beside(others) || is_unconfirmed && origin == Origin::SetAside;
             is_hearsay |= stands && is_unconfirmed;
             stands
         });
-        if copies.len() < count {
+        if is_any_wrong {
             tracing::warn!(%shard, "a holder may have other rows than were saved");
         }
         let is_unnoted = is_hearsay && store.note_hearsay(shard).await.is_err();
@@ -232,16 +240,19 @@ impl Sweep<'_> {
     }
 
     /// The evidence for each of some copies that is not seen to be wrong, and for those of some
-    /// peers unless it is proven. A holder's copies have no vote here, since it is asked again.
+    /// peers unless it is proven and not `doubted`. A holder's copies have no vote here, since it is
+    /// asked again.
     pub(super) async fn compare(
         &self,
         copies: Vec<(Wanted, Bytes)>,
+        doubted: &BTreeSet<Attempt>,
         peers: Vec<NodeId>,
         erasure: Erasure,
         have_votes: bool,
     ) -> BTreeMap<Attempt, (Evidence, Vec<Evidence>)> {
         let own = self.examine(copies, erasure).await;
-        let unproven = Vec::from_iter(own.iter().filter(|it| !it.1.is_proven).map(|it| it.0));
+        let unproven = own.iter().filter(|it| !it.1.is_proven || doubted.contains(&it.0.attempt));
+        let unproven = Vec::from_iter(unproven.map(|it| it.0));
         let mut others = BTreeMap::<Attempt, Vec<Evidence>>::new();
         for other in peers {
             let mut rest = &unproven[..];
