@@ -224,8 +224,11 @@ impl Backups {
         let catalog = self.ledger.catalog();
         let dropped = || Error::new(Code::Expired, "a table has been dropped since the snapshot");
         let table = catalog.tables.get(&id).ok_or_else(dropped)?;
-        if table.losses.last().is_some_and(|loss| snapshot < loss.snapshot) {
+        if table.real_losses().any(|loss| snapshot < loss.snapshot) {
             return Err(overtaken(table, "a loss"));
+        }
+        if table.losses.iter().any(|correction| snapshot < correction.snapshot) {
+            return Err(overtaken(table, "the correction of a replica"));
         }
         let later = table.history.alterations.iter().filter(|it| snapshot < it.snapshot);
         let mut retentions = later.map(|alteration| alteration.former_retention);

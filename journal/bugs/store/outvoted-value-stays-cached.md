@@ -6,8 +6,8 @@
 
 **Fix.** A worker that finds wrong rows or totals, or a dispute, has the ledger record a *correction* (`ingest/src/steward/correction.rs`). That is a loss of no batches, so it voids all that a loss does, and no answer or backup names it. A key directory belongs to one number of corrections, on disk too. The worker fetches nothing for that shard until the ledger has the correction, so a crash cannot leave the rows mended and the caches not.
 
-An independent check read each use of a table's losses. Only a backup that a correction has overtaken calls it a loss, in its error.
+An independent check read each use of a table's losses. Only a backup that a correction had overtaken called it a loss, which [is mended](../tools/backup-calls-a-correction-a-loss.md).
 
 **Test.** `erasure::a_value_that_is_outvoted_is_in_no_cache` in the node's `queries`.
 
-**Cost.** Each correction stays in its table's list of losses. After one, all replicas of the shard compute their summaries again, each gateway takes a new census of the table, and a backup that is under way fails. The former directories stay on a gateway's disk until the table's next erasure or its drop. The shard's repair waits while the ledger is out of reach. There is a new message, and their version is 8. No stored format has changed.
+**Cost.** Each correction stays in its table's list of losses. After one, all replicas of the shard compute their summaries again, each gateway takes a new census of the table, and a backup that is under way goes on with a newer snapshot. The former directories stay on a gateway's disk until the table's next erasure or its drop. The shard's repair waits while the ledger is out of reach. There is a new message, and their version is 8. No stored format has changed.

@@ -5,10 +5,11 @@ use std::{ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use serde_json::json;
+use tallyfold_backup::{Location, PartRequest, Position};
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::{Format, Receipt};
 use tallyfold_ledger::Clause;
-use tallyfold_model::{BatchId, Code, Loss, NodeId, Snapshot};
+use tallyfold_model::{BatchId, Code, Error, Loss, NodeId, Snapshot};
 use tokio::time::sleep;
 
 use crate::{
@@ -34,6 +35,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_loss_without_manifests_is_split_too", || split(&SEALED).boxed_local()),
     ("a_restored_loss_is_named_under_a_shorter_retention", || restored(false).boxed_local()),
     ("a_loss_from_an_older_backup_is_named_too", || restored(true).boxed_local()),
+    ("a_backup_tells_a_correction_from_a_loss", || overtaken().boxed_local()),
     ("no_cohort_of_an_older_backup_ends_early", || cohorts(true, [2, 2]).boxed_local()),
     ("each_cohort_of_a_backup_ends_in_time", || cohorts(false, [2, 1]).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
@@ -384,6 +386,41 @@ async fn restored(is_old: bool) -> Result<()> {
         ensure!(reply.given_up.len() == count, "beside {count} rows: {:?}", reply.given_up);
     }
     Ok(())
+}
+
+async fn overtaken() -> Result<()> {
+    let mut scene = Scene::with(&OPEN, 0..1).await?;
+    let outline = scene.0.nth_front(0).backups.outline().await?;
+    let shard = outline.shards[0].shard;
+    let request = PartRequest {
+        location: Location::of_argument("s3://never-reached")?,
+        snapshot: outline.manifest.snapshot,
+        table_name: "t".into(),
+        shard,
+        after: Position::default(),
+        existing: Vec::new(),
+        generation: 1,
+    };
+    let ends_with = async |scene: &Scene, cause: &str| {
+        settle().await;
+        let error = scene.0.nth_front(0).backups.write_part(request.clone()).await.err();
+        let is_named = |it: &Error| it.code == Code::Expired && it.message.starts_with(cause);
+        ensure!(error.as_ref().is_some_and(is_named), "{error:?}");
+        Ok(())
+    };
+    let correct = async |scene: &Scene| {
+        let ledger = &scene.0.ledger;
+        let table = ledger.catalog().table("t")?.clone();
+        let correction =
+            Loss { partition: shard.partition, snapshot: ledger.applied(), ..Loss::default() };
+        ledger.give_up(&table, vec![correction]).await
+    };
+    correct(&scene).await?;
+    ends_with(&scene, "the correction of a replica").await?;
+    scene.destroy_rows().await;
+    scene.give_up(1).await?;
+    correct(&scene).await?;
+    ends_with(&scene, "a loss").await
 }
 
 /// `counts` are the batches that answers name after 5 and 13 minutes.

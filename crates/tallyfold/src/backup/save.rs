@@ -22,7 +22,7 @@ use crate::{connect, shell::show::count};
 
 /// A gateway may try three holders in turn.
 const PART_TIMEOUT: Duration = Duration::from_secs(960);
-/// An erasure, a loss or a shorter retention ends a snapshot's backup. The next try keeps all that it did not change.
+/// An erasure, a loss, a correction or a shorter retention ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
