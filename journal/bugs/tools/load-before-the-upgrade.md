@@ -10,6 +10,10 @@
 
 The same goes for a shorter copy of a file whose name 516628f has mangled, once all the copy's rows have been removed. What is left of that file is a hash of its first row with a name that is lost, and a digest of more rows than the copy has. Neither can be checked against the copy, and the rows are gone.
 
+**Why it is not refused instead.** [The Kafka consumer](kafka-refilled-before-the-upgrade.md) stops where it cannot know, since one answer settles a partition for good. Here the doubt is about every file that the table does not know, and no answer about one file settles the next.
+The cluster does not record which tables 516628f has loaded into, and a restore would hide that. So each new file that begins with a row below its table's floor would be refused, also in a cluster that never ran that version. So would each new file that is shorter than a removed first batch with `_` in its name.
+That ends sound nightly loads for good, to keep out rows of a file that the user has just asked to load, none of which counts twice. It was weighed, and not built.
+
 **Way out.** Load each file that may still grow once after the upgrade, which marks its end. Give a copy the former name with `--as`.
 
 **Test.** `load::again::rows_that_an_earlier_version_has_loaded_and_that_have_expired_do_not_come_back`, which is expected to fail.
