@@ -40,7 +40,7 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X33 | gone, but for a known issue | `ledger/longer-retention-refuses-late-rows`. What remains is `ledger/expiry-bars-late-rows`. |
 | X34 | gone, but for a limit | `query/broken-stream-looks-whole`. CSV has no mark for its end, so if the gateway dies, only HTTP's missing last chunk and a cut line can tell. |
 | X35 | gone | `safety/token-follows-the-name`, `safety/request-outlasts-revoke`, `safety/relayed-change-outlasts-revoke` |
-| X36 | gone, but for a known issue | `tools/kafka-refilled-offsets`. What remains is `tools/kafka-refilled-before-the-upgrade`. |
+| X36 | gone | `tools/kafka-refilled-offsets`, `tools/kafka-refilled-before-the-upgrade`, `tools/kafka-refilled-while-idle` |
 | X37 | gone | Dead letters and rows are one commit: `tools/kafka-dead-letter-lost`. |
 | X38 | gone, but for a known issue and a limit | `tools/load-similar-names`, `tools/load-renamed-file`, `tools/load-copy-after-truncate`. What remains is `tools/load-before-the-upgrade`. A file of the same name that begins with all the bytes of a loaded one cannot be told from that file, grown. Nor can half a line be told from a whole one, if the whole one was never loaded. |
 | X39 | gone, but for a limit | No wrong answer passes through a tie. What a tie decides is not checked, since that would mean a search of all orders, and `verify` then exits with 3. |

@@ -21,6 +21,7 @@ mod decoder;
 mod old_offsets;
 mod progress;
 mod reader;
+mod scan;
 mod security;
 mod topic;
 mod writer;
@@ -108,7 +109,7 @@ async fn consume(args: Args) -> Result<()> {
     let name = args.name.unwrap_or_else(|| format!("kafka:{}", args.topic));
     let topic = Topic::connect(&args.brokers, args.security.config()?, args.topic, name).await?;
     let topic = Arc::new(topic);
-    old_offsets::check(&cluster, &topic, &decoder, args.reading.partitions.as_deref()).await?;
+    old_offsets::check(&cluster, &topic, &decoder, &args.reading).await?;
     let writer = Writer {
         cluster: cluster.clone(),
         topic: topic.clone(),

@@ -1,22 +1,22 @@
-//! Checks the offsets that an earlier version has kept without a leader epoch.
+//! Checks the offsets that have no leader epoch, as an earlier version or an operator has left them.
 //!
-//! Kafka loses only the end of a log. So if it has filled saved offsets anew, it has other records
-//! where the partition's last batch was read, and they do not hash to that batch's digest.
+//! Kafka loses only the end of a log, and only a later leader than the first fills it anew. If that has
+//! reached saved offsets, it has other records where the partition's last batch was read, and they do
+//! not hash to that batch's digest. A record for which neither vouches may never have been saved.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use arrow::{array::RecordBatch, compute::concat_batches};
-use krafka::KrafkaError;
 use tallyfold_model::Digest;
 use tallyfold_workload::client::Identity;
-use tokio::time::sleep;
 
 use super::{
     Partition,
     cluster::Cluster,
     decoder::{Decoded, Decoder},
-    reader::{POLL_WAIT, UNREADABLE, consumer_of},
+    reader,
+    scan::{Scan, may_have_records},
     topic::Topic,
 };
 use crate::load::was_saved_with;
@@ -24,12 +24,12 @@ use crate::load::was_saved_with;
 /// A batch has at most a quarter as many records, which leaves room for the markers of transactions.
 const MOST_OFFSETS: u64 = 1 << 18;
 
-/// Fails if one of the `wanted` partitions has been filled anew. One that has not gets its epoch.
+/// Fails if a partition has been filled anew, or may have been. Each of the others gets its epoch.
 pub async fn check(
     cluster: &Cluster,
     topic: &Topic,
     decoder: &Decoder,
-    wanted: Option<&[Partition]>,
+    args: &reader::Args,
 ) -> Result<()> {
     let table = &decoder.table.spec.name;
     let offsets = cluster.offsets(table).await?;
@@ -37,7 +37,7 @@ pub async fn check(
         let partition = producer.rsplit_once(':')?.1.parse().ok()?;
         (offset > 0
             && *producer == topic.producer(partition)
-            && wanted.is_none_or(|it| it.contains(&partition))
+            && args.partitions.as_ref().is_none_or(|it| it.contains(&partition))
             && offsets.get(&topic.epoch_producer(partition)).is_none_or(|&it| it == 0))
         .then_some((partition, offset))
     });
@@ -47,77 +47,89 @@ pub async fn check(
     }
     let partitions = Vec::from_iter(unguarded.keys().copied());
     let (starts, ends) = (topic.starts(&partitions).await?, topic.ends(&partitions).await?);
-    // The reader reports a log that ends too early.
-    unguarded.retain(|it, offset| starts[it] < *offset && *offset <= ends[it]);
+    unguarded.retain(|it, offset| starts[it] < *offset);
     if unguarded.is_empty() {
         return Ok(());
     }
     let mut all = cluster.identities(table).await?;
     all.sort_by_key(|it| it.listed.seq);
+    let mut doubts = Vec::new();
     for (partition, offset) in unguarded {
-        let producer = topic.producer(partition);
-        let own = |it: &&Identity| it.listed.producer == producer && it.listed.seq <= offset;
-        let mut batches = all.iter().rev().filter(own);
-        let Some(Identity { listed, digest, .. }) = batches.next() else { continue };
-        let (end, digest) = (listed.seq, Digest(hex::FromHex::from_hex(digest)?));
-        let previous = batches.next().map_or(0, |it| it.listed.seq);
-        let from = previous.max(starts[&partition]).max(end.saturating_sub(MOST_OFFSETS));
-        let place = format!("topic {:?}, partition {partition}", topic.name);
-        // A restored batch may be listed with fewer rows than its digest is of.
-        let found = match from < end && !digest.is_of_remains() {
-            true => last_rows(topic, decoder, partition, from..end, listed.rows as usize).await,
-            false => Ok(None),
-        };
-        let Some((rows, epoch)) = found.context(place.clone())? else {
-            tracing::warn!("{place}: its last batch cannot be read again, to compare it");
-            continue;
-        };
-        // The first leader has filled nothing anew.
-        ensure!(
-            epoch == 0 || was_saved_with(digest, &rows),
-            "{place}: the records just before offset {end} are not those that were saved. Either Kafka \
-             has lost the end of the log and filled it anew, or they are now read in another way; \
-             to go on, see the documents on Kafka"
-        );
-        // A later leader may have written what was passed over after that batch.
-        if end == offset && topic.end_of_epoch(partition, epoch).await? >= offset {
-            cluster.raise(table, &topic.epoch_producer(partition), epoch + 1).await?;
+        // By the time that the reader looks, the log may have been filled past this offset.
+        topic.check_reaches(partition, offset, ends[&partition])?;
+        // It is found first, so that the reader notices a loss that comes after the checks below.
+        let epoch = topic.epoch_before(partition, offset).await?;
+        let start = starts[&partition];
+        let mut sound_until = start.max(topic.end_of_epoch(partition, 0).await?);
+        let place = || format!("topic {:?}, partition {partition}", topic.name);
+        if sound_until < offset {
+            let compared = compare_last_batch(topic, decoder, partition, start..offset, &all);
+            sound_until = sound_until.max(compared.await.with_context(place)?.unwrap_or(0));
         }
+        let rest = sound_until..offset;
+        if !args.trust_offsets
+            && may_have_records(topic, partition, rest).await.with_context(place)?
+        {
+            doubts.push(format!("{}: offsets {sound_until} to {}", place(), offset - 1));
+            continue;
+        }
+        cluster.raise(table, &topic.epoch_producer(partition), epoch + 1).await?;
     }
+    ensure!(
+        doubts.is_empty(),
+        "nothing shows that these records are the ones that were read, since the table has no leader \
+         epoch for them and no batch to compare them with:\n{}\n\
+         Unless Kafka may have lost the end of such a log, as by an unclean election, run this once \
+         with --trust-offsets. If it may have, see the documents on Kafka",
+        doubts.join("\n"),
+    );
     Ok(())
 }
 
-/// The last so many rows of a range of offsets, if it still has that many, and the leader epoch of
-/// its last record.
+/// The end of a partition's last batch, if the offsets that Kafka has `kept` of those that were read
+/// still give its rows. It fails if they give others.
+async fn compare_last_batch(
+    topic: &Topic,
+    decoder: &Decoder,
+    partition: Partition,
+    kept: Range<u64>,
+    by_seq: &[Identity],
+) -> Result<Option<u64>> {
+    let producer = topic.producer(partition);
+    let own = |it: &&Identity| it.listed.producer == producer && it.listed.seq <= kept.end;
+    let mut batches = by_seq.iter().rev().filter(own);
+    let Some(Identity { listed, digest, .. }) = batches.next() else { return Ok(None) };
+    let (end, digest) = (listed.seq, Digest(hex::FromHex::from_hex(digest)?));
+    let previous = batches.next().map_or(0, |it| it.listed.seq);
+    let from = previous.max(kept.start).max(end.saturating_sub(MOST_OFFSETS));
+    // A restored batch may be listed with fewer rows than its digest is of.
+    if from >= end || listed.rows == 0 || digest.is_of_remains() {
+        return Ok(None);
+    }
+    let rows = last_rows(topic, decoder, partition, from..end, listed.rows as usize).await?;
+    let Some(rows) = rows else { return Ok(None) };
+    ensure!(
+        was_saved_with(digest, &rows),
+        "the records just before offset {end} are not those that were saved. Either Kafka has lost \
+         the end of the log and filled it anew, or they are now read in another way; to go on, see \
+         the documents on Kafka"
+    );
+    Ok(Some(end))
+}
+
+/// The last so many rows of a range of offsets, if it still has that many.
 async fn last_rows(
     topic: &Topic,
     decoder: &Decoder,
     partition: Partition,
-    offsets: std::ops::Range<u64>,
+    offsets: Range<u64>,
     count: usize,
-) -> Result<Option<(RecordBatch, u64)>> {
-    let consumer = consumer_of(topic).await?;
-    let assign = || consumer.assign(&topic.name, vec![partition]);
-    super::persist("finding a partition's leader", assign, KrafkaError::is_retriable).await?;
-    consumer.seek(&topic.name, partition, offsets.start as i64).await?;
+) -> Result<Option<RecordBatch>> {
+    let scan = Scan::of(topic, partition, offsets).await?;
     let schema = decoder.table.spec.arrow_schema();
-    let (mut last, mut epoch) = (RecordBatch::new_empty(schema.clone()), None);
-    let end = offsets.end as i64;
-    while consumer.position(&topic.name, partition).await.is_none_or(|it| it < end) {
-        let mut records = match consumer.poll(POLL_WAIT).await {
-            Ok(records) => records,
-            Err(KrafkaError::NoOffset { .. }) => return Ok(None),
-            Err(error) if error.to_string().contains(UNREADABLE) => return Ok(None),
-            Err(error) if error.is_retriable() => {
-                tracing::warn!("reading {:?}: {error}; trying again", topic.name);
-                sleep(POLL_WAIT).await;
-                continue;
-            }
-            Err(error) => return Err(error.into()),
-        };
-        records.retain(|it| it.offset < end);
-        epoch = records.last().map_or(epoch, |it| it.leader_epoch);
-        records.retain(|it| it.value.as_ref().is_some_and(|value| !value.is_empty()));
+    let mut last = RecordBatch::new_empty(schema.clone());
+    while !scan.has_ended().await {
+        let Some(records) = scan.poll().await? else { return Ok(None) };
         if records.is_empty() {
             continue;
         }
@@ -126,6 +138,5 @@ async fn last_rows(
         let kept = count.min(both.num_rows());
         last = both.slice(both.num_rows() - kept, kept);
     }
-    let epoch = epoch.and_then(|it| it.try_into().ok());
-    Ok(epoch.filter(|_| last.num_rows() == count).map(|epoch| (last, epoch)))
+    Ok((last.num_rows() == count).then_some(last))
 }

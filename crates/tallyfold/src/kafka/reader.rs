@@ -56,6 +56,9 @@ pub struct Args {
     /// Go on if Kafka has deleted records that were never saved, instead of stopping
     #[arg(long)]
     skip_deleted: bool,
+    /// Go on from offsets without a leader epoch, where nothing shows that Kafka has not lost them
+    #[arg(long)]
+    pub trust_offsets: bool,
     /// Exit once all that the topic held at the start is saved
     #[arg(long)]
     pub stop_at_end: bool,
@@ -310,11 +313,7 @@ impl Reader {
             let next = self.chunks.get(&partition).map_or(saved, |it| it.offsets.end.max(saved));
             let start = starts[&partition];
             let place = format!("topic {:?}, partition {partition}", self.topic.name);
-            ensure!(
-                next <= ends[&partition],
-                "{place}: it was read up to offset {next}, but now ends at {}. Kafka has lost records",
-                ends[&partition],
-            );
+            self.topic.check_reaches(partition, next, ends[&partition])?;
             if next < start {
                 let loss =
                     format!("{place}: Kafka has deleted offsets {next} to {} unread", start - 1);
@@ -369,11 +368,7 @@ impl Chunk {
     fn extend_to(&mut self, offset: u64, topic: &Topic) -> Result<()> {
         ensure!(
             offset >= self.offsets.end,
-            "topic {:?}, partition {}: it was read up to offset {}, but Kafka has truncated it to {offset}. \
-             Any record from there on is a new one; to go on, see the documents on Kafka",
-            topic.name,
-            self.partition,
-            self.offsets.end,
+            topic.truncated(self.partition, self.offsets.end, offset)
         );
         self.offsets.end = offset;
         Ok(())

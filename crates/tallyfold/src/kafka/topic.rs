@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use krafka::{
     Kafka, KrafkaError,
     admin::{DescribeTopicsOptions, ListOffsetsOptions, OffsetForLeaderEpochOptions, OffsetSpec},
@@ -92,6 +92,35 @@ impl Topic {
         let may_pass = |error: &KrafkaError| error.is_retriable() || is_unknown_topic(error);
         let end = persist(&what, ask, may_pass).await.context(what.clone())?.end_offset;
         end.try_into().ok().with_context(|| format!("{what}: Kafka has lost that epoch's records"))
+    }
+
+    /// The leader epoch that has written the offset just before this one.
+    pub async fn epoch_before(&self, partition: Partition, offset: u64) -> Result<u64> {
+        let mut epoch = 0;
+        while self.end_of_epoch(partition, epoch).await? < offset {
+            epoch += 1;
+        }
+        Ok(epoch)
+    }
+
+    /// Fails if a log ends before the offset up to which it has been read.
+    pub fn check_reaches(&self, partition: Partition, read: u64, end: u64) -> Result<()> {
+        ensure!(
+            read <= end,
+            "topic {:?}, partition {partition}: it was read up to offset {read}, but now ends at {end}. \
+             Kafka has lost records",
+            self.name,
+        );
+        Ok(())
+    }
+
+    /// The error for a log that has other records from an offset on than those that were read.
+    pub fn truncated(&self, partition: Partition, read: u64, offset: u64) -> anyhow::Error {
+        anyhow!(
+            "topic {:?}, partition {partition}: it was read up to offset {read}, but Kafka has truncated \
+             it to {offset}. Any record from there on is a new one; to go on, see the documents on Kafka",
+            self.name,
+        )
     }
 
     /// Fails if these producers have read only an earlier topic of this name, or one of another cluster.

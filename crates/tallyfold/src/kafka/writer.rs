@@ -17,6 +17,7 @@ use super::{
     decoder::{Decoded, Decoder, Reject},
     progress::{Fate, Progress},
     reader::Chunk,
+    scan::may_have_records,
     topic::Topic,
 };
 
@@ -99,10 +100,29 @@ impl Writer {
     async fn note_epoch(&self, partition: Partition, epoch: Option<u64>) -> Result<()> {
         let noted = self.epochs.lock().get(&partition).copied();
         if let Some(epoch) = epoch.filter(|_| noted < epoch) {
+            self.check_is_not_refilled(partition, epoch).await?;
             self.cluster
                 .raise(&self.table, &self.topic.epoch_producer(partition), epoch + 1)
                 .await?;
             self.epochs.lock().insert(partition, epoch);
+        }
+        Ok(())
+    }
+
+    /// Fails if a leader after the noted one has written a record below the table's offset. The library
+    /// notices such a loss only if it has read a record before it, which an idle consumer has not.
+    async fn check_is_not_refilled(&self, partition: Partition, epoch: u64) -> Result<()> {
+        let Self { cluster, topic, table, .. } = self;
+        // Read in this order, the epoch is no older than the offset, whatever a rival saves meanwhile.
+        let saved = cluster.offset(table, &topic.producer(partition)).await?;
+        let noted = cluster.offset(table, &topic.epoch_producer(partition)).await?;
+        let Some(noted) = noted.checked_sub(1).filter(|&it| it < epoch) else { return Ok(()) };
+        let end = topic.end_of_epoch(partition, noted).await?;
+        if end < saved {
+            let from = end.max(topic.starts(&[partition]).await?[&partition]);
+            if may_have_records(topic, partition, from..saved).await? {
+                return Err(topic.truncated(partition, saved, from));
+            }
         }
         Ok(())
     }

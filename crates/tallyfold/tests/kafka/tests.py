@@ -1,6 +1,6 @@
 """`tallyfold kafka` between three brokers and three nodes. Name some tests to run only those."""
 
-import json, os, random, signal, subprocess, sys, threading, time, traceback
+import json, os, random, signal, struct, subprocess, sys, threading, time, traceback
 from concurrent.futures import ThreadPoolExecutor
 
 from brokers import PASSWORD, USER, Brokers
@@ -191,11 +191,18 @@ def offsets_that_kafka_has_filled_anew_are_not_passed_over():
     shorter = log.read_bytes()
     it.send(range(5, 10))
     same(it.drain(), None)
+    # It has read no record, so its library knows no leader epoch by which to notice the loss.
+    idle = Consumer(it, "--linger-ms=50")
+    eventually("the idle consumer's lag", lambda: idle.metric("lag"), 0)
+    idle.process.send_signal(signal.SIGSTOP)
     own.kill(0)
     log.write_bytes(shorter)
     own.start(0)
     own.wait_until_all_serve()
     it.send(range(100, 108))
+    idle.process.send_signal(signal.SIGCONT)
+    eventually("the idle consumer's end", lambda: idle.process.poll() is not None or len(it.numbers()) > 10)
+    says(idle.said(), "Kafka has truncated it to 5")
     for _ in range(2):
         says(it.drain(), "Kafka has truncated it to 5")
     same(it.numbers(), list(range(10)))
@@ -215,10 +222,32 @@ def offsets_that_kafka_has_filled_anew_are_not_passed_over():
     same(drain_after("sound", range(3), [3, 4, 100, 101]), None)
     same(it.numbers(), [*range(5), *range(100, 108)])
 
-    # Open: journal/bugs/tools/kafka-refilled-before-the-upgrade.md. Without a batch to compare, 100 to 104 are expected to be lost.
-    cluster.call("POST", f"/v1/tables/refilled/offsets/{producer.replace('kafka:refilled', 'old')}", '{"from": 0, "to": 10}', {})
-    same(drain_after("old"), None)
+    def move(name, start, end):
+        """Passes over offsets, as is all that is left of a batch that has expired."""
+        body = json.dumps({"from": start, "to": end})
+        cluster.call("POST", f"/v1/tables/refilled/offsets/{producer.replace('kafka:refilled', name)}", body, {})
+    move("expired", 0, 10)
+    says(drain_after("expired"), " to 9\nUnless Kafka may have lost")
+    same(it.numbers(), [])
+    same(it.drain("--name=expired", "--trust-offsets"), None)
     same(it.numbers(), [105, 106, 107])
+
+    # Nor does a batch vouch for the offsets after it, or for its own if they now give fewer rows.
+    cluster.put("refilled", f"{producer.replace('kafka:refilled', 'rowless')}/5?from_offset=0", "n\n0\n1\n2\n3\n4\n")
+    move("rowless", 5, 10)
+    says(drain_after("rowless"), " to 9\nUnless Kafka may have lost")
+    cluster.put("refilled", f"{producer.replace('kafka:refilled', 'compacted')}/6?from_offset=0", "n\n" + "0\n" * 7)
+    says(drain_after("compacted"), " to 5\nUnless Kafka may have lost")
+
+    # The first leader has filled nothing anew. A starved broker may have been elected again at once.
+    at = 0
+    while at < len(shorter):
+        length, epoch = struct.unpack_from(">ii", shorter, at + 8)
+        at += 12 + length
+    move("first", 0, 5)
+    cluster.ask("TRUNCATE refilled")
+    same(it.drain("--name=first", *["--trust-offsets"] * (epoch > 0)), None)
+    same(it.numbers(), list(range(100, 108)))
     own.stop()
 
 
