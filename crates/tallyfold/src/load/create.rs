@@ -3,6 +3,8 @@
 //! Parquet states its types. For text they are guessed from the opening rows, and never so that a
 //! later value would be quietly cut short: a fraction makes a double, not a decimal of some scale.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use arrow::{
     array::AsArray,
@@ -10,7 +12,7 @@ use arrow::{
     datatypes::{DataType, FieldRef},
 };
 use chrono::Utc;
-use serde_json::{Map, Value};
+use serde_json::{Value, value::RawValue};
 use tallyfold_ingest::Format;
 use tallyfold_model::{Column, ColumnType};
 use tallyfold_workload::client::Question;
@@ -42,6 +44,8 @@ pub struct Args {
 
 /// Holds any integer of 64 bits, such as a hash, which a double would round.
 const UNSIGNED: ColumnType = ColumnType::Decimal { precision: 20, scale: 0 };
+/// For longer ones in JSON, such as the serial of a SIM card. No text column takes a JSON number.
+const WIDE: ColumnType = ColumnType::Decimal { precision: 38, scale: 0 };
 
 /// Each column's name and type, or `None` while it has had only NULLs.
 type Guesses = Vec<(String, Option<ColumnType>)>;
@@ -153,17 +157,21 @@ fn guess_csv(opening: &[u8]) -> Result<Guesses> {
 fn guess_ndjson(opening: &[u8]) -> Guesses {
     let mut columns = Guesses::new();
     for line in String::from_utf8_lossy(opening).trim_start_matches('\u{feff}').lines() {
-        let object: Map<_, _> = serde_json::from_str(line).unwrap_or_default();
+        let object: BTreeMap<String, &RawValue> = serde_json::from_str(line).unwrap_or_default();
         let mut members = Vec::from_iter(object);
         if members.iter().any(|(name, _)| columns.iter().all(|(known, _)| known != name)) {
             members.sort_by_cached_key(|(name, _)| line.find(&format!("\"{name}\"")));
         }
         for (name, value) in members {
+            let is_whole = value.get().bytes().all(|byte| byte == b'-' || byte.is_ascii_digit());
+            let Ok(value) = serde_json::from_str(value.get()) else { continue };
             let seen = match value {
                 Value::Null => None,
                 Value::Bool(_) => Some(ColumnType::Boolean),
                 Value::Number(number) if number.is_i64() => Some(ColumnType::BigInt),
                 Value::Number(number) if number.is_u64() => Some(UNSIGNED),
+                // Minus zero is whole, and yet a double.
+                Value::Number(number) if is_whole && number.as_f64() != Some(0.0) => Some(WIDE),
                 Value::Number(_) => Some(ColumnType::Double),
                 Value::String(text) => Some(of_time(&text)),
                 _ => Some(ColumnType::Text),
@@ -208,7 +216,8 @@ fn wider(one: ColumnType, other: ColumnType) -> ColumnType {
     match (one, other) {
         _ if one == other => one,
         (BigInt | UNSIGNED, BigInt | UNSIGNED) => UNSIGNED,
-        (BigInt | UNSIGNED | Double, BigInt | UNSIGNED | Double) => Double,
+        (BigInt | UNSIGNED | WIDE, BigInt | UNSIGNED | WIDE) => WIDE,
+        (BigInt | UNSIGNED | WIDE | Double, BigInt | UNSIGNED | WIDE | Double) => Double,
         (Date | Timestamp, Date | Timestamp) => Timestamp,
         _ => Text,
     }
@@ -243,5 +252,16 @@ mod tests {
         );
         let hashes = format!("{{\"id\": -1}}\n{{\"id\": {}}}\n", u64::MAX);
         assert_eq!(guess_ndjson(hashes.as_bytes()), [("id".into(), Some(UNSIGNED))]);
+    }
+
+    #[test]
+    fn whole_numbers_of_over_64_bits_are_not_rounded() {
+        let serial = "{\"id\": 89014103211118510721}\n";
+        for (other, expected) in
+            [("1", WIDE), ("-9223372036854775809", WIDE), ("0.5", ColumnType::Double)]
+        {
+            let ndjson = format!("{serial}{{\"id\": {other} }}\n");
+            assert_eq!(guess_ndjson(ndjson.as_bytes()), [("id".into(), Some(expected))]);
+        }
     }
 }
