@@ -168,7 +168,7 @@ pub(crate) struct Cluster {
     /// Without this node's own address.
     pub seeds: Vec<String>,
     pub witness: Witness,
-    has_rows: bool,
+    pub has_rows: bool,
     /// See [`Join::has_moved`].
     has_moved: bool,
     /// When this node will next say that no seed answers.

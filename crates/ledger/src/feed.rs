@@ -32,7 +32,7 @@ use crate::{
     rules::{Amendment, Eras, Finding, Landmark},
     sealing::Epochs,
     storage::{View, encode},
-    witness::rows_are_ahead,
+    witness::{given_up, rows_are_ahead},
 };
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
@@ -58,6 +58,8 @@ pub(crate) struct Follow {
     /// The newest that the worker has seen, in any life.
     pub landmark: Landmark,
     pub cursor: Cursor,
+    /// Until its first page, how far it had followed any shard in earlier lives.
+    pub followed: Snapshot,
     /// How far the worker knows the epochs of each shard.
     pub listed: BTreeMap<Shard, Snapshot>,
     /// Whether to wait for news.
@@ -177,7 +179,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
             Some(seen) => seen,
             None => node.submit(Vec::new()).await?.0,
         };
-        let needed = follow.cursor.values().copied().fold(seen, Snapshot::max);
+        let needed = follow.cursor.values().copied().fold(seen.max(follow.followed), Snapshot::max);
         let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
         if node.state(|state| state.eras.find(follow.landmark)) != Finding::Held {
             node.hear_witness(worker, follow.landmark).await?;
@@ -193,6 +195,11 @@ pub(crate) fn serve(node: &Arc<Node>) {
             let has_seen_more = view.head.state.eras.find(follow.landmark) != Finding::Held;
             if view.head.snapshot() < needed || has_seen_more || !node.life()?.is_in_touch() {
                 return Err(Error::unavailable("this replica of the ledger is behind"));
+            }
+            // No era shows whether rows beyond its witness are of the history that was given up.
+            let has_missed_a_loss = follow.landmark.losses < view.head.state.eras.newest().losses;
+            if has_missed_a_loss && follow.landmark.snapshot < follow.followed {
+                return Err(given_up(worker));
             }
             if has_news(&view, worker, &follow) || Instant::now() >= deadline {
                 break;

@@ -109,6 +109,8 @@ impl Hurries {
 #[derive(Default)]
 struct Known {
     seen: Option<Snapshot>,
+    /// See [`Follower::note_followed`].
+    followed: Snapshot,
     heard: Option<Instant>,
     catalog: Arc<Catalog>,
     layout: Arc<Layout>,
@@ -121,14 +123,6 @@ impl Follower {
     /// Returns at once. A node that also keeps a [`crate::Ledger`] starts that first.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
         let cluster = Cluster::open(&config, "worker", host, net).await?;
-        cluster.serve(&cluster, |cluster, _, LossAccepted(eras)| async move {
-            match eras.find(cluster.witness.seen()) {
-                Finding::Held => cluster.witness.see(eras.newest()),
-                Finding::Lacking => {}
-                Finding::GivenUp => cluster.stop_as(Outdated::Rows),
-            }
-            Ok(())
-        });
         cluster.serve(&cluster, |cluster, _, AskWorker| async move { Ok(cluster.witness.seen()) });
         cluster.serve(&cluster, |cluster, _, Introduce(replicas)| async move {
             cluster.learn_of(&replicas);
@@ -137,7 +131,7 @@ impl Follower {
         if !config.me.roles.keeps_ledger() {
             cluster.serve_hello();
         }
-        Ok(Self(Arc::new(Inner {
+        let inner = Arc::new(Inner {
             archive: Archive::start(cluster.clone(), config.has_set_aside),
             cluster,
             known: Mutex::default(),
@@ -145,7 +139,33 @@ impl Follower {
             expected: watch::Sender::default(),
             shunned: Mutex::default(),
             hurries: Mutex::default(),
-        })))
+        });
+        inner.cluster.serve(&inner, |inner, _, LossAccepted(eras)| async move {
+            let Inner { cluster, known, .. } = &*inner;
+            // Its rows may be ahead of its witness, which only its first poll shows.
+            let is_in_doubt = cluster.has_rows && known.lock().seen.is_none();
+            match eras.find(cluster.witness.seen()) {
+                Finding::Held if !is_in_doubt => cluster.witness.see(eras.newest()),
+                Finding::Held | Finding::Lacking => {}
+                Finding::GivenUp => cluster.stop_as(Outdated::Rows),
+            }
+            Ok(())
+        });
+        Ok(Self(inner))
+    }
+
+    /// Says before the first poll how far the furthest shard on the disk has come. A [`Cursor`] tells
+    /// only of the hindmost of each partition.
+    pub fn note_followed(&self, snapshot: Snapshot) {
+        self.0.known.lock().followed = snapshot;
+    }
+
+    /// See [`Follow::followed`].
+    fn followed(&self, cursor: &Cursor) -> Snapshot {
+        let Known { seen: None, followed, .. } = *self.0.known.lock() else {
+            return Snapshot::EMPTY;
+        };
+        cursor.values().copied().fold(followed, Snapshot::max)
     }
 
     /// How far each era had come at a removal. A ledger that goes back gives snapshots out again, but not eras.
@@ -267,7 +287,7 @@ impl Follower {
                         cluster.stop_as(Outdated::Rows)
                     }
                     Err(error) if error == rows_are_ahead() => {
-                        let followed = cursor.values().copied().max().unwrap_or_default();
+                        let followed = self.followed(cursor);
                         cluster.witness.see(cluster.witness.seen().extended_to(followed));
                     }
                     Err(error) => {
@@ -333,7 +353,9 @@ impl Follower {
         let may_linger = hold && is_level && self.can_wait(source, seen);
         let listed = self.0.archive.listed();
         let landmark = cluster.witness.seen();
-        let follow = Follow { seen, landmark, cursor: cursor.clone(), listed, hold, may_linger };
+        let followed = self.followed(cursor);
+        let follow =
+            Follow { seen, landmark, cursor: cursor.clone(), followed, listed, hold, may_linger };
         let mut was_hurried = false;
         // The first poll waits for a read of the newest snapshot.
         let limit =

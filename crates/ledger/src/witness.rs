@@ -80,8 +80,9 @@ impl Witness {
         let slots = read_slots(host, name).await;
         let (seen, changes) = watch::channel(slots[0].max(slots[1]).unwrap_or_default());
         let slot = usize::from(slots[0] > slots[1]);
-        host.spawn(Slots { host: host.clone(), path, file: None, slot }.keep(changes));
-        net.note_losses(name, seen.borrow().losses);
+        let losses = seen.borrow().losses;
+        host.spawn(Slots { host: host.clone(), path, file: None, slot, losses }.keep(changes));
+        net.note_losses(name, losses);
         Self { name, net, seen, outdated: SetOnce::new() }
     }
 
@@ -113,6 +114,8 @@ struct Slots {
     file: Option<Arc<dyn File>>,
     /// The one that may be overwritten.
     slot: usize,
+    /// How many accepted losses the last landmark that was written knows of.
+    losses: u32,
 }
 
 impl Slots {
@@ -131,9 +134,14 @@ impl Slots {
         let file = self.file().await?;
         let due = Instant::now() + SYNC_EVERY;
         loop {
-            let bytes = frame::seal(&*changes.borrow_and_update());
+            let landmark = *changes.borrow_and_update();
+            let bytes = frame::seal(&landmark);
             let (file, offset) = (file.clone(), (self.slot * SLOT_BYTES) as u64);
             self.host.io(move || file.write_at(offset, &bytes)).await?;
+            // Rows that outlast a power loss without this news would be set aside.
+            if std::mem::replace(&mut self.losses, landmark.losses) < landmark.losses {
+                break;
+            }
             sleep(WRITE_PAUSE).await;
             if Instant::now() >= due
                 || !matches!(timeout_at(due, changes.changed()).await, Ok(Ok(())))

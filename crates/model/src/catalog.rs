@@ -261,6 +261,11 @@ impl Catalog {
         self.tables.values().filter(|table| table.is_visible())
     }
 
+    /// Whether some table is older than an accepted loss of the ledger.
+    pub fn has_accepted_loss(&self) -> bool {
+        self.tables.values().any(|table| table.last_accepted_loss().is_some())
+    }
+
     /// The table that was dropped last under this name, if it can be brought back.
     pub fn dropped_table(&self, name: &str) -> Option<&Arc<Table>> {
         let dropped = self.tables.values().filter(|table| table.dropped_views().is_some());

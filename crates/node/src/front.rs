@@ -213,6 +213,9 @@ impl Front {
             None if self.ledger.may_vote(node) => {
                 "another replica of the ledger to take its vote, with most voters up".into()
             }
+            None if self.ledger.catalog().has_accepted_loss() => {
+                "every partition to be whole, since it may have set rows aside".into()
+            }
             None => "the ledger's leader to remove it".into(),
         }))
     }

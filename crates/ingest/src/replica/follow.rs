@@ -21,6 +21,8 @@ use crate::compiler_for;
 
 impl Replica {
     pub(super) async fn keep_following(self: Arc<Self>) {
+        let followed = self.store.shards().into_iter().map(|shard| self.store.cursor(shard));
+        self.follower.note_followed(followed.max().unwrap_or_default());
         let mut cursor = Cursor::new();
         self.rewind(&mut cursor);
         loop {

@@ -210,6 +210,7 @@ impl Steward {
             complete: replicas.filter(|&(id, node)| survey.lacking(id, node) == Some(0)).collect(),
             failing: survey.failing(),
             voters: members.keys().copied().filter(|&node| self.ledger.may_vote(node)).collect(),
+            has_accepted_loss: self.ledger.catalog().has_accepted_loss(),
             sizes_kib: partitions.keys().map(|&id| (id, survey.size_kib(id))).collect(),
             room_kib: members.keys().filter_map(|&it| Some((it, survey.room_kib(it)?))).collect(),
         }

@@ -39,6 +39,8 @@ pub struct Facts {
     pub failing: BTreeSet<NodeId>,
     /// The nodes whose votes the ledger may still need.
     pub voters: BTreeSet<NodeId>,
+    /// Whether a loss of the ledger has been accepted, so that any worker may have set rows aside.
+    pub has_accepted_loss: bool,
     pub sizes_kib: BTreeMap<PartitionId, u64>,
     /// A worker that is not listed is taken to have room.
     pub room_kib: BTreeMap<NodeId, u64>,
@@ -80,8 +82,12 @@ pub fn plan(layout: &Layout, facts: &Facts) -> Vec<Change> {
     }
 
     let holders: BTreeSet<_> = partitions().flat_map(|(_, it)| it.holders()).collect();
-    let is_needed = |node| holders.contains(node) || facts.voters.contains(node);
-    let done = layout.members.values().filter(|it| it.retiring && !is_needed(&it.id));
+    let may_take_back =
+        facts.has_accepted_loss && partitions().any(|(id, _)| !facts.whole.contains(&id));
+    let is_needed = |Member { id, roles, .. }: &Member| {
+        holders.contains(id) || facts.voters.contains(id) || roles.worker && may_take_back
+    };
+    let done = layout.members.values().filter(|it| it.retiring && !is_needed(it));
     changes.extend(done.map(|member| Change::Remove(member.id)));
     changes
 }

@@ -2,8 +2,11 @@
 
 use arrow::array::Int64Array;
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
+use tallyfold_ingest::Format;
 use tallyfold_ledger::{ErasureStep, Step};
-use tallyfold_model::{Attempt, Digest, Extent, NodeId, Predicate, Result, Snapshot, WriterId};
+use tallyfold_model::{
+    Attempt, Digest, Extent, NodeId, Predicate, Result, Snapshot, TableSpec, WriterId,
+};
 use tallyfold_store::{Erasure, Store};
 
 use crate::cluster::*;
@@ -418,4 +421,41 @@ async fn old_batches_come_back_from_a_store_that_got_them_in_a_forgotten_era() {
     let disk = go_back(&mut cluster, voters).await;
     start_outsider(&mut cluster, disk).await;
     assert_come_back(&cluster, 1..BATCHES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_has_set_aside_the_last_copies_retires_only_once_they_are_back() {
+    let (mut cluster, voters) = past().await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    let (ledger, outsider) = (cluster.ledger(0), NodeId(OUTSIDER));
+    ledger.retire_if_spare(outsider).await.unwrap();
+    seconds(20).await;
+    assert!(!ledger.has_retired(outsider), "its machine may go, with the last copies");
+
+    assert_come_back(&cluster, 0..BATCHES).await;
+    seconds(20).await;
+    assert!(ledger.has_retired(outsider));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_testify_beside_a_table_that_has_been_idle() {
+    let (mut cluster, _) = past().await;
+    let idle = TableSpec { name: "idle".into(), ..table_of("v") };
+    cluster.ledger(0).transact(Step::CreateTable(idle).into()).await.unwrap();
+    cluster.intake(0).save("idle", batch(0), Format::Csv, "v\n0".into()).await.unwrap();
+    seconds(5).await;
+    let old = [0, 1, 2, 3, 4, 5].map(|node| cluster.machine(node).image());
+    cluster.save(100..130).await;
+    seconds(5).await;
+
+    let machines = [0, 1, 2, 3, 4, 5].map(|node| cluster.kill(node));
+    for ((node, machine), mut disk) in (0..).zip(machines).zip(old) {
+        disk.files.retain(|path, _| !path.starts_with("shards/"));
+        disk.files
+            .extend(machine.image().files.into_iter().filter(|it| it.0.starts_with("shards/")));
+        cluster.start(node, machine.restart_from(disk)).await;
+    }
+    seconds(15).await;
+    assert!(cluster.ledger(0).why_stopped().is_some_and(|why| why.message.contains("forgotten")));
 }

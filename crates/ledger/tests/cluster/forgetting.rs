@@ -204,6 +204,56 @@ async fn once_a_loss_is_accepted_its_witnesses_give_way() {
     assert!(matches!(&table.losses[..], [loss] if loss.is_of_unknown_size()));
 }
 
+/// The worker n3 has followed entries that are forgotten, and starts without its witness once the ledger
+/// has passed them. It is down or only idle while the loss is accepted.
+async fn return_without_witness(is_down: bool) {
+    let mut cluster = Cluster::new(16, 5, 3, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    sleep(ms(1000)).await;
+    let old = [0, 1, 2].map(|i| cluster.nodes[&i].machine.image());
+    cluster.save(0, 5..20).await;
+    let cursor = follow(&cluster, 3).await;
+    follow(&cluster, 4).await;
+    let mut disk = cluster.nodes[&3].machine.image();
+    disk.files.retain(|path, _| !path.starts_with("witness/"));
+    (0..4).for_each(|i| cluster.kill(i));
+    for (i, disk) in (0..).zip(old) {
+        cluster.restart_from(i, disk).await;
+    }
+    cluster.nodes.get_mut(&3).unwrap().config.has_rows = true;
+    if !is_down {
+        cluster.restart_from(3, disk.clone()).await;
+    }
+    has_stopped(cluster.ledger(0)).await;
+    cluster.ledger(0).accept_loss().await.unwrap();
+    cluster.acknowledged.retain(|&seq, _| seq < 5);
+    cluster.save(0, 100..140).await;
+    if is_down {
+        cluster.restart_from(3, disk).await;
+    }
+
+    let worker = cluster.nodes[&3].follower.clone();
+    let fed = soon(worker.next(&cursor)).await;
+    assert!(fed.is_err(), "its forgotten batches pass for the new ones of their snapshots");
+    assert_eq!(worker.outdated(), Some(Outdated::Rows));
+
+    // Once its rows are set aside it is fed, and its witness vouches for what it then follows.
+    cluster.restart(3).await;
+    let cursor = follow(&cluster, 3).await;
+    cluster.restart(3).await;
+    soon(cluster.nodes[&3].follower.next(&cursor)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_no_witness_vouches_for_do_not_outlast_an_accepted_loss() {
+    return_without_witness(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_news_of_an_accepted_loss_vouches_for_no_rows() {
+    return_without_witness(false).await;
+}
+
 /// Stands for any call that names snapshots or tables.
 #[derive(Serialize, Deserialize)]
 struct Question;
@@ -707,4 +757,19 @@ fn a_commit_that_is_known_only_by_its_number_makes_nobody_skip_entries() {
         cluster.save(0, 100..130).await;
         cluster.check(0..3).await;
     });
+}
+
+/// Shows an open bug: journal/bugs/ledger/only-witness-loses-its-file.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "forgotten batches")]
+async fn the_only_witness_is_not_fed_though_it_returns_without_its_file() {
+    let mut cluster = Cluster::new(3, 4, 3, |_| {}).await;
+    let (cursor, _) = forget(&mut cluster, true).await;
+    cluster.save(0, 100..140).await;
+    let mut disk = cluster.nodes[&3].machine.image();
+    disk.files.retain(|path, _| !path.starts_with("witness/"));
+    cluster.restart_from(3, disk).await;
+    cluster.network.heal();
+    let fed = timeout(ms(10_000), cluster.nodes[&3].follower.next(&cursor)).await;
+    assert!(!matches!(fed, Ok(Ok(_))), "its forgotten batches pass for the new ones");
 }
