@@ -425,9 +425,23 @@ impl Ledger {
     }
 
     /// Has batches stop counting, from the snapshot that it returns. `Conflict` if the table has had
-    /// other losses since it was as given here.
+    /// other losses since it was as given here, and `Unavailable` if one has been retracted since.
     pub async fn give_up(&self, table: &Table, losses: Vec<Loss>) -> Result<Snapshot> {
-        self.change(Change::GiveUp { table: table.id, known: table.losses.len(), losses }).await
+        let (known, table) = (table.losses.len(), table.id);
+        let mut checked = self.newest().await?;
+        loop {
+            for loss in &losses {
+                if self.removals(table).have_overtaken(loss, checked).await? {
+                    return Err(Error::unavailable("a lost batch has just been retracted"));
+                }
+            }
+            let change = Change::CheckedGiveUp { table, known, losses: losses.clone(), checked };
+            match self.once(change).await? {
+                Done::Changed(snapshot) => return Ok(snapshot),
+                Done::CheckAgain => checked = self.applied(),
+                other => return Err(unexpected(other)),
+            }
+        }
     }
 
     /// The partition that a batch should go to, if there is any. Only a producer's first batch with
@@ -520,7 +534,8 @@ impl Ledger {
         transaction: Transaction,
         staged: Staged,
     ) -> Result<Snapshot> {
-        let steps = transaction.steps().to_vec();
+        let guards = transaction.steps().iter().filter_map(Step::guard);
+        let steps = Vec::from_iter(guards.chain(transaction.steps().iter().cloned()));
         for step in &steps {
             if let Step::Advance { advance, .. } = step {
                 check_producer(&advance.producer)?;

@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
-    Amount, Attempt, BatchId, Code, Entry, Error, Extent, Floor, PartitionId, Removals, Result,
-    Shard, Snapshot, Span, TableId, Tombstone,
+    Amount, Attempt, BatchId, Code, Entry, Error, Extent, Floor, Loss, PartitionId, Removals,
+    Result, Shard, Snapshot, Span, TableId, Tombstone,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -217,15 +217,32 @@ impl TableRemovals {
             }
             let Some(table) = view.head.state.table(self.table) else { return Ok(amount) };
             for loss in table.losses_in(partition).filter(|loss| loss.snapshot <= at) {
-                let both = match loss.snapshot < truncated {
-                    true => loss.amount(table.floor),
-                    false => loss.removed_amount(table.floor),
+                // The truncation may have come between the listing of the loss and its record.
+                let both = match loss.touches(Span { after: truncated.previous(), through: at }) {
+                    true => loss.removed_amount(table.floor),
+                    false => loss.amount(table.floor),
                 };
                 amount.batches = amount.batches.saturating_sub(both.batches);
                 amount.rows = amount.rows.saturating_sub(both.rows);
             }
             Ok(amount)
         })
+    }
+
+    /// Whether a batch of a loss has been retracted after that was listed, through a snapshot.
+    pub(crate) async fn have_overtaken(&self, loss: &Loss, through: Snapshot) -> Result<bool> {
+        if !loss.takes_from_a_shard() || self.last() <= loss.snapshot {
+            return Ok(false);
+        }
+        let shard = Shard { table: self.table.tombstones(), partition: loss.partition };
+        let mut span = Span { after: loss.snapshot, through };
+        while let page @ [.., last] = &self.node.entries(shard, span, PAGE_TOMBSTONES).await?[..] {
+            if page.iter().map(Tombstone::batch_of).any(|(at, attempt)| loss.has(at, attempt)) {
+                return Ok(true);
+            }
+            span.after = last.snapshot;
+        }
+        Ok(false)
     }
 
     /// Takes a step of the erasure, and waits until this replica shows it.

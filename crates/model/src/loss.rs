@@ -97,6 +97,11 @@ impl Loss {
             && self.tombstone_spans.is_empty()
     }
 
+    /// Whether it has batches that some shard had.
+    pub fn takes_from_a_shard(&self) -> bool {
+        self.partition < Self::FORGOTTEN && !self.cohorts.is_empty()
+    }
+
     /// Whether it has the batch that this attempt committed at this snapshot.
     pub fn has(&self, snapshot: Snapshot, attempt: Attempt) -> bool {
         self.has_all_of(snapshot) || self.singles.contains_key(&(snapshot, attempt))

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Code, Error, Extent, Loss, Result, Snapshot, Span, Table, TableId};
+use tallyfold_model::{Code, Error, Extent, Loss, Result, Shard, Snapshot, Span, Table, TableId};
 
 use super::{ShardStatus, State, catalog::dropped};
 use crate::IdentitySet;
@@ -36,6 +36,13 @@ impl State {
         table.losses.extend(losses.into_iter().map(|it| Arc::new(Loss { snapshot: at, ..it })));
         self.catalog_mut(at).tables.insert(id, Arc::new(table));
         Ok(())
+    }
+
+    /// Whether a batch of a loss may have been retracted after a snapshot. The loss would not count it
+    /// as removed, and readers would take it off twice.
+    pub(super) fn may_have_retracted(&self, id: TableId, loss: &Loss, after: Snapshot) -> bool {
+        let tombstones = self.status(Shard { table: id.tombstones(), partition: loss.partition });
+        loss.takes_from_a_shard() && tombstones.is_some_and(|it| after < it.changed)
     }
 
     /// Has every table name the forgotten entries, since any may have had batches or removals in them.

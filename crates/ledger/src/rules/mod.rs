@@ -165,6 +165,8 @@ pub(crate) enum Change {
     CorrectTime { correction_micros: i64 },
     RetireIfSpare(NodeId),
     Move { node: NodeId, peer: String },
+    // A `GiveUp`, whose sender has found no new tombstone of those batches through `checked`.
+    CheckedGiveUp { table: TableId, known: usize, losses: Vec<Loss>, checked: Snapshot },
 }
 
 /// What a command answers.
@@ -428,6 +430,12 @@ impl State {
             }
             Change::CorrectTime { correction_micros } => self.correct_time(at, correction_micros),
             Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,
+            Change::CheckedGiveUp { table, known, losses, checked } => {
+                if losses.iter().any(|loss| self.may_have_retracted(table, loss, checked)) {
+                    return Ok(Done::CheckAgain);
+                }
+                self.give_up(at, table, known, losses)?
+            }
         }
         Ok(Done::Changed(at))
     }

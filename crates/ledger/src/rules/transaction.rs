@@ -159,6 +159,15 @@ pub enum Step {
     /// Changes nothing, but fails if what a new plain view reads has changed, or if a plain view has
     /// been made that may read what is dropped or replaced.
     SameDependencies(Dependencies),
+    /// Changes nothing, but fails if a table has had a loss since the transaction read or counted its rows.
+    NoLoss {
+        /// The table.
+        id: TableId,
+        /// Its name, for the error.
+        name: String,
+        /// The snapshot that was read.
+        since: Snapshot,
+    },
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -184,6 +193,18 @@ impl Step {
                 spec.retention.is_some()
             }
             other => matches!(other, Self::SoftDropTable { .. }),
+        }
+    }
+
+    /// What must hold too, if it rests on a reading of rows. That is a step of its own, since older logs
+    /// have commits that would fail it.
+    pub(crate) fn guard(&self) -> Option<Self> {
+        match self {
+            Self::Unchanged { id, name, since }
+            | Self::DeleteCounted(CountedRows { id, name, through: since, .. }) => {
+                Some(Self::NoLoss { id: *id, name: name.clone(), since: *since })
+            }
+            _ => None,
         }
     }
 
@@ -403,6 +424,11 @@ impl State {
                 Step::Unchanged { id, name, since } => {
                     if self.has_changed(id, since) {
                         return Err(conflict(format!("changed the rows of {name:?}")));
+                    }
+                }
+                Step::NoLoss { id, name, since } => {
+                    if since < self.last_loss(id) {
+                        return Err(conflict(format!("given up or corrected rows of {name:?}")));
                     }
                 }
                 Step::SameNames { names, since } => self.require_same_names(&names, since)?,

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use serde_json::{Value, json};
 use tallyfold_host::{Disk, DiskImage};
 use tallyfold_model::{BatchId, Code, NodeId, PartitionId};
+use tallyfold_node::{Caller, Writes};
 use tallyfold_query::{OnUnreachable, Question, SummaryConfig};
 use tokio::time::sleep;
 
@@ -24,6 +25,10 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_query_that_waited_names_what_was_given_up", || waiting_query().boxed_local()),
     ("retracted_batches_stay_retracted_when_they_are_given_up", || retracted().boxed_local()),
     ("disks_that_fail_for_a_while_cost_no_retracted_batch", || failing_disks().boxed_local()),
+    ("a_delete_that_has_counted_given_up_batches_fails", || open_delete().boxed_local()),
+    ("batches_that_are_given_up_are_a_change", || open_read().boxed_local()),
+    ("a_truncation_overtakes_a_give_up", || overtaken(true).boxed_local()),
+    ("a_retraction_overtakes_a_give_up", || overtaken(false).boxed_local()),
 ];
 
 /// So many nodes that the replicas of one partition are no gateways.
@@ -83,6 +88,34 @@ impl Scene {
             given_up = reply.given_up;
         }
         Ok(given_up)
+    }
+
+    async fn wipe_partition(&mut self) {
+        for replica in self.replicas.clone() {
+            self.cluster.restart_from(replica, DiskImage::default()).await;
+        }
+        catch_up().await;
+    }
+
+    async fn give_up_all(&self) -> Result<()> {
+        let (table, lost) = self.cluster.steward().lost("t").await?;
+        let batches = lost.iter().map(|it| it.loss.counted_amount(table.floor).batches).sum();
+        self.cluster.steward().give_up("t", batches).await?;
+        catch_up().await;
+        Ok(())
+    }
+
+    /// An open transaction at the first gateway, which has deleted so many rows.
+    async fn deleting(&self, rows: u64) -> Result<Writes> {
+        let (mut writes, delete) = (Writes::default(), Question::new("DELETE FROM t WHERE n >= 0"));
+        let asking = self.cluster.nth_front(0).ask_in(&mut writes, delete, Caller::plain("test"));
+        ensure!(asking.await?.0.rows_affected == Some(rows));
+        Ok(writes)
+    }
+
+    async fn commit(&self, writes: Writes) -> Result<(), Code> {
+        let committed = self.cluster.nth_front(0).commit(writes, &Question::new("COMMIT")).await;
+        committed.map(drop).map_err(|error| error.code)
     }
 
     async fn becomes_healthy(&self) -> Result<()> {
@@ -288,5 +321,64 @@ async fn failing_disks() -> Result<()> {
     disks().for_each(|disk| disk.fail_reads(None));
     sleep(Duration::from_secs(70)).await;
     ensure!(json!(look_back().await?.rows) == json!([[(0..24).sum::<u64>()]]));
+    Ok(())
+}
+
+/// Sent again, they come after its count, so it would leave rows that it claims to have removed.
+async fn open_delete() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(0..12).await?;
+    let writes = scene.deleting(12).await?;
+    scene.wipe_partition().await;
+    scene.give_up_all().await?;
+    ensure!(scene.save(0..12).await? > 0);
+    let outcome = scene.commit(writes).await;
+    ensure!(outcome == Err(Code::SerializationFailure), "{outcome:?}");
+
+    ensure!(scene.commit(scene.deleting(12).await?).await.is_ok());
+    ensure!(scene.cluster.ask(SUMS, None).await?.rows[0][0] == 0);
+    Ok(())
+}
+
+async fn open_read() -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(0..12).await?;
+    let reading = async |cluster: &Cluster| {
+        let (mut writes, read) = (Writes::default(), cluster.ask(SUMS, None).await?.snapshot);
+        writes.require_unchanged(cluster.ledger.catalog().table("t")?, read)?;
+        anyhow::Ok(writes)
+    };
+    let writes = reading(&scene.cluster).await?;
+    scene.wipe_partition().await;
+    scene.give_up_all().await?;
+    let outcome = scene.commit(writes).await;
+    ensure!(outcome == Err(Code::SerializationFailure), "{outcome:?}");
+    ensure!(scene.commit(reading(&scene.cluster).await?).await.is_ok());
+    Ok(())
+}
+
+/// A batch that is removed after it was listed as lost must not be taken off its partition twice.
+async fn overtaken(truncates: bool) -> Result<()> {
+    let mut scene = Scene::start().await?;
+    scene.save(0..12).await?;
+    scene.wipe_partition().await;
+    let (table, lost) = scene.cluster.steward().lost("t").await?;
+    let ledger = &scene.cluster.ledger;
+    match truncates {
+        true => drop(scene.cluster.ask("TRUNCATE t", None).await?),
+        false => drop(ledger.removals(table.id).retract(&lost[0].entries[0].batch).await?),
+    }
+    if ledger.give_up(&table, vec![lost[0].loss.clone()]).await.is_err() && !truncates {
+        scene.give_up_all().await?;
+    }
+    scene.becomes_healthy().await?;
+
+    scene.save(12..24).await?;
+    let listed = scene.cluster.partitions_of("t").await?;
+    let held = listed.values().filter(|&&partition| partition == scene.partition).count();
+    scene.replicas.iter().for_each(|&replica| scene.cluster.wires.isolate(replica));
+    let partial = Question { on_unreachable: OnUnreachable::Partial, ..Question::new(SUMS) };
+    let missing = scene.cluster.put(partial).await?.missing;
+    ensure!(missing.len() == 1 && missing[0]["batches"] == held, "{held} are not {missing:?}");
     Ok(())
 }

@@ -27,7 +27,10 @@ pub fn authorize_query(rights: &Rights, query: &PlannedQuery) -> Result<()> {
 /// Fails unless a client with these rights may commit the step.
 pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
     rights.require(match step {
-        Step::Unchanged { .. } | Step::SameNames { .. } | Step::SameDependencies(_) => Right::Read,
+        Step::Unchanged { .. }
+        | Step::SameNames { .. }
+        | Step::SameDependencies(_)
+        | Step::NoLoss { .. } => Right::Read,
         Step::Insert { .. } | Step::Advance { .. } => Right::Write,
         Step::CreateTable(_)
         | Step::SoftDropTable { .. }
