@@ -790,6 +790,20 @@ A fourth independent check ran it on a release build of `7c05487`, which [mends 
 That is 132 faults, 27,282 confirmed writes and 39,498 recomputed answers. In each, from 35 to 139 more answers could not be judged since a write had no known outcome, nor could 6 to 13 partial ones. Each run judged all 48 promises that the check knows.
 No errors were planted, the cases were not run, and the nodes' logs were not searched for warnings. It is not known that any run met the race which that fix mends.
 
+### A search of retirement, give-ups and accepted losses
+
+One more independent check read the code of these at `7c05487`, each beside a second fault, open transactions, removals and expiry. It reproduced each suspicion before mending it.
+
+| found | shown by |
+| --- | --- |
+| [A worker without its witness answered from forgotten batches](bugs/ledger/forgotten-rows-outlast-accept-loss.md) after an accepted loss. [One such story](bugs/ledger/only-witness-loses-its-file.md) is open. | real processes, and stories |
+| [A `DELETE` left rows that it had counted](bugs/txn/commit-misses-a-give-up.md), and `SERIALIZABLE` committed, across a give-up. | real processes, and stories |
+| [An incomplete answer was called complete](bugs/ledger/removal-overtakes-a-give-up.md) after a removal had overtaken a give-up. | stories |
+| [A worker was retired with the last copies](bugs/saving/retired-with-the-last-copies.md) after an accepted loss. | a story |
+
+It found nothing, by reading alone, in the release of a moved partition, staged rows during a move, the search for lost batches, retries of given-up batches at a gateway that lags, the expiry of losses,
+the ledger's time under wrong clocks, and the late changes to compaction, audits and the write log. It ran nothing under wrong clocks or on full disks, and did not read the late changes to the checking of batches or to leases.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
