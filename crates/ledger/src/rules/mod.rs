@@ -166,6 +166,8 @@ pub(crate) enum Change {
     RetireIfSpare(NodeId),
     Move { node: NodeId, peer: String },
     ReplaceWriter { node: NodeId, seen: Option<WriterId> },
+    // A `GiveUp`, whose sender has found no new tombstone of those batches through `checked`.
+    CheckedGiveUp { table: TableId, known: usize, losses: Vec<Loss>, checked: Snapshot },
 }
 
 /// What a command answers.
@@ -433,6 +435,12 @@ impl State {
             }
             Change::CorrectTime { correction_micros } => self.correct_time(at, correction_micros),
             Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,
+            Change::CheckedGiveUp { table, known, losses, checked } => {
+                if losses.iter().any(|loss| self.may_have_retracted(table, loss, checked)) {
+                    return Ok(Done::CheckAgain);
+                }
+                self.give_up(at, table, known, losses)?
+            }
         }
         Ok(Done::Changed(at))
     }
