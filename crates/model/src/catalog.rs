@@ -225,6 +225,22 @@ pub struct PlainView {
     pub select: String,
 }
 
+impl PlainView {
+    /// Whether it may read the table or view with this name. A text with only `v10` does not name `v1`.
+    pub fn may_read(&self, name: &str) -> bool {
+        self.has_between(name, |sign| sign.is_ascii_alphanumeric() || sign == '_')
+    }
+
+    /// Whether its text has the name, with nothing on either side that would be part of it.
+    fn has_between(&self, name: &str, is_part: fn(char) -> bool) -> bool {
+        let word = name.replace('"', "\"\"").to_ascii_lowercase();
+        let text = self.select.to_ascii_lowercase();
+        text.match_indices(&word).any(|(at, _)| {
+            !text[..at].ends_with(is_part) && !text[at + word.len()..].starts_with(is_part)
+        })
+    }
+}
+
 /// All tables and views, as of some snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -290,14 +306,10 @@ impl Catalog {
         &self,
         name: &str,
     ) -> impl Iterator<Item = (&String, &Arc<PlainView>)> {
-        let word = name.replace('"', "\"\"").to_ascii_lowercase();
-        self.plain_views.iter().filter(move |(_, view)| {
-            let text = view.select.to_ascii_lowercase();
-            let is_letter = |sign: char| sign.is_ascii_alphabetic() || sign == '_';
-            text.match_indices(&word).any(|(at, _)| {
-                !text[..at].ends_with(is_letter) && !text[at + word.len()..].starts_with(is_letter)
-            })
-        })
+        // The ledger's log has changes that were checked by this rule, so it must stay as it is.
+        let is_letter = |sign: char| sign.is_ascii_alphabetic() || sign == '_';
+        let word = name.to_owned();
+        self.plain_views.iter().filter(move |(_, view)| view.has_between(&word, is_letter))
     }
 
     /// The views over one table.

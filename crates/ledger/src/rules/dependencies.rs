@@ -55,7 +55,7 @@ impl Dependencies {
             // A table takes its materialized views along.
             let views = catalog.table(name).into_iter().flat_map(|it| catalog.views_of(it.id));
             for name in views.map(|view| &view.name).chain([name]) {
-                let mut readers = catalog.plain_views_naming(name);
+                let mut readers = catalog.plain_views.iter().filter(|(_, it)| it.may_read(name));
                 if let Some((view, _)) =
                     readers.find(|(it, view)| *it != name && Some(view.id) > newest)
                 {

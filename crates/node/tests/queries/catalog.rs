@@ -68,6 +68,7 @@ async fn rival_views() -> Result<()> {
             true,
         ),
         (over_view, "DROP TABLE t#", false),
+        ("CREATE VIEW new# AS SELECT 1 AS v#0", "DROP VIEW v#", false),
         (over_table, "CREATE OR REPLACE VIEW v# AS SELECT a FROM t#", false),
     ];
     let orders = pairs.into_iter().flat_map(|(a, b, clash)| [(a, b, clash), (b, a, clash)]);
