@@ -172,12 +172,13 @@ impl<'a> Names<'a> {
         if let Some(system) = self.system {
             system::rewrite(&mut query, self.catalog, system)?;
         }
-        syntax::spell_out(&mut query, &|table| self.columns_of(table))?;
+        let lookalikes = syntax::spell_out(&mut query, &|table| self.columns_of(table))?;
         let options = ParserOptions::new()
             .with_parse_float_as_decimal(true)
             .with_map_string_types_to_utf8view(false);
-        SqlToRel::new_with_options(self, options)
-            .sql_statement_to_plan(ast::Statement::Query(query))
+        let plan = SqlToRel::new_with_options(self, options)
+            .sql_statement_to_plan(ast::Statement::Query(query))?;
+        lookalikes.check(&plan).map(|()| plan)
     }
 
     fn columns_of(&self, table: &ast::ObjectName) -> Option<Vec<String>> {

@@ -10,4 +10,4 @@
 
 **Cost.** Such a query or older view is refused even if both meanings give the same rows. Another alias mends it.
 
-**Attack.** An independent check put 205 everyday statements and older views to PostgreSQL, and to the versions before and after the fix. It found one new refusal: `… AS "District (id)" … GROUP BY "District (id)" ORDER BY count(*)`, since every output with a bracket in its name was given another. Now only a name that looks like DataFusion's text of a call is (the line with `"Energy (kWh)"` in `dialect/cases.txt`). Such a name still cannot be used in `GROUP BY`, `HAVING` or a computed key of that query. `r.meter = meter.id` in a subquery is refused, as it was before, but now with advice.
+**Attack.** An independent check put 205 everyday statements and older views to PostgreSQL, and to the versions before and after the fix. It found one new refusal: `… AS "District (id)" … GROUP BY "District (id)" ORDER BY count(*)`, since every output with a bracket in its name was given another. Now only a name that looks like DataFusion's text of a call is (the line with `"Energy (kWh)"` in `dialect/cases.txt`). That [missed some, and refused others](output-called-like-a-computed-column.md). `r.meter = meter.id` in a subquery is refused, as it was before, but now with advice.

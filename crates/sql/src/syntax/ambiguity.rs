@@ -4,21 +4,23 @@
 //!   DataFusion, which then finds that one alone. The same goes for output columns.
 //! - If several tables of a subquery have a name, DataFusion looks for it in the query around. It does
 //!   so even for a column that `USING` shares, which is therefore written with its table here.
+//! - In any query, it takes an output for a shared column of that name. So that always gets its table.
 
 use std::{borrow::Cow, ops::ControlFlow};
 
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        Distinct, Expr, JoinConstraint, OrderByKind, Query, Select, SelectItem, SetExpr,
-        TableFactor, TableWithJoins, VisitMut, VisitorMut,
+        Distinct, Expr, JoinConstraint, OrderByKind, Query, Select, SelectItem,
+        SelectItemQualifiedWildcardKind::ObjectName, SetExpr, TableFactor, TableWithJoins,
+        VisitMut, VisitorMut,
     },
 };
 
 use super::{
     joins::{constraint, shares_columns},
     name_of, parts_of,
-    scope::{Column, Scope},
+    scope::{Column, Scope, table_called},
     shown_name,
 };
 use crate::error::bad_sql;
@@ -29,7 +31,7 @@ pub(super) fn ambiguous(name: &str) -> DataFusionError {
 
 /// `is_inner` says whether the `SELECT` can read the row of another.
 pub(super) fn resolve_select(select: &mut Select, scope: &Scope, is_inner: bool) -> Result<()> {
-    let mut search = Search::new(&select.from, scope, is_inner)?;
+    let mut search = Search::new(&select.from, scope, is_inner)?.with_stars(select);
     let (mut from, mut distinct) = (std::mem::take(&mut select.from), select.distinct.take());
     search.through_select(select)?;
     if let Some(Distinct::On(keys)) = &mut distinct {
@@ -51,17 +53,27 @@ pub(super) fn resolve_select(select: &mut Select, scope: &Scope, is_inner: bool)
     search.joined.clear();
     search.through(&mut from)?;
     // An `ON` sees only the tables that have been joined so far.
-    for item in from.iter_mut().filter(|_| is_inner) {
+    for item in from.iter_mut().filter(|_| is_inner || search.shares_columns) {
         for at in 0..item.joins.len() {
             let so_far = TableWithJoins {
                 relation: item.relation.clone(),
                 joins: item.joins[..=at].to_vec(),
             };
-            Search::new(&[so_far], scope, true)?.through(&mut item.joins[at].join_operator)?;
+            Search::new(&[so_far], scope, is_inner)?.through(&mut item.joins[at].join_operator)?;
         }
     }
     (select.from, select.distinct) = (from, distinct);
     Ok(())
+}
+
+/// The columns of a `FROM` that stand for those of several tables, and whose names no other has.
+fn shared_columns(from: &[TableWithJoins], scope: &Scope) -> Vec<Column> {
+    let (shown, all) = (scope.of_from(from).unwrap_or_default(), scope.of_each_table(from));
+    let is_shared = |column: &&Column| {
+        all.iter().filter(|it| it.0.name == column.name).count() > 1
+            && shown.iter().filter(|it| it.name == column.name).count() == 1
+    };
+    shown.iter().filter(is_shared).cloned().collect()
 }
 
 /// A natural join cannot match a twin.
@@ -86,7 +98,7 @@ pub(super) fn resolve_order(query: &mut Query, scope: &Scope, is_inner: bool) ->
         return Ok(());
     };
     let OrderByKind::Expressions(keys) = &mut order.kind else { return Ok(()) };
-    let mut search = Search::new(&select.from, scope, is_inner)?;
+    let mut search = Search::new(&select.from, scope, is_inner)?.with_stars(select);
     keys.iter_mut().try_for_each(|key| search.through_key(&mut key.expr, select))
 }
 
@@ -146,7 +158,10 @@ enum Level {
 struct Search<'a> {
     twins: Vec<Column>,
     /// The columns of the joined tables, if a name that several have could be taken for an outer column.
+    /// Otherwise only the shared ones.
     joined: Vec<Column>,
+    /// If there are any, the columns that each `t.*` among the outputs stands for.
+    starred: Vec<Column>,
     shares_columns: bool,
     scope: Cow<'a, Scope<'a>>,
     levels: Vec<Level>,
@@ -158,14 +173,31 @@ impl<'a> Search<'a> {
             || from.iter().any(|item| {
                 !item.joins.is_empty() || matches!(item.relation, TableFactor::NestedJoin { .. })
             });
-        let joined = (is_inner && is_joined).then(|| scope.of_from(from)).flatten();
+        let shares_columns = shares_columns(from)?;
+        let joined = match is_inner {
+            true => is_joined.then(|| scope.of_from(from)).flatten(),
+            false => shares_columns.then(|| shared_columns(from, scope)),
+        };
         Ok(Self {
             twins: scope.twins(from),
             joined: joined.unwrap_or_default(),
-            shares_columns: shares_columns(from)?,
+            starred: Vec::new(),
+            shares_columns,
             scope: Cow::Borrowed(scope),
             levels: Vec::new(),
         })
+    }
+
+    fn with_stars(mut self, select: &Select) -> Self {
+        for item in select.projection.iter().filter(|_| !self.joined.is_empty()) {
+            if let SelectItem::QualifiedWildcard(ObjectName(name), _) = item
+                && let Some(table) =
+                    parts_of(name).last().and_then(|it| table_called(&select.from, it))
+            {
+                self.starred.extend(self.scope.of_table(table).unwrap_or_default());
+            }
+        }
+        self
     }
 
     fn through(&mut self, tree: &mut impl VisitMut) -> Result<()> {
@@ -192,6 +224,15 @@ impl<'a> Search<'a> {
         {
             let is_clear = others.iter().all(|other| may_be_same(other, first));
             return if is_clear { Ok(()) } else { Err(ambiguous(&name_of(name))) };
+        }
+        // That of an optional side is not the shared column.
+        if let Expr::Identifier(name) = key
+            && let [only] =
+                Vec::from_iter(self.starred.iter().filter(|it| it.name == name_of(name)))[..]
+            && self.shares_columns
+        {
+            *key = only.reference();
+            return Ok(());
         }
         self.through(key)
     }

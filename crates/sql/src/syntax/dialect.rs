@@ -16,8 +16,10 @@ use datafusion::{
 use super::{
     LABEL,
     columns::{bare_sort_keys, name_columns_in, number_sort_keys, qualify_sort_keys},
-    flow, name_of, parts_of,
-    scope::{Scope, Tables, table_called},
+    flow,
+    lookalikes::Lookalikes,
+    name_of, parts_of,
+    scope::{Scope, Tables},
 };
 use crate::{
     error::{bad_sql, carry, suggestion, unsupported},
@@ -28,18 +30,18 @@ use crate::{
 const UNMERGEABLE: &str = "bit_and bit_or bit_xor json_agg jsonb_agg any_value first last";
 const UNREPEATABLE: &str = "random uuid gen_random_uuid clock_timestamp timeofday";
 
-pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<()> {
+pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<Lookalikes> {
     super::clauses::check(query)?;
     let mut dialect = Dialect {
         scope: Scope::new(tables),
         inner_depth: 0,
         unnamed: 0,
-        has_table_star: Vec::new(),
+        lookalikes: Lookalikes::default(),
     };
     query.visit(&mut dialect).break_value().map_or(Ok(()), Err)?;
     super::hiding::check(query, tables)?;
     super::labels::add(query);
-    Ok(())
+    Ok(dialect.lookalikes)
 }
 
 struct Dialect<'a> {
@@ -48,8 +50,7 @@ struct Dialect<'a> {
     inner_depth: usize,
     /// How many subqueries have been given a name.
     unnamed: usize,
-    /// For each `SELECT` around the visited node, whether it has the `t.*` of one of its tables.
-    has_table_star: Vec<bool>,
+    lookalikes: Lookalikes,
 }
 
 impl VisitorMut for Dialect<'_> {
@@ -68,18 +69,21 @@ impl VisitorMut for Dialect<'_> {
         number_sort_keys(query);
         flow(qualify_sort_keys(query, &self.scope))?;
         self.scope.leave(query);
+        self.lookalikes.note_sorted(query);
         flow(super::sorting::free_input_names(query))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        self.has_table_star.push(has_table_star(select));
+        self.lookalikes.note_unnested(select);
+        if self.inner_depth == 0 {
+            name_after_its_table(select);
+        }
         let starred = self.scope.of_stars(select);
         name_columns_in(&mut select.projection, starred.as_deref(), &self.scope);
         flow(super::keys::spell_out(select))
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
-        self.has_table_star.pop();
         flow(select.selection.iter_mut().try_for_each(super::rows::listed_as_exists))?;
         flow(super::ambiguity::resolve_select(select, &self.scope, self.inner_depth > 0))?;
         flow(super::joins::mend(select, &self.scope))
@@ -87,27 +91,20 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
         // DataFusion lets a subquery without a name show its tables, which would hide outer ones
-        // and add to a `t.*`.
-        if let TableFactor::Derived { alias: alias @ None, .. } = from
-            && (self.inner_depth > 0 || self.has_table_star.last() == Some(&true))
-        {
+        // and add to a `t.*`. It takes its own columns and the outputs of their names for each other.
+        if let TableFactor::Derived { alias: alias @ None, .. } = from {
             self.unnamed += 1;
-            let name = Ident::with_quote('"', format!("subquery {}", self.unnamed));
-            *alias = Some(ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+            *alias = Some(alias_of(format!("subquery {}", self.unnamed)));
         }
         self.inner_depth += usize::from(is_lateral(from));
         // The one column of a function is called what the function is.
         let alias = match from {
-            TableFactor::Table { args: Some(_), alias, .. }
-            | TableFactor::Function { alias, .. } => alias.as_mut(),
+            TableFactor::Table { name, args: Some(_), alias, .. }
+            | TableFactor::Function { name, alias, .. } => {
+                Some(alias.get_or_insert(alias_of(parts_of(name).pop().unwrap_or_default())))
+            }
             TableFactor::UNNEST { alias, array_exprs, .. } if array_exprs.len() == 1 => {
-                let name = Ident::new("unnest");
-                Some(alias.get_or_insert(ast::TableAlias {
-                    explicit: true,
-                    name,
-                    columns: Vec::new(),
-                    at: None,
-                }))
+                Some(alias.get_or_insert(alias_of("unnest".into())))
             }
             _ => None,
         };
@@ -139,12 +136,23 @@ impl VisitorMut for Dialect<'_> {
     }
 }
 
-fn has_table_star(select: &Select) -> bool {
-    use ast::{SelectItem::QualifiedWildcard, SelectItemQualifiedWildcardKind::ObjectName};
-    select.projection.iter().any(|item| {
-        matches!(item, QualifiedWildcard(ObjectName(name), _)
-            if parts_of(name).last().is_some_and(|it| table_called(&select.from, it).is_some()))
-    })
+/// Keeps `SELECT t.a FROM (SELECT a FROM t)` readable, where that name can meet no other.
+fn name_after_its_table(select: &mut Select) {
+    let is_table_star = |item: &_| matches!(item, ast::SelectItem::QualifiedWildcard(..));
+    if let [ast::TableWithJoins { relation, joins }] = &mut select.from[..]
+        && let TableFactor::Derived { subquery, alias: alias @ None, .. } = relation
+        && let Some([source]) = subquery.body.as_select().map(|it| &it.from[..])
+        && joins.is_empty()
+        && source.joins.is_empty()
+        && !select.projection.iter().any(is_table_star)
+    {
+        *alias = super::called(&source.relation).map(|name| alias_of(name_of(name)));
+    }
+}
+
+fn alias_of(name: String) -> ast::TableAlias {
+    let name = Ident::with_quote('"', name);
+    ast::TableAlias { explicit: true, name, columns: Vec::new(), at: None }
 }
 
 fn is_lateral(from: &TableFactor) -> bool {

@@ -12,6 +12,7 @@ mod joins;
 mod keys;
 mod labels;
 mod limits;
+mod lookalikes;
 mod precedence;
 mod print;
 mod rows;

@@ -6,7 +6,8 @@ use std::{collections::BTreeSet, ops::ControlFlow};
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        Expr, Ident, OrderByKind, Query, SelectItem, SetExpr, TableFactor, visit_expressions,
+        Expr, Ident, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor,
+        visit_expressions,
     },
 };
 
@@ -22,8 +23,8 @@ pub(super) fn free_input_names(query: &mut Query) -> Result<()> {
     let OrderByKind::Expressions(keys) = &mut order.kind else { return Ok(()) };
     let read = BTreeSet::from_iter(keys.iter().flat_map(|key| inputs_read(&key.expr)));
     // DataFusion finds an aggregate or a window by its text, which an output may have as its name.
-    let is_computed =
-        keys.iter().any(|key| !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_)));
+    let has_computed = keys.iter().any(is_computed);
+    let used = bare_names(select, keys);
     let names = select.projection.iter().map(output_name).collect::<Option<Vec<_>>>();
     let Some(names) = names.filter(|_| select.distinct.is_none()) else { return Ok(()) };
 
@@ -31,7 +32,8 @@ pub(super) fn free_input_names(query: &mut Query) -> Result<()> {
     let mut inner_names = names.clone();
     for (at, item) in select.projection.iter_mut().enumerate() {
         if let SelectItem::ExprWithAlias { alias, .. } = item
-            && (read.contains(&names[at]) || is_computed && looks_computed(&names[at]))
+            && (read.contains(&names[at])
+                || has_computed && looks_computed(&names[at]) && !used.contains(&names[at]))
         {
             inner_names[at] = marked_name(&names[at], at);
             *alias = quoted(&inner_names[at]);
@@ -61,9 +63,29 @@ pub(super) fn free_input_names(query: &mut Query) -> Result<()> {
     Ok(())
 }
 
+pub(super) fn is_computed(key: &OrderByExpr) -> bool {
+    !matches!(key.expr, Expr::Identifier(_) | Expr::Value(_))
+}
+
+/// The bare names in `GROUP BY`, `HAVING` and the computed keys, which may be those of outputs.
+fn bare_names(select: &Select, keys: &[OrderByExpr]) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    let mut note = |node: &Expr| {
+        if let Expr::Identifier(name) = node {
+            names.insert(name_of(name));
+        }
+        ControlFlow::<()>::Continue(())
+    };
+    let _ = visit_expressions(&select.group_by, &mut note);
+    let _ = visit_expressions(&select.having, &mut note);
+    for key in keys.iter().filter(|key| is_computed(key)) {
+        let _ = visit_expressions(key, &mut note);
+    }
+    names
+}
+
 /// Whether a name has what DataFusion writes for a call or a constant, such as `max(` or `Int64(`.
-/// Others, such as `Energy (kWh)`, are left alone, since `GROUP BY` and `HAVING` may use them.
-fn looks_computed(name: &str) -> bool {
+pub(super) fn looks_computed(name: &str) -> bool {
     name.match_indices('(').any(|(at, _)| {
         let mut words = name[..at].rsplit(|it: char| !it.is_ascii_alphanumeric());
         let word = words.next().unwrap_or_default();

@@ -44,3 +44,19 @@ async fn the_star_of_a_table_has_nothing_of_a_subquery_without_a_name() {
     let database = Database::new();
     assert_eq!(database.ask(&sql("")).await, database.ask(&sql("s")).await);
 }
+
+#[tokio::test]
+async fn an_output_is_not_taken_for_the_column_of_a_subquery_without_a_name() {
+    let rows = "(SELECT 3 a UNION ALL SELECT 4)";
+    let database = Database::new();
+    for sql in [
+        format!("SELECT -a AS a FROM {rows} # GROUP BY a HAVING a > 3"),
+        format!("SELECT -a AS a FROM {rows} # GROUP BY a HAVING max(a) > 3"),
+        format!("SELECT -a AS a FROM (SELECT a + 0 AS a FROM {rows} t) # GROUP BY a HAVING a > 3"),
+        format!("SELECT -a AS a, a AS b FROM {rows} # ORDER BY 1 LIMIT 1"),
+    ] {
+        let (unnamed, named) = (sql.replace('#', ""), sql.replace('#', "s"));
+        assert_eq!(database.ask(&unnamed).await, database.ask(&named).await, "{sql}");
+    }
+    check_is_hidden(&format!("SELECT -a AS #, unnest(ARRAY[1]) FROM {rows}"), "a");
+}

@@ -1,0 +1,12 @@
+# sql/output-taken-for-a-shared-column
+
+**Showed.** After `t LEFT JOIN u USING (a)`, `SELECT u.a … GROUP BY u.a HAVING count(a) = 2` gave no row. So did `SELECT -a AS a … GROUP BY a HAVING a > 2`. `GROUP BY a, u.a` merged groups, and
+`ORDER BY a + 0` and `DISTINCT ON (a + 0)` went by `u.a`. Within a subquery, `SELECT u.* … ORDER BY a` went by `t.a`. And `WHERE a > 1` was refused as ambiguous.
+
+**Cause.** DataFusion keeps both sides' columns, and settles a bare name that both have by the outputs. [That name got its table](shared-column-taken-for-outer.md) only where an outer row was in sight, and there even if a `u.*` had made it an output's.
+
+**Fix.** It gets its table in every query. A bare key that a `u.*` has among its columns means that one. A `generate_series` without an alias has its own name as one, so that it has a table to give.
+
+**Test.** The lines with `LEFT JOIN (VALUES (2)) u` in `dialect/cases.txt`, of `dialect` in `queries`.
+
+**Cost.** None. An older view of these forms now gives PostgreSQL's rows.

@@ -1,0 +1,12 @@
+# sql/output-taken-for-an-unnamed-input
+
+**Showed.** Over a subquery without an alias, `SELECT -a AS a … GROUP BY a HAVING a > 3` tested the output, and `SELECT -a AS a, a AS b … ORDER BY 1` was sorted by `b`. `SELECT upper(s) AS s, unnest(l)` gave `s` unchanged.
+With an alias each was right or refused. PostgreSQL 15 demands one, so no comparison with it had met them.
+
+**Cause.** The columns of such a subquery have no table, and neither have outputs, so DataFusion takes those of one name for each other.
+
+**Fix.** Every such subquery is given a name, and no longer [only some](unnamed-subquery-hides-a-table.md). One that stands alone and reads one table gets that table's name, which older views may use.
+
+**Test.** `names::an_output_is_not_taken_for_the_column_of_a_subquery_without_a_name` in the suite of `sql`.
+
+**Cost.** A query or an older view that reaches into any other by a table's name, as `SELECT t.a FROM (SELECT a FROM t), u` does, is refused. The alias `t` mends it. If its `*` gives two columns one name, the second is now headed `a:1`, as it is with an alias.
