@@ -5,7 +5,7 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 
 | | is | because |
 | --- | --- | --- |
-| X1 | gone, but for a known issue and a limit | A ledger that has forgotten is noticed: `ledger/two-voters-forget-unnoticed`, `ledger/late-witness-is-overruled`. What remains is `ledger/only-witnesses-share-an-absent-site`. If all nodes are put back, no disk has anything to notice it by. |
+| X1 | gone, but for a limit | A ledger that has forgotten is noticed: `ledger/two-voters-forget-unnoticed`, `ledger/late-witness-is-overruled`. What remains is `ledger/only-witnesses-share-an-absent-site`. If all nodes are put back, no disk has anything to notice it by. |
 | X2 | as X1 | The witnesses notice this too. It was [tried](suspicions-ledger.md) with three voters, and lost nothing. |
 | X3 | gone, but for a limit | A sole voter waits for every seed: `ledger/sole-voter-backup-serves-alone`. If neither its disk nor its settings name another node, it has nobody to ask. |
 | X4 | gone, but for a limit | A flipped bit is mended from parity: `store/rot-in-different-batches`. Nobody can know of rot before the bytes are read again. |
@@ -30,7 +30,7 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X23 | mostly gone | `ledger/full-disks-lock-the-ledger`, `ledger/slow-links-never-lead`. A gateway that is cut from the leader has another voter take over, which costs seconds and no answer. |
 | X24 | gone | `ledger/uneven-seats-healthy`, `saving/lone-worker-never-replaced` |
 | X25 | gone, but for a limit | A lone node is its own witness: `ledger/single-node-forgets-silently`. There cannot be more copies than nodes. |
-| X26 | gone, but for a known issue and a limit | Spills, cursors, sessions, fetches, unread answers and connections have budgets: `safety/spill-fills-the-disk` and its neighbours. What remains is `safety/budgets-add-up-to-more`. Messages in flight, the ledger's cache and each core's work grow with the nodes and the cores, and not with what clients send. They could be counted, but no case breaks P51 by them. |
+| X26 | gone, but for a limit | Spills, cursors, sessions, fetches, unread answers and connections have budgets: `safety/spill-fills-the-disk` and its neighbours. They fit into the whole: `safety/budgets-add-up-to-more`. Messages in flight, the ledger's cache and each core's work grow with the nodes and the cores, and not with what clients send. They could be counted, but no case breaks P51 by them. |
 | X27 | gone | `query/delete-counts-in-part`, `txn/delete-counted-twice` |
 | X28 | gone, but for a limit | `txn/delete-takes-later-rows`. A `DELETE` that is sent again is a new statement, as in PostgreSQL, and has no identity by which to know it. |
 | X29 | gone | `txn/change-after-503` |
@@ -42,6 +42,6 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X35 | gone | `safety/token-follows-the-name`, `safety/request-outlasts-revoke`, `safety/relayed-change-outlasts-revoke` |
 | X36 | gone, but for a known issue | `tools/kafka-refilled-offsets`. What remains is `tools/kafka-refilled-before-the-upgrade`. |
 | X37 | gone | Dead letters and rows are one commit: `tools/kafka-dead-letter-lost`. |
-| X38 | gone, but for a known issue and a limit | `tools/load-similar-names`, `tools/load-renamed-file`, `tools/load-copy-after-truncate`. What remains is `tools/load-before-the-upgrade`. A file of the same name that begins with all the bytes of a loaded one cannot be told from that file, grown. Nor can half a line be told from a whole one, if the whole one was never loaded. |
+| X38 | gone, but for a limit | `tools/load-similar-names`, `tools/load-renamed-file`, `tools/load-copy-after-truncate`. What remains is `tools/load-before-the-upgrade`. A file of the same name that begins with all the bytes of a loaded one cannot be told from that file, grown. Nor can half a line be told from a whole one, if the whole one was never loaded. |
 | X39 | gone, but for a limit | No wrong answer passes through a tie. What a tie decides is not checked, since that would mean a search of all orders, and `verify` then exits with 3. |
 | X40 | gone, but for limits | Strangers and greedy tokens give way: `safety/idle-connections-shut-out`, `safety/one-token-takes-all-connections`. No promise covers the rest. A node that holds the rows and the keys cannot be kept from them, and a volume can be encrypted. |

@@ -45,7 +45,7 @@ A worker looked at its budget for groups only between batches, so 600 sketches f
 ## One type for budgets
 
 Ten places counted memory with a semaphore or a counter of their own, in bytes, KiB or MiB, and the fractions of `memory_bytes` were written in six files.
-Now there is one [`Budget`](../crates/host/src/budget.rs), and one table of [shares](../crates/host/src/share.rs). No share changed.
+Now there is one [`Budget`](../crates/host/src/budget.rs), and one table of [shares](../crates/host/src/share.rs). No share changed then.
 
 | memory | how it is kept | when it is full |
 | --- | --- | --- |
@@ -59,11 +59,10 @@ Now there is one [`Budget`](../crates/host/src/budget.rs), and one table of [sha
 | forks, compactions, slices of a shuffle, connections | a number of pieces that follows from `memory_bytes` | a wait, or the oldest gives way |
 | the ledger's state and cache, the catalog, small messages | nothing that follows `memory_bytes`; some have limits of their own | |
 
-### Why the shares are more than the whole
+### How the shares came to fit
 
-They add up to 2.1 times `memory_bytes`. Four more budgets have a fixed size, a node that is both gateway and worker has some twice, and restored batches have their own.
-That is [an open bug](bugs/safety/budgets-add-up-to-more.md). The ways out all cost more than it does:
+At first they added up to 2.1 times `memory_bytes`, which was [a bug](bugs/safety/budgets-add-up-to-more.md). There were three ways out:
 
-1. **Halve every share.** The largest batch, group and side of a join are documented fractions. What a node answers today would be refused, and so would the restore of some backups.
-2. **Let all budgets draw on one.** A batch is counted as a body, on its way, unpacked and as a copy, so the largest would never fit a small node. Caches would have to give way to it, and scans could starve batches.
+1. **Cut the shares.** Chosen. What a node takes is cut with them, and what it has confirmed goes alone if it is larger than its budget.
+2. **Let all budgets draw on one.** A batch holds one budget while it waits for the next, so two could wait for each other. Caches would have to give way to it, and scans could starve batches.
 3. **Refuse by the node's measured size.** That would cover everything, but a node whose caches are full would refuse large batches for good.

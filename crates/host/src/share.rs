@@ -1,15 +1,19 @@
 //! What each use of memory gets of a node's `memory_bytes`.
 //!
-//! These are ceilings, and not a partition: together they are more than the whole. `journal/memory.md`
-//! says why, and which are kept by a [`Budget`](crate::Budget).
+//! Together they fit into the whole, so no use ever waits for the room of another. `journal/memory.md`
+//! says which are kept by a [`Budget`](crate::Budget).
 
 /// A use of memory.
 #[derive(Clone, Copy, Debug)]
 pub enum Share {
     /// Bodies of batches on their way.
     Uploads,
-    /// The rows of the new batches that are being unpacked. One may take half.
+    /// The rows of the batches that are being unpacked. One may take all of it.
     Unpacking,
+    /// Bodies of requests other than batches.
+    Questions,
+    /// The texts of long statements that are in hand.
+    LongTexts,
     /// What PostgreSQL's sessions hold.
     Sessions,
     /// Responses that their clients have yet to read.
@@ -37,42 +41,56 @@ pub enum Share {
 }
 
 impl Share {
-    /// Bodies of requests other than batches. This and the next three are the same on any node.
-    pub const QUESTIONS_BYTES: usize = 64 << 20;
-    /// The texts of long statements that are in hand. Each is copied a few times.
-    pub const LONG_TEXTS_BYTES: usize = 32 << 20;
-    /// Copies that wait for the disk.
+    /// Copies that wait for the disk. They are batches on their way, and count as those too.
     pub const PUTS_BYTES: usize = 64 << 20;
-    /// Large messages that are arriving from peers.
+    /// Large messages that are arriving from peers. Any confirmed batch must fit, on any node.
     pub const INBOX_BYTES: usize = 512 << 20;
 
     /// Its bytes on a node with so much memory.
     pub fn of(self, memory_bytes: usize) -> usize {
-        let sixteenth = memory_bytes / 16;
+        let part = memory_bytes / 64;
         match self {
-            Self::Uploads | Self::Forks | Self::Cache => sixteenth,
-            Self::DeltaContexts => memory_bytes / 12,
-            Self::Unpacking | Self::Sessions | Self::Replies | Self::Fetches => 2 * sixteenth,
-            Self::Tiles | Self::Compaction | Self::Dictionaries => 2 * sixteenth,
-            Self::JoinSides | Self::Rollups => 3 * sixteenth,
-            Self::Groups => 6 * sixteenth,
+            Self::DeltaContexts => part / 2,
+            Self::Forks | Self::Cache => part,
+            Self::Questions => (2 * part).min(64 << 20),
+            Self::LongTexts => (2 * part).min(32 << 20),
+            Self::Compaction | Self::Dictionaries => 2 * part,
+            Self::Rollups => 3 * part,
+            // Each of these has room for the largest batch.
+            Self::Uploads | Self::Unpacking | Self::Fetches | Self::Tiles => 4 * part,
+            Self::Sessions | Self::Replies | Self::JoinSides => 4 * part,
+            Self::Groups => 12 * part,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Share::*;
+    use super::Share::{self, *};
 
-    /// The known issue `safety/budgets-add-up-to-more`.
+    /// How many eighths of its share a use takes on a node with all roles.
+    fn eighths(share: Share) -> usize {
+        match share {
+            // Bodies, their reserve, last copies, transactions' rows, and a worker's copies.
+            Uploads => 8 + 1 + 2 + 2 + 8,
+            Questions => 8 + 1,
+            // The gateway's and the worker's, which also has delta bases.
+            Cache => 8 + 8,
+            DeltaContexts => 8 + 8 + 4,
+            _ => 8,
+        }
+    }
+
     #[test]
-    #[should_panic(expected = "the shares add up to")]
     fn the_shares_fit_into_the_whole() {
-        let of_clients = [Uploads, Unpacking, Sessions, Replies, Fetches];
+        let of_batches = [Uploads, Unpacking, Fetches];
+        let of_clients = [Questions, LongTexts, Sessions, Replies];
         let of_queries = [Tiles, Groups, Forks, JoinSides];
         let of_upkeep = [Compaction, Rollups, Dictionaries, Cache, DeltaContexts];
-        let all = [&of_clients[..], &of_queries, &of_upkeep].concat();
-        let mib: usize = all.iter().map(|share| share.of(4 << 30) >> 20).sum();
-        assert!(mib <= 4096, "the shares add up to {mib} MiB of 4,096");
+        let all = [&of_batches[..], &of_clients, &of_queries, &of_upkeep].concat();
+        for whole in [256 << 20, 300_000_000, 1 << 30, 4 << 30, 1 << 40] {
+            let sum: usize = all.iter().map(|&share| share.of(whole) / 8 * eighths(share)).sum();
+            assert!(sum <= whole, "the shares add up to {sum} bytes of {whole}");
+        }
     }
 }

@@ -53,7 +53,7 @@ pub struct Config {
     pub url: Option<String>,
     /// The largest body that is taken as a batch.
     pub largest_batch_bytes: usize,
-    /// The most memory that one batch's rows may take. All that are unpacked at once take twice this.
+    /// The most memory that one batch's rows may take, and all that are unpacked at once.
     pub unpacked_bytes: usize,
     /// The most that a gateway, or a worker, holds of batches on their way. It refuses the next.
     pub budget_bytes: usize,
@@ -76,11 +76,16 @@ pub struct Config {
     pub has_set_aside: bool,
 }
 
+impl Config {
+    /// The default for [`Self::largest_batch_bytes`]. A batch of this size can be restored on any node.
+    pub const USUAL_BATCH_BYTES: usize = 64 << 20;
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
             url: None,
-            largest_batch_bytes: 64 << 20,
+            largest_batch_bytes: Self::USUAL_BATCH_BYTES,
             unpacked_bytes: 256 << 20,
             budget_bytes: 256 << 20,
             delta_contexts_budget_bytes: 384 << 20,

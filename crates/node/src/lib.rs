@@ -32,7 +32,9 @@ use tallyfold_ingest::{
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
 use tallyfold_net::Net;
-use tallyfold_query::{Gateway, Memory, QueryConfig, Worker, compile_predicate};
+use tallyfold_query::{
+    DEFAULT_MEMORY_BYTES, Gateway, Memory, QueryConfig, Worker, compile_predicate,
+};
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 use tokio::{sync::Semaphore, task::unconstrained};
@@ -59,6 +61,8 @@ pub struct Config {
     pub ingest: tallyfold_ingest::Config,
     /// Limits on queries.
     pub query: QueryConfig,
+    /// The most that a gateway holds of the texts of long statements.
+    pub long_texts_bytes: usize,
     /// It has the sandboxes in which statements are planned and finished.
     pub planner: Planner,
     /// The folders that this node has [set aside](Node::outdated), each as a disk of its own.
@@ -70,7 +74,17 @@ impl Config {
     pub fn new(me: Member, seeds: Vec<String>, storage: Storage) -> Self {
         let ledger = tallyfold_ledger::Config::new(me, seeds);
         let (store, ingest, query, planner) = Default::default();
-        Self { ledger, storage, store, ingest, query, planner, set_aside: Vec::new() }
+        let long_texts_bytes = Share::LongTexts.of(DEFAULT_MEMORY_BYTES);
+        Self {
+            ledger,
+            storage,
+            store,
+            ingest,
+            query,
+            long_texts_bytes,
+            planner,
+            set_aside: Vec::new(),
+        }
     }
 }
 
@@ -98,6 +112,7 @@ impl Node {
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
         let Config {
             ledger: mut ledger_config,
+            long_texts_bytes,
             storage,
             store,
             mut ingest,
@@ -163,7 +178,7 @@ impl Node {
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
-                    long_texts: Budget::new(Share::LONG_TEXTS_BYTES),
+                    long_texts: Budget::new(long_texts_bytes),
                     system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
                 }
             });

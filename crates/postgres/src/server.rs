@@ -32,7 +32,7 @@ const MOST_SESSIONS: usize = 1024;
 /// More than the sessions, so that a cancel gets through and one too many is told why it does not.
 const MOST_SOCKETS: usize = 4 * MOST_SESSIONS;
 /// For so much of the sessions' budget, one client may be logging in.
-const BUDGET_FOR_A_STRANGER_BYTES: usize = 128 << 10;
+const BUDGET_FOR_A_STRANGER_BYTES: usize = 64 << 10;
 const LOGIN: Duration = Duration::from_secs(10);
 /// A session may be idle for ever, so only the kernel can tell that its client is gone.
 const KEEPALIVE: Duration = Duration::from_secs(60);

@@ -94,13 +94,13 @@ impl QueryConfig {
             groups_budget_bytes: of(Share::Groups),
             gather_bytes: of(Share::Groups) / 2,
             // A larger one would keep a core from other work for too long.
-            slice_bytes: (memory_bytes / 48).min(16 << 20),
+            slice_bytes: (of(Share::Groups) / 18).min(16 << 20),
             passing: Passing::default(),
             rollups_budget_bytes: of(Share::Rollups),
             dictionaries_budget_bytes: of(Share::Dictionaries),
             cache_budget_bytes: of(Share::Cache),
             joins: JoinLimits {
-                small_bytes: of(Share::JoinSides) as u64 / 12,
+                small_bytes: of(Share::JoinSides) as u64 / 4,
                 budget_bytes: of(Share::JoinSides) as u64,
                 own_keys_from_rows: 20_000,
             },

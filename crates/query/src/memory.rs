@@ -23,6 +23,8 @@ const MOST_PLENTY: usize = 4;
 /// What the roles of one node share.
 pub struct Memory {
     pool: Budget,
+    /// Both halves, which is the limit for what cannot be cut.
+    whole_bytes: usize,
     /// For folding rows into runs on disk.
     pub(crate) spilling: Turns,
     /// For reading a slice back. Whoever has such a turn waits for no other node.
@@ -34,12 +36,13 @@ pub struct Memory {
 impl Memory {
     /// All of the budget is free.
     pub fn new(config: &QueryConfig) -> Arc<Self> {
-        let pool_bytes = config.groups_budget_bytes / 2;
+        let whole_bytes = config.groups_budget_bytes;
+        let pool_bytes = whole_bytes / 2;
         let plenty =
             (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
         let [spilling, serving, merging] = [2, 2 * plenty, 4 * plenty]
             .map(|turns| Turns { free: Semaphore::new(turns), count: turns });
-        Arc::new(Self { pool: Budget::new(pool_bytes), spilling, serving, merging })
+        Arc::new(Self { pool: Budget::new(pool_bytes), whole_bytes, spilling, serving, merging })
     }
 
     pub(crate) fn grant(self: &Arc<Self>) -> Grant {
@@ -48,26 +51,18 @@ impl Memory {
 
     /// A slice is far smaller than this unless a single group is huge, and that cannot be cut.
     pub(crate) fn check_slice(&self, heap_bytes: usize) -> Result<()> {
-        if heap_bytes <= self.pool.total_bytes() {
-            Ok(())
-        } else {
-            Err(self.too_large("one group needs"))
-        }
+        require(heap_bytes, self.whole_bytes, "one group needs")
     }
 
     /// The rows that a merge has in hand are far smaller than this, unless single ones are huge.
     pub(crate) fn check_rows(&self, heap_bytes: usize) -> Result<()> {
-        if heap_bytes <= self.pool.total_bytes() {
-            Ok(())
-        } else {
-            Err(self.too_large("a few rows need"))
-        }
+        require(heap_bytes, self.whole_bytes, "a few rows need")
     }
+}
 
-    fn too_large(&self, who_needs: &str) -> Error {
-        let pool = self.pool.total_bytes() >> 20;
-        Error::new(Code::TooLarge, format!("{who_needs} more than the {pool} MiB of one node"))
-    }
+fn require(bytes: usize, limit_bytes: usize, who_needs: &str) -> Result<()> {
+    let message = || format!("{who_needs} more than the {} MiB of one node", limit_bytes >> 20);
+    (bytes <= limit_bytes).then_some(()).ok_or_else(|| Error::new(Code::TooLarge, message()))
 }
 
 /// Lets a few in at a time, in order of arrival.
@@ -96,12 +91,21 @@ pub struct Grant {
 impl Grant {
     /// Notes how much its holder now uses, and fails if that is more than the pool has left.
     pub fn resize(&self, bytes: usize) -> Result<()> {
+        self.resize_within(bytes, self.memory.pool.total_bytes())
+    }
+
+    /// The same for rows that can be neither spilled nor cut, which may borrow the other half.
+    pub fn resize_for_rows(&self, bytes: usize) -> Result<()> {
+        self.resize_within(bytes, self.memory.whole_bytes)
+    }
+
+    fn resize_within(&self, bytes: usize, limit_bytes: usize) -> Result<()> {
         self.held.lock().set(bytes);
-        let pool = &self.memory.pool;
-        if pool.reserved_bytes() <= pool.total_bytes() || bytes <= ALWAYS_GRANTED_BYTES {
+        if bytes <= ALWAYS_GRANTED_BYTES {
             return Ok(());
         }
-        Err(self.memory.too_large("this query and those beside it need"))
+        let reserved_bytes = self.memory.pool.reserved_bytes();
+        require(reserved_bytes, limit_bytes, "this query and those beside it need")
     }
 
     /// The same for a holder that can spill or do with less, and may stay for as long as a slow
@@ -155,5 +159,16 @@ mod tests {
         assert_eq!(second.resize(2 * MIB).unwrap_err().code, Code::TooLarge);
         drop(first);
         second.resize(10 * MIB).unwrap();
+    }
+
+    #[test]
+    fn what_cannot_be_cut_may_take_three_sixteenths_of_a_node() {
+        const MOST_BYTES: usize = 192 << 20;
+        let memory = Memory::new(&QueryConfig::within(1 << 30));
+        for (bytes, fits) in [(MOST_BYTES, true), (MOST_BYTES + 1, false)] {
+            assert_eq!(memory.grant().resize_for_rows(bytes).is_ok(), fits);
+            assert_eq!(memory.check_rows(bytes).is_ok(), fits);
+            assert_eq!(memory.check_slice(bytes).is_ok(), fits);
+        }
     }
 }

@@ -91,6 +91,9 @@ async fn serve(settings: &Settings) -> Result<()> {
         }
         tracing::warn!("no seeds were given: on its own, this node keeps one copy of the data");
     }
+    for name in settings.beyond_their_shares() {
+        tracing::warn!("{name} is more than its share, so the node may outgrow memory_bytes");
+    }
     if settings.insecure {
         tracing::warn!("insecure: whoever can reach this node may read and delete everything");
     }
@@ -132,7 +135,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     let storage = Storage::Lsm(settings.data_dir.clone());
     let mut config = Config::new(me, settings.seeds.clone(), storage);
     config.ledger.has_moved = settings.has_moved;
-    config.ingest.largest_batch_bytes = settings.max_batch_bytes;
+    config.ingest.largest_batch_bytes = settings.max_batch_bytes();
     config.ingest.budget_bytes = settings.upload_budget_bytes();
     config.ingest.unpacked_bytes = settings.unpacked_bytes();
     config.ingest.delta_contexts_budget_bytes = Share::DeltaContexts.of(settings.memory_bytes);
@@ -146,6 +149,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ingest.repair_bytes_per_second = settings.repair_bytes_per_second;
     config.store = StoreConfig::within(settings.memory_bytes);
     config.query = settings.query();
+    config.long_texts_bytes = Share::LongTexts.of(settings.memory_bytes);
     config.planner = Planner::with_sandboxes(sandboxes);
     config
 }

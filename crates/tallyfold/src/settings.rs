@@ -5,6 +5,7 @@ use std::{net::SocketAddr, num::NonZeroU64, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Share;
+use tallyfold_ingest::Config as IngestConfig;
 use tallyfold_model::{Member, Roles};
 use tallyfold_query::{DEFAULT_MEMORY_BYTES, Passing, QueryConfig};
 
@@ -112,7 +113,7 @@ pub struct Settings {
     /// Scans, merges and checks of batches that may run at once.
     pub cores: usize,
     /// The largest body that a batch may have.
-    pub max_batch_bytes: usize,
+    max_batch_bytes: Option<usize>,
     /// The memory that the node keeps within. Each budget that is not given is a share of it.
     pub memory_bytes: usize,
     /// Bodies of batches that may be in memory at once. Past it, clients are told to try again.
@@ -150,7 +151,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        let (ingest, query) = (tallyfold_ingest::Config::default(), QueryConfig::default());
+        let (ingest, query) = (IngestConfig::default(), QueryConfig::default());
         Self {
             id: "n0".into(),
             site: "s0".into(),
@@ -168,7 +169,7 @@ impl Default for Settings {
             insecure: false,
             threads: crate::cores().div_ceil(4).clamp(2, 8),
             cores: crate::cores(),
-            max_batch_bytes: ingest.largest_batch_bytes,
+            max_batch_bytes: None,
             memory_bytes: DEFAULT_MEMORY_BYTES,
             upload_budget_bytes: None,
             ledger_tick_ms: tallyfold_ledger::Config::USUAL_TICK.as_millis() as u64,
@@ -220,7 +221,7 @@ impl Settings {
         ensure!(settings.fan_in >= 2, "fan_in must be at least 2");
         ensure!(settings.threads > 0 && settings.cores > 0, "threads and cores must be at least 1");
         ensure!(
-            settings.max_batch_bytes <= settings.upload_budget_bytes(),
+            settings.max_batch_bytes() <= settings.upload_budget_bytes(),
             "max_batch_bytes must not be more than upload_budget_bytes"
         );
         ensure!(settings.memory_bytes >= 256 << 20, "memory_bytes must be at least 256 MiB");
@@ -228,14 +229,40 @@ impl Settings {
         Ok(settings)
     }
 
+    /// Unless it is given, a small node takes only batches that fit its shares.
+    pub fn max_batch_bytes(&self) -> usize {
+        let share = Share::Uploads.of(self.memory_bytes);
+        self.max_batch_bytes.unwrap_or(share.min(IngestConfig::USUAL_BATCH_BYTES))
+    }
+
     pub fn upload_budget_bytes(&self) -> usize {
         let share = Share::Uploads.of(self.memory_bytes);
-        self.upload_budget_bytes.unwrap_or(self.max_batch_bytes.max(share))
+        self.upload_budget_bytes.unwrap_or(self.max_batch_bytes().max(share))
     }
 
     /// The most memory that the rows of a new batch may take.
     pub fn unpacked_bytes(&self) -> usize {
-        self.max_batch_bytes.max(Share::Unpacking.of(self.memory_bytes) / 2)
+        self.max_batch_bytes().max(Share::Unpacking.of(self.memory_bytes))
+    }
+
+    /// The largest body of a restored batch, which a node with the usual limit may have confirmed.
+    pub fn restored_body_bytes(&self) -> usize {
+        2 * self.unpacked_bytes().max(IngestConfig::USUAL_BATCH_BYTES)
+    }
+
+    /// The settings by which an operator has given a use more than its share.
+    pub fn beyond_their_shares(&self) -> Vec<&'static str> {
+        let given = [
+            ("max_batch_bytes", self.max_batch_bytes, Share::Unpacking),
+            ("upload_budget_bytes", self.upload_budget_bytes, Share::Uploads),
+            ("rollups_budget_bytes", self.rollups_budget_bytes, Share::Rollups),
+            ("dictionaries_budget_bytes", self.dictionaries_budget_bytes, Share::Dictionaries),
+            ("cache_budget_bytes", self.cache_budget_bytes, Share::Cache),
+        ];
+        let beyond = given
+            .into_iter()
+            .filter(|(_, bytes, share)| *bytes > Some(share.of(self.memory_bytes)));
+        beyond.map(|(name, ..)| name).collect()
     }
 
     pub fn query(&self) -> QueryConfig {
@@ -316,6 +343,22 @@ mod tests {
         assert_eq!(url("a7:1", "10.0.0.7:2", None), "http://10.0.0.7:2");
         assert_eq!(url("a7:1", "127.0.0.1:2", None), "");
         assert_eq!(url("a7:1", "127.0.0.1:2", Some("proxy:80")), "http://proxy:80");
+    }
+
+    #[test]
+    fn the_largest_batch_fits_the_shares_unless_an_operator_says_otherwise() {
+        for (mib, body_mib, rows_mib) in [(256, 16, 16), (1024, 64, 64), (4096, 64, 256)] {
+            let settings = Settings { memory_bytes: mib << 20, ..Settings::default() };
+            assert_eq!(settings.max_batch_bytes(), body_mib << 20);
+            assert_eq!(settings.unpacked_bytes(), rows_mib << 20);
+            assert_eq!(settings.upload_budget_bytes(), Share::Uploads.of(mib << 20));
+            assert!(settings.restored_body_bytes() >= 128 << 20);
+            assert!(settings.beyond_their_shares().is_empty());
+
+            let raised = Settings { max_batch_bytes: Some(512 << 20), ..settings };
+            assert_eq!(raised.unpacked_bytes(), 512 << 20);
+            assert_eq!(raised.beyond_their_shares(), ["max_batch_bytes"]);
+        }
     }
 
     #[test]

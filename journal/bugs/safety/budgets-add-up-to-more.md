@@ -1,17 +1,34 @@
 # safety/budgets-add-up-to-more
 
-**Open.** A node of 256 MiB held 390 MiB while clients filled five budgets at once: 2 unread fetches, 30 sessions with long statements, 30 connections with unread answers,
+**Showed.** A node of 256 MiB held 390 MiB while clients filled five budgets at once: 2 unread fetches, 30 sessions with long statements, 30 connections with unread answers,
 16 unfinished bodies, and 4 Parquet files that each unpack to 55 MB. Nothing was lost, but a limit from outside would have ended the node.
 
-**Cause.** Each budget holds, but the [shares](../../../crates/host/src/share.rs) add up to 2.1 times `memory_bytes`. On a node of under 1 GiB, `max_batch_bytes` also raises those of bodies and of unpacking, to three quarters of 256 MiB.
+**Cause.** Each budget held, but the [shares](../../../crates/host/src/share.rs) added up to 2.1 times `memory_bytes`, and some were taken twice or had a fixed size.
+On a node of under 1 GiB, `max_batch_bytes` also raised those of bodies and of unpacking, to three quarters of 256 MiB.
 
-**Tried.** [Returning freed pages](freed-pages-pile-up.md) took the peak only from 393 MiB. With a `max_batch_bytes` of 16 MiB, which refuses those files, it was 250 MiB, and a node of 1 GiB held 431 MiB.
-[Three other ways](../../memory.md#why-the-shares-are-more-than-the-whole) were weighed and not built.
+**Fix.** The shares add up to at most `memory_bytes`, counting each as often as a node with all roles takes it. There is [no common limit](../../memory.md#how-the-shares-came-to-fit), so nothing can deadlock.
+The budgets for other bodies and for long statements follow the memory too, and restored batches are unpacked within the budget of new ones.
+`max_batch_bytes` is by default at most 1/16, so a batch that does not fit gets its 413 before it is confirmed. A setting that gives a use more than its share is obeyed, with a warning.
 
-**Test.** `share::tests::the_shares_fit_into_the_whole` in `tallyfold-host`, which is expected to fail.
+What has been confirmed keeps its floors. A batch that is larger than a budget goes alone, as before. One group, and rows that cannot be cut, may still take 3/16, and any node still restores a batch of 64 MiB.
 
-**Related.** The catalog's limit does not follow the memory either. Before freed pages were returned early, an admin's 1,200 tables of 1,600 columns took a node of 512 MiB to 855 MiB, and eight outlines of a backup at once to 1,036 MiB.
-That was not measured again. A node of 256 MiB refused more tables after about 300, and still answered and dropped them, also after a restart.
+**Test.** `the_shares_fit_into_the_whole` in `tallyfold-host`, `the_largest_batch_fits_the_shares_unless_an_operator_says_otherwise` among the tests of the settings,
+and `what_cannot_be_cut_may_take_three_sixteenths_of_a_node` in `tallyfold-query`. The case of this name passed 320 MiB, and now peaks at about 170.
+Two tests that save 40 and 50 MB on small nodes now name the `max_batch_bytes` that they had by default.
 
-**Attack.** An independent check found no further way that is safe: a batch holds one budget while it waits for the next, so under a common limit two could wait for each other. The test is only arithmetic, and fails on any machine.
-It did find [busy-waiter-closes-a-budget](busy-waiter-closes-a-budget.md).
+**Cost.** At the default of 4 GiB, in MiB:
+
+| use | was | is | so |
+| --- | --- | --- | --- |
+| unpacking, fetches, tiles, sessions, unread answers | 512 each | 256 each | half as many large ones at once, and then a wait, 429 or 53200 |
+| groups | 1,536 | 768 | queries are shuffled sooner, and with fewer slices at once |
+| small sides of joins | 768 | 256 | a join with a side between the two is refused |
+| forks | 256 | 64 | long scans merge what they have folded more often |
+| compaction | 512 | 128 | one block is coded at a time and not four; under 4 GiB blocks are smaller |
+| rollups; dictionaries; cache; delta contexts | 768; 512; 256; 341 | 192; 128; 64; 32 | more is read from disk, computed again or sent |
+| transactions' rows | 128 | 64 | they are staged sooner |
+
+The cost in speed was not measured. A node of 256 MiB takes batches of 16 MiB and not 64, and a row of a `COPY` may be half as long as before there.
+
+**Left.** The floors are outside the sum: a batch from before that is larger than a budget, the 3/32 that large rows may borrow, and the bodies of a restore.
+So are the messages that are arriving from peers, which each sender's budgets bound. [The guarantees](../../../docs/guarantees.md#limits) list them.

@@ -69,8 +69,8 @@ struct Shared {
     ledger: LedgerClient,
     urls: Urls,
     packer: Packer,
-    /// A restored batch may have been as large as a new one can be, and is paid for both as Arrow
-    /// and as rows.
+    /// A restored batch may have been as large as a new one can be, here or by default, and is paid
+    /// for both as Arrow and as rows. It has the packer's budget.
     restorer: Packer,
     deltas: DeltaEncoder,
     budget: Budget,
@@ -116,18 +116,20 @@ impl Intake {
         ledger: LedgerClient,
         bases: Option<DeltaBases>,
     ) -> Self {
+        let unpacking = Budget::new(config.unpacked_bytes);
+        let restored_bytes = 3 * config.unpacked_bytes.max(Config::USUAL_BATCH_BYTES);
         Self(Arc::new(Shared {
             config: config.clone(),
             ledger,
             urls: Urls::start(host.clone(), net.clone(), config.url.clone()),
-            packer: Packer::new(host.clone(), config.unpacked_bytes),
-            restorer: Packer::new(host.clone(), 3 * config.unpacked_bytes),
+            packer: Packer::new(host.clone(), config.unpacked_bytes, unpacking.clone()),
+            restorer: Packer::new(host.clone(), restored_bytes, unpacking),
             deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes, bases),
             budget: Budget::new(config.budget_bytes),
             backlog: Backlog::default(),
             window: Window::new(),
             stragglers: Budget::new(config.budget_bytes / 4),
-            buffers: Budget::new(config.budget_bytes / 2),
+            buffers: Budget::new(config.budget_bytes / 4),
             sql_producer: SqlProducer::new(net.me(), &host),
             host,
             net,

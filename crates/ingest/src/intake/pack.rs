@@ -28,10 +28,9 @@ pub struct Packer {
 }
 
 impl Packer {
-    /// One batch's rows may take `largest_bytes`, and all together twice that.
-    pub fn new(host: Host, largest_bytes: usize) -> Self {
-        let largest_bytes = largest_bytes.min(i32::MAX as usize);
-        Self { host, largest_bytes, budget: Budget::new(2 * largest_bytes) }
+    /// One batch's rows may take `largest_bytes`. If that is more than the budget, it goes alone.
+    pub fn new(host: Host, largest_bytes: usize, budget: Budget) -> Self {
+        Self { host, largest_bytes: largest_bytes.min(i32::MAX as usize), budget }
     }
 
     /// The batch, and the room that its copy still takes.
@@ -102,8 +101,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_small_body_waits_for_the_room_that_its_rows_need() {
-        let packer = Packer::new(Host::new(MemoryMachine::new(0)), LARGEST_BYTES);
-        let others = packer.room_for(2 * LARGEST_BYTES).await.unwrap();
+        let budget = Budget::new(LARGEST_BYTES);
+        let packer = Packer::new(Host::new(MemoryMachine::new(0)), LARGEST_BYTES, budget);
+        let others = packer.room_for(LARGEST_BYTES).await.unwrap();
         assert_eq!(pack(&packer, 1000).await, Ok(1000));
         assert_eq!(pack(&packer, 10_000).await.unwrap_err().code, Code::Overloaded);
         drop(others);

@@ -353,7 +353,7 @@ impl Gathering {
 
         let partial = self.partial.take().expect(HAS_FAILED);
         let partial = tree.host.compute(move || partial.merge(news)).await?;
-        tree.memory.grant().resize(partial.heap_bytes())?;
+        partial.charge(&tree.memory.grant())?;
         self.partial = Some(partial);
         let mut notes = BTreeMap::from_iter(notes);
         for piece in

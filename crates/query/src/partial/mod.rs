@@ -21,6 +21,7 @@ pub use self::{
 };
 use crate::{
     fold::{Cells, FirstRows},
+    memory::Grant,
     plan::{GroupPlan, Plan, Target},
 };
 
@@ -90,6 +91,14 @@ impl Partial {
             Target::Stream(_) => return Err(Error::corrupt("a stream has no partials")),
         };
         Ok(Self { coverage: Coverage::default(), body, limit_bytes })
+    }
+
+    /// Has a grant hold its memory. Too many groups can be shuffled instead, and plain rows cannot.
+    pub fn charge(&self, grant: &Grant) -> Result<()> {
+        match self.body {
+            Body::Groups { .. } => grant.resize(self.heap_bytes()),
+            Body::Rows(_) => grant.resize_for_rows(self.heap_bytes()),
+        }
     }
 
     pub fn coverage(&self) -> &Coverage {

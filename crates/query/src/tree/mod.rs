@@ -90,7 +90,7 @@ impl Tree {
             let merge = move || {
                 news.into_iter().try_fold(partial, |partial, (coverage, states)| {
                     let partial = partial.absorb(&coverage, &states)?;
-                    grant.resize(partial.heap_bytes()).map(|()| partial)
+                    partial.charge(&grant).map(|()| partial)
                 })
             };
             partial = replies.during(self.host.compute(merge)).await?;

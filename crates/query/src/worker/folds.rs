@@ -84,7 +84,7 @@ pub struct RowsFold {
 impl RowsFold {
     fn keep(&mut self, Selected { columns, rows }: Selected) -> Result<()> {
         self.first.add(columns, rows)?;
-        self.grant.as_ref().map_or(Ok(()), |grant| grant.resize(self.first.heap_bytes()))
+        self.grant.as_ref().map_or(Ok(()), |grant| grant.resize_for_rows(self.first.heap_bytes()))
     }
 }
 

@@ -24,7 +24,7 @@ use futures::{
 use hyper::body::{Frame, SizeHint};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use tallyfold_host::{Budget, Host, Reservation, Share};
+use tallyfold_host::{Budget, Host, Reservation};
 use tallyfold_model::{Code, Error, Result};
 use tokio::{
     sync::Notify,
@@ -67,11 +67,11 @@ pub struct Upload {
 }
 
 impl Uploads {
-    pub fn new(largest_batch_bytes: usize, budget_bytes: usize) -> Self {
+    pub fn new(largest_batch_bytes: usize, budget_bytes: usize, questions_bytes: usize) -> Self {
         Self {
             largest_batch_bytes,
             batches: Bodies::new(budget_bytes),
-            questions: Bodies::new(Share::QUESTIONS_BYTES),
+            questions: Bodies::new(questions_bytes),
         }
     }
 

@@ -28,6 +28,7 @@ use axum::{
     routing::{get, post, put},
 };
 use futures::FutureExt;
+use tallyfold_host::Share;
 use tallyfold_model::{Code, Error, Result, Right};
 use tallyfold_net::{Net, Visitor};
 use tallyfold_node::Node;
@@ -75,9 +76,11 @@ pub fn router(
     sandboxes: Arc<Pool>,
     guard: Guard,
 ) -> Router {
-    let uploads = Uploads::new(settings.max_batch_bytes, settings.upload_budget_bytes());
-    let restored_uploads =
-        Uploads::new(2 * settings.unpacked_bytes(), 2 * settings.unpacked_bytes());
+    let questions_bytes = Share::Questions.of(settings.memory_bytes);
+    let uploads =
+        Uploads::new(settings.max_batch_bytes(), settings.upload_budget_bytes(), questions_bytes);
+    let restored_bytes = settings.restored_body_bytes();
+    let restored_uploads = Uploads::new(restored_bytes, restored_bytes, 0);
     let is_only_for_this_machine = settings.is_only_for_this_machine();
     let metrics = Metrics::new(net);
     let fetches = Fetches::within(settings.memory_bytes);

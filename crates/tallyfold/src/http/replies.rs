@@ -191,7 +191,7 @@ mod tests {
 
     #[test]
     fn one_token_cannot_take_all_the_room() {
-        let replies = Replies::within(64 << 20);
+        let replies = Replies::within(128 << 20);
         let fill =
             |token| Vec::from_iter(std::iter::from_fn(|| replies.claim(1 << 20, token).ok()));
         let room_mib = |token| fill(token).len();

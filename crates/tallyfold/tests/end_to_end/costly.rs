@@ -32,7 +32,8 @@ fn peak_mib(cluster: &Cluster) -> usize {
 
 #[tokio::test]
 async fn pages_that_batches_have_freed_do_not_pile_up() {
-    let cluster = Cluster::with_settings(1, &["memory_bytes=268435456", "cores=2"]);
+    let settings = ["memory_bytes=268435456", "max_batch_bytes=67108864", "cores=2"];
+    let cluster = Cluster::with_settings(1, &settings);
     let columns = String::from_iter((1..1600).map(|n| format!(", c{n} DECIMAL(38,2)")));
     cluster.ask(&format!("CREATE TABLE t (k INT{columns})")).await;
     let before_mib = peak_mib(&cluster);

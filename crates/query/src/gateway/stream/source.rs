@@ -188,7 +188,7 @@ impl Source {
         let decode = move || Reader::with_limit(&rows, limit_bytes).rows(&schema, None);
         let rows = tree.host.compute(decode).await?;
         let bytes = batch_bytes(&rows);
-        self.grant.resize(ROW_COPIES * bytes.saturating_sub(2 * PAGE_BYTES))?;
+        self.grant.resize_for_rows(ROW_COPIES * bytes.saturating_sub(2 * PAGE_BYTES))?;
 
         self.range.received_rows += rows.num_rows() as u64;
         self.range.received_bytes += bytes;

@@ -148,13 +148,14 @@ fn sessions_share_one_budget_of_memory() {
         session.socket.write_all(&messages).is_err() || !session.hear().ends_with("2 2 ZT")
     });
     assert!(sessions.len() > 1);
-    assert!(is_refused, "128 portals of 1 MB are in a budget of 64 MiB");
+    assert!(is_refused, "128 portals of 1 MB are in a budget of 32 MiB");
     assert_eq!(Client::ready(&cluster).ask("SELECT 7"), "T N 7 C Z");
 }
 
 #[tokio::test]
 async fn slow_readers_of_a_batch_share_one_budget_of_memory() {
-    let cluster = Cluster::with_settings(1, &["memory_bytes=536870912"]);
+    let cluster =
+        Cluster::with_settings(1, &["memory_bytes=536870912", "max_batch_bytes=67108864"]);
     cluster.ask("CREATE TABLE t (s TEXT)").await;
     let csv = String::from_iter((0..2000).map(|n| format!("{n:020000}\n")));
     cluster.put(0, 0, &format!("s\n{csv}")).await.unwrap();
@@ -188,7 +189,7 @@ async fn clients_that_do_not_read_share_one_budget_of_memory_and_give_way() {
     let mut idle = Vec::new();
     assert!(
         (0..300).any(|_| idle.push_mut(ask(20)).0 == "429"),
-        "300 MB are in a budget of 64 MiB"
+        "300 MB are in a budget of 32 MiB"
     );
     assert_eq!(cluster.rows("SELECT 7").await, json!([[7]]));
     eventually("those who do not read have given way", || ask(1).0 == "200");
@@ -258,7 +259,7 @@ async fn unread_answers_count_however_their_query_begins_and_so_do_errors() {
             ask_without_reading(socket, sql, MANY);
             has_refused(&cluster)
         });
-        assert!(is_refused, "300 MB of {sql} are in a budget of 64 MiB");
+        assert!(is_refused, "300 MB of {sql} are in a budget of 32 MiB");
     }
 }
 
@@ -273,7 +274,7 @@ async fn an_unread_row_counts_with_its_whole_size() {
         let socket = idle.push_mut(TcpStream::connect(cluster.node(0).http).unwrap());
         ask_without_reading(socket, "SELECT s FROM t", 1) == "429"
     });
-    assert!(is_refused, "140 MB of rows are in a budget of 128 MiB");
+    assert!(is_refused, "140 MB of rows are in a budget of 64 MiB");
 }
 
 #[tokio::test]
