@@ -57,7 +57,8 @@ Now there is one [`Budget`](../crates/host/src/budget.rs), and one table of [sha
 | sandboxes, and rows that come from them | not a `Budget`: they get what the node is [measured](isolation.md) not to use | the largest is killed |
 | rollups, dictionaries, the cache, delta contexts, sides of joins | a share, which each counts for itself | eviction, or a refusal |
 | forks, compactions, slices of a shuffle, connections | a number of pieces that follows from `memory_bytes` | a wait, or the oldest gives way |
-| the ledger's state and cache, the catalog, small messages | nothing that follows `memory_bytes`; some have limits of their own | |
+| the catalog | a share, which [the ledger checks](bugs/safety/catalog-is-in-no-budget.md) | a refusal |
+| the ledger's state and cache, small messages | nothing that follows `memory_bytes`; some have limits of their own | |
 
 ### How the shares came to fit
 

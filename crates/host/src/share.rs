@@ -38,6 +38,8 @@ pub enum Share {
     Cache,
     /// What is remembered of earlier batches, so that the next travel in fewer bytes.
     DeltaContexts,
+    /// Tables and views, with their history.
+    Catalog,
 }
 
 impl Share {
@@ -54,7 +56,7 @@ impl Share {
             Self::Forks | Self::Cache => part,
             Self::Questions => (2 * part).min(64 << 20),
             Self::LongTexts => (2 * part).min(32 << 20),
-            Self::Compaction | Self::Dictionaries => 2 * part,
+            Self::Compaction | Self::Dictionaries | Self::Catalog => 2 * part,
             Self::Rollups => 3 * part,
             // Each of these has room for the largest batch.
             Self::Uploads | Self::Unpacking | Self::Fetches | Self::Tiles => 4 * part,
@@ -86,7 +88,7 @@ mod tests {
         let of_batches = [Uploads, Unpacking, Fetches];
         let of_clients = [Questions, LongTexts, Sessions, Replies];
         let of_queries = [Tiles, Groups, Forks, JoinSides];
-        let of_upkeep = [Compaction, Rollups, Dictionaries, Cache, DeltaContexts];
+        let of_upkeep = [Compaction, Rollups, Dictionaries, Cache, DeltaContexts, Catalog];
         let all = [&of_batches[..], &of_clients, &of_queries, &of_upkeep].concat();
         for whole in [256 << 20, 300_000_000, 1 << 30, 4 << 30, 1 << 40] {
             let sum: usize = all.iter().map(|&share| share.of(whole) / 8 * eighths(share)).sum();

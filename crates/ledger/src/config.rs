@@ -40,6 +40,8 @@ pub struct Config {
     pub seal_without_after: Duration,
     /// How long a table that is dropped through this node can be brought back by `UNDROP TABLE`.
     pub undrop_grace: Duration,
+    /// The memory up to which the catalog may grow through this node. With none, it only has to fit a message.
+    pub catalog_bytes: Option<u64>,
 }
 
 impl Config {
@@ -69,6 +71,7 @@ impl Config {
             epoch_batches: Self::USUAL_EPOCH_BATCHES,
             seal_without_after: Duration::from_secs(60),
             undrop_grace: Self::USUAL_UNDROP_GRACE,
+            catalog_bytes: None,
         }
     }
 

@@ -520,7 +520,10 @@ impl Ledger {
         transaction: Transaction,
         staged: Staged,
     ) -> Result<Snapshot> {
-        let steps = transaction.steps().to_vec();
+        let mut steps = transaction.steps().to_vec();
+        if steps.iter().any(Step::declares) {
+            steps.extend(self.0.config.catalog_bytes.map(Step::CatalogWithin));
+        }
         for step in &steps {
             if let Step::Advance { advance, .. } = step {
                 check_producer(&advance.producer)?;
@@ -557,7 +560,8 @@ impl Ledger {
     /// Makes a hidden table, to which an open transaction can send the rows of one that it creates.
     pub async fn reserve_table(&self, spec: TableSpec) -> Result<TableId> {
         let now_micros = time::anchor(&self.0).await.steady_micros;
-        match self.once(Change::ReserveTable { spec, now_micros }).await? {
+        let catalog_bytes = self.0.config.catalog_bytes.unwrap_or(u64::MAX);
+        match self.once(Change::ReserveTableWithin { spec, now_micros, catalog_bytes }).await? {
             Done::Reserved(id) => Ok(id),
             other => Err(unexpected(other)),
         }

@@ -142,6 +142,7 @@ fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     config.ledger.tick = Duration::from_millis(settings.ledger_tick_ms);
     config.ledger.reserved_bytes = Some(tallyfold_ledger::Config::USUAL_RESERVED_BYTES);
     config.ledger.undrop_grace = Duration::from_millis(settings.undrop_grace_ms);
+    config.ledger.catalog_bytes = Some(Share::Catalog.of(settings.memory_bytes) as u64);
     config.ledger.epoch_batches = settings.epoch_batches.get();
     config.ledger.seal_without_after = Duration::from_millis(settings.replace_after_ms);
     config.ingest.erase_within = Duration::from_millis(settings.erase_within_ms);

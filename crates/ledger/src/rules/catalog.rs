@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    Catalog, Code, Error, Floor, NameHistory, PlainView, Result, Snapshot, Table, TableId,
+    Catalog, Code, Error, Floor, History, NameHistory, PlainView, Result, Snapshot, Table, TableId,
     TableSpec, View, ViewId,
 };
 
@@ -20,6 +20,28 @@ fn declared_bytes(catalog: &Catalog) -> usize {
     let plain_views = catalog.plain_views.values().map(|view| view.select.len());
     let columns = tables().flat_map(|table| &table.spec.columns).map(|it| it.name.len() + 4);
     views.chain(plain_views).chain(columns).sum()
+}
+
+/// About the memory that a node needs for a catalog, of which it has several copies. Whether a
+/// logged command succeeds depends on these numbers, so they must never change.
+fn memory_bytes(catalog: &Catalog) -> u64 {
+    const TABLE_OR_VIEW_BYTES: usize = 2048;
+    const ITEM_BYTES: usize = 128;
+    let of_view = |select: &str| TABLE_OR_VIEW_BYTES + 2 * select.len();
+    let of_name = |name: &str| ITEM_BYTES + 2 * name.len();
+    let mut bytes = 0;
+    for table in catalog.tables.values() {
+        let History { alterations, absences, .. } = &table.history;
+        let former_names = alterations.iter().flat_map(|it| &it.former_names);
+        let dropped_views = table.dropped_views().unwrap_or_default();
+        bytes += TABLE_OR_VIEW_BYTES + ITEM_BYTES * (alterations.len() + absences.len());
+        bytes += table.spec.columns.iter().map(|it| of_name(&it.name)).sum::<usize>();
+        bytes += former_names.map(|(_, name)| of_name(name)).sum::<usize>();
+        bytes += dropped_views.iter().map(|view| of_view(&view.select)).sum::<usize>();
+    }
+    bytes += catalog.views.values().map(|view| of_view(&view.select)).sum::<usize>();
+    bytes += catalog.plain_views.values().map(|view| of_view(&view.select)).sum::<usize>();
+    bytes as u64
 }
 
 pub(super) fn dropped(table: TableId) -> Error {
@@ -145,6 +167,18 @@ impl State {
         let message = format!(
             "the declarations of all tables and views may take {} MiB; drop some, with PURGE if they are tables",
             MOST_DECLARED_BYTES >> 20
+        );
+        Err(Error::new(Code::TooLarge, message))
+    }
+
+    /// Fails if the catalog takes more memory than this, unless it took no less before.
+    pub(super) fn require_memory(&self, before: &Catalog, most_bytes: u64) -> Result<()> {
+        if memory_bytes(&self.catalog) <= most_bytes.max(memory_bytes(before)) {
+            return Ok(());
+        }
+        let message = format!(
+            "all tables and views, with their history, may take {} MiB of memory; drop some, with PURGE if they are tables, or raise memory_bytes",
+            most_bytes >> 20
         );
         Err(Error::new(Code::TooLarge, message))
     }

@@ -55,13 +55,23 @@ impl State {
         Ok(())
     }
 
-    /// Makes a hidden table, to which an open transaction can send rows.
-    pub(super) fn reserve_table(
+    /// Makes a hidden table, to which an open transaction can send rows, if the catalog has room.
+    pub(super) fn reserve_within(
         &mut self,
         at: Snapshot,
         spec: TableSpec,
         now_micros: i64,
-    ) -> TableId {
+        catalog_bytes: u64,
+    ) -> Result<TableId> {
+        let mut draft = self.clone();
+        let id = draft.reserve_table(at, spec, now_micros);
+        draft.require_room(&self.catalog)?;
+        draft.require_memory(&self.catalog, catalog_bytes)?;
+        *self = draft;
+        Ok(id)
+    }
+
+    fn reserve_table(&mut self, at: Snapshot, spec: TableSpec, now_micros: i64) -> TableId {
         let id = TableId(self.next_id());
         let now_micros = self.start_of_grace(now_micros);
         let hidden = Some(hidden(HiddenReason::Reserved, at, now_micros, RESERVED_FOR));

@@ -143,7 +143,7 @@ pub(crate) enum Command {
 /// A command that would do harm if it took effect twice.
 ///
 /// The log stores these by position, so a new variant goes last. The first four are only read, from
-/// logs that were written before there were transactions.
+/// logs that were written before there were transactions, and `ReserveTable` is only read too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     CreateTable { spec: TableSpec, floor: Floor, if_not_exists: bool },
@@ -165,6 +165,7 @@ pub(crate) enum Change {
     CorrectTime { correction_micros: i64 },
     RetireIfSpare(NodeId),
     Move { node: NodeId, peer: String },
+    ReserveTableWithin { spec: TableSpec, now_micros: i64, catalog_bytes: u64 },
 }
 
 /// What a command answers.
@@ -420,11 +421,12 @@ impl State {
                 self.transact(at, &steps, staged, now_micros, records)?;
             }
             Change::ReserveTable { spec, now_micros } => {
-                let mut draft = self.clone();
-                let id = draft.reserve_table(at, spec, now_micros);
-                draft.require_room(&self.catalog)?;
-                *self = draft;
-                return Ok(Done::Reserved(id));
+                return self.reserve_within(at, spec, now_micros, u64::MAX).map(Done::Reserved);
+            }
+            Change::ReserveTableWithin { spec, now_micros, catalog_bytes } => {
+                return self
+                    .reserve_within(at, spec, now_micros, catalog_bytes)
+                    .map(Done::Reserved);
             }
             Change::CorrectTime { correction_micros } => self.correct_time(at, correction_micros),
             Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,

@@ -159,6 +159,9 @@ pub enum Step {
     /// Changes nothing, but fails if what a new plain view reads has changed, or if a plain view has
     /// been made that may read what is dropped or replaced.
     SameDependencies(Dependencies),
+    /// Changes nothing, but fails if the steps before it have grown the catalog to more memory than
+    /// this. The gateway names the limit, so replicas agree whatever their own settings are.
+    CatalogWithin(u64),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.
@@ -185,6 +188,17 @@ impl Step {
             }
             other => matches!(other, Self::SoftDropTable { .. }),
         }
+    }
+
+    /// Whether it needs room in the catalog. `DROP` and `UNDROP` never do.
+    pub(crate) fn declares(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateTable(_)
+                | Self::CreateView { .. }
+                | Self::CreatePlainView { .. }
+                | Self::AlterTable(_)
+        )
     }
 
     /// The table that it adds rows to, removes rows from or drops, and the name by which it did so.
@@ -367,6 +381,7 @@ impl State {
             (None, Some(nth)) => first_id.saturating_add(nth),
             (None, None) => id,
         };
+        let before = self.catalog.clone();
         for step in steps.iter().cloned() {
             if let Some((id, name)) = step.target().filter(|_| self.is_upgraded) {
                 self.require_named(TableId(resolve(id.0)), name)?;
@@ -407,6 +422,7 @@ impl State {
                 }
                 Step::SameNames { names, since } => self.require_same_names(&names, since)?,
                 Step::SameDependencies(dependencies) => dependencies.check(&self.catalog)?,
+                Step::CatalogWithin(bytes) => self.require_memory(&before, bytes)?,
                 Step::Insert { id, name } => {
                     self.require_visible(TableId(resolve(id.0)), &name)?;
                 }

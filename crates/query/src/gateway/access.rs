@@ -38,6 +38,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::DropView { .. }
         | Step::CreatePlainView { .. }
         | Step::InheritFloor { .. }
+        | Step::CatalogWithin(_)
         | Step::DropPlainView(_) => Right::Admin,
         Step::Delete { .. } | Step::DeleteCounted(_) | Step::Truncate { .. } => Right::Remove,
     })

@@ -1,0 +1,16 @@
+# safety/catalog-is-in-no-budget
+
+**Showed.** An admin's 1,200 tables of 1,600 columns took a node of 512 MiB to 855 MiB.
+
+**Cause.** The catalog's [only limit](../ledger/catalog-outgrows-the-feed.md) was what fits a message. It did not follow the memory, and left out the history of `ALTER TABLE`.
+
+**Fix.** The catalog has a share of 1/32. A gateway ends each transaction that creates or alters something with the new step `CatalogWithin`, which names that share, and reserves tables with the new `ReserveTableWithin`.
+The ledger refuses the change with a 413 if the catalog would be larger than that and than it was. So racing changes cannot pass the limit, replicas with other settings agree, and old logs replay as they did.
+`DROP` and `UNDROP` are never checked, and a catalog that is too large already is kept.
+
+**Test.** `catalog::` among the ledger's cluster tests. In the case of this name, a node of 512 MiB refuses the 77th such table, and has held about 80 MiB.
+
+**Cost.** A new limit, of about 600 such tables or 40,000 narrow ones by default. A full catalog also refuses a rename or another retention, until something is purged or `memory_bytes` is raised.
+The log has two new variants. Each checked change adds up the catalog twice.
+
+**Left.** Each `UNDROP` adds 16 bytes to a table's history even when the catalog is full, since a refusal could cost its rows. Losses are not counted: only an operator or a repair adds them.
