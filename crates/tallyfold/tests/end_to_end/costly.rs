@@ -30,6 +30,11 @@ fn peak_mib(cluster: &Cluster) -> usize {
     kib.parse::<usize>().unwrap() >> 10
 }
 
+/// The kernel counts pages only roughly, so a peak that has not grown may seem to have fallen.
+fn growth_mib(cluster: &Cluster, before_mib: usize) -> usize {
+    peak_mib(cluster).saturating_sub(before_mib)
+}
+
 #[tokio::test]
 async fn pages_that_batches_have_freed_do_not_pile_up() {
     let settings = ["memory_bytes=268435456", "max_batch_bytes=67108864", "cores=2"];
@@ -41,7 +46,7 @@ async fn pages_that_batches_have_freed_do_not_pile_up() {
     for seq in 0..20 {
         cluster.put(0, seq, &format!("k\n{}", "1\n".repeat(2000))).await.unwrap();
     }
-    let grown_mib = peak_mib(&cluster) - before_mib;
+    let grown_mib = growth_mib(&cluster, before_mib);
     assert!(grown_mib < 320, "it has grown by {grown_mib} MiB");
 }
 
@@ -58,7 +63,7 @@ async fn a_large_catalog_is_listed_a_slice_at_a_time() {
     let response = std::io::read_to_string(socket).unwrap();
     let listed: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
     assert_eq!(listed["tables"].as_array().unwrap().len(), 60);
-    let grown_mib = peak_mib(&cluster) - before_mib;
+    let grown_mib = growth_mib(&cluster, before_mib);
     assert!(grown_mib < 40, "4.5 MB of JSON took {grown_mib} MiB");
 }
 
@@ -74,7 +79,7 @@ async fn scans_of_one_large_batch_take_turns() {
     for answer in join_all(queries.iter().map(|sql| patiently(&cluster, sql))).await {
         assert_eq!(answer.unwrap().rows, [[1]]);
     }
-    let grown_mib = peak_mib(&cluster) - before_mib;
+    let grown_mib = growth_mib(&cluster, before_mib);
     assert!(grown_mib < 600, "40 scans of 30 MB took {grown_mib} MiB");
 }
 
@@ -90,7 +95,7 @@ async fn the_texts_of_many_keys_are_added_up_before_they_are_kept() {
         let outcome = patiently(&cluster, &format!("SELECT count(*) FROM t GROUP BY {keys}")).await;
         assert_eq!(refusal(outcome).code, "too_large");
     }
-    let grown_mib = peak_mib(&cluster) - before_mib;
+    let grown_mib = growth_mib(&cluster, before_mib);
     assert!(grown_mib < 600, "it took {grown_mib} MiB");
     let few = format!("SELECT count(*) FROM t GROUP BY {}", keys(2));
     assert_eq!(patiently(&cluster, &few).await.unwrap().rows, [[1], [1]]);
@@ -107,7 +112,7 @@ async fn long_keys_leave_memory_when_they_spill() {
     let answer =
         patiently(&cluster, &format!("SELECT count(*) FROM t GROUP BY {keys} LIMIT 1")).await;
     assert_eq!(answer.unwrap().rows, [[1]]);
-    let grown_mib = peak_mib(&cluster) - before_mib;
+    let grown_mib = growth_mib(&cluster, before_mib);
     assert!(grown_mib < 600, "600 MB of keys took {grown_mib} MiB");
 }
 

@@ -240,5 +240,5 @@ fn a_row_that_swells_as_json_is_written_only_as_fast_as_it_is_read() {
     let mut status = [0; 12];
     client.read_exact(&mut status).unwrap();
     assert_eq!(&status, b"HTTP/1.1 200");
-    assert!(peak_kib() - before_kib < 120_000_000 >> 10, "all of its JSON was in memory");
+    assert!(peak_kib() < before_kib + (120_000_000 >> 10), "all of its JSON was in memory");
 }
