@@ -540,7 +540,10 @@ impl Ledger {
         staged: Staged,
     ) -> Result<Snapshot> {
         let guards = transaction.steps().iter().filter_map(Step::guard);
-        let steps = Vec::from_iter(guards.chain(transaction.steps().iter().cloned()));
+        let mut steps = Vec::from_iter(guards.chain(transaction.steps().iter().cloned()));
+        if steps.iter().any(Step::declares) {
+            steps.extend(self.0.config.catalog_bytes.map(Step::CatalogWithin));
+        }
         for step in &steps {
             if let Step::Advance { advance, .. } = step {
                 check_producer(&advance.producer)?;
@@ -577,7 +580,8 @@ impl Ledger {
     /// Makes a hidden table, to which an open transaction can send the rows of one that it creates.
     pub async fn reserve_table(&self, spec: TableSpec) -> Result<TableId> {
         let now_micros = time::anchor(&self.0).await.steady_micros;
-        match self.once(Change::ReserveTable { spec, now_micros }).await? {
+        let catalog_bytes = self.0.config.catalog_bytes.unwrap_or(u64::MAX);
+        match self.once(Change::ReserveTableWithin { spec, now_micros, catalog_bytes }).await? {
             Done::Reserved(id) => Ok(id),
             other => Err(unexpected(other)),
         }
