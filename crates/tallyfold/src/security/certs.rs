@@ -93,8 +93,8 @@ fn params(subject: &str, years: i32, names: &[&str]) -> Result<CertificateParams
     let names: Vec<_> = names.iter().map(|&name| name.into()).collect();
     let (mut params, year) = (CertificateParams::new(names)?, Utc::now().year());
     params.distinguished_name.push(DnType::CommonName, subject);
-    // Valid from long ago, since some machine's clock will be behind.
-    params.not_before = date_time_ymd(year - 1, 1, 1);
+    // Some machine's clock will be behind, and one that has lost its battery may say 1970.
+    params.not_before = date_time_ymd(1970, 1, 1);
     params.not_after = date_time_ymd(year + years, 12, 31);
     Ok(params)
 }
@@ -141,4 +141,33 @@ pub fn load(folder: &Path) -> Result<(Keys, PeerTls)> {
         .with_single_cert(chain(&format!("{shown}.pem"))?, key(&format!("{shown}.key"))?)?;
     let root = blake3::Hash::from_hex(read("root.hash")?.trim_ascii()).context("root.hash")?;
     Ok((Keys { for_clients, root: root.into() }, peers.map_err(|error| anyhow!(error))?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use tokio_rustls::rustls::{
+        RootCertStore,
+        client::{WebPkiServerVerifier, danger::ServerCertVerifier},
+        pki_types::UnixTime,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_holds_however_far_a_clock_is_behind() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = issue(dir.path(), NodeId(0), &[]).unwrap();
+        let read = |name| CertificateDer::from_pem_file(folder.join(name)).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(read("ca.pem")).unwrap();
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(Arc::new(roots), tallyfold_net::crypto());
+        let verifier = verifier.build().unwrap();
+        let name = PeerTls::NAME.try_into().unwrap();
+        for now in [UnixTime::now(), UnixTime::since_unix_epoch(Duration::ZERO)] {
+            verifier.verify_server_cert(&read("node.pem"), &[], &name, &[], now).unwrap();
+        }
+    }
 }
