@@ -17,6 +17,7 @@ PROMISES = {
     44: "the cluster recovers by itself", 45: "no exit, panic or internal error", 46: "the loss of a node or site is survived",
     47: "wrong clocks change no answer", 48: "nodes come and go without loss", 49: "given-up batches are named, and the rest is exact",
     50: "healthy means that the next disk may go", 53: "a backup is one snapshot, and stays whole", 54: "a restore gives the same answers and identities",
+    59: "a token has its rights, and none once it is revoked",
 }
 
 
