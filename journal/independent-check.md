@@ -790,6 +790,67 @@ A fourth independent check ran it on a release build of `7c05487`, which [mends 
 That is 132 faults, 27,282 confirmed writes and 39,498 recomputed answers. In each, from 35 to 139 more answers could not be judged since a write had no known outcome, nor could 6 to 13 partial ones. Each run judged all 48 promises that the check knows.
 No errors were planted, the cases were not run, and the nodes' logs were not searched for warnings. It is not known that any run met the race which that fix mends.
 
+## The sixteenth check
+
+On 2 January 2027 an independent check ran the history check on a release build of `7c05487`, against the same [list of promises](../docs/promises.md). The seeds were fresh, and no fault or request was left out.
+Up to four ran at a time, at a load of up to about 150 on 32 cores. No seed was run twice. The cases were not run, and the nodes' logs were not searched for warnings.
+
+| seed | voters | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- |
+| 27010901 | 3 | 33 | 7,249 | 12,189 | none; P32 not judged |
+| 27010902 | 6 | 33 | 7,627 | 12,772 | none |
+| 27010903 | 3 | 33 | 7,401 | 12,673 | none |
+| 27010904 | 6 | 33 | 7,432 | 13,026 | none |
+| 27010905 | 3 | 33 | 8,239 | 11,854 | none; P32 not judged |
+| 27010906 | 6 | 33 | 7,117 | 12,345 | none |
+| 27010913 | 3 | 33 | 8,569 | 13,244 | none |
+
+That is 231 faults, 53,634 confirmed writes and 88,103 recomputed answers. In each, from 37 to 120 more answers could not be judged. The last run had the check's code for tokens, on an open cluster like the others.
+
+### With tokens
+
+Until now the check ran only on open clusters, and so revoked no token. With `--secure` it does the same over TLS, where about half of its clients have a token that could be revoked, and it judges P59 too.
+[Further clients](../tests/promises/historian/clients/tokens.py) make tokens of five kinds, use them at gateways and workers, and revoke them meanwhile. They hold request bodies, sessions, transactions, `COPY`, cursors and streams open across the revocation,
+and try old tokens again after later faults. A new fault, `revoke`, freezes or cuts off a site or the leader amid a token's requests. [The judge](../tests/promises/historian/judge/tokens.py) demands that:
+
+- nothing that is sent after `revoke` has returned is answered or takes effect, and a stream that was held breaks off;
+- what a token has changed is the same just after `revoke` has returned, a little later, and at the end;
+- a token holds at every node from `create` until someone tries to revoke it, for just its rights and tables;
+- its confirmed changes count once, and a statement that is cut short takes effect only if its outcome was called unknown.
+
+| seed | voters | faults | writes | answers | tokens revoked | their requests after that | breaks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 27010907 | 3 | 35 | 7,239 | 13,329 | 107 | 6,466 | none |
+| 27010908 | 6 | 35 | 7,278 | 12,887 | 120 | 6,947 | none; P32 not judged |
+| 27010909 | 3 | 35 | 7,614 | 13,344 | 114 | 6,907 | none; P32 not judged |
+| 27010910 | 6 | 35 | 7,130 | 11,669 | 127 | 7,339 | **one stream broke off in silence** (P19), by an error of the check |
+| 27010911 | 3 | 35 | 7,124 | 11,932 | 126 | 7,461 | none |
+| 27010912 | 6 | 35 | 7,131 | 12,304 | 121 | 7,246 | none |
+| 27010914 | 6 | 35 | 7,076 | 12,504 | 120 | 7,542 | none |
+| 27010915 | 3 | 35 | 6,744 | 12,470 | 116 | 7,703 | none |
+
+That is 280 faults, 57,336 confirmed writes, 100,439 recomputed answers and 951 tokens. No rule for tokens was broken. In each run, from 35 to 120 more answers could not be judged.
+Sixteen more errors are planted in a secure cluster's record. All 61 were caught in those of seeds 27010907 and 27010911.
+
+Three short runs had only the fault `revoke`. Two of them were controls, on a build that still has [a bug of revocation](bugs/safety/relayed-change-outlasts-revoke.md).
+
+| seed | commit | faults | result |
+| --- | --- | --- | --- |
+| 27010951 | `7c05487` | 1 | nothing broke; 53 of the 61 planted errors were caught in so short a record, all those of tokens among them |
+| 27010952 | `5e3f0b5` | 8 | nothing broke, so **the check missed that bug** |
+| 27010953 | `5e3f0b5` | 4 | **P59**, as it should be: a retraction at a worker took effect after `revoke` had returned |
+
+Between the last two, the fault gained more senders, and a gateway that freezes before its workers and wakes before them. Seeds 27010907 to 27010909 had the weaker form.
+
+### What was found
+
+1. **A node whose clock is over a year behind [refused its peers' certificates](bugs/safety/slow-clock-fails-certificates.md).** That was read from the code and shown by a case, and is mended. No secure run drew the offset of 400 days back. The history check was not run on a build with the fix.
+2. **The check's slow reader took a cut body for a whole one**, in seed 27010910. A gateway lost power amid an answer of 474 rows, and the reader recorded 61, or about 65,000 bytes. An answer of that size has a `Content-Length`, which Python does not compare when a body is read in pieces.
+   The record has no headers, so this was reproduced: with a small socket buffer and a killed gateway, the reader took 65,089 of 476,269 announced bytes for a success. It now records no reply there, as it does when a last chunk is missing.
+   A short answer that the gateway ends properly is judged as before. Seeds 27010914 and 27010915 ran with that change.
+
+Slow links, which were behind two recent bugs, are still not among the faults: the kernel that it ran on cannot delay packets. Nor does the check send the statements and protocol messages behind the recent bugs of SQL and portals.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
