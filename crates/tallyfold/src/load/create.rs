@@ -3,7 +3,7 @@
 //! Parquet states its types. For text they are guessed from the opening rows, and never so that a
 //! later value would be quietly cut short: a fraction makes a double, not a decimal of some scale.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::{
@@ -146,16 +146,20 @@ fn guess_csv(opening: &[u8]) -> Result<Guesses> {
     let (column_type, nullable) = (ColumnType::Text, true);
     let columns = names.iter().map(|name| Column { name: name.clone(), column_type, nullable });
     let sample = text.take(0..0)?.read(&plain_table("", columns.collect()))?;
-    let types = sample
-        .columns()
-        .iter()
-        .map(|column| column.as_string::<i32>().iter().flatten().map(of_spelling).reduce(wider));
+    let types = sample.columns().iter().map(|column| {
+        let values = || column.as_string::<i32>().iter().flatten();
+        match values().map(of_spelling).reduce(wider) {
+            Some(ColumnType::Double) if values().any(is_no_double) => Some(ColumnType::Text),
+            guess => guess,
+        }
+    });
     Ok(names.into_iter().zip(types).collect())
 }
 
 /// Skips a line that is not an object: the load will name it.
 fn guess_ndjson(opening: &[u8]) -> Guesses {
     let mut columns = Guesses::new();
+    let mut no_doubles = BTreeSet::new();
     for line in String::from_utf8_lossy(opening).trim_start_matches('\u{feff}').lines() {
         let object: BTreeMap<String, &RawValue> = serde_json::from_str(line).unwrap_or_default();
         let mut members = Vec::from_iter(object);
@@ -163,7 +167,10 @@ fn guess_ndjson(opening: &[u8]) -> Guesses {
             members.sort_by_cached_key(|(name, _)| line.find(&format!("\"{name}\"")));
         }
         for (name, value) in members {
-            let is_whole = value.get().bytes().all(|byte| byte == b'-' || byte.is_ascii_digit());
+            let is_whole = is_whole(value.get());
+            if is_no_double(value.get()) {
+                no_doubles.insert(name.clone());
+            }
             let Ok(value) = serde_json::from_str(value.get()) else { continue };
             let seen = match value {
                 Value::Null => None,
@@ -182,7 +189,24 @@ fn guess_ndjson(opening: &[u8]) -> Guesses {
             }
         }
     }
+    for (name, guess) in &mut columns {
+        if *guess == Some(ColumnType::Double) && no_doubles.contains(name) {
+            *guess = Some(ColumnType::Text);
+        }
+    }
     columns
+}
+
+fn is_whole(word: &str) -> bool {
+    word.strip_prefix('-').unwrap_or(word).bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Whether it is a whole number that a double would round. A double may have been written as its
+/// shortest digits and zeros, or with all its digits.
+fn is_no_double(value: &str) -> bool {
+    let word = value.trim_ascii();
+    let is_rounded = |near: f64| format!("{near}") != word && format!("{near:.0}") != word;
+    word.len() > f64::DIGITS as usize && is_whole(word) && word.parse().is_ok_and(is_rounded)
 }
 
 fn of_spelling(value: &str) -> ColumnType {
@@ -190,13 +214,12 @@ fn of_spelling(value: &str) -> ColumnType {
     let unsigned = word.strip_prefix('-').unwrap_or(word);
     // A postcode, a telephone number or a long serial number would not survive being a number.
     let is_code = matches!(unsigned.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'+', ..]);
-    let is_whole = unsigned.bytes().all(|byte| byte.is_ascii_digit());
     match word {
         _ if ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(word)) => {
             ColumnType::Boolean
         }
         _ if !is_code && word.parse::<i64>().is_ok() => ColumnType::BigInt,
-        _ if !is_code && !is_whole && word.parse::<f64>().is_ok() => ColumnType::Double,
+        _ if !is_code && !is_whole(word) && word.parse::<f64>().is_ok() => ColumnType::Double,
         _ => of_time(word),
     }
 }
@@ -258,10 +281,26 @@ mod tests {
     fn whole_numbers_of_over_64_bits_are_not_rounded() {
         let serial = "{\"id\": 89014103211118510721}\n";
         for (other, expected) in
-            [("1", WIDE), ("-9223372036854775809", WIDE), ("0.5", ColumnType::Double)]
+            [("1", WIDE), ("-9223372036854775809", WIDE), ("0.5", ColumnType::Text)]
         {
             let ndjson = format!("{serial}{{\"id\": {other} }}\n");
             assert_eq!(guess_ndjson(ndjson.as_bytes()), [("id".into(), Some(expected))]);
+        }
+    }
+
+    #[test]
+    fn a_fraction_makes_no_double_of_whole_numbers_that_one_would_round() {
+        for (whole, expected) in [
+            ("9007199254740993", ColumnType::Text),
+            ("-9007199254740993", ColumnType::Text),
+            ("9007199254740992", ColumnType::Double),
+            ("1152921504606846976", ColumnType::Double),
+            ("1152921504606847000", ColumnType::Double),
+        ] {
+            let expected = [("id".into(), Some(expected))];
+            assert_eq!(guess_csv(format!("id\n{whole}\n1.0\n").as_bytes()).unwrap(), expected);
+            let ndjson = format!("{{\"id\": 1.0}}\n{{\"id\": {whole}}}\n");
+            assert_eq!(guess_ndjson(ndjson.as_bytes()), expected);
         }
     }
 }
