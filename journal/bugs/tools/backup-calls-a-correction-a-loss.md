@@ -8,4 +8,6 @@
 
 **Test.** `given_up::a_backup_tells_a_correction_from_a_loss`, in the node's `queries`.
 
+**Attack.** An independent check read the change and the command's handling of the error, which goes by its code. The same backups are ended as before, and it found nothing.
+
 **Cost.** None.

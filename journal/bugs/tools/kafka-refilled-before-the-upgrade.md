@@ -20,7 +20,8 @@ To compare the rows that compaction has left of a batch would only spare some of
 
 **Test.** `offsets_that_kafka_has_filled_anew_are_not_passed_over` in `tests/kafka`: a batch that differs, none, one before offsets without rows, one with more rows than are left, and a first leader's records.
 
-**Attack.** An independent check read the comparison, without running it against a broker, and found nothing new.
+**Attack.** An independent check restarted a broker twice under sound consumers: of a table that 5e3f0b5 had fed, a truncated one, one whose epoch was noted before a kill, and of logs with only aborted records, with deleted ones, or with markers across leaders. None stopped or hung, and each record counted once.
+It also compared the changed test with the former, which is no looser.
 
 **Cost.** One listing of the table's batches. For each partition, one batch is read again, and Kafka is asked once for each leader that it has had. A consumer whose flags or columns now make other rows of those records stops, until its `:epoch` is set.
 A sound consumer stops once, until it is run with `--trust-offsets`, if a partition has ever had a new leader and its last batch cannot be compared. That is likely on a compacted topic, for a partition that has been idle for longer than the table's retention,

@@ -9,4 +9,6 @@ It also raised the partition's epoch, so no later run noticed the five records t
 
 **Test.** The idle consumer in `offsets_that_kafka_has_filled_anew_are_not_passed_over`, in `tests/kafka`.
 
+**Attack.** An independent check refilled 72 logs under paused consumers, and two of which only aborted records had been read. Every consumer stopped, and saved nothing.
+
 **Cost.** Two more readings of an offset for each partition, at its first record of a run and of each new leader. A new leader also costs one request to Kafka.
