@@ -232,6 +232,13 @@ impl Ledger {
         self.0.state(|state| state.catalog.clone())
     }
 
+    /// The newest time in any batch that a table has had, if it was made before the upgrade to format 4.
+    pub fn newest_time_if_old(&self, table: &Table) -> Option<i64> {
+        self.0.state(|state| {
+            state.eras.is_before_all(table.created).then(|| state.newest_time(table))?
+        })
+    }
+
     /// The nodes and partitions.
     pub fn layout(&self) -> Arc<Layout> {
         self.0.state(|state| state.layout.clone())

@@ -11,7 +11,7 @@ use tallyfold_ingest::{Fetcher, Intake, Original, Receipt, Steward};
 use tallyfold_ledger::{Advance, IdentitySet, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
     BatchId, Catalog, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span,
-    TableId,
+    Table, TableId,
 };
 use tallyfold_query::Gateway;
 use tallyfold_sql::Sandboxed;
@@ -69,6 +69,11 @@ impl Front {
     pub async fn catalog(&self) -> Result<Arc<Catalog>> {
         self.ledger.newest().await?;
         Ok(self.ledger.catalog())
+    }
+
+    /// The newest time in any batch that a table has had, if it is from before the upgrade.
+    pub fn newest_time_if_old(&self, table: &Table) -> Option<i64> {
+        self.ledger.newest_time_if_old(table)
     }
 
     /// The tables and views as far as this node has heard, without a wait.

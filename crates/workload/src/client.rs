@@ -570,6 +570,19 @@ pub struct Table {
     pub cluster_by: Option<String>,
     /// Its materialized views.
     pub views: Vec<View>,
+    /// Present if it is from before the upgrade, and has had a row with a time.
+    pub old_times: Option<OldTimes>,
+}
+
+/// How far the rows and the retention of a table have come, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct OldTimes {
+    /// Every batch that has expired was wholly below this.
+    pub floor: i64,
+    /// A batch that is wholly below this is refused.
+    pub limit: i64,
+    /// The newest time in any batch that it has had.
+    pub newest: i64,
 }
 
 /// One column of a table.

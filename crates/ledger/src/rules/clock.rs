@@ -187,7 +187,7 @@ impl State {
     }
 
     /// The newest time in any batch that a table has had.
-    fn newest_time(&self, table: &Table) -> Option<i64> {
+    pub fn newest_time(&self, table: &Table) -> Option<i64> {
         self.statuses(table.id).ok()?.filter_map(|status| Some(status.extent.times?.last)).max()
     }
 

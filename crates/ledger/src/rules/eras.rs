@@ -150,7 +150,7 @@ impl Eras {
     }
 
     /// Whether a snapshot is from before any era was drawn.
-    fn is_before_all(&self, snapshot: Snapshot) -> bool {
+    pub fn is_before_all(&self, snapshot: Snapshot) -> bool {
         self.ended.get(&Era::default()).is_none_or(|&end| snapshot <= end)
     }
 

@@ -110,14 +110,18 @@ pub async fn tables(
     Query(wanted): Query<Wanted>,
     Extension(rights): Extension<Rights>,
 ) -> Reply {
-    let catalog = within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.catalog()).await?;
-    let catalog = rights.visible(catalog);
+    let front = app.node.front()?.clone();
+    let catalog = rights.visible(within(TIMEOUT, Error::NO_LEDGER, front.catalog()).await?);
     let _turn = app.replies.turn_to_list().await?;
     let tables = Vec::from_iter(catalog.visible_tables().cloned());
     let tables = tables.into_iter().map(move |table| {
         let mut described = describe(&table, &catalog);
         if wanted.versions {
             described["version"] = table.version().into();
+            if let Some(newest) = front.newest_time_if_old(&table) {
+                described["old_times"] =
+                    json!({"floor": table.floor, "limit": table.limit, "newest": newest});
+            }
         }
         described
     });

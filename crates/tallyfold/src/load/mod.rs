@@ -10,6 +10,7 @@
 
 mod create;
 mod cutter;
+mod forgotten;
 mod identity;
 mod input;
 mod parquet;
@@ -34,6 +35,7 @@ use tokio::time::{Instant, sleep};
 pub use self::identity::{LISTING_TIMEOUT, was_saved_with};
 use self::{
     cutter::{Cutter, MOST_ROWS},
+    forgotten::Forgotten,
     identity::{Record, Saved, Source, Span, in_doubt},
     input::{FirstRow, Format, Input},
     send::Load,
@@ -63,7 +65,7 @@ pub struct Args {
     /// Know the files by another name; a new one adds their rows again
     #[arg(long = "as", value_name = "NAME")]
     alias: Option<String>,
-    /// Take a file that has the name of one loaded before, but another first row, as new
+    /// Take a file as new, though one of its name had another first row, or its rows may have expired
     #[arg(long)]
     another: bool,
     /// How many batches are sent at once
@@ -84,6 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
     let table = Arc::new(create::table(&connection, &args.table, &args.create, &first).await?);
     let mut saved = Saved::list(&connection, &table.spec.name).await?;
     let loader = Loader {
+        forgotten: Forgotten::of(&connection, &table).await?,
         table,
         gateways: Gateways::new(connection.clients),
         jobs: args.jobs.into(),
@@ -99,6 +102,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 struct Loader {
     table: Arc<KnownTable>,
+    forgotten: Option<Forgotten>,
     gateways: Gateways,
     jobs: usize,
     alias: Option<String>,
@@ -116,14 +120,17 @@ impl Loader {
         };
         let name = self.alias.as_deref().unwrap_or(&input.name);
         let source = self.identify(&input, name, &first_row, saved).await.context(shown.clone())?;
-        if !saved.knows(&source) {
+        let is_unknown = !saved.knows(&source);
+        if is_unknown {
             self.claim(&input, &source, &first_row, saved).await.context(shown.clone())?;
         }
         let (rows, progress) = input.rows().context(shown.clone())?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
         let load = Load::new(self, source.clone(), saved.record(&source), progress.clone());
-        let outcome = load.send_all(rows, saved.record_mut(&source)).await;
+        let may_be_old = is_unknown && !self.may_share_names && self.alias.is_none();
+        let forgotten = self.forgotten.filter(|_| may_be_old);
+        let outcome = load.send_all(rows, forgotten, saved.record_mut(&source)).await;
         progress.finish_and_clear();
         let summary = load.summary();
         if let Err(error) = outcome {

@@ -16,6 +16,7 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 use super::{
     Loader, MOST_JOBS,
     cutter::{Cutter, widest_alike},
+    forgotten::Forgotten,
     identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt, was_saved_with},
     piece::{Batch, Rows},
 };
@@ -71,10 +72,21 @@ impl<'a> Load<'a> {
     }
 
     /// Notes in `saved` what it has saved, also if it then fails.
-    pub async fn send_all(&self, rows: Box<dyn Rows>, saved: &mut Record) -> Result<()> {
+    pub async fn send_all(
+        &self,
+        rows: Box<dyn Rows>,
+        mut forgotten: Option<Forgotten>,
+        saved: &mut Record,
+    ) -> Result<()> {
         let known = &self.known.spans;
         let last_known = known.last_key_value().map_or(0, |(&start, _)| start);
-        let mut batches = pin!(self.batches(rows).fuse());
+        let batches = self.batches(rows).map(|ready| {
+            let ready = ready?;
+            let first_kept = forgotten.take_if(|it| !it.is_too_old(&ready.batch));
+            first_kept.map_or(Ok(()), |it| it.check(&ready.batch))?;
+            Ok(ready)
+        });
+        let mut batches = pin!(batches.fuse());
 
         // An interrupted run leaves gaps, fewer than its jobs. They are filled only once the rows
         // after them have proved to be where they were.

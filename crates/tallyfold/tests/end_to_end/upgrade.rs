@@ -65,7 +65,7 @@ async fn a_folder_of_format_3_gives_the_same_answers_listings_and_replies_to_ret
 }
 
 /// A node that is stopped, and has a copy of one of the small folders.
-fn stopped_on(folder: &str) -> (Cluster, PathBuf) {
+pub fn stopped_on(folder: &str) -> (Cluster, PathBuf) {
     let cluster = Cluster::with_settings(1, &["epoch_batches=2"]);
     let data = cluster.node(0).data_dir;
     cluster.local.command(&["down"]).unwrap();

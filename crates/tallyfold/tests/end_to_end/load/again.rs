@@ -15,6 +15,7 @@ use super::{BATCH, batches, csv, holds_once_each, load, says};
 use crate::{
     harness::{Cluster, eventually, raw, text},
     relay::relay,
+    upgrade::stopped_on,
 };
 
 fn gzipped(text: &str) -> Vec<u8> {
@@ -527,7 +528,45 @@ async fn a_shorter_copy_of_a_file_whose_name_an_earlier_version_has_mangled_is_k
     assert_eq!(cluster.rows("SELECT n FROM t ORDER BY n").await, json!([[1], [2], [3]]));
 }
 
-/// Open: journal/bugs/tools/load-before-the-upgrade.md.
+/// The folder's table `t1` is from before the upgrade, and has rows of 2027.
+#[tokio::test]
+async fn a_file_whose_batches_may_have_expired_since_an_earlier_version_loaded_it_is_refused() {
+    let (cluster, _) = stopped_on("data");
+    cluster.local.up().unwrap();
+    cluster.ask("DROP VIEW plain1").await;
+    cluster.ask("ALTER TABLE t1 RENAME TO t").await;
+    let (old, new) = ("ts\n2020-01-01\n", "9999-01-01\n");
+    load_as_before(&cluster, "a.csv", "a.csv", old).await;
+    cluster.put(0, 99, "ts\n2022-01-01\n").await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '365 days')").await;
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t WHERE ts < '2023-01-01'"];
+    let is_gone = || text(&cluster.run(&count, b"").stdout) == "count\n0\n";
+    eventually("the file's row expired", is_gone);
+
+    let load = |name, csv: &str, flags| load(&cluster, name, csv.as_bytes(), flags);
+    let grown = format!("{old}{new}");
+    for _ in 0..2 {
+        says(load("a.csv", &grown, &[]).unwrap_err(), "before the upgrade");
+    }
+    says(load("a.csv", old, &[]).unwrap(), "1 was too old");
+    says(load("a.csv", &grown, &[]).unwrap(), "1 row added to t, 1 was too old");
+    assert!(is_gone(), "an expired row is back");
+    says(load("b.csv", &format!("ts\n{new}2020-01-02\n"), &[]).unwrap(), "2 rows added");
+    says(load("c.csv", &format!("ts\n2020-01-03\n{new}"), &["--another"]).unwrap(), "2 rows added");
+
+    // In this table all rows from before the upgrade are said to be older than 2021.
+    let client = cluster.client(0);
+    cluster.ask("DROP TABLE t PURGE").await;
+    cluster.ask("DROP VIEW plain2").await;
+    cluster.ask("ALTER TABLE t2 RENAME TO t").await;
+    client.advance("t", "load~upgrade", 0..1_609_459_200_000_000).await.unwrap();
+    cluster.put(0, 99, "ts\n2022-01-01\n").await.unwrap();
+    cluster.ask("ALTER TABLE t SET (retention = '365 days')").await;
+    eventually("a later row expired", is_gone);
+    says(load("d.csv", &format!("ts\n2021-06-01\n{new}"), &[]).unwrap(), "2 rows added");
+}
+
+/// Open: journal/bugs/tools/load-before-the-upgrade.md. The table is new, as a restored one is.
 #[tokio::test]
 #[should_panic(expected = "an expired row is back")]
 async fn rows_that_an_earlier_version_has_loaded_and_that_have_expired_do_not_come_back() {

@@ -1,0 +1,74 @@
+//! The files that an earlier version may have loaded, and of which no batch is left.
+//!
+//! That version marked no cuts, so such a file looks new, and its expired rows would come back in one
+//! batch with newer ones. It can only begin with a time that has expired, and that is no newer than the
+//! table was at the upgrade. The first load after that notes how new it is, as a producer's offset.
+
+use anyhow::{Result, ensure};
+use tallyfold_model::{Code, Floor, TimeSpan};
+use tallyfold_workload::client::{Client, Failure, OldTimes};
+
+use super::piece::Batch;
+use crate::connect::{Connection, KnownTable};
+
+/// Its offset is a time in microseconds, beyond all the rows from before the upgrade.
+const UPGRADE: &str = "load~upgrade";
+
+/// The times with which such a file of one table may begin.
+#[derive(Clone, Copy)]
+pub struct Forgotten {
+    time_column: usize,
+    below: i64,
+    limit: Floor,
+}
+
+impl Forgotten {
+    /// Asked after the batches are listed, so that it covers all which that listing lacks.
+    pub async fn of(connection: &Connection, table: &KnownTable) -> Result<Option<Self>> {
+        if !table.has_times {
+            return Ok(None);
+        }
+        let name = &table.spec.name;
+        let found = connection.tables().await?.into_iter().find(|it| it.name == *name);
+        let old = found.and_then(|it| {
+            let time = it.time_column?;
+            let time_column = it.columns.iter().position(|column| column.name == time);
+            time_column.filter(|&at| at < table.spec.columns.len()).zip(it.old_times)
+        });
+        let Some((time_column, OldTimes { floor, limit, newest })) = old else { return Ok(None) };
+        let beyond = newest.saturating_add(1).max(1) as u64;
+        let noted = connection.request(async |to| note_upgrade(to, name, beyond).await).await?;
+        let below = noted.try_into().map_or(floor, |noted| floor.min(noted));
+        Ok(Some(Self { time_column, below, limit: Floor(limit) }))
+    }
+
+    /// Whether the table would not take a batch anyway.
+    pub fn is_too_old(&self, batch: &Batch) -> bool {
+        self.limit.is_above(TimeSpan::of(batch.values.column(self.time_column)))
+    }
+
+    /// Fails if the first batch of a file that is not too old may begin with rows that have expired.
+    pub fn check(&self, batch: &Batch) -> Result<()> {
+        let times = batch.values.column(self.time_column);
+        let first = (0..times.len()).find_map(|row| TimeSpan::of(&times.slice(row, 1)));
+        ensure!(
+            first.is_none_or(|it| it.first >= self.below),
+            "{} begin with rows that may have been loaded before the upgrade, and have expired.\n\
+             If this file has never been loaded, add --another. If it has, first load a copy of it, \
+             under the same name, that ends where it did then.",
+            batch.place,
+        );
+        Ok(())
+    }
+}
+
+/// The time that a table has noted, or else this one, which it then notes. Any run's time will do.
+async fn note_upgrade(to: &Client, table: &str, time: u64) -> Result<u64, Failure> {
+    if let Some(noted) = to.offsets(table, Some(UPGRADE)).await?.first() {
+        return Ok(noted.offset);
+    }
+    match to.advance(table, UPGRADE, 0..time).await {
+        Err(Failure::Refused(refusal)) if refusal.code == Code::Conflict.name() => Ok(time),
+        outcome => outcome.map(|()| time),
+    }
+}
