@@ -10,3 +10,5 @@ Beside an `unnest`, that output lost its sign. And `… AS "meter(id)" … GROUP
 **Test.** The lines with `"sum(t.a)"`, and those around them, in `dialect/cases.txt`, of `dialect` in `queries`.
 
 **Cost.** A few such queries are refused that came out right, as when the two values sort alike. Another alias mends them.
+
+**Attack.** An independent check tried names such as `"Total kWh"`, `"count(*)"`, `"sum(t.a)"` and `"t.a"` in some 300 statements, and got no wrong rows. A plain `ORDER BY t.a` counted as a computed key and brought needless refusals; it no longer does (the line with `s."sum(t.a)"`).

@@ -9,4 +9,6 @@ With an alias each was right or refused. PostgreSQL 15 demands one, so no compar
 
 **Test.** `names::an_output_is_not_taken_for_the_column_of_a_subquery_without_a_name` in the suite of `sql`.
 
-**Cost.** A query or an older view that reaches into any other by a table's name, as `SELECT t.a FROM (SELECT a FROM t), u` does, is refused. The alias `t` mends it. If its `*` gives two columns one name, the second is now headed `a:1`, as it is with an alias.
+**Cost.** A query or an older view that reaches into any other by a table's name, as `SELECT t.a FROM (SELECT a FROM t), u` does, is refused. The alias `t` mends it.
+
+**Attack.** An independent check put some 1,800 statements to PostgreSQL and to the versions before and after these fixes, with views, materialized views and `EXPLAIN`. No work moved from the workers to the gateway. But where the subquery's `*` gave two columns one name, the second was now headed `a:1`. It has its own heading again (`names::a_subquery_without_a_name_keeps_the_headings_that_repeat`). Under a written alias it stays `a:1`, since an older view may have a column of that name.

@@ -10,4 +10,4 @@
 
 **Cost.** One more kind of step in the log, and version 8 of the messages. Such transactions fail with 40001, also if the other has only changed a retention. A lone statement is planned again.
 
-**Attack.** An independent check got no refusal from a restore of chained views, from tables and their views made in one transaction, from savepoints, or beside writes and other clients' changes. A transaction that drops or replaces `v1` does get 40001 if a view made meanwhile only has `v1` as a word. It did for `v10` too, since digits were not taken for part of a name; now they are, and the first test has that pair. Two `ALTER TABLE`s could still [change a natural join between them](../sql/view-misses-a-swap.md), which is mended.
+**Attack.** An independent check got no refusal from a restore of chained views, from tables and their views made in one transaction, from savepoints, or beside writes and other clients' changes. A transaction that drops or replaces `v1` does get 40001 if a view made meanwhile only has `v1` as a word. It did for `v10` too, since digits were not taken for part of a name; now they are, and the first test has that pair. Two `ALTER TABLE`s could still [change a natural join between them](../sql/view-misses-a-swap.md), which is mended. A second independent check saw that pair fail without the change, and found no spelling of a name that the new rule misses.

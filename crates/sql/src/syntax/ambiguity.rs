@@ -11,13 +11,14 @@ use std::{borrow::Cow, ops::ControlFlow};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        Distinct, Expr, JoinConstraint, OrderByKind, Query, Select, SelectItem,
-        SelectItemQualifiedWildcardKind::ObjectName, SetExpr, TableFactor, TableWithJoins,
-        VisitMut, VisitorMut,
+        Distinct, Expr, GroupByExpr, JoinConstraint, JoinOperator, OrderByKind, Query, Select,
+        SelectItem, SelectItemQualifiedWildcardKind::ObjectName, SetExpr, TableFactor,
+        TableWithJoins, VisitMut, VisitorMut,
     },
 };
 
 use super::{
+    called,
     joins::{constraint, shares_columns},
     name_of, parts_of,
     scope::{Column, Scope, table_called},
@@ -32,6 +33,7 @@ pub(super) fn ambiguous(name: &str) -> DataFusionError {
 /// `is_inner` says whether the `SELECT` can read the row of another.
 pub(super) fn resolve_select(select: &mut Select, scope: &Scope, is_inner: bool) -> Result<()> {
     let mut search = Search::new(&select.from, scope, is_inner)?.with_stars(select);
+    group_by_both_sides(select, &search.joined);
     let (mut from, mut distinct) = (std::mem::take(&mut select.from), select.distinct.take());
     search.through_select(select)?;
     if let Some(Distinct::On(keys)) = &mut distinct {
@@ -64,6 +66,40 @@ pub(super) fn resolve_select(select: &mut Select, scope: &Scope, is_inner: bool)
     }
     (select.from, select.distinct) = (from, distinct);
     Ok(())
+}
+
+/// Lets `SELECT u.a FROM t JOIN u USING (a) GROUP BY a` stand. After an inner join, `u.a` splits no group.
+fn group_by_both_sides(select: &mut Select, joined: &[Column]) {
+    let GroupByExpr::Expressions(keys, _) = &select.group_by else { return };
+    if keys.iter().any(|key| matches!(key, Expr::GroupingSets(_) | Expr::Rollup(_) | Expr::Cube(_)))
+    {
+        return;
+    }
+    let joins = select.from.iter().flat_map(|item| &item.joins);
+    let sides = Vec::from_iter(joins.filter_map(|join| match &join.join_operator {
+        JoinOperator::Join(by) | JoinOperator::Inner(by)
+            if matches!(by, JoinConstraint::Using(_) | JoinConstraint::Natural) =>
+        {
+            called(&join.relation).map(name_of)
+        }
+        _ => None,
+    }));
+    let mut more = Vec::new();
+    for key in keys {
+        if let Some((None, name)) = reference(key)
+            && let [shared] = Vec::from_iter(joined.iter().filter(|it| it.name == name))[..]
+            && let [output] = outputs_called(&name, select)[..]
+            && let Some((Some(table), column)) = reference(output)
+            && column == name
+            && sides.contains(&table)
+            && shared.table.as_ref().map(name_of) != Some(table)
+        {
+            more.push(output.clone());
+        }
+    }
+    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+        keys.extend(more);
+    }
 }
 
 /// The columns of a `FROM` that stand for those of several tables, and whose names no other has.

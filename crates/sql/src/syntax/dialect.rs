@@ -1,7 +1,7 @@
 //! Spells out, in the syntax tree, what PostgreSQL does and DataFusion would not: the names of
 //! columns, casts as calls of our own function, and a few other ways to say the same thing.
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeSet, ops::ControlFlow};
 
 use arrow::datatypes::DataType;
 use datafusion::{
@@ -15,7 +15,7 @@ use datafusion::{
 
 use super::{
     LABEL,
-    columns::{bare_sort_keys, name_columns_in, number_sort_keys, qualify_sort_keys},
+    columns::{bare_sort_keys, marked_name, name_columns_in, number_sort_keys, qualify_sort_keys},
     flow,
     lookalikes::Lookalikes,
     name_of, parts_of,
@@ -92,9 +92,11 @@ impl VisitorMut for Dialect<'_> {
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<Self::Break> {
         // DataFusion lets a subquery without a name show its tables, which would hide outer ones
         // and add to a `t.*`. It takes its own columns and the outputs of their names for each other.
-        if let TableFactor::Derived { alias: alias @ None, .. } = from {
+        if let TableFactor::Derived { subquery, alias: alias @ None, .. } = from {
             self.unnamed += 1;
-            *alias = Some(alias_of(format!("subquery {}", self.unnamed)));
+            let columns = marked_repeats(self.scope.of_query(subquery).unwrap_or_default());
+            let named = alias_of(format!("subquery {}", self.unnamed));
+            *alias = Some(ast::TableAlias { columns, ..named });
         }
         self.inner_depth += usize::from(is_lateral(from));
         // The one column of a function is called what the function is.
@@ -148,6 +150,16 @@ fn name_after_its_table(select: &mut Select) {
     {
         *alias = super::called(&source.relation).map(|name| alias_of(name_of(name)));
     }
+}
+
+/// The columns for an alias, if any name repeats. DataFusion would head the second `a:1`.
+fn marked_repeats(names: Vec<String>) -> Vec<ast::TableAliasColumnDef> {
+    let mut seen = BTreeSet::new();
+    let columns = Vec::from_iter(names.iter().enumerate().map(|(at, name)| {
+        let name = if seen.insert(name) { name.clone() } else { marked_name(name, at) };
+        ast::TableAliasColumnDef { name: Ident::with_quote('"', name), data_type: None }
+    }));
+    if seen.len() < names.len() { columns } else { Vec::new() }
 }
 
 fn alias_of(name: String) -> ast::TableAlias {

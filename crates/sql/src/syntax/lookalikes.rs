@@ -29,7 +29,11 @@ impl Lookalikes {
         if let (SetExpr::Select(select), Some(order)) = (&*query.body, &query.order_by)
             && let OrderByKind::Expressions(keys) = &order.kind
         {
-            self.note(select, keys.iter().any(is_computed));
+            let mut keys = keys.iter().filter(|key| is_computed(key));
+            self.note(
+                select,
+                keys.any(|key| !matches!(key.expr, ast::Expr::CompoundIdentifier(_))),
+            );
         }
     }
 

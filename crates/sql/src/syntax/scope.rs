@@ -204,7 +204,7 @@ impl<'a> Scope<'a> {
         Some(shown_name(self.of_query(query)?.first()?).into())
     }
 
-    fn of_query(&self, query: &Query) -> Option<Vec<String>> {
+    pub(super) fn of_query(&self, query: &Query) -> Option<Vec<String>> {
         let Some(with) = &query.with else { return self.of_body(&query.body) };
         let mut inner = self.clone();
         for cte in &with.cte_tables {

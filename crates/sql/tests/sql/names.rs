@@ -60,3 +60,12 @@ async fn an_output_is_not_taken_for_the_column_of_a_subquery_without_a_name() {
     }
     check_is_hidden(&format!("SELECT -a AS #, unnest(ARRAY[1]) FROM {rows}"), "a");
 }
+
+#[tokio::test]
+async fn a_subquery_without_a_name_keeps_the_headings_that_repeat() {
+    let sql = "SELECT * FROM (SELECT * FROM (SELECT 1 a, 2 b) t, (SELECT 3 a) u)";
+    let database = Database::new();
+    let headings = database.query(sql).columns.into_iter().map(|column| column.name);
+    assert_eq!(Vec::from_iter(headings), ["a", "b", "a"]);
+    assert_eq!(database.ask(sql).await, "1 2 3");
+}
