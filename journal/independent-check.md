@@ -796,7 +796,7 @@ One more independent check read the code of these at `7c05487`, each beside a se
 
 | found | shown by |
 | --- | --- |
-| [A worker without its witness answered from forgotten batches](bugs/ledger/forgotten-rows-outlast-accept-loss.md) after an accepted loss. [One such story](bugs/ledger/only-witness-loses-its-file.md) is open. | real processes, and stories |
+| [A worker without its witness answered from forgotten batches](bugs/ledger/forgotten-rows-outlast-accept-loss.md) after an accepted loss. Of [one such story](bugs/ledger/only-witness-loses-its-file.md) a part is open. | real processes, and stories |
 | [A `DELETE` left rows that it had counted](bugs/txn/commit-misses-a-give-up.md), and `SERIALIZABLE` committed, across a give-up. | real processes, and stories |
 | [An incomplete answer was called complete](bugs/ledger/removal-overtakes-a-give-up.md) after a removal had overtaken a give-up. | stories |
 | [A worker was retired with the last copies](bugs/saving/retired-with-the-last-copies.md) after an accepted loss. | a story |

@@ -9,6 +9,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
@@ -27,6 +28,7 @@ use crate::{
     feed::{Follow, HOLD, Page, held},
     rules::{Eras, Finding},
     sealing::Archive,
+    tails::{Compare, MANIFEST_WAIT, Tail},
     witness::{AskWorker, LossAccepted, given_up, rows_are_ahead},
 };
 
@@ -42,6 +44,7 @@ const PATIENCE: Duration = Duration::from_millis(150);
 /// After so many polls in a row had to be hurried, none lingers for a while.
 const HURRIES_IN_A_ROW: u32 = 4;
 const EAGER_FOR: Duration = Duration::from_secs(20);
+const TAILS_AT_ONCE: usize = 32;
 
 /// How far a worker has followed each partition. One that is absent is fed from its start.
 pub type Cursor = BTreeMap<PartitionId, Snapshot>;
@@ -111,6 +114,8 @@ struct Known {
     seen: Option<Snapshot>,
     /// See [`Follower::note_followed`].
     followed: Snapshot,
+    /// Those that the ledger has yet to compare.
+    tails: BTreeMap<Shard, Tail>,
     heard: Option<Instant>,
     catalog: Arc<Catalog>,
     layout: Arc<Layout>,
@@ -158,6 +163,17 @@ impl Follower {
     /// only of the hindmost of each partition.
     pub fn note_followed(&self, snapshot: Snapshot) {
         self.0.known.lock().followed = snapshot;
+    }
+
+    /// The snapshot through which the witness says which history the rows on the disk are of.
+    pub fn vouched(&self) -> Snapshot {
+        self.0.cluster.witness.seen().vouched()
+    }
+
+    /// Shows before the first poll how a shard ends that is beyond [`Self::vouched`]. If the ledger lists
+    /// other batches there, this node gets no update, and is [outdated](Self::outdated).
+    pub fn note_tail(&self, tail: Tail) {
+        self.0.known.lock().tails.insert(tail.shard, tail);
     }
 
     /// See [`Follow::followed`].
@@ -377,10 +393,36 @@ impl Follower {
         if may_linger {
             self.0.hurries.lock().note(was_hurried);
         }
+        // The page moves the witness on, which then vouches for all rows.
+        self.compare_tails(source, page.through, slack).await?;
         let was_away = seen.is_some() && self.is_adrift();
         let update = self.take(page, cursor);
         self.give_way_to_twin(&update.layout, was_away);
         Ok(Some(update))
+    }
+
+    async fn compare_tails(&self, source: NodeId, newest: Snapshot, slack: Duration) -> Result<()> {
+        let Inner { cluster, known, .. } = &*self.0;
+        let limit = MANIFEST_WAIT + REPLY_TIMEOUT + slack;
+        let compare = |tail: Tail| async move {
+            (tail.shard, cluster.call(source, Compare { tail, newest }, limit).await)
+        };
+        let asked = Vec::from_iter(known.lock().tails.values().cloned().map(compare));
+        let mut replies = stream::iter(asked).buffer_unordered(TAILS_AT_ONCE);
+        while let Some((shard, differs)) = replies.next().await {
+            if differs? {
+                let message = format!(
+                    "it has batches of {shard} from a history that the ledger has forgotten; \
+                     start it again, and it sets its data aside and takes back what still counts"
+                );
+                let refusal = Error::new(Code::Expired, message).at(cluster.me.id);
+                let _ = cluster.witness.outdated.set(Outdated::Rows);
+                cluster.refuse(refusal.clone());
+                return Err(refusal);
+            }
+            known.lock().tails.remove(&shard);
+        }
+        Ok(())
     }
 
     /// A machine that was given up for dead may wake, after its node has been started elsewhere.

@@ -28,7 +28,7 @@ use crate::{
         Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, taken,
         unexpected,
     },
-    sealing,
+    sealing, tails,
     ticks::{self, Lane, Ticks},
     time,
     witness::given_up,
@@ -60,6 +60,7 @@ impl Ledger {
         consensus::serve(&node);
         ticks::serve(&node);
         feed::serve(&node);
+        tails::serve(&node);
         time::start(&node);
         retention::start(&node);
         sealing::start(&node);

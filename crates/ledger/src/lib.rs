@@ -27,6 +27,7 @@ mod retention;
 mod rules;
 mod sealing;
 mod storage;
+mod tails;
 mod ticks;
 mod time;
 mod witness;
@@ -42,5 +43,6 @@ pub use rules::{
 };
 pub use sealing::{Inventory, Lost, SetAside};
 pub use storage::IdentitySet;
+pub use tails::Tail;
 pub use ticks::{TOKEN_RECHECK, unless_revoked};
 pub use witness::Outdated;

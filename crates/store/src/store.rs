@@ -334,6 +334,34 @@ impl Store {
         self.around.host.io(move || folder.entries(span)).await
     }
 
+    /// The newest batches after a snapshot, about `limit` of them, and a span in which there are no others.
+    /// It reads the lists of the last segments, and no rows.
+    pub async fn tail(
+        &self,
+        shard: Shard,
+        after: Snapshot,
+        limit: usize,
+    ) -> Result<(Span, Vec<Entry>)> {
+        let mut span = self.folder(shard)?.holdings.lock().last_stretch(after, limit);
+        if span.is_empty() {
+            return Ok((span, Vec::new()));
+        }
+        let mut entries =
+            Vec::from_iter(self.entries(shard, span).await?.into_iter().map(|it| it.0));
+        // A segment that was set aside meanwhile has left a gap.
+        let now = self.folder(shard)?.holdings.lock().last_stretch(after, limit);
+        if now != span {
+            return Err(Error::unavailable(format!("{shard} has changed while it was listed")));
+        }
+        entries.sort_by_key(|entry| entry.snapshot);
+        if let Some(older) = entries.iter().rev().nth(limit) {
+            let newest = entries.last().map_or(span.through, |last| last.snapshot);
+            span.after = older.snapshot.min(Snapshot(newest.0.saturating_sub(1)));
+        }
+        entries.retain(|entry| span.contains(entry.snapshot));
+        Ok((span, entries))
+    }
+
     /// The snapshot after which [`Self::follow`] must go on. It goes back if entries are lost.
     pub fn cursor(&self, shard: Shard) -> Snapshot {
         self.inspect(shard, Holdings::cursor).unwrap_or_default()

@@ -11,6 +11,6 @@ table silenced them. The news of an accepted loss also moved the witness of a wo
 of the loss does. A worker with rows takes no such news before that poll. A witness is synced at once when it hears of a loss.
 
 **Test.** `forgetting::rows_that_no_witness_vouches_for_do_not_outlast_an_accepted_loss` and `the_news_of_an_accepted_loss_vouches_for_no_rows`, in the ledger's suite `cluster`, and
-`set_aside::rows_testify_beside_a_table_that_has_been_idle`, in the stories of `ingest`. [One story is still open](only-witness-loses-its-file.md).
+`set_aside::rows_testify_beside_a_table_that_has_been_idle`, in the stories of `ingest`. [One story needed more](only-witness-loses-its-file.md).
 
 **Cost.** A byte in each poll. In a cluster that has ever accepted a loss, a worker that loses its `witness` stops once, and takes its rows back from `set-aside`, though they may have been right.

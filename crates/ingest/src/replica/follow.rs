@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_ledger::{Cursor, Progress, Update};
+use tallyfold_ledger::{Cursor, Progress, Tail, Update};
 use tallyfold_model::{
     Catalog, Entry, PartitionId, Shard, Snapshot, Span, Table, TableId, Tombstone,
 };
@@ -19,10 +19,15 @@ use tallyfold_store::RemovalNews;
 use super::{Replica, View};
 use crate::compiler_for;
 
+/// So many of a shard's newest batches are shown to the ledger.
+const TAIL_BATCHES: usize = 64;
+const TAIL_TRIES: usize = 16;
+
 impl Replica {
     pub(super) async fn keep_following(self: Arc<Self>) {
         let followed = self.store.shards().into_iter().map(|shard| self.store.cursor(shard));
         self.follower.note_followed(followed.max().unwrap_or_default());
+        self.note_tails().await;
         let mut cursor = Cursor::new();
         self.rewind(&mut cursor);
         loop {
@@ -54,6 +59,25 @@ impl Replica {
             let view = View { through, catalog, layout, cursor: cursor.clone(), fences };
             self.view.send_replace(view);
             self.start_repairs();
+        }
+    }
+
+    /// Has the ledger check the shards that are beyond the witness, before anything is done on its word.
+    async fn note_tails(&self) {
+        let vouched = self.follower.vouched();
+        for shard in self.store.shards() {
+            // A try fails if a segment has just been replaced or set aside, and the next does without it.
+            for _ in 0..TAIL_TRIES {
+                match self.store.tail(shard, vouched, TAIL_BATCHES).await {
+                    Ok((span, entries)) => {
+                        if !span.is_empty() {
+                            self.follower.note_tail(Tail { shard, span, entries });
+                        }
+                        break;
+                    }
+                    Err(error) => tracing::warn!(%shard, %error, "a shard cannot be listed"),
+                }
+            }
         }
     }
 

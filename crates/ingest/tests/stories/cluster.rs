@@ -13,7 +13,7 @@ use tallyfold_ingest::{
     ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, PredicateCompiler, ProbeKeyErasure,
     Receipt, Relay, Replica, Steward, Turn,
 };
-use tallyfold_ledger::{Follower, Ledger, Step, Storage};
+use tallyfold_ledger::{Follower, Ledger, Outdated, Step, Storage};
 use tallyfold_model::*;
 use tallyfold_net::{MemoryNetwork, Purpose, Weather};
 use tallyfold_store::{Status, Store, StoreConfig};
@@ -44,6 +44,7 @@ pub struct Node {
     fetcher: Option<Fetcher>,
     gateway: Option<(Ledger, Steward)>,
     store: Option<Store>,
+    follower: Option<Follower>,
 }
 
 fn member(id: u32) -> Member {
@@ -130,7 +131,15 @@ impl Cluster {
             // These gateways keep no keys, so they have erased them all.
             net.serve(|_, ProbeKeyErasure(_)| std::future::ready(Ok(Snapshot(u64::MAX))));
             let fetcher = Some(Fetcher::new(host.clone(), net, ledger.clone(), negatives()));
-            Node { machine, host, intake, fetcher, gateway: Some((ledger, steward)), store: None }
+            Node {
+                machine,
+                host,
+                intake,
+                fetcher,
+                gateway: Some((ledger, steward)),
+                store: None,
+                follower: None,
+            }
         } else {
             let store = Store::open(host.clone(), self.store_config.clone()).await.unwrap();
             let follower = Follower::start(joining, host.clone(), net.clone()).await.unwrap();
@@ -138,8 +147,16 @@ impl Cluster {
             let relay = Relay::new(net.clone(), follower.clone());
             let intake = Intake::on_worker(config, host.clone(), net.clone(), relay, bases.clone());
             let stores = (store.clone(), std::mem::take(&mut self.former_stores));
-            Replica::start(config, host.clone(), net, stores, follower, bases, negatives());
-            Node { machine, host, intake, fetcher: None, gateway: None, store: Some(store) }
+            Replica::start(config, host.clone(), net, stores, follower.clone(), bases, negatives());
+            Node {
+                machine,
+                host,
+                intake,
+                fetcher: None,
+                gateway: None,
+                store: Some(store),
+                follower: Some(follower),
+            }
         };
         self.nodes.insert(id, node);
     }
@@ -165,6 +182,10 @@ impl Cluster {
 
     pub fn store(&self, id: u32) -> &Store {
         self.nodes[&id].store.as_ref().unwrap()
+    }
+
+    pub fn outdated(&self, id: u32) -> Option<Outdated> {
+        self.nodes[&id].follower.as_ref().unwrap().outdated()
     }
 
     pub fn ledger(&self, id: u32) -> &Ledger {

@@ -1,13 +1,16 @@
 //! An accepted loss undoes the move of a partition, whose last copies a worker that is no replica sets aside.
 
+use std::time::Duration;
+
 use arrow::array::Int64Array;
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
 use tallyfold_ingest::Format;
-use tallyfold_ledger::{ErasureStep, Step};
+use tallyfold_ledger::{ErasureStep, Outdated, Step};
 use tallyfold_model::{
-    Attempt, Digest, Extent, NodeId, Predicate, Result, Snapshot, TableSpec, WriterId,
+    Attempt, Digest, Extent, NodeId, Predicate, Result, Snapshot, Span, TableSpec, WriterId,
 };
 use tallyfold_store::{Erasure, Store};
+use tokio::time::timeout;
 
 use crate::cluster::*;
 
@@ -458,4 +461,131 @@ async fn rows_testify_beside_a_table_that_has_been_idle() {
     }
     seconds(15).await;
     assert!(cluster.ledger(0).why_stopped().is_some_and(|why| why.message.contains("forgotten")));
+}
+
+/// Starts a worker from a disk, less its witness.
+async fn start_without_witness(cluster: &mut Cluster, worker: u32, mut disk: DiskImage) {
+    disk.files.retain(|path, _| !path.starts_with("witness/"));
+    cluster.start(worker, MemoryMachine::new(u64::from(worker) + 30).restart_from(disk)).await;
+}
+
+/// Every node but n3 goes back, so nothing stops, and as many other batches take the place of twenty
+/// that only n3 knows of. Gives its disk.
+async fn forget_unnoticed(epoch_batches: u64) -> (Cluster, DiskImage) {
+    let mut cluster = Cluster::with_epochs_of(epoch_batches, 3).await;
+    cluster.save(0..BATCHES).await;
+    seconds(10).await;
+    let others = [0, 1, 2, 4, 5];
+    let old = others.map(|node| cluster.machine(node).image());
+    // These take up snapshots, so that the new batches will all come before the end of the forgotten ones.
+    for name in 0..20 {
+        let spec = TableSpec { name: format!("other{name}"), ..table_of("v") };
+        cluster.ledger(0).transact(Step::CreateTable(spec).into()).await.unwrap();
+    }
+    cluster.save(100..120).await;
+    seconds(5).await;
+    let followed = cluster.store(3).cursor(cluster.store(3).shards()[0]);
+    let disk = cluster.machine(3).image();
+    cluster.kill(3);
+
+    let machines = others.map(|node| cluster.kill(node));
+    for ((node, machine), image) in others.into_iter().zip(machines).zip(old) {
+        cluster.start(node, machine.restart_from(image)).await;
+    }
+    seconds(10).await;
+    cluster.save(200..220).await;
+    assert!(cluster.ledger(0).newest().await.unwrap() < followed);
+    for name in 0..60 {
+        let spec = TableSpec { name: format!("later{name}"), ..table_of("v") };
+        cluster.ledger(0).transact(Step::CreateTable(spec).into()).await.unwrap();
+    }
+    assert!(cluster.ledger(0).newest().await.unwrap() > followed);
+    cluster.save(220..224).await;
+    seconds(LONG_ENOUGH).await;
+    let sealed = cluster.ledger(0).sealed(cluster.store(4).shards()[0]);
+    assert_eq!(sealed > followed, epoch_batches < BATCHES);
+    (cluster, disk)
+}
+
+/// Checks that n3 does not offer its rows of `t` as the whole of the newest snapshot.
+async fn assert_does_not_answer(cluster: &Cluster) {
+    seconds(15).await;
+    let (store, newest) = (cluster.store(3), cluster.ledger(0).newest().await.unwrap());
+    let shard = store.shards()[0];
+    let reader = timeout(Duration::from_secs(5), store.reader(shard, newest, BATCHES + 24)).await;
+    let listed = store.entries(shard, Span::through(newest)).await.unwrap();
+    assert!(listed.iter().any(|(entry, _)| entry.batch == batch(119)), "its rows are gone");
+    assert!(!matches!(reader, Ok(Ok(_))), "its forgotten batches pass for the new ones");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_witness_sets_its_rows_aside_though_it_returns_without_its_file() {
+    // With short epochs, the ledger has sealed the batches that it must compare.
+    for epoch_batches in [1000, 2] {
+        let (mut cluster, disk) = forget_unnoticed(epoch_batches).await;
+        start_without_witness(&mut cluster, 3, disk).await;
+        assert_does_not_answer(&cluster).await;
+        assert_eq!(cluster.outdated(3), Some(Outdated::Rows));
+
+        let former = Host::new(cluster.kill(3));
+        cluster
+            .former_stores
+            .push(Store::open(former, cluster.store_config.clone()).await.unwrap());
+        cluster.start(3, MemoryMachine::new(40)).await;
+        assert_come_back(&cluster, 200..224).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sound_workers_come_back_without_their_witnesses() {
+    for has_manifests in [true, false] {
+        let mut cluster = past_with_negative_row().await;
+        retract(&cluster, BATCHES - 1).await;
+        erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+        cluster.save(BATCHES + 1..BATCHES + 2).await;
+        seconds(10).await;
+        let disks = REPLICAS.map(|worker| cluster.kill(worker).image());
+        for (worker, mut disk) in REPLICAS.into_iter().zip(disks) {
+            disk.files.retain(|path, _| has_manifests || !path.starts_with("manifests/"));
+            start_without_witness(&mut cluster, worker, disk).await;
+        }
+        assert_come_back(&cluster, 0..BATCHES - 1).await;
+        assert_eq!(REPLICAS.map(|worker| cluster.outdated(worker)), [None; 3]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_worker_whose_newest_batches_are_sealed_is_fed_with_or_without_their_manifests() {
+    for are_holders_away in [false, true] {
+        let (mut cluster, _) = past().await;
+        let disk = cluster.machine(3).image();
+        cluster.save(BATCHES..2 * BATCHES).await;
+        seconds(10).await;
+        cluster.kill(3);
+        if are_holders_away {
+            [4, 5].into_iter().for_each(|holder| cluster.wires.isolate(NodeId(holder)));
+        }
+        start_without_witness(&mut cluster, 3, disk).await;
+        let other = TableSpec { name: "other".into(), ..table_of("v") };
+        cluster.ledger(0).transact(Step::CreateTable(other).into()).await.unwrap();
+        seconds(15).await;
+        assert_eq!(cluster.store(3).shards().len(), 2, "it has not heard of the new table");
+        assert_come_back(&cluster, 0..2 * BATCHES).await;
+        assert_eq!(cluster.outdated(3), None);
+    }
+}
+
+/// Shows an open bug: journal/bugs/ledger/only-witness-loses-its-file.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "forgotten batches")]
+async fn the_only_witness_is_found_out_though_no_manifest_is_within_reach() {
+    let (mut cluster, disk) = forget_unnoticed(2).await;
+    let holders = [4, 5].map(|holder| (holder, cluster.kill(holder)));
+    start_without_witness(&mut cluster, 3, disk).await;
+    seconds(15).await;
+    for (holder, machine) in holders {
+        cluster.start(holder, machine).await;
+    }
+    seconds(15).await;
+    assert_eq!(cluster.outdated(3), Some(Outdated::Rows), "it is fed beside its forgotten batches");
 }

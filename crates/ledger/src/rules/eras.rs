@@ -39,6 +39,11 @@ impl Landmark {
     pub fn extended_to(self, snapshot: Snapshot) -> Self {
         Self { snapshot, era: Era::UNKNOWN, ..self }
     }
+
+    /// The snapshot through which a ledger that holds it surely has the same history.
+    pub fn vouched(self) -> Snapshot {
+        if self.era == Era::UNKNOWN { Snapshot::EMPTY } else { self.snapshot }
+    }
 }
 
 /// What a ledger makes of a landmark.

@@ -758,18 +758,3 @@ fn a_commit_that_is_known_only_by_its_number_makes_nobody_skip_entries() {
         cluster.check(0..3).await;
     });
 }
-
-/// Shows an open bug: journal/bugs/ledger/only-witness-loses-its-file.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "forgotten batches")]
-async fn the_only_witness_is_not_fed_though_it_returns_without_its_file() {
-    let mut cluster = Cluster::new(3, 4, 3, |_| {}).await;
-    let (cursor, _) = forget(&mut cluster, true).await;
-    cluster.save(0, 100..140).await;
-    let mut disk = cluster.nodes[&3].machine.image();
-    disk.files.retain(|path, _| !path.starts_with("witness/"));
-    cluster.restart_from(3, disk).await;
-    cluster.network.heal();
-    let fed = timeout(ms(10_000), cluster.nodes[&3].follower.next(&cursor)).await;
-    assert!(!matches!(fed, Ok(Ok(_))), "its forgotten batches pass for the new ones");
-}

@@ -147,6 +147,23 @@ impl Holdings {
             .unwrap_or_default()
     }
 
+    /// The last stretch after a snapshot of which every entry is known, back to where it has enough batches.
+    pub fn last_stretch(&self, after: Snapshot, enough: usize) -> Span {
+        let last = self.segments.values().next_back().map(|segment| segment.span());
+        if let Some(ahead) = last.filter(|last| last.through > self.cursor) {
+            return Span { after: ahead.after.max(after), ..ahead };
+        }
+        let mut batches = 0;
+        let first = self.segments.values().rev().find(|segment| {
+            batches = segment.outline.batches.saturating_add(batches);
+            batches >= enough as u64
+        });
+        Span {
+            after: first.map_or(after, |first| first.span().after.max(after)),
+            through: self.cursor,
+        }
+    }
+
     pub fn status(&self) -> Status {
         let sizes = self.segments.values().map(|segment| segment.outline.size_bytes);
         let settled_bytes = sizes.fold(0, u64::saturating_add);
