@@ -154,13 +154,21 @@ impl Audit {
     }
 
     /// How many rows a segment lists of each batch that has been through an erasure, and still counts.
+    /// The log has only what repairs have brought, so it gives them only during a dispute.
     pub async fn row_counts(&self) -> Result<Vec<(Wanted, usize)>> {
-        let Self { folder, subject: Subject::Segment(segment), clean, .. } = self.clone() else {
-            return Ok(Vec::new());
+        let Self { folder, subject, clean, .. } = self.clone();
+        let segment = match subject {
+            Subject::Segment(segment) if segment.span().after < clean => segment,
+            Subject::Log(held) if folder.holdings.lock().witnesses.disputes() > 0 => {
+                let wanted = Vec::from_iter(held.iter().map(|(batch, _)| batch.id));
+                let count = move || {
+                    let counts = wanted.iter().zip(folder.count_rows(&wanted));
+                    Ok(counts.filter_map(|(&batch, rows)| Some((batch, rows?))).collect())
+                };
+                return self.folder.around.host.io(count).await;
+            }
+            _ => return Ok(Vec::new()),
         };
-        if clean <= segment.span().after {
-            return Ok(Vec::new());
-        }
         let read = move || {
             let source = Source::open(&folder, &segment)?;
             let batches = source.contents()?.listing.batches.iter();

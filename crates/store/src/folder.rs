@@ -167,7 +167,8 @@ impl Folder {
             appended.map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
         for (copy, place) in copies.iter().zip(places) {
             holdings.add_copy(copy.name, place);
-            holdings.witnesses.is_log_audited &= copy.hash.is_none();
+            holdings.witnesses.is_log_audited &=
+                copy.hash.is_none() && !holdings.is_disputed(copy.name);
         }
         self.advanced.notify_waiters();
         Ok(())

@@ -23,7 +23,8 @@ pub struct Witnesses {
     pub has_old_dispute: bool,
     pub disputed: BTreeSet<Position>,
     pub first_audit: FirstAudit,
-    /// Whether the log's copies have had an [audit](crate::Audit) since the last trimmed one came.
+    /// Whether the log's copies have had an [audit](crate::Audit) since the last one came that may be
+    /// trimmed or in dispute.
     pub is_log_audited: bool,
     /// How often rows have been found wrong or in dispute, and how many of those times the ledger knows.
     pub refutations: u64,

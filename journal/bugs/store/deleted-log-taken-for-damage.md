@@ -9,3 +9,5 @@
 **Test.** `a_log_file_that_is_gone_is_damage_unless_upkeep_is_deleting_it`, in `store/src/upkeep.rs`.
 
 **Cost.** None.
+
+**Attack.** An independent check read it, and did not break it. Only a sealed file without a live copy is marked, and one whose deletion fails stays listed and is deleted by a later try.

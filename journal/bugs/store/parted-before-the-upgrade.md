@@ -7,7 +7,7 @@ Then the ledger of the first history is put back, and the loss is accepted. The 
 
 **Cause.** All that came before the upgrade is of era zero. A store that was erased through a later snapshot of that era passes for one that has had the ledger's erasure.
 
-**Mended.** A store whose first erasure came after the upgrade [is not trusted](forgotten-era-holds-old-batches.md). Nor is a copy taken back while a holder has that batch [with fewer rows](old-fingerprints-equal.md).
+**Mended.** A store whose first erasure came after the upgrade [is not trusted](forgotten-era-holds-old-batches.md). Nor is a copy taken back while two holders have that batch [with fewer rows](old-fingerprints-equal.md). Against one it is [taken, in dispute](one-holder-keeps-a-copy-aside.md), as an independent check has shown that it must be.
 
 **Why the rest cannot be.** Take two histories that part at a `DELETE`. In the first it takes a row, and in the second its predicate matches nothing. Both erase it. The second goes on, has another erasure, and is upgraded.
 Now put a ledger from just after the first erasure back under the workers of the second history.

@@ -9,3 +9,5 @@
 **Test.** `a_copy_that_nobody_confirms_is_not_thereby_contradicted`, in `ingest/src/proof.rs`, checks that distinction. No test reads the log.
 
 **Cost.** None.
+
+**Attack.** An independent check compared the old and the new condition for each standing, and found that the same copies are taken. It filled replicas during erasures in [random stories](old-fingerprints-equal.md), but read no log either.

@@ -19,7 +19,10 @@ use super::{
     Replica,
     repair::{Origin, Sweep},
 };
-use crate::copies::{Fetch, ask_holder};
+use crate::{
+    copies::{Fetch, ask_holder},
+    proof::Standing,
+};
 
 /// Asks a worker how many of the stores that it has set aside have a shard.
 #[derive(Serialize, Deserialize)]
@@ -152,11 +155,7 @@ impl Sweep<'_> {
                 let shared = replica.follower.shared_with(shard.table, &page.eras);
                 let clean = page.clean.min(shared);
                 copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
-                // The audit would give up again a copy with rows that the holders have erased.
-                let rows = |copy| Reader::new(copy).row_count().unwrap_or_default();
-                let own = copies.iter().map(|(batch, copy)| (*batch, rows(copy))).collect();
-                let unmatched = self.match_row_counts(own, &self.peers(), erasure).await;
-                copies.retain(|(batch, _)| !unmatched.fewer_elsewhere.contains(&batch.attempt));
+                self.weigh_row_counts(&mut copies, erasure).await?;
                 // After an erasure that the ledger has forgotten, only whole batches are the right ones.
                 // A store that knows no era may be in the midst of one, of which format 3 gave no notice.
                 let is_remembered =
@@ -168,6 +167,33 @@ impl Sweep<'_> {
                     replica.throttle.admit(bytes).await;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Leaves out the copies that the audit would give up again, since the holders have erased some of
+    /// their rows. One holder may just have lost them, so on its word a copy is taken, but in dispute.
+    async fn weigh_row_counts(
+        &self,
+        copies: &mut Vec<(Wanted, Bytes)>,
+        erasure: Erasure,
+    ) -> Result<()> {
+        let Self { replica, shard, .. } = *self;
+        let rows = |copy| Reader::new(copy).row_count().unwrap_or_default();
+        let own = copies.iter().map(|(batch, copy)| (*batch, rows(copy))).collect();
+        let doubted = self.match_row_counts(own, &self.peers(), erasure).await.fewer_elsewhere;
+        let longer = copies.iter().filter(|it| doubted.contains(&it.0.attempt)).cloned().collect();
+        let compared = self.compare(longer, &doubted, self.peers(), erasure, false).await;
+        copies.retain(|(batch, _)| {
+            let beside_others = compared.get(&batch.attempt);
+            beside_others.and_then(|(own, others)| own.against_more_rows(others, erasure))
+                != Some(Standing::Wrong)
+        });
+        let taken = copies.iter().map(|(batch, _)| *batch);
+        let disputed = Vec::from_iter(taken.filter(|it| compared.contains_key(&it.attempt)));
+        if let Some(Wanted { snapshot, .. }) = disputed.first() {
+            tracing::warn!(%shard, %snapshot, "holders differ about a batch");
+            replica.store.dispute(shard, &disputed).await?;
         }
         Ok(())
     }

@@ -364,6 +364,24 @@ async fn it_is_not_answered_while_no_other_holder_can_be_asked() {
     assert_ne!(answer, Some(copy_of_rows(&[0, -1])), "an erased row is answered");
 }
 
+/// Open: journal/bugs/store/old-fingerprints-equal.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an erased row is answered")]
+async fn it_is_not_answered_once_a_new_replica_has_filled_from_it() {
+    let (mut cluster, shard, batch, machine) = stopped_with_whole_copy().await;
+    cluster.kill(5);
+    cluster.wires.heal();
+    cluster.start(3, machine).await;
+    assert_eq!(answered(&cluster, 3, shard, batch).await, None);
+    cluster.wires.cut(NodeId(4), NodeId(5));
+    cluster.start(5, MemoryMachine::new(555)).await;
+    seconds(20).await;
+    cluster.wires.heal();
+    seconds(70).await;
+    let answer = answered(&cluster, 3, shard, batch).await;
+    assert_ne!(answer, Some(copy_of_rows(&[0, -1])), "an erased row is answered");
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_holder_with_fewer_rows_stops_neither_of_two_that_have_the_whole_batch() {
     let (mut cluster, shard, batches) = cluster_with_trimmed_batches(&["v\n0\n1".into()]).await;
@@ -528,6 +546,64 @@ async fn a_copy_with_erased_rows_is_not_taken_back_from_a_store_that_is_set_asid
         assert_eq!(corrections(&cluster), 0);
         assert_all_right(&cluster, shard, batches[0]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_holder_that_has_lost_a_row_keeps_no_right_copy_from_being_taken_back() {
+    // Trimmed copies that were each taken on one store's word cannot end their dispute.
+    for (csv, is_answered) in [("v\n0\n1", true), ("v\n0\n1\n-1", false)] {
+        let (mut cluster, shard, batches) = cluster_with_trimmed_batches(&[csv.into()]).await;
+        let machines = [4, 5].map(|worker| (worker, cluster.kill(worker)));
+        refill(&mut cluster, 3, shard, &[(batches[0], copy_of(0))]).await;
+        cluster.wires.heal();
+        for (worker, machine) in machines {
+            let former = Store::open(Host::new(machine), cluster.store_config.clone()).await;
+            cluster.former_stores.push(former.unwrap());
+            cluster.start(worker, MemoryMachine::new(u64::from(worker) * 111)).await;
+        }
+        seconds(70).await;
+        for worker in [4, 5] {
+            let held = cluster.store(worker).read(shard, batches.clone(), 0).await;
+            assert_eq!(held, [Some(copy_of_rows(&[0, 1]))], "{csv:?} on worker {worker}");
+            assert!(!is_answered || answered(&cluster, worker, shard, batches[0]).await.is_some());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_taken_back_against_one_holder_is_not_answered_until_that_is_decided() {
+    for earlier in [&[0, -1][..], &[0, -1, -2]] {
+        let (mut cluster, shard, batches) =
+            cluster_with_trimmed_batches(&["v\n0\n-1\n-2".into()]).await;
+        refill(&mut cluster, 3, shard, &[(batches[0], copy_of_rows(earlier))]).await;
+        let former = Store::open(Host::new(cluster.kill(3)), cluster.store_config.clone()).await;
+        cluster.former_stores.push(former.unwrap());
+        let third = cluster.kill(5);
+        cluster.wires.heal();
+        cluster.start(3, MemoryMachine::new(333)).await;
+        for wait_s in [10, 60] {
+            seconds(wait_s).await;
+            let held = cluster.store(3).read(shard, batches.clone(), 0).await;
+            assert_eq!(held, [Some(copy_of_rows(earlier))]);
+            assert_eq!(answered(&cluster, 3, shard, batches[0]).await, None, "{earlier:?}");
+        }
+        cluster.start(5, third).await;
+        seconds(100).await;
+        assert_eq!(answered(&cluster, 3, shard, batches[0]).await, Some(copy_of(0)), "{earlier:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dispute_does_not_end_because_its_copy_came_after_the_audit_of_the_log() {
+    let (mut cluster, shard, batches) = cluster_with_trimmed_batches(&["v\n0\n-1".into()]).await;
+    refill(&mut cluster, 3, shard, &[]).await;
+    seconds(30).await;
+    let (store, batch) = (cluster.store(3), batches[0]);
+    store.dispute(shard, &batches).await.unwrap();
+    let digest = store.erasure(shard).digest_of(&batch);
+    store.put(shard, batch.attempt, digest, copy_of_rows(&[0, -1])).await.unwrap();
+    seconds(40).await;
+    assert_eq!(store.disputed(shard), 1);
 }
 
 #[tokio::test(start_paused = true)]
