@@ -25,8 +25,8 @@ use crate::{
     node::Node,
     retention,
     rules::{
-        Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, taken,
-        unexpected,
+        Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, overtaken,
+        taken, unexpected,
     },
     sealing,
     ticks::{self, Lane, Ticks},
@@ -428,20 +428,13 @@ impl Ledger {
     /// other losses since it was as given here, and `Unavailable` if one has been retracted since.
     pub async fn give_up(&self, table: &Table, losses: Vec<Loss>) -> Result<Snapshot> {
         let (known, table) = (table.losses.len(), table.id);
-        let mut checked = self.newest().await?;
-        loop {
-            for loss in &losses {
-                if self.removals(table).have_overtaken(loss, checked).await? {
-                    return Err(Error::unavailable("a lost batch has just been retracted"));
-                }
-            }
-            let change = Change::CheckedGiveUp { table, known, losses: losses.clone(), checked };
-            match self.once(change).await? {
-                Done::Changed(snapshot) => return Ok(snapshot),
-                Done::CheckAgain => checked = self.applied(),
-                other => return Err(unexpected(other)),
+        let checked = self.newest().await?;
+        for loss in &losses {
+            if self.removals(table).have_overtaken(loss, checked).await? {
+                return Err(overtaken());
             }
         }
+        self.change(Change::CheckedGiveUp { table, known, losses, checked }).await
     }
 
     /// The partition that a batch should go to, if there is any. Only a producer's first batch with

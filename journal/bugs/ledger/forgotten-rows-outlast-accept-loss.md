@@ -14,3 +14,6 @@ of the loss does. A worker with rows takes no such news before that poll. A witn
 `set_aside::rows_testify_beside_a_table_that_has_been_idle`, in the stories of `ingest`. [One story is still open](only-witness-loses-its-file.md).
 
 **Cost.** A byte in each poll. In a cluster that has ever accepted a loss, a worker that loses its `witness` stops once, and takes its rows back from `set-aside`, though they may have been right.
+
+An independent check read it for a power loss on all nodes, folders from before the upgrade, a new worker and a second start, and found no loop and no sound cluster that stops. The simulation's test and the suite `hostile` pass.
+By reading, a worker that is down while a loss is accepted also sets right rows aside, and takes them back, if its last page ended in an entry without commands, such as an election's.

@@ -7,8 +7,12 @@ batches was called complete. After a retraction at that moment, `missing` had on
 that then seemed to have no batch left was not named as missing.
 
 **Fix.** Readers see from the loss's own snapshots that a truncation has taken all of it, which also mends losses that are recorded already. For retractions, the sender reads the tombstones
-since the listing, and refuses with a 503 if one is of a lost batch. The ledger takes the give-up only if the partition has had no tombstone since that look, and else the sender looks again.
+since the listing, and refuses with a 503 if one is of a lost batch. The ledger does the same with the few tombstones that have come since that look.
 
-**Test.** `losses::a_truncation_overtakes_a_give_up` and `a_retraction_overtakes_a_give_up`, in the suite `queries` of `node`.
+**Test.** `losses::a_truncation_overtakes_a_give_up` and `a_retraction_overtakes_a_give_up`, in the suite `queries` of `node`, and `give_ups`, in the stories of `ingest`.
 
-**Cost.** A new change in the log. A give-up waits for one round trip to the leader in which no batch of its table is retracted in the partitions that have lost some.
+**Cost.** A new change in the log. A give-up takes one more round trip to the leader.
+
+An independent check broke the first fix, in which the sender looked again whenever the partition had any new tombstone. Under 100 retractions a second of other batches, a give-up waited until the last of them.
+The leader's own letting go of removed batches takes the same path, with no timeout. It then raced a retraction against the give-up of the same batch at 30 delays: exactly one took effect each time.
+By reading it found nothing in an `ALTER`, an expiry or a `DELETE` between the listing and the record.

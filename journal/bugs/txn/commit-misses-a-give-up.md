@@ -12,3 +12,6 @@ The older steps keep their meaning, since logs that have them are replayed.
 **Test.** `losses::a_delete_that_has_counted_given_up_batches_fails` and `batches_that_are_given_up_are_a_change`, in the suite `queries` of `node`.
 
 **Cost.** A new step in the log. A `DELETE` that a give-up overtakes fails, even if it matches no lost row.
+
+An independent check found nothing, by reading, in `DELETE`s that commit by themselves (they count again), tables that the transaction has made, restored losses, and the replay of older logs.
+A correction, or the cluster's letting go of removed batches, fails an open transaction too, though no row may have changed; the next try passes.

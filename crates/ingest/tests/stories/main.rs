@@ -5,6 +5,7 @@ mod deltas;
 mod disks;
 mod fences;
 mod garbage;
+mod give_ups;
 mod homes;
 mod layout;
 mod proofs;

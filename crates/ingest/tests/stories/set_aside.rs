@@ -459,3 +459,25 @@ async fn rows_testify_beside_a_table_that_has_been_idle() {
     seconds(15).await;
     assert!(cluster.ledger(0).why_stopped().is_some_and(|why| why.message.contains("forgotten")));
 }
+
+/// The retirement waits for the give-up, and that for the worker.
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_has_died_with_the_last_copies_retires_from_an_empty_disk() {
+    let (mut cluster, voters) = past().await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    cluster.kill(OUTSIDER);
+    cluster.former_stores.clear();
+    cluster.wires.heal();
+    let (ledger, outsider) = (cluster.ledger(0), NodeId(OUTSIDER));
+    ledger.retire_if_spare(outsider).await.unwrap();
+    seconds(20).await;
+    let refusal = lost_batches(&cluster).await.unwrap_err();
+    assert!(refusal.message.contains("start it on an empty one"), "{refusal}");
+
+    cluster.start(OUTSIDER, MemoryMachine::new(66)).await;
+    seconds(10).await;
+    cluster.steward(0).give_up("t", BATCHES).await.unwrap();
+    seconds(20).await;
+    assert!(cluster.ledger(0).has_retired(outsider));
+}

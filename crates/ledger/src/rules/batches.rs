@@ -109,6 +109,13 @@ pub(crate) trait Records {
         batch: &BatchId,
         counts: impl Fn(PartitionId, &Entry) -> bool,
     ) -> Result<Option<Entry>>;
+    /// Whether something holds of any record of a shard after a snapshot.
+    fn any_after(
+        &self,
+        shard: Shard,
+        after: Snapshot,
+        holds: impl Fn(&Entry) -> bool,
+    ) -> Result<bool>;
     fn add(&mut self, shard: Shard, record: Record);
     fn close(&mut self, closing: Closing);
     /// Does nothing if the epoch has been resealed before, so that all holders get the same manifest.

@@ -7,10 +7,17 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Code, Error, Extent, Loss, Result, Shard, Snapshot, Span, Table, TableId};
+use tallyfold_model::{
+    Code, Entry, Error, Extent, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone,
+};
 
-use super::{ShardStatus, State, catalog::dropped};
+use super::{Records, ShardStatus, State, catalog::dropped};
 use crate::IdentitySet;
+
+/// What a give-up is told that a retraction has overtaken.
+pub(crate) fn overtaken() -> Error {
+    Error::unavailable("a lost batch has just been retracted")
+}
 
 impl State {
     /// `known` is how many losses the table had when these were listed, and each has the snapshot
@@ -38,11 +45,27 @@ impl State {
         Ok(())
     }
 
-    /// Whether a batch of a loss may have been retracted after a snapshot. The loss would not count it
-    /// as removed, and readers would take it off twice.
-    pub(super) fn may_have_retracted(&self, id: TableId, loss: &Loss, after: Snapshot) -> bool {
-        let tombstones = self.status(Shard { table: id.tombstones(), partition: loss.partition });
-        loss.takes_from_a_shard() && tombstones.is_some_and(|it| after < it.changed)
+    /// Refuses losses of which a batch has been retracted after a snapshot. They would not count it as
+    /// removed, and readers would take it off twice. The outer result fails only if `records` cannot be read.
+    pub(super) fn check_tombstones(
+        &self,
+        id: TableId,
+        losses: &[Loss],
+        after: Snapshot,
+        records: &impl Records,
+    ) -> Result<Result<()>> {
+        for loss in losses.iter().filter(|loss| loss.takes_from_a_shard()) {
+            let shard = Shard { table: id.tombstones(), partition: loss.partition };
+            // A record that is sealed or does not count may have been swept on some replicas only.
+            let is_of_loss = |tombstone: &Entry| {
+                let (snapshot, attempt) = Tombstone::batch_of(tombstone);
+                loss.has(snapshot, attempt) && self.counts(shard, tombstone)
+            };
+            if after < self.seals(shard).sealed || records.any_after(shard, after, is_of_loss)? {
+                return Ok(Err(overtaken()));
+            }
+        }
+        Ok(Ok(()))
     }
 
     /// Has every table name the forgotten entries, since any may have had batches or removals in them.

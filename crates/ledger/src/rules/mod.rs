@@ -56,6 +56,7 @@ pub(crate) use expiry::{Cohorts, LossCohorts, Split, Tally};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
+pub(crate) use losses::overtaken;
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets};
 pub(crate) use removals::Retraction;
@@ -376,6 +377,9 @@ impl State {
                 }
                 self.check_identities(staged, records)?
             }
+            Change::CheckedGiveUp { table, losses, checked, .. } => {
+                self.check_tombstones(*table, losses, *checked, records)?
+            }
             _ => Ok(()),
         };
         let result = is_admitted.and_then(|()| self.change(at, change, records));
@@ -434,11 +438,8 @@ impl State {
                 return Ok(Done::Reserved(id));
             }
             Change::CorrectTime { correction_micros } => self.correct_time(at, correction_micros),
-            Change::GiveUp { table, known, losses } => self.give_up(at, table, known, losses)?,
-            Change::CheckedGiveUp { table, known, losses, checked } => {
-                if losses.iter().any(|loss| self.may_have_retracted(table, loss, checked)) {
-                    return Ok(Done::CheckAgain);
-                }
+            Change::GiveUp { table, known, losses }
+            | Change::CheckedGiveUp { table, known, losses, .. } => {
                 self.give_up(at, table, known, losses)?
             }
         }

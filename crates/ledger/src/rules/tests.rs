@@ -16,6 +16,15 @@ impl Records for Vec<(Shard, Record)> {
         Ok(found.map(|(_, record)| record.entry.clone()))
     }
 
+    fn any_after(
+        &self,
+        shard: Shard,
+        after: Snapshot,
+        holds: impl Fn(&Entry) -> bool,
+    ) -> Result<bool> {
+        Ok(self.iter().any(|(it, r)| *it == shard && after < r.entry.snapshot && holds(&r.entry)))
+    }
+
     fn add(&mut self, shard: Shard, record: Record) {
         self.push((shard, record));
     }

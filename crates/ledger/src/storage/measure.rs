@@ -91,6 +91,10 @@ impl Records for Open {
         Ok(None)
     }
 
+    fn any_after(&self, _: Shard, _: Snapshot, _: impl Fn(&Entry) -> bool) -> Result<bool> {
+        Ok(false)
+    }
+
     fn add(&mut self, shard: Shard, record: Record) {
         self.0[shard.partition.0 as usize].push(record);
     }

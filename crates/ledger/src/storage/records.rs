@@ -201,6 +201,21 @@ impl Records for Additions<'_> {
         }
     }
 
+    fn any_after(
+        &self,
+        shard: Shard,
+        after: Snapshot,
+        holds: impl Fn(&Entry) -> bool,
+    ) -> Result<bool> {
+        for record in self.view.records(shard, Span { after, through: self.view.head.snapshot() }) {
+            if holds(&record?.entry) {
+                return Ok(true);
+            }
+        }
+        let mut added = self.added.values().filter(|(it, _)| *it == shard);
+        Ok(added.any(|(_, Record { entry, .. })| after < entry.snapshot && holds(entry)))
+    }
+
     fn add(&mut self, shard: Shard, record: Record) {
         let [identity, _] = keys_of(shard, &record);
         self.added.insert(identity, (shard, record));
