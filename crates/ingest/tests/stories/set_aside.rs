@@ -589,3 +589,25 @@ async fn the_only_witness_is_found_out_though_no_manifest_is_within_reach() {
     seconds(15).await;
     assert_eq!(cluster.outdated(3), Some(Outdated::Rows), "it is fed beside its forgotten batches");
 }
+
+/// The retirement waits for the give-up, and that for the worker.
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_has_died_with_the_last_copies_retires_from_an_empty_disk() {
+    let (mut cluster, voters) = past().await;
+    let disk = go_back(&mut cluster, voters).await;
+    start_outsider(&mut cluster, disk).await;
+    cluster.kill(OUTSIDER);
+    cluster.former_stores.clear();
+    cluster.wires.heal();
+    let (ledger, outsider) = (cluster.ledger(0), NodeId(OUTSIDER));
+    ledger.retire_if_spare(outsider).await.unwrap();
+    seconds(20).await;
+    let refusal = lost_batches(&cluster).await.unwrap_err();
+    assert!(refusal.message.contains("start it on an empty one"), "{refusal}");
+
+    cluster.start(OUTSIDER, MemoryMachine::new(66)).await;
+    seconds(10).await;
+    cluster.steward(0).give_up("t", BATCHES).await.unwrap();
+    seconds(20).await;
+    assert!(cluster.ledger(0).has_retired(outsider));
+}
