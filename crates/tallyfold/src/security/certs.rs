@@ -32,6 +32,8 @@ use tokio_rustls::rustls::{
 
 const AUTHORITY_YEARS: i32 = 30;
 const NODE_YEARS: i32 = 10;
+/// A clock that says an earlier year is wrong, and must not shorten a certificate's life.
+const EARLIEST_YEAR: i32 = 2027;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,7 +64,8 @@ pub fn issue(dir: &Path, id: NodeId, hosts: &[&str]) -> Result<PathBuf> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
     made.with_context(|| format!("creating {}", folder.display()))?;
 
-    let mut authority = params("Tallyfold authority", AUTHORITY_YEARS, &[])?;
+    let year = Utc::now().year();
+    let mut authority = params("Tallyfold authority", year, AUTHORITY_YEARS, &[])?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let ca_key = kept_or_made(&dir.join("ca.key"), || {
@@ -74,7 +77,7 @@ pub fn issue(dir: &Path, id: NodeId, hosts: &[&str]) -> Result<PathBuf> {
     let root = kept_or_made(&dir.join("root.token"), || Ok(super::new_secret() + "\n"))?;
 
     let names = [&[PeerTls::NAME, "localhost", "127.0.0.1", "::1"], hosts].concat();
-    let mut node = params(&id.to_string(), NODE_YEARS, &names)?;
+    let mut node = params(&id.to_string(), year, NODE_YEARS, &names)?;
     node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     node.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -89,13 +92,13 @@ pub fn issue(dir: &Path, id: NodeId, hosts: &[&str]) -> Result<PathBuf> {
     Ok(folder)
 }
 
-fn params(subject: &str, years: i32, names: &[&str]) -> Result<CertificateParams> {
+fn params(subject: &str, year: i32, years: i32, names: &[&str]) -> Result<CertificateParams> {
     let names: Vec<_> = names.iter().map(|&name| name.into()).collect();
-    let (mut params, year) = (CertificateParams::new(names)?, Utc::now().year());
+    let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
     // Some machine's clock will be behind, and one that has lost its battery may say 1970.
     params.not_before = date_time_ymd(1970, 1, 1);
-    params.not_after = date_time_ymd(year + years, 12, 31);
+    params.not_after = date_time_ymd(year.max(EARLIEST_YEAR) + years, 12, 31);
     Ok(params)
 }
 
@@ -168,6 +171,13 @@ mod tests {
         let name = PeerTls::NAME.try_into().unwrap();
         for now in [UnixTime::now(), UnixTime::since_unix_epoch(Duration::ZERO)] {
             verifier.verify_server_cert(&read("node.pem"), &[], &name, &[], now).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_certificate_that_is_made_by_a_slow_clock_outlasts_its_correction() {
+        for (year, last) in [(1970, 2037), (2027, 2037), (2050, 2060)] {
+            assert_eq!(params("n0", year, NODE_YEARS, &[]).unwrap().not_after.year(), last);
         }
     }
 }
