@@ -233,9 +233,15 @@ impl Ledger {
     }
 
     /// The newest time in any batch that a table has had, if it was made before the upgrade to format 4.
+    /// A restored table is new, and only the note that its backup had shows otherwise.
     pub fn newest_time_if_old(&self, table: &Table) -> Option<i64> {
+        let is_noted = self.offsets(table.id).contains_key(crate::UPGRADE_NOTE);
         self.0.state(|state| {
-            state.eras.is_before_all(table.created).then(|| state.newest_time(table))?
+            let newest = state.newest_time(table);
+            if is_noted {
+                return newest.or(Some(table.floor.0));
+            }
+            newest.filter(|_| state.eras.is_before_all(table.created))
         })
     }
 

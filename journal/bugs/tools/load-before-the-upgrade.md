@@ -12,18 +12,22 @@ The same goes for a shorter copy of a file whose name 516628f has mangled, once 
 
 **The refusal.** It was at first thought to end sound nightly loads for good. An independent check built a narrow one (`load/forgotten.rs`). All of this must hold:
 
-- The table was made before the ledger's first era, so 516628f may have loaded into it.
+- The table was made before the ledger's first era, so 516628f may have loaded into it. Or it has the offset below, as one does that was restored with it.
 - It has no batch and no cut of the file, and neither `--as` nor `--another` is given.
 - The file's first batch that is not too old anyway begins with a time below the table's floor.
 - That time is no newer than the table's newest row at the first load after the upgrade, which keeps it as the offset `load~upgrade`. Without this, a nightly file that spans more than the retention would be refused every night.
 
 The error says how to go on. To skip the file's rows below the floor instead was weighed: two runs that see different floors would cut it differently, and save the rest twice.
 
-**What is left.** A restored table is a new one, and a backup does not say which version made its table. A job that always gives `--as` or `--another` is taken at its word. If a file's later batches have expired and earlier ones have not, it is known, and to refuse it would refuse each sound log that grows by a late row.
+**What is left.** A restored table is a new one. If its backup was made before its first load after the upgrade, it has no offset `load~upgrade`, and a backup of format 2 does not say which version made its table. One of format 1 does, but a restore would then have to make up an offset that its backup lacks.
+A job that always gives `--as` or `--another` is taken at its word: both already mean that the file is to be loaded in spite of a doubt, and to refuse them too would leave a new file no way in. If a file's later batches have expired and earlier ones have not, it is known, and to refuse it would refuse each sound log that grows by a late row.
 The shorter copy is not refused either: that would refuse each new file that is shorter than a removed first batch with `_` in its name, as a nightly job's are after a `TRUNCATE`.
 
 **Cost.** A load into a table with times lists the tables once more, and reads one offset if the table is from before the upgrade. There a new file is refused until `--another` is given, if it has fresh rows and yet begins with one that is both expired and from before the upgrade. `GET /v1/tables?versions=true` has one more field. No stored format has changed.
 
 **Way out.** Load each file that may still grow once after the upgrade, which marks its end. Give a copy the former name with `--as`.
 
-**Test.** `load::again::a_file_whose_batches_may_have_expired_since_an_earlier_version_loaded_it_is_refused`, on a folder of 516628f. `rows_that_an_earlier_version_has_loaded_and_that_have_expired_do_not_come_back` has a newer table, and is expected to fail.
+**Test.** `load::again::a_file_whose_batches_may_have_expired_since_an_earlier_version_loaded_it_is_refused`, on a folder of 516628f. `rows_that_an_earlier_version_has_loaded_and_that_have_expired_do_not_come_back` has a newer table, and is expected to fail. `a_restored_table_that_has_the_note_of_the_upgrade_keeps_expired_rows_out` is the same with the offset.
+
+**Attack.** An independent check loaded into a folder of 516628f with a token that may only write one table, from pipes, by four rivals at once, in many batches, again after a refusal, and after `TRUNCATE`. No table of a new cluster was taken for old, also after a restart. The offset survived a backup and a restore. Two things broke, and are mended:
+a restored table let the rows back although it had that offset, and every load failed if the offset was refused, as in a table that has 65,536 others. Such a load now goes by the table's newest row, which refuses no fewer files.

@@ -57,7 +57,7 @@ pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
 pub(crate) use offsets::wrong_offset;
-pub use offsets::{Advance, Offset, Offsets};
+pub use offsets::{Advance, Offset, Offsets, UPGRADE_NOTE};
 pub(crate) use removals::Retraction;
 pub use removals::{ErasureStep, has_room_for};
 pub(crate) use seats::{Health, are_settled, choose_voters};

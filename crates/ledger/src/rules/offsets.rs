@@ -16,6 +16,9 @@ use super::{Commit, Done, Outcome, Records, State, catalog::dropped};
 /// They are part of every checkpoint.
 const MOST_OFFSETS_OF_A_TABLE: usize = 65_536;
 
+/// The producer whose offset is a time in microseconds, beyond all of a table's rows from before the upgrade.
+pub const UPGRADE_NOTE: &str = "load~upgrade";
+
 /// The offsets of one table, by producer. Cheap to clone.
 pub type Offsets = SharedMap<String, Offset>;
 

@@ -5,14 +5,12 @@
 //! table was at the upgrade. The first load after that notes how new it is, as a producer's offset.
 
 use anyhow::{Result, ensure};
-use tallyfold_model::{Code, Floor, TimeSpan};
+use tallyfold_ledger::UPGRADE_NOTE;
+use tallyfold_model::{Floor, TimeSpan};
 use tallyfold_workload::client::{Client, Failure, OldTimes};
 
 use super::piece::Batch;
 use crate::connect::{Connection, KnownTable};
-
-/// Its offset is a time in microseconds, beyond all the rows from before the upgrade.
-const UPGRADE: &str = "load~upgrade";
 
 /// The times with which such a file of one table may begin.
 #[derive(Clone, Copy)]
@@ -64,11 +62,12 @@ impl Forgotten {
 
 /// The time that a table has noted, or else this one, which it then notes. Any run's time will do.
 async fn note_upgrade(to: &Client, table: &str, time: u64) -> Result<u64, Failure> {
-    if let Some(noted) = to.offsets(table, Some(UPGRADE)).await?.first() {
+    if let Some(noted) = to.offsets(table, Some(UPGRADE_NOTE)).await?.first() {
         return Ok(noted.offset);
     }
-    match to.advance(table, UPGRADE, 0..time).await {
-        Err(Failure::Refused(refusal)) if refusal.code == Code::Conflict.name() => Ok(time),
+    match to.advance(table, UPGRADE_NOTE, 0..time).await {
+        // A rival was first, or there is no room. A later time only lets fewer files through.
+        Err(Failure::Refused(_)) => Ok(time),
         outcome => outcome.map(|()| time),
     }
 }

@@ -14,7 +14,7 @@ use tallyfold_workload::client::Format;
 use super::{BATCH, batches, csv, holds_once_each, load, says};
 use crate::{
     harness::{Cluster, eventually, raw, text},
-    relay::relay,
+    relay::{forging_relay, relay},
     upgrade::stopped_on,
 };
 
@@ -545,9 +545,16 @@ async fn a_file_whose_batches_may_have_expired_since_an_earlier_version_loaded_i
 
     let load = |name, csv: &str, flags| load(&cluster, name, csv.as_bytes(), flags);
     let grown = format!("{old}{new}");
-    for _ in 0..2 {
-        says(load("a.csv", &grown, &[]).unwrap_err(), "before the upgrade");
-    }
+    let full = forging_relay(cluster.node(0).http, |request, reply| {
+        if request.starts_with("POST /v1/tables/t/offsets/") {
+            let error = json!({"code": "too_large", "message": "no room", "retryable": false});
+            *reply = format!("HTTP/1.1 413 \r\n\r\n{}", json!({"error": error})).into();
+        }
+        true
+    });
+    let where_no_offset_fits = ["--url", &full];
+    says(load("a.csv", &grown, &where_no_offset_fits).unwrap_err(), "before the upgrade");
+    says(load("a.csv", &grown, &[]).unwrap_err(), "before the upgrade");
     says(load("a.csv", old, &[]).unwrap(), "1 was too old");
     says(load("a.csv", &grown, &[]).unwrap(), "1 row added to t, 1 was too old");
     assert!(is_gone(), "an expired row is back");
@@ -566,12 +573,25 @@ async fn a_file_whose_batches_may_have_expired_since_an_earlier_version_loaded_i
     says(load("d.csv", &format!("ts\n2021-06-01\n{new}"), &[]).unwrap(), "2 rows added");
 }
 
-/// Open: journal/bugs/tools/load-before-the-upgrade.md. The table is new, as a restored one is.
+#[tokio::test]
+async fn a_restored_table_that_has_the_note_of_the_upgrade_keeps_expired_rows_out() {
+    expired_rows_stay_out_of_a_restored_table(Some(1_609_459_200_000_000)).await;
+}
+
+/// Open: journal/bugs/tools/load-before-the-upgrade.md.
 #[tokio::test]
 #[should_panic(expected = "an expired row is back")]
 async fn rows_that_an_earlier_version_has_loaded_and_that_have_expired_do_not_come_back() {
+    expired_rows_stay_out_of_a_restored_table(None).await;
+}
+
+/// The table is new, as a restored one is, and has the offsets that its backup would have had.
+async fn expired_rows_stay_out_of_a_restored_table(noted: Option<u64>) {
     let cluster = Cluster::start(1);
     cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
+    if let Some(time) = noted {
+        cluster.client(0).advance("t", "load~upgrade", 0..time).await.unwrap();
+    }
     load_as_before(&cluster, "a.csv", "a.csv", "day\n2020-01-01\n").await;
     cluster.put(0, 1, "day\n9999-01-01\n").await.unwrap();
     cluster.ask("ALTER TABLE t SET (retention = '3 days')").await;
