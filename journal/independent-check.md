@@ -862,6 +862,10 @@ Between the last two, the fault gained more senders, and a gateway that freezes 
    The record has no headers, so this was reproduced: with a small socket buffer and a killed gateway, the reader took 65,089 of 476,269 announced bytes for a success. It now records no reply there, as it does when a last chunk is missing.
    A short answer that the gateway ends properly is judged as before. Seeds 27010914 and 27010915 ran with that change.
 
+A second independent check read both changes of the check (`abfd3a2e` and `3f6322d3`), and **found it as strict as before**. On an open cluster the first draws the same random numbers and faults, and no rule, limit or timing is changed or dropped. The two SQLSTATEs that it now names are still refusals that need a reason.
+The second was run against a stand-in server. A body with all its announced bytes, of any length, or with its last chunk, still goes to the judge. Only one that HTTP itself shows to be cut is no reply, as it is for every other reader. One that has neither a length nor chunks is still judged.
+It also saw that no document said why `pg_get_keywords()`, `pg_proc` and their likes have no rows. [One does now](../docs/clients.md#system-tables). They were left so, since drivers ask for them, and PostgreSQL's rows would be untrue here.
+
 Slow links, which were behind two recent bugs, are still not among the faults: the kernel that it ran on cannot delay packets. Nor does the check send the statements and protocol messages behind the recent bugs of SQL and portals.
 
 ## Generated statements and shapes, on fresh seeds

@@ -12,3 +12,5 @@ Beside an `unnest`, that output lost its sign. And `… AS "meter(id)" … GROUP
 **Cost.** A few such queries are refused that came out right, as when the two values sort alike. Another alias mends them.
 
 **Attack.** An independent check tried names such as `"Total kWh"`, `"count(*)"`, `"sum(t.a)"` and `"t.a"` in some 300 statements, and got no wrong rows. A plain `ORDER BY t.a` counted as a computed key and brought needless refusals; it no longer does (the line with `s."sum(t.a)"`).
+
+A second independent check sorted some 80 such statements by a column with its table, and each gave PostgreSQL's rows or was refused.

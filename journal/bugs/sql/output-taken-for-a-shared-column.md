@@ -12,3 +12,5 @@
 **Cost.** None. An older view of these forms now gives PostgreSQL's rows.
 
 **Attack.** An independent check tried chains of `USING`, `NATURAL`, grouping sets, windows, catalog queries and 700 generated mixes of outputs and keys. It found no wrong rows, and one new refusal: `SELECT u.a … FROM t JOIN u USING (a) GROUP BY a`, which older views may have, and which PostgreSQL takes if `u.a` is the wider. After an inner join, and without grouping sets, `u.a` now becomes a key too (the line with `2::bigint`). After a `LEFT JOIN` it stays refused, as in PostgreSQL, and so does `GROUP BY ROLLUP (a)`, also in an older view.
+
+A second independent check put some 1,000 such groupings to PostgreSQL, over chains of inner, outer and nested joins, and none had other rows. `GROUP BY a, ()` counts as grouping sets, so `u.a` is refused there too; `GROUP BY a, u.a` mends it.

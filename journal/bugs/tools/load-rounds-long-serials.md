@@ -13,3 +13,5 @@ After the opening rows, a value is treated as in any table of the type that was 
 **Test.** `whole_numbers_of_over_64_bits_are_not_rounded` and `a_fraction_makes_no_double_of_whole_numbers_that_one_would_round`, in `load/create.rs`.
 
 **Cost.** A column that mixes such numbers with fractions needs `--type` to be a number.
+
+**Second attack.** An independent check mixed whole numbers around 2^53, 2^63 and 2^64, quoted or padded, with fractions, exponents, `NaN`, `-0` and NULL, in CSV and NDJSON. Each kept its value or was refused. One that is itself written with a point, as `9007199254740993.0`, is a double, and is rounded like any fraction.
