@@ -11,8 +11,8 @@ use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Loss, Member, NodeId,
-    PartitionId, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token, TokenHash,
-    WriterId,
+    PartitionId, RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token,
+    TokenHash, WriterId,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
@@ -542,7 +542,7 @@ impl Ledger {
         let guards = transaction.steps().iter().filter_map(Step::guard);
         let mut steps = Vec::from_iter(guards.chain(transaction.steps().iter().cloned()));
         if steps.iter().any(Step::declares) {
-            steps.extend(self.0.config.catalog_bytes.map(Step::CatalogWithin));
+            steps.extend(self.catalog_bytes().map(Step::CatalogWithin));
         }
         for step in &steps {
             if let Step::Advance { advance, .. } = step {
@@ -575,6 +575,14 @@ impl Ledger {
                 Ok(Err(error)) | Err(error) => Err(Error::in_doubt(error.message)),
             };
         }
+    }
+
+    /// A restore needs more room than its tables had, for a view and for renaming each.
+    fn catalog_bytes(&self) -> Option<u64> {
+        let (bytes, catalog) = (self.0.config.catalog_bytes?, self.catalog());
+        let is_restoring = catalog.tables.values().any(|it| it.spec.name.starts_with(RESTORING))
+            || catalog.plain_views.keys().any(|name| name.starts_with(Config::RESTORE_MARKER));
+        Some(if is_restoring { bytes + bytes / 8 } else { bytes })
     }
 
     /// Makes a hidden table, to which an open transaction can send the rows of one that it creates.

@@ -14,3 +14,8 @@ The ledger refuses the change with a 413 if the catalog would be larger than tha
 The log has two new variants. Each checked change adds up the catalog twice.
 
 **Left.** Each `UNDROP` adds 16 bytes to a table's history even when the catalog is full, since a refusal could cost its rows. Losses are not counted: only an operator or a repair adds them.
+
+**Attack.** An independent check filled a catalog. Rows could still be saved, deleted and backed up, and `CREATE TABLE IF NOT EXISTS` passed for a table that was there. But it found two faults.
+Its backup could not be restored on a node of the same size, since a restore makes a view and renames each table. A gateway now names an eighth more while a restore's tables or view exist: `a_full_catalog_can_be_restored`.
+And the tables that abandoned transactions had reserved, which nobody can drop, could bar every `CREATE` and `ALTER` for a day. They now count only against further reservations: `tables_that_were_reserved_and_abandoned_bar_no_others`.
+So at worst the catalog takes twice its share for that day, and a table must then be created before the transaction that fills it.

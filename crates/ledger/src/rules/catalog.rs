@@ -24,13 +24,13 @@ fn declared_bytes(catalog: &Catalog) -> usize {
 
 /// About the memory that a node needs for a catalog, of which it has several copies. Whether a
 /// logged command succeeds depends on these numbers, so they must never change.
-fn memory_bytes(catalog: &Catalog) -> u64 {
+fn memory_bytes(catalog: &Catalog, counts: fn(&Table) -> bool) -> u64 {
     const TABLE_OR_VIEW_BYTES: usize = 2048;
     const ITEM_BYTES: usize = 128;
     let of_view = |select: &str| TABLE_OR_VIEW_BYTES + 2 * select.len();
     let of_name = |name: &str| ITEM_BYTES + 2 * name.len();
     let mut bytes = 0;
-    for table in catalog.tables.values() {
+    for table in catalog.tables.values().filter(|table| counts(table)) {
         let History { alterations, absences, .. } = &table.history;
         let former_names = alterations.iter().flat_map(|it| &it.former_names);
         let dropped_views = table.dropped_views().unwrap_or_default();
@@ -172,8 +172,13 @@ impl State {
     }
 
     /// Fails if the catalog takes more memory than this, unless it took no less before.
-    pub(super) fn require_memory(&self, before: &Catalog, most_bytes: u64) -> Result<()> {
-        if memory_bytes(&self.catalog) <= most_bytes.max(memory_bytes(before)) {
+    pub(super) fn require_memory(
+        &self,
+        before: &Catalog,
+        most_bytes: u64,
+        counts: fn(&Table) -> bool,
+    ) -> Result<()> {
+        if memory_bytes(&self.catalog, counts) <= most_bytes.max(memory_bytes(before, counts)) {
             return Ok(());
         }
         let message = format!(

@@ -66,7 +66,7 @@ impl State {
         let mut draft = self.clone();
         let id = draft.reserve_table(at, spec, now_micros);
         draft.require_room(&self.catalog)?;
-        draft.require_memory(&self.catalog, catalog_bytes)?;
+        draft.require_memory(&self.catalog, catalog_bytes, |_| true)?;
         *self = draft;
         Ok(id)
     }

@@ -448,7 +448,10 @@ impl State {
                 }
                 Step::SameNames { names, since } => self.require_same_names(&names, since)?,
                 Step::SameDependencies(dependencies) => dependencies.check(&self.catalog)?,
-                Step::CatalogWithin(bytes) => self.require_memory(&before, bytes)?,
+                // Nobody can drop the tables that abandoned transactions have reserved.
+                Step::CatalogWithin(bytes) => self.require_memory(&before, bytes, |table| {
+                    table.history.hidden.is_none() || table.dropped_views().is_some()
+                })?,
                 Step::Insert { id, name } => {
                     self.require_visible(TableId(resolve(id.0)), &name)?;
                 }

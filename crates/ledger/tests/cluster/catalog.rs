@@ -72,3 +72,50 @@ async fn a_catalog_that_is_over_the_limit_is_kept_and_can_shrink() {
         assert_eq!(take(&small, step).await, None);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_catalog_can_be_restored() {
+    let cluster = Cluster::new(3, 3, 3, |it| it.catalog_bytes = Some(5 * CATALOG_BYTES)).await;
+    let ledger = cluster.ledger(0);
+    let mut tables = 0;
+    while take(&ledger, create(tables)).await.is_none() {
+        tables += 1;
+    }
+    for name in (0..tables).map(|n| format!("t{n}")) {
+        let id = ledger.catalog().table(&name).unwrap().id;
+        assert_eq!(take(&ledger, Step::DropTable { id, name }).await, None);
+    }
+
+    let temporary = |n| format!("{RESTORING}7_{n}");
+    for n in 0..tables {
+        assert_eq!(take(&ledger, Step::CreateTable(table(&temporary(n)))).await, None);
+    }
+    let view = |name: &str| Step::CreatePlainView {
+        name: name.into(),
+        select: "SELECT 1".into(),
+        or_replace: false,
+    };
+    assert_eq!(take(&ledger, view("restored_7")).await, None);
+    for n in 0..tables {
+        let id = ledger.catalog().table(&temporary(n)).unwrap().id;
+        let rename =
+            AlterTable { id, alterations: 0, spec: table(&format!("t{n}")), views: Vec::new() };
+        assert_eq!(take(&ledger, Step::AlterTable(rename)).await, None);
+    }
+    assert_eq!(take(&ledger, view("v")).await, None);
+    assert_eq!(take(&ledger, Step::DropPlainView("restored_7".into())).await, None);
+    assert_eq!(take(&ledger, create(tables)).await, Some(Code::TooLarge));
+}
+
+#[tokio::test(start_paused = true)]
+async fn tables_that_were_reserved_and_abandoned_bar_no_others() {
+    let cluster = Cluster::new(4, 3, 3, |it| it.catalog_bytes = Some(CATALOG_BYTES)).await;
+    let ledger = cluster.ledger(0);
+    while soon(ledger.reserve_table(table("u"))).await.is_ok() {}
+    for n in 0..6 {
+        assert_eq!(take(&ledger, create(n)).await, None);
+    }
+    let (id, name) = (ledger.catalog().table("t0").unwrap().id, "t0".into());
+    assert_eq!(take(&ledger, Step::SoftDropTable { id, name, grace: ms(3_600_000) }).await, None);
+    assert_eq!(take(&ledger, create(6)).await, Some(Code::TooLarge));
+}

@@ -172,7 +172,7 @@ impl Restore {
     }
 
     fn marker(&self) -> String {
-        format!("restored_{}", self.id)
+        format!("{}{}", tallyfold_ledger::Config::RESTORE_MARKER, self.id)
     }
 
     /// The names that an earlier run has given, and that still stand for what it gave them to.
