@@ -11,7 +11,7 @@ use tallyfold_host::{Budget, Reservation};
 use tallyfold_model::{Code, Error, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::QueryConfig;
+use crate::{QueryConfig, tuning::stream::ROW_COPIES};
 
 /// So little is never refused, or one heavy question would send every dashboard to the disk.
 const ALWAYS_GRANTED_BYTES: usize = 1 << 20;
@@ -99,6 +99,15 @@ impl Grant {
         self.resize_within(bytes, self.memory.whole_bytes)
     }
 
+    /// The same for a row that will be copied on its way to a client. One that a batch may have held,
+    /// which is a third of the budget, goes alone: it takes all but the quarter of modest holders.
+    pub fn resize_for_answer(&self, row_bytes: usize) -> Result<()> {
+        let whole_bytes = self.memory.whole_bytes;
+        let most_bytes =
+            if row_bytes <= whole_bytes / 3 { whole_bytes / 4 * 3 } else { usize::MAX };
+        self.resize_for_rows((ROW_COPIES * row_bytes).min(most_bytes))
+    }
+
     fn resize_within(&self, bytes: usize, limit_bytes: usize) -> Result<()> {
         self.held.lock().set(bytes);
         if bytes <= ALWAYS_GRANTED_BYTES {
@@ -170,5 +179,26 @@ mod tests {
             assert_eq!(memory.check_rows(bytes).is_ok(), fits);
             assert_eq!(memory.check_slice(bytes).is_ok(), fits);
         }
+    }
+
+    #[test]
+    fn the_largest_row_of_a_batch_goes_alone() {
+        for node_bytes in [256 << 20, 1 << 30, 4 << 30] {
+            let memory = Memory::new(&QueryConfig::within(node_bytes));
+            let row_bytes = tallyfold_host::Share::Unpacking.of(node_bytes);
+            let pages = memory.grant();
+            assert!(pages.resize_modestly(memory.pool.total_bytes() / 2));
+            assert!(memory.grant().resize_for_answer(row_bytes + 1).is_err());
+            memory.grant().resize_for_answer(row_bytes).unwrap();
+        }
+    }
+
+    /// The known issue `safety/large-rows-unanswered`.
+    #[test]
+    #[should_panic(expected = "this query and those beside it need")]
+    fn two_partitions_may_each_send_a_large_row() {
+        let memory = Memory::new(&QueryConfig::within(256 << 20));
+        let sources = [memory.grant(), memory.grant()];
+        sources.iter().try_for_each(|source| source.resize_for_answer(8 << 20)).unwrap();
     }
 }

@@ -34,3 +34,7 @@ The cost in speed was not measured. A node of 256 MiB takes batches of 16 MiB an
 
 **Left.** The floors are outside the sum: a batch from before that is larger than a budget, the 3/32 that large rows may borrow, and the bodies of a restore.
 So are the messages that are arriving from peers, which each sender's budgets bound. [The guarantees](../../../docs/guarantees.md#limits) list them.
+
+**Attack.** An independent check had the former version confirm 30 to 60 MB on nodes of 256 MiB, as 1, 10 and 5,000 rows, and a row of 66 MB on one of 4 GiB. All were fetched, backed up and restored,
+and on the small nodes both versions answered and refused the same queries. Both refuse [some large rows](large-rows-unanswered.md).
+The shares add up to exactly the whole, so joins can have more only at the cost of another use.

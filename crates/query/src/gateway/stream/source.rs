@@ -26,7 +26,7 @@ use crate::{
     stream::{Pages, Rows, StreamPlan},
     tuning::{
         gateway::RETRY,
-        stream::{FIRST_RANGE_ROW_BYTES, LONGEST_FETCH, MOST_RANGE_GROWTH, PAGE_BYTES, ROW_COPIES},
+        stream::{FIRST_RANGE_ROW_BYTES, LONGEST_FETCH, MOST_RANGE_GROWTH, PAGE_BYTES},
     },
 };
 
@@ -188,7 +188,7 @@ impl Source {
         let decode = move || Reader::with_limit(&rows, limit_bytes).rows(&schema, None);
         let rows = tree.host.compute(decode).await?;
         let bytes = batch_bytes(&rows);
-        self.grant.resize_for_rows(ROW_COPIES * bytes.saturating_sub(2 * PAGE_BYTES))?;
+        self.grant.resize_for_answer(bytes.saturating_sub(2 * PAGE_BYTES))?;
 
         self.range.received_rows += rows.num_rows() as u64;
         self.range.received_bytes += bytes;
