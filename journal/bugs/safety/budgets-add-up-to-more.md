@@ -37,4 +37,5 @@ So are the messages that are arriving from peers, which each sender's budgets bo
 
 **Attack.** An independent check had the former version confirm 30 to 60 MB on nodes of 256 MiB, as 1, 10 and 5,000 rows, and a row of 66 MB on one of 4 GiB. All were fetched, backed up and restored,
 and on the small nodes both versions answered and refused the same queries. Both refuse [some large rows](large-rows-unanswered.md).
+A replica that had missed three batches of 60 MB caught up after the upgrade.
 The shares add up to exactly the whole, so joins can have more only at the cost of another use.
