@@ -182,17 +182,20 @@ impl Backups {
     }
 
     /// Has a worker write a part. `Expired` if the snapshot can no longer be backed up.
-    pub async fn write_part(&self, request: PartRequest) -> Result<PartReply> {
+    ///
+    /// Batches that have expired since the snapshot are left out, so it also gives a floor above them.
+    pub async fn write_part(&self, request: PartRequest) -> Result<(PartReply, Floor)> {
         let PartRequest { snapshot, shard, .. } = request;
         if self.ledger.applied() < snapshot && self.ledger.newest().await? < snapshot {
             return Err(Error::new(Code::BadRequest, format!("there is no snapshot {snapshot}")));
         }
         let entries = self.entries_of(&request).await?;
         let table = self.table_at(shard.table, snapshot)?;
+        let floor = if has_other_retention(&table, snapshot) { Floor::NONE } else { table.floor };
         let statuses = self.ledger.shards(shard.table, snapshot)?;
         let status = statuses.into_iter().find(|status| status.partition == shard.partition);
         let (Some(first), Some(status)) = (entries.first(), status) else {
-            return Ok(PartReply::NoBatches);
+            return Ok((PartReply::NoBatches, floor));
         };
         let removals = self.ledger.removals(shard.table);
         let since_first = Span { after: Snapshot(first.snapshot.0 - 1), through: snapshot };
@@ -211,7 +214,7 @@ impl Backups {
         let mut failure = Error::unavailable("it has no holder");
         for holder in self.holders(shard.partition) {
             match ask_holder(&self.net, holder, &task, PART_TIMEOUT).await {
-                Ok(reply) => return Ok(reply),
+                Ok(reply) => return Ok((reply, floor)),
                 Err(error) if error.code == Code::BadRequest => return Err(error.at(holder)),
                 Err(error) => failure = Error::unavailable(format!("{holder}: {}", error.message)),
             }
@@ -230,9 +233,7 @@ impl Backups {
         if table.losses.iter().any(|correction| snapshot < correction.snapshot) {
             return Err(overtaken(table, "the correction of a replica"));
         }
-        let later = table.history.alterations.iter().filter(|it| snapshot < it.snapshot);
-        let mut retentions = later.map(|alteration| alteration.former_retention);
-        if retentions.any(|former| former != table.spec.retention)
+        if has_other_retention(table, snapshot)
             && !self.ledger.lost(id, Span::through(snapshot))?.is_empty()
         {
             return Err(overtaken(table, "another retention"));
@@ -276,6 +277,12 @@ impl Backups {
         holders.sort_by_cached_key(|&holder| self.net.is_suspect(holder));
         holders
     }
+}
+
+/// Whether a table's retention has been changed since a snapshot, even if only for a while.
+fn has_other_retention(table: &Table, snapshot: Snapshot) -> bool {
+    let mut later = table.history.alterations.iter().filter(|it| snapshot < it.snapshot);
+    later.any(|alteration| alteration.former_retention != table.spec.retention)
 }
 
 fn overtaken(table: &Table, cause: &str) -> Error {

@@ -43,7 +43,7 @@ pub struct TableManifest {
     /// The names of its columns before each change to them, oldest first. A restore repeats those
     /// changes, because a producer may replay a batch that was written for earlier columns.
     pub former_columns: Vec<Vec<String>>,
-    /// How far its retention had come.
+    /// How far its retention had come when its last part was listed.
     pub floor: Floor,
     /// The batches that had been given up.
     #[serde(default)]

@@ -13,7 +13,7 @@ use tallyfold_backup::{
     Destination, Location, Manifest, Outline, Part, PartReply, PartRequest, Position, StoredFile,
     StoredManifest, TableManifest,
 };
-use tallyfold_model::{Code, Shard, Snapshot};
+use tallyfold_model::{Code, Floor, Shard, Snapshot};
 use tallyfold_workload::client::Failure;
 use tokio::time::sleep;
 
@@ -141,16 +141,18 @@ impl Backup {
                 existing: Vec::new(),
                 generation: manifest.generation,
             };
-            let parts = self.write_shard(request, existing, &progress).await;
-            let parts = parts.with_context(|| format!("table {}", table.spec.name))?;
+            let written = self.write_shard(request, existing, &progress).await;
+            let (parts, floor) = written.with_context(|| format!("table {}", table.spec.name))?;
             // Removed rows are in the shard's size, and in no part.
             progress.advance(size.rows.saturating_sub(parts.iter().map(|it| it.file.rows).sum()));
-            anyhow::Ok((size.shard, parts))
+            anyhow::Ok((size.shard, (parts, floor)))
         });
-        let parts: BTreeMap<_, _> = writing.buffer_unordered(jobs).try_collect().await?;
+        let written: BTreeMap<_, _> = writing.buffer_unordered(jobs).try_collect().await?;
         for table in &mut manifest.tables {
-            let own = parts.iter().filter(|(shard, _)| shard.table == table.id);
-            table.parts = own.flat_map(|(_, parts)| parts.clone()).collect();
+            for (_, (parts, floor)) in written.iter().filter(|(shard, _)| shard.table == table.id) {
+                table.parts.extend(parts.clone());
+                table.floor = table.floor.max(*floor);
+            }
         }
         Ok(manifest)
     }
@@ -184,23 +186,25 @@ impl Backup {
         Ok(files)
     }
 
+    /// Also gives a floor above the batches that expired before their turn.
     async fn write_shard(
         &self,
         mut request: PartRequest,
         existing: &[StoredFile],
         progress: &Progress,
-    ) -> Result<Vec<Part>> {
-        let mut parts = Vec::new();
+    ) -> Result<(Vec<Part>, Floor)> {
+        let (mut parts, mut floor) = (Vec::new(), Floor::NONE);
         loop {
             request.existing = next_files(existing, request.shard, request.after).to_vec();
             let reply = self.admin.post("/v1/backup/parts", &request, PART_TIMEOUT).await?;
-            let reply = serde_json::from_slice(&reply)?;
+            let (reply, risen) = serde_json::from_slice(&reply)?;
+            floor = floor.max(risen);
             if let PartReply::Written(part) = &reply {
                 self.written_files.update(|files| files + 1);
                 self.written_bytes.update(|bytes| bytes + part.bytes);
             }
             request.after = match (reply, request.existing.first()) {
-                (PartReply::NoBatches, None) => return Ok(parts),
+                (PartReply::NoBatches, None) => return Ok((parts, floor)),
                 (PartReply::NoBatches, Some(expired)) => expired.name.through,
                 (PartReply::Written(part) | PartReply::Kept(part), _) => {
                     progress.advance(part.file.rows);

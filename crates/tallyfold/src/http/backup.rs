@@ -23,7 +23,7 @@ pub async fn outline(State(app): Shared) -> Reply<Json<Outline>> {
     Ok(Json(within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.backups.outline()).await?))
 }
 
-pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<PartReply>> {
+pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<(PartReply, Floor)>> {
     let writing = app.node.front()?.backups.write_part(app.uploads.json(request).await?);
     Ok(Json(within(PART_TIMEOUT, "no worker has written the part", writing).await?))
 }

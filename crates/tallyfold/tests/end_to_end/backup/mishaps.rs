@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use super::{back_up, files, restore, run};
 use crate::{
     harness::{Cluster, eventually, raw, refusal, signal, text},
-    relay::relay,
+    relay::{forging_relay, relay},
 };
 
 /// The table `t` with the rows 1, 2 and 3 in the batch `p/1`, and a place for its backup.
@@ -248,28 +248,56 @@ async fn a_batch_that_had_expired_is_refused_after_a_restore_too() {
     assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[2]]));
 }
 
-#[tokio::test]
-async fn a_batch_that_has_expired_since_the_backup_stays_out() {
+/// The table `t` with a batch that stays, and the rows of `p/1`, which expires in a few seconds.
+async fn expiring() -> (Cluster, TempDir, String) {
     let cluster = Cluster::start(1);
-    let folder = TempDir::new().unwrap();
     cluster
         .ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '2 seconds')")
         .await;
     cluster.put(0, 0, "ts\n9999-01-01\n").await.unwrap();
     // A slow machine may take so long that the batch is too old, and then sends a newer one.
-    let batch = loop {
+    loop {
         let soon = chrono::Utc::now() + chrono::Duration::seconds(3);
         let batch = format!("ts\n{}\n", soon.to_rfc3339());
         if cluster.put(0, 1, &batch).await.is_ok() {
-            break batch;
+            return (cluster, TempDir::new().unwrap(), batch);
         }
-    };
-    back_up(&cluster, folder.path());
+    }
+}
+
+fn await_expiry(cluster: &Cluster) {
     let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
     eventually("the batch expired", || text(&cluster.run(&count, b"").stdout) == "count\n1\n");
+}
+
+#[tokio::test]
+async fn a_batch_that_has_expired_since_the_backup_stays_out() {
+    let (cluster, folder, batch) = expiring().await;
+    back_up(&cluster, folder.path());
+    await_expiry(&cluster);
     drop_and_restore(&cluster, folder.path()).await;
     cluster.ask("ALTER TABLE t SET (retention = '30 days')").await;
     assert_eq!(refusal(cluster.put(0, 1, &batch).await).status, 410);
+}
+
+#[tokio::test]
+async fn a_batch_that_expires_during_the_backup_stays_out() {
+    let (cluster, folder, batch) = expiring().await;
+    // Every outline is the first, so the second backup is of a snapshot from before the expiry.
+    let mut outline = None;
+    let url = forging_relay(cluster.node(0).http, move |request, reply| {
+        if request.starts_with("GET /v1/backup ") && reply.starts_with(b"HTTP/1.1 200") {
+            *reply = outline.get_or_insert_with(|| reply.clone()).clone();
+        }
+        true
+    });
+    succeeds(cluster.command(&["backup", "--url", &url, "--to"]).arg(folder.path()));
+    await_expiry(&cluster);
+    succeeds(cluster.command(&["backup", "--url", &url, "--to"]).arg(folder.path()));
+    drop_and_restore(&cluster, folder.path()).await;
+    cluster.ask("ALTER TABLE t SET (retention = '30 days')").await;
+    assert_eq!(refusal(cluster.put(0, 1, &batch).await).status, 410);
+    assert_eq!(cluster.rows("SELECT count(*) FROM t").await, json!([[1]]));
 }
 
 #[tokio::test]
