@@ -803,6 +803,20 @@ One more independent check read the code of these at `7c05487`, each beside a se
 
 It found nothing, by reading alone, in the release of a moved partition, staged rows during a move, the search for lost batches, retries of given-up batches at a gateway that lags, the expiry of losses,
 the ledger's time under wrong clocks, and the late changes to compaction, audits and the write log. It ran nothing under wrong clocks or on full disks, and did not read the late changes to the checking of batches or to leases.
+
+### A search of backups, `verify`, leases and failing disks
+
+Another independent check read these at `c432ae1`. It put about 150 queries to `verify` on real processes, and for 36 of them also reversed the answer's rows on their way.
+
+| found | shown by |
+| --- | --- |
+| [A deleted row came back](bugs/tools/expiry-during-a-backup.md) after a batch had expired during a backup. | real processes |
+| [`verify` called a right `NOT IN` wrong](bugs/tools/verify-subquery-as-value.md), and could not run subqueries that stand for values. Some forms are open. | real processes |
+| `verify` [dropped the sign of a zero](bugs/tools/verify-drops-the-sign-of-zero.md), and [renamed the clock's columns](bugs/tools/verify-renames-the-clock.md). | real processes |
+
+No reversed answer passed. By reading alone it found nothing in leases and fences under pauses and restarts, in a change of retention during a backup, or in failing writes and syncs of the write log, flushes, the start of a shard,
+and the ledger's log and checkpoint. It ran nothing on full or failing disks, and did not read how erasures, repairs and staged transactions meet them.
+
 ## The sixteenth check
 
 On 2 January 2027 an independent check ran the history check on a release build of `7c05487`, against the same [list of promises](../docs/promises.md). The seeds were fresh, and no fault or request was left out.

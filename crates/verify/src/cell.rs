@@ -79,6 +79,17 @@ impl Cell {
         })
     }
 
+    /// The same, but a negative zero is another value than zero, and sorts just before it.
+    pub fn signed_at(column: &dyn Array, row: usize) -> Result<Self> {
+        let cell = Self::at(column, row)?;
+        Ok(match column.as_primitive_opt::<Float64Type>() {
+            Some(doubles) if cell == Self::double(0.0) => {
+                Self::Double(flip(doubles.value(row).to_bits() as i64))
+            }
+            _ => cell,
+        })
+    }
+
     /// A value of an answer's column.
     pub fn of_json(value: &Value, data_type: &DataType) -> Result<Self> {
         let misfit = || format!("{value} is not of type {}", tallyfold_sql::type_name(data_type));

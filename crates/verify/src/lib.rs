@@ -17,6 +17,7 @@ mod matching;
 mod naive;
 mod recompute;
 mod regression;
+mod subqueries;
 #[cfg(test)]
 mod tests;
 mod ties;
@@ -127,22 +128,12 @@ async fn verify_by(
 
 /// The query with `now()` written out, so that both machines answer the same question.
 fn with_the_clock_stopped(sql: &str) -> Result<String> {
-    const NOW: [&str; 4] =
-        ["now", "current_timestamp", "statement_timestamp", "transaction_timestamp"];
     let now = Utc::now();
     let mut statement = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?.parse_statement()?;
+    let _ = ast::VisitMut::visit(&mut statement, &mut ClockHeadings);
     let mut reads_clock = false;
     let _ = ast::visit_expressions_mut(&mut statement, |expr| {
-        if let ast::Expr::Function(call) = expr {
-            let name = call.name.to_string().to_lowercase();
-            let data_type = match name.trim_start_matches("pg_catalog.") {
-                "current_date" => ast::DataType::Date,
-                "localtimestamp" => ast::DataType::Timestamp(None, ast::TimezoneInfo::None),
-                name if NOW.contains(&name) => {
-                    ast::DataType::Timestamp(None, ast::TimezoneInfo::Tz)
-                }
-                _ => return ControlFlow::Continue(()),
-            };
+        if let Some((_, data_type)) = clock(expr) {
             let value = ast::Value::SingleQuotedString(now.format("%F %T%.6f").to_string()).into();
             *expr = ast::Expr::TypedString(ast::TypedString {
                 data_type,
@@ -154,4 +145,42 @@ fn with_the_clock_stopped(sql: &str) -> Result<String> {
         ControlFlow::<()>::Continue(())
     });
     Ok(if reads_clock { tallyfold_sql::sql_of(&statement) } else { sql.to_owned() })
+}
+
+/// The name and the type of a function that reads the clock, if this is a call of one.
+fn clock(expr: &ast::Expr) -> Option<(String, ast::DataType)> {
+    let ast::Expr::Function(call) = expr else { return None };
+    let name = call.name.to_string().to_lowercase();
+    let name = name.trim_start_matches("pg_catalog.");
+    let data_type = match name {
+        "current_date" => ast::DataType::Date,
+        "localtimestamp" => ast::DataType::Timestamp(None, ast::TimezoneInfo::None),
+        "now" | "current_timestamp" | "statement_timestamp" | "transaction_timestamp" => {
+            ast::DataType::Timestamp(None, ast::TimezoneInfo::Tz)
+        }
+        _ => return None,
+    };
+    Some((name.into(), data_type))
+}
+
+/// Spells out the headings that columns have from the clock's functions, since the query may use them.
+struct ClockHeadings;
+
+impl ast::VisitorMut for ClockHeadings {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        for item in &mut select.projection {
+            let ast::SelectItem::UnnamedExpr(whole) = item else { continue };
+            let mut core = &*whole;
+            while let ast::Expr::Nested(expr) | ast::Expr::Cast { expr, .. } = core {
+                core = expr;
+            }
+            if let Some((name, _)) = clock(core) {
+                let alias = ast::Ident::with_quote('"', name);
+                *item = ast::SelectItem::ExprWithAlias { expr: whole.clone(), alias };
+            }
+        }
+        ControlFlow::Continue(())
+    }
 }

@@ -76,7 +76,7 @@ impl Collected {
         self.rows.sort_by(|one, other| {
             let keys = one.iter().zip(other).skip(one.len() - self.order.len()).zip(&self.order);
             let each = keys.map(|((one, other), &options)| compare(one, other, options));
-            each.fold(Ordering::Equal, Ordering::then)
+            each.fold(Ordering::Equal, Ordering::then).then_with(|| one[0].cmp(&other[0]))
         });
         if self.each_once {
             self.rows.dedup();
@@ -107,7 +107,11 @@ impl Accumulator for Collected {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> fusion::Result<()> {
         for row in 0..columns[0].len() {
             let cells = columns.iter().map(|column| Cell::at(column, row));
-            self.rows.push(cells.collect::<Result<_>>().map_err(failed)?);
+            let mut cells = cells.collect::<Result<Vec<_>>>().map_err(failed)?;
+            if !self.each_once {
+                cells[0] = Cell::signed_at(&columns[0], row).map_err(failed)?;
+            }
+            self.rows.push(cells);
         }
         Ok(())
     }

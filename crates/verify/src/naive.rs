@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::{
-    array::{ArrayRef, AsArray, Int64Array, StructArray, new_empty_array},
+    array::{Array, ArrayRef, AsArray, Int64Array, StructArray, new_empty_array},
     datatypes::{DataType, Field, FieldRef},
 };
 use datafusion::{
@@ -207,11 +207,10 @@ impl Tally {
                 let rank = |place: f64| if rises { place + 1.0 } else { n - place };
                 let at = |place: f64| self.nth(rank(place)).as_double().context("not a double");
                 let (below, above) = (at(place.floor())?, at(place.ceil())?);
-                Cell::double(if place.fract() == 0.0 {
-                    below
-                } else {
-                    below + place.fract() * (above - below)
-                })
+                match place.fract() {
+                    0.0 => self.nth(rank(place)),
+                    part => Cell::double(below + part * (above - below)),
+                }
             }
             (Sum | Avg | VarSamp | VarPop | StddevSamp | StddevPop, _) => self.moment(rows)?,
             (ArgMin, _) => self.value_with(self.pairs().map(|pair| &pair[1]).min()),
@@ -275,9 +274,30 @@ impl Tally {
         Ok(SingleRowListArrayBuilder::new(std::sync::Arc::new(records)).build_list_scalar())
     }
 
+    /// A row's value. Where the result is one of the values, a zero keeps its sign.
+    fn value_at(&self, values: &ArrayRef, row: usize) -> Result<Cell> {
+        use Statistic::*;
+        match self.statistic {
+            ArgMin | ArgMax if values.is_valid(row) => {
+                let [value, rank] = [0, 1].map(|side| values.as_struct().column(side));
+                Ok(Cell::Many(vec![Cell::signed_at(value, row)?, Cell::at(rank, row)?]))
+            }
+            Min | Max => Cell::signed_at(values, row),
+            PercentileDisc(_)
+            | PercentileDiscDesc(_)
+            | PercentileCont(_)
+            | PercentileContDesc(_)
+                if !self.each_once =>
+            {
+                Cell::signed_at(values, row)
+            }
+            _ => Cell::at(values, row),
+        }
+    }
+
     fn count(&mut self, values: &ArrayRef, change: i64) -> fusion::Result<()> {
         for row in 0..values.len() {
-            let value = Cell::at(values, row).map_err(failed)?;
+            let value = self.value_at(values, row).map_err(failed)?;
             let lacks_a_side = matches!(&value, Cell::Many(pair) if pair.contains(&Cell::Null))
                 && self.statistic.kind().takes_pairs();
             if value != Cell::Null && !lacks_a_side {

@@ -33,6 +33,7 @@ use crate::{
     fetch::Rows,
     lists::NaiveList,
     naive::{Naive, Side},
+    subqueries::counted,
 };
 
 /// DataFusion cannot run some plans without these. None touches an expression or an aggregate.
@@ -127,7 +128,12 @@ async fn run_by(
         .build();
     let local =
         plan.clone().transform_up_with_subqueries(|step| localised(step, rows, side)).data()?;
-    let batches = run_whole(&session, &local).await.map_err(error_of)?;
+    let defined = local.clone().transform_up_with_subqueries(counted);
+    // Some subqueries that read the row of another query can be joined to it, but not counted.
+    let batches = match async { run_whole(&session, &defined.data()?).await }.await {
+        Err(_) => run_whole(&session, &local).await.map_err(error_of)?,
+        Ok(batches) => batches,
+    };
     let mut result = Vec::new();
     for batch in collect(batches).await.map_err(error_of)? {
         for row in 0..batch.num_rows() {

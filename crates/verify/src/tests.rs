@@ -80,6 +80,27 @@ async fn statistics_of_two_columns_and_lists_are_recomputed() {
 }
 
 #[tokio::test]
+async fn a_zero_that_an_aggregate_picks_keeps_its_sign() {
+    for (aggregate, right, wrong) in [
+        ("min(z)", "-0", "0"),
+        ("max(z)", "0", "-0"),
+        ("max(z) FILTER (WHERE n = 2)", "-0", "0"),
+        ("percentile_disc(0) WITHIN GROUP (ORDER BY z)", "-0", "0"),
+        ("percentile_cont(0) WITHIN GROUP (ORDER BY z)", "-0", "0"),
+        ("arg_max(z, n)", "-0", "0"),
+        ("arg_min(n, z)", "1", "2"),
+        ("array_agg(z ORDER BY n)", "{0,-0}", "{0,0}"),
+        ("array_agg(z)", "{-0,0}", "{0,-0}"),
+        ("array_agg(DISTINCT z)", "{0}", "{-0,0}"),
+        ("count(DISTINCT z)", "1", "2"),
+    ] {
+        let zeros = "SELECT n, (x - x) * (3 - 2 * n) AS z FROM t WHERE n < 3";
+        let sql = format!("SELECT ({aggregate})::text FROM ({zeros}) s");
+        accepts_only(&sql, &[json!([[right]])], &[json!([[wrong]])]).await;
+    }
+}
+
+#[tokio::test]
 async fn groups_may_come_in_any_order_but_each_once() {
     let right = [json!([[0, 333], [1, 334], [2, 333]]), json!([[2, 333], [0, 333], [1, 334]])];
     let wrong = [json!([[0, 333], [1, 334]]), json!([[0, 333], [0, 333], [1, 334]])];
@@ -295,6 +316,69 @@ fn the_clock_is_written_out() {
             && sql.ends_with("'now()'"),
         "{sql}"
     );
+}
+
+#[tokio::test]
+async fn a_column_of_the_clock_keeps_its_name() {
+    for sql in [
+        "SELECT count(now) FROM (SELECT now()) s",
+        r#"SELECT count(s."current_date") FROM (SELECT (current_date)::text) s"#,
+        "SELECT count(*) FROM (SELECT n, now() FROM t ORDER BY now, n LIMIT 1) s",
+    ] {
+        accepts_only(&with_the_clock_stopped(sql).unwrap(), &[json!([[1]])], &[]).await;
+    }
+}
+
+#[tokio::test]
+async fn in_and_exists_may_stand_for_values() {
+    let (yes, no, unknown) = (Some(true), Some(false), None);
+    for (test, right) in [
+        ("n IN (SELECT k FROM t)", [yes, yes, no]),
+        ("n IN (SELECT n FROM t WHERE k = 2)", [no, yes, no]),
+        ("EXISTS (SELECT 1 FROM t u WHERE u.n = t.n AND k = 2)", [no, yes, no]),
+        ("n NOT IN (SELECT nullif(k, 1) FROM t)", [unknown, no, unknown]),
+        ("nullif(n, 1) IN (SELECT k FROM t)", [unknown, yes, no]),
+        ("nullif(n, 1) IN (SELECT k FROM t WHERE k > 5)", [no, no, no]),
+        ("n IN (SELECT u.k FROM t u WHERE u.n = t.n)", [yes, yes, no]),
+        ("EXISTS (SELECT 1 FROM t u WHERE u.k = t.n)", [yes, yes, no]),
+        ("NOT EXISTS (SELECT 1 FROM t u WHERE u.k > 5)", [yes, yes, yes]),
+    ] {
+        let sql = format!("SELECT {test} FROM t WHERE n < 4 ORDER BY n");
+        let wrong = [right[0], right[1], Some(right[2] != yes)];
+        let [right, wrong] = [right, wrong].map(|values| json!(values.map(|it| [it])));
+        accepts_only(&sql, &[right], &[wrong]).await;
+    }
+    let tally = "SELECT count(*) FILTER (WHERE n IN (SELECT k FROM t)) FROM t";
+    accepts_only(tally, &[json!([[2]])], &[json!([[3]])]).await;
+}
+
+#[tokio::test]
+async fn not_in_is_unknown_beside_a_null() {
+    for (condition, right, wrong) in [
+        ("n = 1 OR n NOT IN (SELECT n FROM t WHERE k = 0)", 667, 0),
+        ("n > 1 AND k NOT IN (SELECT k FROM t WHERE n = 3)", 666, 0),
+        ("n > 1 AND n NOT IN (SELECT n + 1 FROM t WHERE n < 4)", 996, 999),
+        ("n > 1 AND n NOT IN (SELECT max(n) FROM t)", 998, 999),
+        ("n > 1 AND k NOT IN (SELECT count(*) FROM t WHERE n < 0)", 666, 999),
+        ("n > 1 AND n NOT IN (SELECT n FROM t ORDER BY n LIMIT 2 OFFSET 5)", 997, 999),
+        (
+            "n > 1 AND n NOT IN (SELECT n FROM t WHERE n > 5 AND n NOT IN (SELECT n FROM t WHERE n > 7))",
+            997,
+            999,
+        ),
+        ("n = 1 OR n NOT IN (SELECT nullif(k, 0) FROM t)", 1, 999),
+        ("n NOT IN (SELECT nullif(u.k, 0) FROM t u WHERE u.k = t.k)", 665, 998),
+    ] {
+        let sql = format!("SELECT count(*) FROM t WHERE {condition}");
+        accepts_only(&sql, &[json!([[right]])], &[json!([[wrong]])]).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic = "not supported"]
+async fn a_subquery_that_stands_for_a_value_may_read_the_row_in_any_way() {
+    let sql = "SELECT EXISTS (SELECT 1 FROM t u WHERE u.k > t.n) FROM t WHERE n = 1";
+    accepts_only(sql, &[json!([[true]])], &[]).await;
 }
 
 #[tokio::test]
