@@ -4,13 +4,17 @@
 //! it takes its first page it shows the ledger the *tail* of each such shard: its newest batches. Two
 //! histories that have parted never meet again, so a tail that the ledger lists too vouches for all before it.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Entry, NodeId, Result, Shard, Snapshot, Span};
 use tokio::time::timeout;
 
-use crate::{cluster::message, node::Node};
+use crate::{cluster::message, node::Node, storage::View};
 
 /// How long the ledger looks for the manifests of a tail that is sealed.
 pub(crate) const MANIFEST_WAIT: Duration = Duration::from_secs(5);
@@ -59,11 +63,32 @@ async fn differs(node: &Arc<Node>, worker: NodeId, compare: &Compare) -> Result<
         match timeout(MANIFEST_WAIT, list(node, shard, known)).await {
             Ok(Ok(listed)) => return contradicts(node, compare, span, &listed),
             // A manifest may be lost for good, and only workers that are fed can bring one back.
-            _ => tracing::warn!(%worker, %shard, "sealed batches cannot be compared"),
+            _ => tracing::warn!(%worker, %shard, "sealed batches are compared without a manifest"),
+        }
+        let (reader, tail, newest) = (node.clone(), compare.tail.clone(), compare.newest);
+        let read = move || reader.read_view(newest, |view| is_off_the_timelines(view, &tail));
+        if node.host.io(read).await? {
+            return Ok(true);
         }
     }
     let listed = list(node, shard, open).await?;
     contradicts(node, compare, Span { after: open.after, ..span }, &listed)
+}
+
+/// Whether a tail has a batch where the ledger has sealed none that is as large. An erasure under
+/// format 3 may have left a worker's list with fewer rows than were saved, but never with more.
+fn is_off_the_timelines(view: &View, tail: &Tail) -> Result<bool> {
+    let (state, shard) = (&view.head.state, tail.shard);
+    let mut most_rows = BTreeMap::<Snapshot, u32>::new();
+    for epoch in view.with_manifests(shard, view.sealed_epochs(shard, tail.span)) {
+        for mark in view.timeline(shard, &epoch?)?.marks {
+            let most = most_rows.entry(mark.snapshot).or_default();
+            *most = mark.rows.max(*most);
+        }
+    }
+    let is_sealed = |it: &&Entry| it.snapshot <= state.seals(shard).sealed;
+    let mut counted = tail.entries.iter().filter(is_sealed).filter(|it| state.counts(shard, it));
+    Ok(counted.any(|it| most_rows.get(&it.snapshot).is_none_or(|&most| most < it.rows)))
 }
 
 async fn list(node: &Arc<Node>, shard: Shard, mut span: Span) -> Result<Vec<Entry>> {

@@ -17,7 +17,20 @@ It replaces the expected failure in the ledger's suite, whose workers have no ro
 
 **Cost.** A new message. At a start, one request for each shard that is beyond the witness, 32 at a time, and the reading of its last lists, but of no rows. Up to 5 s for a tail whose manifest is out of reach.
 
-**Open.** If the whole tail is sealed, and no holder gives its manifest within 5 s of the worker's start, the worker is fed without a comparison.
-`set_aside::the_only_witness_is_found_out_though_no_manifest_is_within_reach` is expected to fail. To wait for the manifest was weighed and not built: it would keep a sound worker from all its partitions
-while the other holders of one are away, and for good if a manifest is lost. To hold back only that shard would need a mark on the disk, since the first page moves the witness on.
+**An independent check** had every worker show its tails at each start, whatever its witness, and every few seconds while it ran: in the stories of `ingest`, the node's tests of give-ups, losses, removals,
+erasure, transactions and the catalog, and parts of some seeds of the simulation. It also upgraded the folders of format 3, with and without their manifests. Of over 30,000 comparisons none went against a sound worker,
+but for one story. There a worker was fed uncompared, since no holder gave its tail's manifest. The ledger then made manifests again from that worker's lists, where an epoch's snapshots and rows happened to fit,
+and so listed six forgotten batches in place of its own, and found the sound holders to differ.
+
+**Second fix.** Without a manifest, the tail is compared with the ledger's timelines, which keep the snapshot and the rows of every sealed batch. It differs if it has a batch that counts where the ledger has none
+as large. That takes no holder and no waiting. `set_aside::the_only_witness_is_found_out_though_no_manifest_is_within_reach` and, in the ledger's suite,
+`sealing::a_tail_without_a_manifest_is_compared_by_its_snapshots_and_rows` fail without it.
+
+**Open.** If the whole tail is sealed, no holder gives its manifest within 5 s of the worker's start, and each of its batches fits the timeline, the worker is fed, and manifests may be made from its lists as above.
+`sealing::a_tail_without_a_manifest_is_found_out_though_its_snapshots_and_rows_fit` is expected to fail.
 A forgotten table or partition that the ledger does not give this worker is not compared either. It is never answered from, but is deleted as before unless another shard differs.
+
+**Tried.** To hold back that one shard was built: it got no entries and so answered nobody, a file beside the witness had every shard compared again at the next start, and the ledger was asked every two seconds.
+But a sound cluster then does not come back if a manifest [cannot be made again](old-manifest-unguessable.md). The folder `golden-3/shuffled` without its manifests, with all its batches sealed, counted its 15 rows.
+After a restart without its witness it refused every query, and nothing but the lost manifest could have released it. That is worse than the bug, and was undone. To make no manifest while a holder is silent was weighed and not built:
+one that is gone for good cannot be replaced without that manifest.

@@ -575,9 +575,7 @@ async fn a_sound_worker_whose_newest_batches_are_sealed_is_fed_with_or_without_t
     }
 }
 
-/// Shows an open bug: journal/bugs/ledger/only-witness-loses-its-file.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "forgotten batches")]
 async fn the_only_witness_is_found_out_though_no_manifest_is_within_reach() {
     let (mut cluster, disk) = forget_unnoticed(2).await;
     let holders = [4, 5].map(|holder| (holder, cluster.kill(holder)));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use futures::future::join_all;
 use tallyfold_host::{Disk, DiskImage, Machine};
 use tallyfold_ledger::{
-    AlterTable, Commit, Config, Cursor, Inventory, Outcome, Staged, Step, Transaction,
+    AlterTable, Commit, Config, Cursor, Inventory, Outcome, Staged, Step, Tail, Transaction,
 };
 use tallyfold_model::*;
 use tokio::{task::JoinHandle, time::sleep};
@@ -462,4 +462,47 @@ async fn copies_of_a_manifest_that_are_all_damaged_mend_each_other() {
     ledger.reseal(story.shard, async |_, _, _| Ok(Inventory::default())).await.unwrap();
     sleep(ms(60_000)).await;
     story.check_entries(1).await;
+}
+
+/// A holder comes back with a tail that is sealed, and every manifest is gone. Says whether it is fed.
+async fn is_fed_with_tail(story: &mut Story, change: fn(&mut Entry)) -> bool {
+    let mut entries = story.saved[..story.sealed_batches()].to_vec();
+    let span = Span::through(entries.last().unwrap().snapshot);
+    entries.last_mut().map(change);
+    story.holders.clone().into_iter().for_each(|holder| story.kill(holder));
+    let holder = story.holders[0];
+    let mut disk = story.cluster.nodes[&holder].machine.image();
+    disk.files.retain(|path, _| !path.starts_with("manifests/"));
+    story.cluster.restart_from(holder, disk).await;
+    let follower = &story.cluster.nodes[&holder].follower;
+    follower.note_tail(Tail { shard: story.shard, span, entries });
+    soon(follower.next(&Cursor::new())).await.is_ok()
+}
+
+/// Every other batch has expired, and the last ones have not.
+async fn story_with_expired_batches() -> Story {
+    let mut story = Story::new(Some(60_000)).await;
+    story.save(0..12, |seq| if seq % 2 == 0 { 0 } else { 10_000 }).await;
+    story.save(12..40, |_| 10_000).await;
+    sleep(ms(90_000)).await;
+    assert!(story.live().len() == 34 && story.sealed_batches() > 12);
+    story
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_without_a_manifest_is_compared_by_its_snapshots_and_rows() {
+    let mut story = story_with_expired_batches().await;
+    assert!(is_fed_with_tail(&mut story, |_| {}).await);
+    assert!(is_fed_with_tail(&mut story, |trimmed| trimmed.rows = 0).await);
+    assert!(!is_fed_with_tail(&mut story, |other| other.rows = 100).await);
+    assert!(!is_fed_with_tail(&mut story, |other| other.snapshot = Snapshot(1)).await);
+}
+
+/// Shows an open bug: journal/bugs/ledger/only-witness-loses-its-file.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "forgotten batch")]
+async fn a_tail_without_a_manifest_is_found_out_though_its_snapshots_and_rows_fit() {
+    let mut story = story_with_expired_batches().await;
+    let is_fed = is_fed_with_tail(&mut story, |other| other.digest.0[0] ^= 1).await;
+    assert!(!is_fed, "a forgotten batch passes for the new one");
 }
