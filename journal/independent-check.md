@@ -945,7 +945,7 @@ Runs that were stopped count only as far as they had reported.
 | `635fd7d` | 950000, likewise | 930 in all | none |
 | `d61db17` | 960000, likewise | 500 in all | none |
 | `fb37035` | 970000, likewise | 1,530 in all | none |
-| `7c05487` | 980000, likewise | 2,370 in all, when this was written | none |
+| `7c05487` | 980000, likewise | 10,180 in all | none |
 
 1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
 2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
@@ -986,6 +986,10 @@ Power was cut on loop-mounted ext4 images, which were shut down without a flush:
 | `635fd7d` | the steps of `.ci/run` | all passed, at a load of up to 285 |
 | `d61db17` | `bench --differential 600 --seed 940005` | **failed** in its 42nd fault: a gateway [took an unseated leader for one that had forgotten](bugs/ledger/unseated-leader-taken-for-forgetful.md), which has since been mended. None of 80,774 answers was wrong |
 | `fb37035` | all the cases | 317 of 321 hold, and the others are in `open-bugs.txt` |
+| `7c05487` | all the cases | the same |
+| `7c05487` | `bench --differential 600 --seed 940005` | every promise kept, over 75 faults and 214,809 answers |
+| `16641fd` | `.ci/run` | passed on one machine. On another **the ledger's storm failed**, by [a late request](bugs/ledger/late-request-fences-a-writer.md), which has since been mended |
+| `c432ae1` | `.ci/run` | all passed |
 
 `bench --greedy 200 --seed 2296757753` had failed twice on timing, at a load of 50 to 300. It was run once more, on `5e3f0b5`, at a raised priority, and **passed**.
 The machine of 32 cores was quiet only at its start: the load was 5 then, and between 19 and 95 afterwards, with a median of 67.

@@ -11,7 +11,7 @@
 **Cost.** While a client reads such a row, other queries' groups are shuffled, and their large rows are refused.
 
 **Open.** A query still gets a 413 if two partitions each send it such a row: `two_partitions_may_each_send_a_large_row` is expected to fail.
-Under a plain `LIMIT`, a row of 16 MB on 256 MiB or 60 MB on 1 GiB runs the node out of memory, and the query is ended. So is any that selects a row of 30 MB which the former version confirmed on 256 MiB.
+Under a plain `LIMIT`, a row of 16 MB on 256 MiB or 60 MB on 1 GiB runs the node out of memory, and the query is ended. So is any that selects a row of 30 MB which the former version confirmed on 256 MiB, and a `LIMIT 5` over such a batch of 60 MB in 5,000 rows.
 All those rows can be fetched with their batch, backed up, restored, and deleted by a condition on another column.
 
 **Not done.** A source cannot wait for room, since an ordered merge needs a row of each. Counting fewer copies would only move the limit.
