@@ -101,17 +101,24 @@ impl Backups {
                 extent: loss.extent.clone(),
             };
             let offsets = head.offsets(table.id);
+            let kept_taken = self.ledger.identities_kept_taken(table.id).await?;
+            let statuses = self.ledger.shards(table.id, head.snapshot)?;
+            let mut floor = table.floor;
+            if statuses.is_empty() {
+                // All may have expired just now, and no part will tell.
+                floor = floor.max(self.table_at(table.id, head.snapshot)?.1);
+            }
             tables.push(TableManifest {
                 id: table.id,
                 spec: table.spec.clone(),
                 former_columns: former_columns(table),
-                floor: table.floor,
+                floor,
                 losses: table.real_losses().map(lost).collect(),
-                kept_taken: self.ledger.identities_kept_taken(table.id).await?,
+                kept_taken,
                 offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
                 parts: Vec::new(),
             });
-            for status in self.ledger.shards(table.id, head.snapshot)? {
+            for status in statuses {
                 let shard = Shard { table: table.id, partition: status.partition };
                 shards.push(ShardSize { shard, rows: status.rows });
             }
@@ -190,8 +197,7 @@ impl Backups {
             return Err(Error::new(Code::BadRequest, format!("there is no snapshot {snapshot}")));
         }
         let entries = self.entries_of(&request).await?;
-        let table = self.table_at(shard.table, snapshot)?;
-        let floor = if has_other_retention(&table, snapshot) { Floor::NONE } else { table.floor };
+        let (table, floor) = self.table_at(shard.table, snapshot)?;
         let statuses = self.ledger.shards(shard.table, snapshot)?;
         let status = statuses.into_iter().find(|status| status.partition == shard.partition);
         let (Some(first), Some(status)) = (entries.first(), status) else {
@@ -223,7 +229,8 @@ impl Backups {
     }
 
     /// The table, unless it lacks batches that a restore of the snapshot would have to bring back.
-    fn table_at(&self, id: TableId, snapshot: Snapshot) -> Result<Table> {
+    /// With it comes a floor above those that have expired since.
+    fn table_at(&self, id: TableId, snapshot: Snapshot) -> Result<(Table, Floor)> {
         let catalog = self.ledger.catalog();
         let dropped = || Error::new(Code::Expired, "a table has been dropped since the snapshot");
         let table = catalog.tables.get(&id).ok_or_else(dropped)?;
@@ -238,7 +245,8 @@ impl Backups {
         {
             return Err(overtaken(table, "another retention"));
         }
-        Ok(Table::clone(table))
+        let floor = if has_other_retention(table, snapshot) { Floor::NONE } else { table.floor };
+        Ok((Table::clone(table), floor))
     }
 
     /// The batches that the part may have, in the order of their positions.

@@ -1,6 +1,6 @@
 //! A give-up takes no row that survives, and brings back none that was removed.
 
-use std::{ops::Range, time::Duration};
+use std::{future::poll_fn, ops::Range, pin::pin, task::Poll, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::FutureExt;
@@ -36,6 +36,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_restored_loss_is_named_under_a_shorter_retention", || restored(false).boxed_local()),
     ("a_loss_from_an_older_backup_is_named_too", || restored(true).boxed_local()),
     ("a_backup_tells_a_correction_from_a_loss", || overtaken().boxed_local()),
+    ("a_batch_that_expires_during_an_outline_is_below_its_floor", || outlined().boxed_local()),
     ("no_cohort_of_an_older_backup_ends_early", || cohorts(true, [2, 2]).boxed_local()),
     ("each_cohort_of_a_backup_ends_in_time", || cohorts(false, [2, 1]).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
@@ -421,6 +422,30 @@ async fn overtaken() -> Result<()> {
     scene.give_up(1).await?;
     correct(&scene).await?;
     ends_with(&scene, "a loss").await
+}
+
+/// The outline is held up at each of its waits in turn, until the table's only batch has expired.
+async fn outlined() -> Result<()> {
+    for mut waits in 1.. {
+        let scene = Scene::with(&OPEN, 0..0).await?;
+        scene.run("ALTER TABLE t SET (retention = '10 seconds')").await?;
+        scene.0.save("t", "p", 0, &timed(0, 20)).await?;
+        scene.0.machines.iter().for_each(|it| it.slow_disk(Duration::from_millis(2)));
+        let mut outline = pin!(scene.0.nth_front(0).backups.outline());
+        let is_done = poll_fn(|task| {
+            waits -= 1;
+            let is_done = outline.as_mut().poll(task).is_ready();
+            if is_done || waits == 0 { Poll::Ready(is_done) } else { Poll::Pending }
+        });
+        if is_done.await {
+            break;
+        }
+        sleep(Duration::from_secs(60)).await;
+        let outline = outline.await?;
+        let floor = scene.0.ledger.catalog().table("t")?.floor;
+        ensure!(!outline.shards.is_empty() || outline.manifest.tables[0].floor == floor);
+    }
+    Ok(())
 }
 
 /// `counts` are the batches that answers name after 5 and 13 minutes.
