@@ -811,7 +811,7 @@ Another independent check read these at `c432ae1`. It put about 150 queries to `
 | found | shown by |
 | --- | --- |
 | [A deleted row came back](bugs/tools/expiry-during-a-backup.md) after a batch had expired during a backup. | real processes |
-| [`verify` called a right `NOT IN` wrong](bugs/tools/verify-subquery-as-value.md), and could not run subqueries that stand for values. Some forms are open. | real processes |
+| [`verify` called a right `NOT IN` wrong](bugs/tools/verify-subquery-as-value.md), and could not run subqueries that stand for values. Some forms are now refused. | real processes |
 | `verify` [dropped the sign of a zero](bugs/tools/verify-drops-the-sign-of-zero.md), and [renamed the clock's columns](bugs/tools/verify-renames-the-clock.md). | real processes |
 
 No reversed answer passed. By reading alone it found nothing in leases and fences under pauses and restarts, in a change of retention during a backup, or in failing writes and syncs of the write log, flushes, the start of a shard,

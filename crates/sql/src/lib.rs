@@ -105,6 +105,7 @@ pub use sieve::Sieve;
 pub use size::batch_bytes;
 pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};
+pub use subquery::{aggregates_its_matches, loses_unknowns};
 pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Regression, Statistic};

@@ -99,9 +99,14 @@ pub(crate) fn explain(error: DataFusionError) -> DataFusionError {
     ))
 }
 
-fn check_condition(condition: &Expr) -> Result<()> {
+/// Whether it could show in a condition that DataFusion's joins give false where `IN` is unknown.
+pub fn loses_unknowns(condition: &Expr) -> bool {
     let parts = split_conjunction(condition);
-    if parts.iter().any(|it| !is_anti_join(it) && needs_null(it, &parts)) {
+    parts.iter().any(|it| !is_anti_join(it) && needs_null(it, &parts))
+}
+
+fn check_condition(condition: &Expr) -> Result<()> {
+    if loses_unknowns(condition) {
         let rule = "over results, NOT IN (SELECT ...) must be a condition by itself, of a column, \
                     with a subquery that does not read the row";
         return Err(unsupported(format!("{rule}; use NOT EXISTS")));
@@ -173,7 +178,7 @@ pub(crate) fn guarded(condition: &Expr) -> Option<(&Expr, &Expr, &Expr)> {
 }
 
 /// Such a subquery has a row even if nothing matches, and as a join it would have none.
-fn aggregates_its_matches(subquery: &Subquery) -> bool {
+pub fn aggregates_its_matches(subquery: &Subquery) -> bool {
     has_correlated(&subquery.subquery, is_total)
 }
 

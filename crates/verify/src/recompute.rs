@@ -3,9 +3,9 @@
 //! SQL leaves open the order of rows that tie, and which of them a `LIMIT` keeps. So the last
 //! `LIMIT` is taken off, and each row comes with the keys that it was sorted by.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use datafusion::{
     common::{
@@ -33,7 +33,7 @@ use crate::{
     fetch::Rows,
     lists::NaiveList,
     naive::{Naive, Side},
-    subqueries::counted,
+    subqueries::{counted, hides_an_outer_table, require_joinable},
 };
 
 /// DataFusion cannot run some plans without these. None touches an expression or an aggregate.
@@ -47,6 +47,16 @@ const RULES: [&str; 5] = [
 
 /// With these, a value that the query does not need is not computed, and so cannot fail.
 const SPARING_RULES: [&str; 2] = ["push_down_filter", "optimize_projections"];
+
+/// Marks an error that says nothing about the answer.
+#[derive(Debug)]
+struct Unplanned;
+
+impl fmt::Display for Unplanned {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("this query cannot be verified")
+    }
+}
 
 /// The names of the tables that a plan reads.
 pub fn tables(plan: &LogicalPlan) -> Result<Vec<String>> {
@@ -101,6 +111,8 @@ fn with_sort_keys(plan: &LogicalPlan) -> Result<LogicalPlan> {
 /// The plan's rows, with this side of each estimate.
 pub async fn run(plan: &LogicalPlan, rows: &Rows, side: Side) -> Result<Vec<Vec<Cell>>> {
     match run_by(&RULES, plan, rows, side).await {
+        // A subquery has not become a join, so its conditions would be pushed down as they are.
+        Err(error) if error.is::<Unplanned>() && hides_an_outer_table(plan)? => Err(error),
         Err(error) => {
             run_by(&[&RULES[..], &SPARING_RULES].concat(), plan, rows, side).await.or(Err(error))
         }
@@ -128,10 +140,14 @@ async fn run_by(
         .build();
     let local =
         plan.clone().transform_up_with_subqueries(|step| localised(step, rows, side)).data()?;
+    let start = async |plan: &LogicalPlan| {
+        require_joinable(plan)?;
+        run_whole(&session, plan).await
+    };
     let defined = local.clone().transform_up_with_subqueries(counted);
     // Some subqueries that read the row of another query can be joined to it, but not counted.
-    let batches = match async { run_whole(&session, &defined.data()?).await }.await {
-        Err(_) => run_whole(&session, &local).await.map_err(error_of)?,
+    let batches = match async { start(&defined.data()?).await }.await {
+        Err(_) => start(&local).await.map_err(error_of).context(Unplanned)?,
         Ok(batches) => batches,
     };
     let mut result = Vec::new();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use datafusion::{
     common::{
-        DFSchema, ExprSchema, ScalarValue,
-        tree_node::{Transformed, TransformedResult, TreeNode},
+        DFSchema, ExprSchema, ScalarValue, not_impl_err,
+        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::Result,
     functions_aggregate::expr_fn::count,
@@ -18,6 +18,7 @@ use datafusion::{
         ident, lit, scalar_subquery, when,
     },
 };
+use tallyfold_sql::{aggregates_its_matches, loses_unknowns};
 
 const ITEM: &str = "subquery item";
 
@@ -56,6 +57,49 @@ pub fn counted(step: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         }
         other => Ok(Transformed::no(other)),
     }
+}
+
+/// Fails if a subquery is left whose join would have another meaning.
+pub fn require_joinable(plan: &LogicalPlan) -> Result<()> {
+    let checked = plan.apply_with_subqueries(|step| {
+        // The rules may move a value of any other step into a condition.
+        let is_condition = matches!(step, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
+        step.apply_expressions(|expr| {
+            expr.apply(|node| match node {
+                Expr::InSubquery(_) if !is_condition || loses_unknowns(expr) => {
+                    not_impl_err!("this form of IN (SELECT ...) would be false where it is NULL")
+                }
+                Expr::InSubquery(InSubquery { subquery, .. })
+                | Expr::Exists(Exists { subquery, .. }) => {
+                    require_no_total(subquery).map(|()| TreeNodeRecursion::Continue)
+                }
+                _ => Ok(TreeNodeRecursion::Continue),
+            })
+        })
+    });
+    checked.map(drop)
+}
+
+fn require_no_total(subquery: &Subquery) -> Result<()> {
+    match aggregates_its_matches(subquery) {
+        true => not_impl_err!("IN or EXISTS of an aggregate that reads the row of another query"),
+        false => Ok(()),
+    }
+}
+
+/// Whether a condition on the outer row would read an inner table of that name, if it were pushed down.
+pub fn hides_an_outer_table(plan: &LogicalPlan) -> Result<bool> {
+    let found = plan.apply_with_subqueries(|step| {
+        let LogicalPlan::Filter(filter) = step else { return Ok(TreeNodeRecursion::Continue) };
+        let is_hidden = filter.predicate.exists(|node| match node {
+            Expr::OuterReferenceColumn(_, column) => {
+                filter.input.exists(|below| Ok(below.schema().has_column(column)))
+            }
+            _ => Ok(false),
+        })?;
+        Ok(if is_hidden { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    });
+    Ok(found? == TreeNodeRecursion::Stop)
 }
 
 fn with_same_names(
@@ -114,6 +158,7 @@ fn defined(node: Expr, input: &DFSchema) -> Result<Transformed<Expr>> {
 }
 
 fn has_rows(subquery: &Subquery, condition: Option<Expr>) -> Result<Expr> {
+    require_no_total(subquery)?;
     let mut rows = LogicalPlanBuilder::from(subquery.subquery.clone());
     if let Some(condition) = condition {
         rows = rows.filter(condition)?;

@@ -11,7 +11,7 @@ use tallyfold_workload::client::{Listed, Missing};
 use crate::{compare::judge, fetch::is_covered, with_the_clock_stopped};
 
 /// The first word of the verdict on `rows` as the answer, over a table with `n` from 1 to 1000,
-/// `k` = n mod 3, and `x` = 0.1.
+/// `k` = n mod 3, and `x` = 0.1. If there is none, the error.
 async fn verdict(sql: &str, rows: Value) -> String {
     let planner = Planner::default();
     let create =
@@ -43,8 +43,10 @@ async fn verdict(sql: &str, rows: Value) -> String {
         "missing": [], "session": "", "stats": {"bytes_moved": 0, "elapsed_ms": 0}});
     let (answer, plan) =
         (serde_json::from_value(answer).unwrap(), planner.whole_plan(sql, &catalog, 0).unwrap());
-    let verdict =
-        judge(&answer, &plan, &stored.into(), query.picked_by_estimate).await.unwrap().to_string();
+    let verdict = match judge(&answer, &plan, &stored.into(), query.picked_by_estimate).await {
+        Ok(verdict) => verdict.to_string(),
+        Err(error) => return format!("{error:#}"),
+    };
     verdict.lines().last().unwrap().split(':').next().unwrap().to_owned()
 }
 
@@ -375,10 +377,43 @@ async fn not_in_is_unknown_beside_a_null() {
 }
 
 #[tokio::test]
-#[should_panic = "not supported"]
-async fn a_subquery_that_stands_for_a_value_may_read_the_row_in_any_way() {
-    let sql = "SELECT EXISTS (SELECT 1 FROM t u WHERE u.k > t.n) FROM t WHERE n = 1";
-    accepts_only(sql, &[json!([[true]])], &[]).await;
+async fn a_subquery_that_cannot_be_recomputed_gets_no_verdict() {
+    // It has only NULLs for the first 999 rows, and nothing for the last.
+    let later = "(SELECT nullif(u.n, u.n) FROM t u WHERE u.n > t.n)";
+    let total = "(SELECT count(*) FROM t u WHERE u.k = t.n)";
+    for sql in [
+        format!("SELECT count(*) FROM t WHERE k NOT IN {later}"),
+        format!("SELECT count(*) FROM t WHERE n = 1 OR NOT (k IN {later})"),
+        format!("SELECT count(*) FROM t WHERE (k IN {later}) IS NULL"),
+        format!("SELECT count(*) FROM (SELECT k IN {later} AS b FROM t) s WHERE NOT b"),
+        format!("SELECT count(*) FROM t JOIN t v ON v.n = t.n AND t.k NOT IN {later}"),
+        format!("SELECT (SELECT count(*) FROM t WHERE k NOT IN {later})"),
+        "SELECT count(*) FROM t JOIN t v ON v.n = t.n AND (t.n = 1 OR t.n NOT IN (SELECT nullif(k, 0) FROM t))".into(),
+        format!("SELECT count(*) FROM (SELECT NOT EXISTS {later} AS b FROM t) s WHERE b"),
+        format!("SELECT count(*) FROM t JOIN t v ON v.n = t.n AND NOT EXISTS {later}"),
+        format!("SELECT count(*) FROM (SELECT EXISTS {total} AS b FROM t) s WHERE b"),
+        format!("SELECT (k IN {total})::int FROM t WHERE n = 3"),
+        "SELECT EXISTS (SELECT 1 FROM t u WHERE u.k > t.n)::int FROM t WHERE n = 1".into(),
+        "SELECT n FROM t WHERE n = 1 ORDER BY n IN (SELECT k FROM t)".into(),
+    ] {
+        let verdict = verdict(&sql, json!([[1]])).await;
+        assert!(verdict.starts_with("this query cannot be verified"), "{sql}: {verdict}");
+    }
+}
+
+#[tokio::test]
+async fn a_condition_that_drops_false_and_unknown_alike_may_read_the_row_in_any_way() {
+    let later = "(SELECT nullif(u.k, 0) FROM t u WHERE u.n > t.n)";
+    for (condition, right) in [
+        (format!("k IN {later}"), 665),
+        (format!("n = 3 OR k IN {later}"), 666),
+        (format!("k IN {later} AND 6 / k > 0"), 665),
+        (format!("k IN {later} AND n NOT IN (SELECT k FROM t)"), 663),
+        (format!("NOT EXISTS {later}"), 1),
+    ] {
+        let sql = format!("SELECT count(*) FROM t WHERE {condition}");
+        accepts_only(&sql, &[json!([[right]])], &[json!([[right + 1]])]).await;
+    }
 }
 
 #[tokio::test]

@@ -9,3 +9,5 @@
 **Test.** `a_zero_that_an_aggregate_picks_keeps_its_sign`, in the tests of `verify`.
 
 **Cost.** None.
+
+**Attack.** An independent check read it, and did not break it.

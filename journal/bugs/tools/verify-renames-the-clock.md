@@ -9,3 +9,5 @@
 **Test.** `a_column_of_the_clock_keeps_its_name`, in the tests of `verify`.
 
 **Cost.** None.
+
+**Attack.** An independent check read it, and did not break it.

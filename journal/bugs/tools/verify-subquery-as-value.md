@@ -4,12 +4,14 @@
 
 **Cause.** The recomputation left these to DataFusion, which runs them only as conditions, and in most forms gives false where SQL gives NULL.
 
-**Fix.** Where they stand for a value, or their NULL could show, they are written as their definitions, in counts of the subquery's rows. If that cannot be planned, the query is run as before.
+**Fix.** Where they stand for a value, or their NULL could show, they are written as their definitions, in counts of the subquery's rows. If that cannot be planned, the query is run as before only where no NULL could show.
 
 **Test.** `not_in_is_unknown_beside_a_null` and `in_and_exists_may_stand_for_values`, in the tests of `verify`.
 
 **Cost.** Such a subquery is run up to three times.
 
-**Open.** DataFusion cannot count a subquery that has a `LIMIT` and reads the row at hand, or reads it other than by `=`. As a value it still ends `verify` with an error, as does any `IN` or `EXISTS` in `ORDER BY` or a window, one whose operand a `CASE` keeps from failing, and `NOT IN (VALUES …)`.
-As a condition it is still joined, so an unknown `IN` may there be taken for false. Running it once for each row would mend that, and was not tried.
-`a_subquery_that_stands_for_a_value_may_read_the_row_in_any_way` is expected to fail.
+**Attack.** An independent check put some 70 more forms to it, and got wrong verdicts in three ways. A `NOT IN` that could not be counted, or stood in a join's `ON`, took unknown for false.
+A value of `IN` or `EXISTS` over a total that reads the row at hand lacked that total where nothing matched. And when a query was tried again with its filters pushed down, a condition on the outer row could read an inner table of the same name.
+All three now end with `this query cannot be verified`, as does every plan that cannot be made: `a_subquery_that_cannot_be_recomputed_gets_no_verdict`. The safe forms keep their verdicts: `a_condition_that_drops_false_and_unknown_alike_may_read_the_row_in_any_way`.
+
+**Left.** Those refusals, which [the reference](../../../docs/sql.md) lists. Such a `NOT IN` is refused even if its rows have no NULL. Running the subquery once for each row would give them verdicts, and was not tried.
