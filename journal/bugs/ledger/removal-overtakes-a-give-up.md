@@ -16,3 +16,4 @@ since the listing, and refuses with a 503 if one is of a lost batch. The ledger 
 An independent check broke the first fix, in which the sender looked again whenever the partition had any new tombstone. Under 100 retractions a second of other batches, a give-up waited until the last of them.
 The leader's own letting go of removed batches takes the same path, with no timeout. It then raced a retraction against the give-up of the same batch at 30 delays: exactly one took effect each time.
 By reading it found nothing in an `ALTER`, an expiry or a `DELETE` between the listing and the record.
+Another independent check read whether all replicas decide alike. They do: the rule reads only unsealed records that count, which none has swept, and no released log has the command.

@@ -19,3 +19,4 @@ The log has two new variants. Each checked change adds up the catalog twice.
 Its backup could not be restored on a node of the same size, since a restore makes a view and renames each table. A gateway now names an eighth more while a restore's tables or view exist: `a_full_catalog_can_be_restored`.
 And the tables that abandoned transactions had reserved, which nobody can drop, could bar every `CREATE` and `ALTER` for a day. They now count only against further reservations: `tables_that_were_reserved_and_abandoned_bar_no_others`.
 So at worst the catalog takes twice its share for that day, and a table must then be created before the transaction that fills it.
+Another independent check read both fixes, and did not break them. The limit travels in the command, so replicas decide alike, and a name that only looks like a restore's gains an eighth once.

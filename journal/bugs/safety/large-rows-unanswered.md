@@ -16,3 +16,5 @@ All those rows can be fetched with their batch, backed up, restored, and deleted
 
 **Not done.** A source cannot wait for room, since an ordered merge needs a row of each. Counting fewer copies would only move the limit.
 No limit on new rows is small enough for any number of partitions, and it would not help those that are confirmed.
+
+**Attack.** An independent check read the fix, and did not break it. It never counts a row higher than before, so no query that was answered alone is now refused.

@@ -13,3 +13,4 @@ An independent check noticed it while it taught the history check, whose clocks 
 
 **Attack.** An independent check ran a node 56 years behind and one 9 years ahead, and both served. One 12 years ahead answered 503 while the others went on. But certificates that were *made* while the clock said 1970 ended in 1980, so that a cluster would stop once its clocks were put right.
 Their years now count from 2027 at the earliest (`a_certificate_that_is_made_by_a_slow_clock_outlasts_its_correction`). A renewal keeps `ca.pem` with its dates, which nodes do not look at, but other clients may.
+Another independent check read that change, and did not break it.

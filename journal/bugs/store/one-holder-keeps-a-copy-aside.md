@@ -13,3 +13,5 @@ So all three answered without the row, and the only copies that had it were in f
 
 **Cost.** None unless holders differ. Such a shard answers nobody until another holder agrees or two have outvoted it. If the batch is trimmed and each took it from its own store, [an operator decides](../../../docs/operations.md#when-holders-differ).
 A copy that lands in the midst of a round of audits may be answered until the next round.
+
+**Attack.** An independent check read it, and did not break it. The dispute is recorded before the copy is taken, and if that fails the copy is not taken.

@@ -31,3 +31,4 @@ The shorter copy is not refused either: that would refuse each new file that is 
 
 **Attack.** An independent check loaded into a folder of 516628f with a token that may only write one table, from pipes, by four rivals at once, in many batches, again after a refusal, and after `TRUNCATE`. No table of a new cluster was taken for old, also after a restart. The offset survived a backup and a restore. Two things broke, and are mended:
 a restored table let the rows back although it had that offset, and every load failed if the offset was refused, as in a table that has 65,536 others. Such a load now goes by the table's newest row, which refuses no fewer files.
+Another independent check read those two changes, also for a restored table without rows or a floor, and did not break them.
