@@ -42,7 +42,7 @@ The bytes between nodes are 1.5% more, which is within the range of `516628f`. Q
 
 ## At `635fd7d`
 
-`516628f` and `635fd7d` ran the same command in turn, three times each with no warm-up, on a fresh machine of the same kind. Nothing after `635fd7d` was measured.
+`516628f` and `635fd7d` ran the same command in turn, three times each with no warm-up, on a fresh machine of the same kind.
 These are all the runs, in order, with each median in bold. All of them count, with no failed request and no wrong answer.
 
 | | `516628f` | `635fd7d` |
@@ -63,3 +63,28 @@ The bytes between nodes are as they were. The three p99s are 2 to 3 ms longer, w
 
 The machine ran nothing else, but its host was busy, as the last row shows, and the ranges are wider than above. Pair by pair, the nodes' CPU rose by 46%, 34% and 25%.
 `6f70a2d` did not run beside them, so these runs do not show how much of the step from 26% to 39% is due to the fixes after it.
+
+## At `910ab17`
+
+Since `635fd7d`, among other fixes, [the shares of memory were cut](bugs/safety/budgets-add-up-to-more.md). `516628f` and `910ab17` ran as above, on a fresh machine of the same kind. Nothing after `910ab17` was measured.
+These are all the runs, in order, with each median in bold. All of them count, with no failed request and no wrong answer.
+
+| | `516628f` | `910ab17` |
+| --- | --- | --- |
+| all bytes between nodes, KB/s | 199.9, 201.5, **200.0** | 202.6, 200.5, **201.4** |
+| cores in use by the nodes | 2.03, **2.03**, 2.03 | 2.88, **2.56**, 2.48 |
+| CPU seconds of the whole run, with its loading and checking | 172, 175, **173** | 234, 205, **208** |
+| p99 of writes, ms | 51.3, 51.9, **51.5** | 55.4, **52.6**, 52.2 |
+| p99 of the slowest dashboard (Q1 to Q4), ms | 54.3, 56.2, **55.9** | 59.7, **57.6**, 56.7 |
+| p99 of Q5, ms | **92.3**, 89.9, 93.3 | **94.2**, 92.3, 101.4 |
+| the longest write or dashboard query, ms | 65, **66**, 67 | 89, 84, **86** |
+| bytes of disk for a stored row | 1.85, **1.85**, 1.86 | 1.86, **1.86**, 1.86 |
+| memory of the mean node, MB | 117.7, 119.3, **118.2** | 131.6, **130.3**, 130.0 |
+| memory of the largest node, MB | 188, **204**, 205 | 215, **210**, 204 |
+| seconds that the machine's cores waited for their host, summed | 4, 10, **7** | 54, 4, **11** |
+
+By the medians, the nodes use 26% more CPU and 10% more memory, and the whole run takes 20% more CPU. The p99s of writes and dashboards are 1 to 2 ms longer, and the longest of them 20 ms.
+In each of these, every run of `910ab17` lies above every run of `516628f`. None of that was traced. For the bytes between nodes, the disk and Q5, the ranges overlap.
+
+The host was busy during the first run of `910ab17`. Pair by pair, the nodes' CPU rose by 42%, 26% and 22%.
+`635fd7d` did not run beside them, and its host was busier, so the step from 39% to 26% is no proof of a gain.

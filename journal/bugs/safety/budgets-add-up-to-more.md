@@ -30,7 +30,11 @@ Batches of 55 MB that the former version had confirmed on nodes of 256 and 512 M
 | rollups; dictionaries; cache; delta contexts | 768; 512; 256; 341 | 192; 128; 64; 32 | more is read from disk, computed again or sent |
 | transactions' rows | 128 | 64 | they are staged sooner |
 
-The cost in speed was not measured. A node of 256 MiB takes batches of 16 MiB and not 64, and a row of a `COPY` may be half as long as before there.
+At the small scale, with all fixes up to `910ab17`, the nodes [use 26% more CPU](../../cost-of-the-fixes.md#at-910ab17) than in `516628f`, the p99s are 1 to 2 ms longer, and the bytes between nodes are within 1%.
+Two measurements before this fix found 26% and 39%, and much the same p99s and bytes, so no cost of it shows there. It was not timed alone.
+But no node there held over 215 MB in all, so those runs cannot show the cost to a load that fills the shares: a long history, many producers, many groups or large joins. That was not measured.
+
+A node of 256 MiB takes batches of 16 MiB and not 64, and a row of a `COPY` may be half as long as before there.
 
 **Left.** The floors are outside the sum: a batch from before that is larger than a budget, the 3/32 that large rows may borrow, and the bodies of a restore.
 So are the messages that are arriving from peers, which each sender's budgets bound. [The guarantees](../../../docs/guarantees.md#limits) list them.
