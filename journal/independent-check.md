@@ -882,6 +882,41 @@ It also saw that no document said why `pg_get_keywords()`, `pg_proc` and their l
 
 Slow links, which were behind two recent bugs, are still not among the faults: the kernel that it ran on cannot delay packets. Nor does the check send the statements and protocol messages behind the recent bugs of SQL and portals.
 
+### On `1502e5b`
+
+The check ran once more that day, on a release build of `1502e5b`, with no fault or request left out. Seven ran at a time beside other work, at a load of 70 to 385 on 32 cores. The clusters' folders were in memory.
+No seed was run twice, and no limit was changed. Twenty whole runs were planned, and there was time for eleven. The cases were not run.
+
+| seed | voters | secure | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- | --- |
+| 27011001 | 3 | no | 33 | 5,701 | 7,905 | none |
+| 27011003 | 3 | no | 33 | 5,582 | 7,385 | none |
+| 27011004 | 6 | no | 33 | 6,479 | 7,918 | none; the runner's 15 minutes ended while its whole record was judged, so that was judged again |
+| 27011006 | 6 | no | 33 | 5,702 | 7,421 | none; P32 not judged |
+| 27011007 | 3 | no | 33 | 6,104 | 7,447 | none |
+| 27011008 | 6 | yes | 35 | 5,619 | 8,768 | none |
+| 27011009 | 3 | no | 33 | 6,355 | 8,874 | **P32**: an erasure was late |
+| 27011010 | 6 | no | 33 | 6,390 | 8,869 | none |
+| 27011011 | 3 | yes | 35 | 5,439 | 9,045 | none |
+| 27011012 | 6 | no | 33 | 5,963 | 8,202 | none |
+| 27011013 | 3 | no | 33 | 5,735 | 6,868 | none; P32 not judged |
+
+That is 367 faults, 65,069 confirmed writes and 88,702 recomputed answers. None was lost or wrong. In each run, up to 136 more answers could not be judged since a write had no known outcome.
+
+| seed | what else ran | result |
+| --- | --- | --- |
+| 27011051 | `--voters 3 --faults power,power:all,failing-disk --seconds 120` | nothing broke, over 10 faults, 1,340 writes and 1,883 answers; P32 not judged |
+| 27011052 | `--voters 3 --secure --seconds 120` | nothing broke, over 15 faults, 2,961 writes and 5,780 answers |
+| 27011002, 27011005 | whole secure runs | **not judged**: the runner's 15 minutes ended as they restored their backups, before a record was written. Their nodes' logs had no panic or internal error |
+| 27011014 | a whole secure run | **not judged**: stopped by hand after about 15 faults, since at its pace it would have ended likewise |
+
+Of the planted errors, all 45 were caught in the record of 27011001, and 61 of 61 in that of 27011008. In the short one of 27011052, 60 were caught and one had no place.
+
+**The late erasure.** Seed 27011009 has an `erase_within_ms` of 9 s, so the check waits 24 s. Those began 5 s after a fault that had emptied the disks of three nodes, and the load was 385 as they ended.
+The erasure was moving: `erased_through` rose after 15 s, and then `waiting_for` shrank from eight or nine nodes to one, in all tables but one. That was the ledger's leader, one of the three that had been emptied.
+`system.erasures` never said too early that it was done, as far as the record shows, and all was done when the check next asked, 107 s later. The folders were not searched in this run.
+The likely cause is the starved machine, where [the promise's condition](../docs/guarantees.md), that a third of the time suffices to rewrite the files, would not hold. **That is not proven**: the logs do not time the rewrites, and the run was not repeated on a quiet machine.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
