@@ -61,5 +61,5 @@ pub use reader::{Scan, ShardReader};
 pub use recovery::has_shards;
 pub use remains::Hole;
 pub use removed::{CompilePredicate, RemovalNews, undeleted};
-pub use shipping::{Arrival, Incoming, Offer, SegmentId, Unpacker};
+pub use shipping::{Arrival, Flaw, Incoming, Offer, SegmentId, Unpacker};
 pub use store::{Scrubbed, Store, StoreConfig};

@@ -156,7 +156,7 @@ impl Sweep<'_> {
                 .map(move |upheld| upheld.len() == count)
                 .boxed()
         };
-        if let Arrival::Unfit(mut unpacker) = incoming.finish(are_right).await? {
+        if let Arrival::Unfit(mut unpacker, _) = incoming.finish(are_right).await? {
             while let Some(copies) = unpacker.next_copies().await? {
                 self.prove_and_put(Origin::Holder, copies, erasure).await?;
             }

@@ -39,7 +39,18 @@ pub enum Arrival {
     /// It is now one of the shard's segments.
     Installed,
     /// It cannot be one, but may still have some of the lacking batches.
-    Unfit(Unpacker),
+    Unfit(Unpacker, Flaw),
+}
+
+/// Why a file is not installed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// It does not match its checksums, or cannot be decoded.
+    Damaged,
+    /// Some copy was not upheld. An erasure that overtakes the shipment is enough for that.
+    NotUpheld,
+    /// It cannot take the place of what the shard has in its span.
+    Misfit,
 }
 
 impl Incoming {
@@ -105,13 +116,13 @@ impl Incoming {
         let around = &folder.around;
         let mut checked = around.host.io(move || self.check()).await?;
         for unit in 0..checked.open.units().map_or(0, <[_]>::len) {
-            if checked.is_damaged {
+            if checked.flaw.is_some() {
                 break;
             }
             let unpacker = checked.unpacker.clone();
-            checked.is_damaged = match around.host.io(move || unpacker.all_in(unit)).await? {
-                Some(copies) => !are_right(copies).await,
-                None => true,
+            checked.flaw = match around.host.io(move || unpacker.all_in(unit)).await? {
+                Some(copies) => (!are_right(copies).await).then_some(Flaw::NotUpheld),
+                None => Some(Flaw::Damaged),
             };
         }
         // Compaction runs at a low priority, so repair waits for it only if their spans overlap.
@@ -141,7 +152,7 @@ impl Incoming {
             folder: self.folder,
             path: self.path,
             open,
-            is_damaged,
+            flaw: is_damaged.then_some(Flaw::Damaged),
             erasure: self.erasure,
         })
     }
@@ -152,7 +163,7 @@ struct Checked {
     folder: Arc<Folder>,
     path: String,
     open: OpenSegment,
-    is_damaged: bool,
+    flaw: Option<Flaw>,
     unpacker: Unpacker,
     erasure: Erasure,
 }
@@ -160,9 +171,11 @@ struct Checked {
 impl Checked {
     fn install(self) -> Result<Arrival> {
         let folder = &self.folder;
-        if self.is_damaged || !self.fits()? {
-            tracing::info!(path = self.path, self.is_damaged, "unpacking a shipped segment");
-            return Ok(Arrival::Unfit(self.unpacker));
+        if self.flaw.is_some() || !self.fits()? {
+            let flaw = self.flaw.unwrap_or(Flaw::Misfit);
+            let why = format!("{flaw:?}").to_lowercase();
+            tracing::info!(path = self.path, why, "unpacking a shipped segment");
+            return Ok(Arrival::Unfit(self.unpacker, flaw));
         }
         // A file in the trash may overlap this one, and a restart might keep that instead.
         folder.empty_trash()?;

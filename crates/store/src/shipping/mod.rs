@@ -19,7 +19,7 @@ use tallyfold_model::{Result, Shard, Snapshot, Span};
 
 pub(crate) use self::incoming::SUFFIX as INCOMING_SUFFIX;
 pub use self::{
-    incoming::{Arrival, Incoming},
+    incoming::{Arrival, Flaw, Incoming},
     unpacker::Unpacker,
 };
 use crate::{

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tallyfold_host::{Disk, Host, MemoryMachine};
 use tallyfold_model::{Error, Floor, Result, Snapshot, Span};
-use tallyfold_store::{Arrival, SegmentId, Store, StoreConfig};
+use tallyfold_store::{Arrival, Flaw, SegmentId, Store, StoreConfig};
 use tokio::time::timeout;
 
 use crate::world::*;
@@ -63,7 +63,7 @@ impl Holder {
             shipped.bytes += chunk.len() as u64;
             incoming = incoming.append(chunk).await?;
         }
-        let Arrival::Unfit(mut unpacker) = incoming.finish(async |_| true).await? else {
+        let Arrival::Unfit(mut unpacker, _) = incoming.finish(async |_| true).await? else {
             shipped.installed += 1;
             return Ok(());
         };
@@ -123,6 +123,23 @@ fn an_empty_store_takes_just_the_bytes_of_the_files() {
         assert!(!world.store.is_unfilled(SHARD));
         assert_eq!(world.lost().await, NONE);
         world.check_recovers().await;
+    });
+}
+
+#[test]
+fn a_sound_file_is_not_called_damaged_if_its_copies_are_not_upheld() {
+    for_seeds_and_setups(1, async |mut world| {
+        world.miss(30);
+        let holder = Holder::of(&world).await;
+        world.feed();
+        let id = holder.files()[0];
+        let mut incoming = world.store.receive(SHARD, id, Default::default()).await.unwrap();
+        for range in incoming.missing_chunks() {
+            let chunk = holder.store.read_chunk(SHARD, id, range).await.unwrap();
+            incoming = incoming.append(chunk).await.unwrap();
+        }
+        let arrival = incoming.finish(async |_| false).await.unwrap();
+        assert!(matches!(arrival, Arrival::Unfit(_, Flaw::NotUpheld)));
     });
 }
 
