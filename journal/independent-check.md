@@ -928,6 +928,7 @@ Statements that PostgreSQL itself rejects are not counted.
 | `86b87c0` | 811100–11, 811200–11, 811300–11, 811400–11 | 324,483 | 93,430 | 0 |
 | `d61db17` | 27010501–40 | 175,639 | 49,616 | 0 |
 | `7c05487`, with the same SQL | 27010541–46 | 31,511 | 8,996 | 0 |
+| `1502e5b` | 27011101–60 | 215,194 | 60,716 | **1** |
 
 | commit | seeds of `shapes.py` | pass | fail |
 | --- | --- | --- | --- |
@@ -935,10 +936,14 @@ Statements that PostgreSQL itself rejects are not counted.
 | `86b87c0` | 822100–09, and so on to 822600–09 | 60 | 0 |
 | `8c763dd` | 932100–09, side by side; one after another they had not ended within the runner's 15 minutes | 10 | 0 |
 | `d61db17` | 27010601–20 | 20 | 0 |
+| `1502e5b` | from 27011201 and from 27011301, as far as they had come when this was written | 48 | **1** |
 
 Seed 710202 met [an internal error](bugs/sql/lookup-at-the-gateway.md), and 710210 [a constant key of a `CUBE`](bugs/sql/rollup-of-a-constant.md). Both forms are refused now.
 In 710306 it was PostgreSQL that [dropped a total's row](suspicions-queries.md#a-search-by-hand). So `differ.py` now asks it a second time where a statement with grouping sets differs, with the keys hidden in a function, and counts
 those that then agree apart. An independent check accepted that change, and no statement on `86b87c0` needed it. One fix is later than that commit, of `+k` and `COLLATE`, which `differ.py` does not write.
+
+In 27011147, two keys of a `CUBE` were one column of a subquery under two names, and PostgreSQL lost a group. With an `OFFSET 0` in that subquery, which changes no meaning, it gives Tallyfold's rows.
+An independent reader agreed that the error is PostgreSQL's. The check is unchanged. Seed 27011302 of `shapes.py` had 830 right answers, and failed on [a line of a log](bugs/store/shipped-segment-called-damaged.md).
 
 ## The simulation, and power losses on one machine
 
@@ -981,6 +986,7 @@ Runs that were stopped count only as far as they had reported.
 | `d61db17` | 960000, likewise | 500 in all | none |
 | `fb37035` | 970000, likewise | 1,530 in all | none |
 | `7c05487` | 980000, likewise | 10,180 in all | none |
+| `1502e5b` | 800000 and 810000, likewise | 2,330 in all, when this was written | none |
 
 1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
 2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
@@ -1025,7 +1031,18 @@ Power was cut on loop-mounted ext4 images, which were shut down without a flush:
 | `7c05487` | `bench --differential 600 --seed 940005` | every promise kept, over 75 faults and 214,809 answers |
 | `16641fd` | `.ci/run` | passed on one machine. On another **the ledger's storm failed**, by [a late request](bugs/ledger/late-request-fences-a-writer.md), which has since been mended |
 | `c432ae1` | `.ci/run` | all passed |
+| `1502e5b` | all the cases | 320 of 324 hold, and the others are in `open-bugs.txt` |
+| `1502e5b` | `bench --faults --seconds 22 --seed 940007` | every promise kept, over 28 faults, 63,507 batches and 39,355 answers |
+| `1502e5b` | `bench --differential 600 --seed 940008` | every promise kept, over 75 faults and 141,946 answers |
 
 `bench --greedy 200 --seed 2296757753` had failed twice on timing, at a load of 50 to 300. It was run once more, on `5e3f0b5`, at a raised priority, and **passed**.
 The machine of 32 cores was quiet only at its start: the load was 5 then, and between 19 and 95 afterwards, with a median of 67.
 Over its 259 statements the slowest ended after 1,046 ms, the slowest acknowledgement took 154 ms and the slowest dashboard 127 ms. The largest peak was 632 MiB, of 640 that are allowed.
+
+With [the smaller shares](bugs/safety/budgets-add-up-to-more.md), whose file has two more runs that failed under load, that seed ran as follows.
+
+| commit | load | result |
+| --- | --- | --- |
+| `c432ae1` | about 30, beside `.ci/run` | **failed** for 4 of 259 statements: a batch waited 259 ms of 250, and three times the nodes used 0.8 to 0.9 cores afterwards, where 0.8 are allowed and the bystanders alone take about 0.5 |
+| `910ab17` | 5 to 8 | **passed**: at most 1,043 ms for a statement, 113 ms for an acknowledgement, 139 ms for a dashboard, 548 MiB and 0.7 cores |
+| `7c05487`, with the former shares, beside that run | the same | **failed** for one statement, after which the nodes used 1.5 cores. That was not traced |
