@@ -48,7 +48,7 @@ const LONGEST_PRODUCER_BYTES: usize = 1024;
 /// effect at most once. Whatever does not reads this replica, which may lag: call
 /// [`newest`](Self::newest) first.
 #[derive(Clone)]
-pub struct Ledger(Arc<Node>);
+pub struct Ledger(pub(crate) Arc<Node>);
 
 impl Ledger {
     /// Returns at once. The replica finds its cluster, joins it and catches up by itself.

@@ -1,6 +1,6 @@
 # ledger/only-witness-loses-its-file
 
-**Mended, but for one story that is open.** What was left of [forgotten-rows-outlast-accept-loss](forgotten-rows-outlast-accept-loss.md). It can only follow [only-witnesses-share-an-absent-site](only-witnesses-share-an-absent-site.md).
+**Mended, but for [epochs without fingerprints whose manifests are all lost](forgotten-before-fingerprints.md).** What was left of [forgotten-rows-outlast-accept-loss](forgotten-rows-outlast-accept-loss.md). It can only follow [only-witnesses-share-an-absent-site](only-witnesses-share-an-absent-site.md).
 
 **Showed.** The ledger has forgotten batches unnoticed, and has given their snapshots out again. The only worker that saw them returns without its `witness`. The ledger did not stop, and fed that
 worker. In a story of whole workers its store then gave a reader for the newest snapshot, with twenty forgotten batches in place of the ledger's twenty.
@@ -26,11 +26,24 @@ and so listed six forgotten batches in place of its own, and found the sound hol
 as large. That takes no holder and no waiting. `set_aside::the_only_witness_is_found_out_though_no_manifest_is_within_reach` and, in the ledger's suite,
 `sealing::a_tail_without_a_manifest_is_compared_by_its_snapshots_and_rows` fail without it.
 
-**Open.** If the whole tail is sealed, no holder gives its manifest within 5 s of the worker's start, and each of its batches fits the timeline, the worker is fed, and manifests may be made from its lists as above.
-`sealing::a_tail_without_a_manifest_is_found_out_though_its_snapshots_and_rows_fit` is expected to fail.
-A forgotten table or partition that the ledger does not give this worker is not compared either. It is never answered from, but is deleted as before unless another shard differs.
+That left a sealed tail whose snapshots and rows all fitted. The epoch's digest cannot judge it: a worker's lists mostly end in the midst of an epoch, and a sound list lacks the digest once a batch has expired.
+
+**Third fix.** A timeline ends with a fingerprint of each batch, 32 bits of a hash of its attempt and digest. A sealed tail differs if it has a batch that counts without such a fingerprint, or lacks one that surely counts.
+That needs no manifest and no holder. A manifest is made again only from batches with their fingerprints.
+
+An epoch that was closed before has none. Its manifest is asked of all holders at once, and the worker is not fed until one gives it, or each has said that it has none or is retiring.
+Until then, too, the manifest is made again only from a list with the first digest.
+
+**Fourth fix.** A worker deleted, uncompared, a shard that the ledger did not give it, though the ledger might have forgotten the table or the move. Now the tail of a partition that it does not hold is compared like any other.
+A tail also differs if it has a batch of a table or partition that the ledger has never made, or one that is later than the partition's last change or, if the table is gone, the catalog's. The worker then sets its rows aside.
+If the table's id has been given out again and dropped since, and the catalog has changed after the last batch, the shard looks just like that of a worker which was away during a `DROP`, and is deleted.
+
+**Test.** In the ledger's suite, `sealing::a_tail_without_a_manifest_is_found_out_though_its_snapshots_and_rows_fit`, which was the expected failure, and the three after it. For the older epochs, `tails::tests` in the ledger's own.
+
+**Cost.** 4 bytes for each sealed batch on every replica of the ledger, where a steady producer cost 1.2 in all. This is by arithmetic: the long history was not measured again. Older timelines are read as they are, and no message has changed.
+A worker that is beyond its witness, and whose newest batches of some shard lie in an older epoch whose manifest it lacks, serves none of its partitions while the holders that may have it are away.
+Its log names one. To start that one, if need be on an empty disk, or to retire it, ends the wait.
 
 **Tried.** To hold back that one shard was built: it got no entries and so answered nobody, a file beside the witness had every shard compared again at the next start, and the ledger was asked every two seconds.
 But a sound cluster then does not come back if a manifest [cannot be made again](old-manifest-unguessable.md). The folder `golden-3/shuffled` without its manifests, with all its batches sealed, counted its 15 rows.
-After a restart without its witness it refused every query, and nothing but the lost manifest could have released it. That is worse than the bug, and was undone. To make no manifest while a holder is silent was weighed and not built:
-one that is gone for good cannot be replaced without that manifest.
+After a restart without its witness it refused every query, and nothing but the lost manifest could have released it. That is worse than the bug, and was undone.

@@ -2,13 +2,15 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tokio::time::sleep;
 
 use super::{
     AfterLoss,
-    messages::{Found, ManifestId, ReadManifest, Search},
+    losses::may_have_copies,
+    manifest,
+    messages::{Found, ManifestId, ReadManifest, Search, is_awaited},
 };
 use crate::{
     Clause, Commit, Epoch, Outcome,
@@ -220,6 +222,42 @@ impl Node {
                 Ok(None) => {}
                 Ok(Some(_)) => return reply,
                 Err(_) => verdict = reply,
+            }
+        }
+        verdict
+    }
+
+    /// A sealed epoch's entries, or none if its manifest is lost. It fails while a holder that may have
+    /// the manifest is silent.
+    pub async fn entries_unless_lost(
+        &self,
+        view: &View,
+        shard: Shard,
+        epoch: Epoch,
+        limit: Duration,
+    ) -> Result<Option<Vec<Entry>>> {
+        if let Some(resealing) = view.resealing(shard, epoch.span.through)? {
+            return manifest::prove(&resealing.epoch, &resealing.manifest).map(Some);
+        }
+        let layout = &view.head.state.layout;
+        let read = |holder| async move {
+            (holder, self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), limit).await)
+        };
+        let mut replies =
+            FuturesUnordered::from_iter(self.cluster.holders(layout, shard).into_iter().map(read));
+        let mut verdict = Ok(None);
+        while let Some((holder, reply)) = replies.next().await {
+            match reply {
+                Ok(Some(bytes)) => {
+                    let prove = move || manifest::prove(&epoch, &bytes);
+                    if let Ok(entries) = self.host.compute(prove).await {
+                        return Ok(Some(entries));
+                    }
+                }
+                Err(error) if is_awaited(layout, holder) => {
+                    verdict = Err(may_have_copies(holder, &error));
+                }
+                Ok(None) | Err(_) => {}
             }
         }
         verdict

@@ -337,7 +337,7 @@ impl Node {
     }
 }
 
-fn may_have_copies(holder: NodeId, error: &Error) -> Error {
+pub(super) fn may_have_copies(holder: NodeId, error: &Error) -> Error {
     Error::unavailable(format!(
         "{holder} may have what the others lack, and does not answer ({error}); if its disk is gone, \
          start it on an empty one"

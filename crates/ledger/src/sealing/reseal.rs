@@ -4,6 +4,9 @@
 //! store lists its batches too. If those lists together have every batch of the epoch's
 //! timeline that still counts, they become its new manifest. That may lack expired and given-up
 //! batches, so the ledger records a new digest, and keeps the manifest for the holders to fetch.
+//!
+//! A list may be of a history that the ledger has forgotten. If neither fingerprints nor the first digest
+//! rule that out, it is used only once every holder has said that it lacks the manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,13 +19,13 @@ use super::{
     guess::{self, Guess},
     losses::{Inventories, Listing},
     manifest,
-    messages::{ReadManifest, ReadManifestFile, TIMEOUT, may_have_set_aside},
+    messages::{ReadManifest, ReadManifestFile, TIMEOUT, is_awaited, may_have_set_aside},
 };
 use crate::{
     Epoch,
     node::Node,
     rules::{Command, Resealing, Seals},
-    storage::{Mark, frame},
+    storage::{Mark, Timeline, frame},
 };
 
 impl Node {
@@ -42,6 +45,8 @@ impl Node {
         let heard =
             Inventories::of(&holders, |it| take_inventory(it, Span::default(), false)).await;
         let mut rest = Span { after: heard.manifested(), through: sealed };
+        let have_all_answered =
+            holders.iter().all(|it| heard.holders.contains(it) || !is_awaited(&layout, *it));
         // A silent one would be waited for at every epoch.
         let holders = heard.holders;
         let workers = table.map_or(Vec::new(), |table| may_have_set_aside(&layout, &table));
@@ -72,8 +77,13 @@ impl Node {
                 let named = known.into_iter().filter(|(_, has_seq)| *has_seq);
                 let mut listed = Vec::from_iter(named.map(|(entry, _)| entry));
                 listed.retain(|entry| table.counts(shard.partition, entry));
-                let marks = view.timeline(shard, &epoch)?.marks;
+                let timeline = view.timeline(shard, &epoch)?;
+                listed.retain(|entry| timeline.fingerprints.is_empty() || timeline.may_have(entry));
+                let Timeline { marks, fingerprints, .. } = timeline;
                 entries = are_all(&listed, &marks, table, shard.partition, span).then_some(listed);
+                if fingerprints.is_empty() && !(have_all_answered && found.is_ok()) {
+                    entries = entries.and_then(|it| manifest::with_digest(it, epoch.digest));
+                }
                 let Seals { sealed, closed_batches, .. } = view.head.state.seals(shard);
                 if entries.is_none() && lacks_seqs && closed_batches <= guess::MOST_BATCHES {
                     if guess.is_none() {

@@ -19,7 +19,7 @@ use crate::{
     Epoch,
     node::Node,
     rules::{Closing, Command, Record, State},
-    storage::{Mark, Timeline, View},
+    storage::{Mark, Timeline, View, fingerprint},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -250,5 +250,6 @@ pub(crate) fn closing(
         total_batches: last.batches,
         total_rows: last.rows,
     };
-    Some(Closing { shard, epoch, timeline: Timeline::encode(&marks, after) })
+    let fingerprints = Vec::from_iter(entries().map(fingerprint));
+    Some(Closing { shard, epoch, timeline: Timeline::encode(&marks, &fingerprints, after) })
 }

@@ -41,5 +41,5 @@ pub(crate) use index::{Index, Pair, Pairs, Writes};
 pub(crate) use log::Log;
 pub(crate) use replica::{Head, Replica, View};
 pub(crate) use salvage::{Run, Salvage};
-pub(crate) use timeline::{Mark, Timeline};
+pub(crate) use timeline::{Mark, Timeline, fingerprint};
 pub(crate) use watchdog::Watchdog;

@@ -3,13 +3,18 @@
 //! A partial answer `as_of` any snapshot says how many batches and rows it lacks, and says so just
 //! when the partition, which has the manifest, is out of reach. So the ledger must be able to count
 //! by itself. The columns are entropy-coded, and a steady producer costs a few bits a batch.
+//!
+//! A fingerprint of each batch takes four bytes more. A ledger that has gone back gives snapshots out
+//! again, and without the manifest nothing else tells its own batches from those that it has forgotten.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Entry, Floor, Result, Snapshot, Table};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::encode;
 use crate::rules::Epoch;
 
 /// One batch of a timeline.
@@ -30,17 +35,26 @@ impl Mark {
     }
 }
 
+/// A hash of a batch's attempt and digest, which every list of it has and no erasure changes.
+pub(crate) type Fingerprint = [u8; 4];
+
+pub(crate) fn fingerprint(entry: &Entry) -> Fingerprint {
+    (xxh3_64(&encode(&(entry.attempt, entry.digest))) as u32).to_le_bytes()
+}
+
 /// The batches of an epoch, in order.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Timeline {
     pub marks: Vec<Mark>,
+    /// One for each mark, or none if the epoch was closed before they were kept.
+    pub fingerprints: Vec<Fingerprint>,
     /// Whether format 3 has written it.
     pub is_rounded: bool,
 }
 
 impl Timeline {
     /// `after` is where the epoch begins.
-    pub fn encode(marks: &[Mark], after: Snapshot) -> Bytes {
+    pub fn encode(marks: &[Mark], fingerprints: &[Fingerprint], after: Snapshot) -> Bytes {
         let mut previous = after;
         let steps = marks.iter().map(|mark| {
             (mark.snapshot.0 - std::mem::replace(&mut previous, mark.snapshot).0) as i64
@@ -51,6 +65,7 @@ impl Timeline {
         out.ints(&Vec::from_iter(marks.iter().map(|mark| mark.outlasts.0)));
         // Format 3 ended here.
         out.u8(0);
+        out.raw(fingerprints.as_flattened());
         out.into_bytes().into()
     }
 
@@ -65,6 +80,19 @@ impl Timeline {
             snapshot.0 = snapshot.0.wrapping_add(steps[at] as u64);
             Mark { snapshot, rows: rows[at] as u32, outlasts: Floor(floors[at]) }
         });
-        Ok(Self { marks: marks.collect(), is_rounded: input.remaining() == 0 })
+        let rest = input.raw(input.remaining())?;
+        let fingerprints = rest.get(1..).unwrap_or_default().as_chunks().0.to_vec();
+        Ok(Self { marks: marks.collect(), fingerprints, is_rounded: rest.is_empty() })
+    }
+
+    /// Whether a batch may be one of these. Only a fingerprint makes that sure.
+    pub fn may_have(&self, entry: &Entry) -> bool {
+        let first = self.marks.partition_point(|mark| mark.snapshot < entry.snapshot);
+        let end = self.marks.partition_point(|mark| mark.snapshot <= entry.snapshot);
+        // An erasure under format 3 may have left a list with fewer rows than were saved.
+        (first..end).any(|at| {
+            entry.rows <= self.marks[at].rows
+                && self.fingerprints.get(at).is_none_or(|&it| it == fingerprint(entry))
+        })
     }
 }

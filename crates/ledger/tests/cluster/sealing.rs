@@ -498,11 +498,88 @@ async fn a_tail_without_a_manifest_is_compared_by_its_snapshots_and_rows() {
     assert!(!is_fed_with_tail(&mut story, |other| other.snapshot = Snapshot(1)).await);
 }
 
-/// Shows an open bug: journal/bugs/ledger/only-witness-loses-its-file.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "forgotten batch")]
 async fn a_tail_without_a_manifest_is_found_out_though_its_snapshots_and_rows_fit() {
     let mut story = story_with_expired_batches().await;
     let is_fed = is_fed_with_tail(&mut story, |other| other.digest.0[0] ^= 1).await;
     assert!(!is_fed, "a forgotten batch passes for the new one");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_without_a_manifest_is_found_out_by_a_batch_that_it_lacks() {
+    let mut story = story_with_expired_batches().await;
+    // What it has in that place has expired, and so is not compared.
+    let is_fed = is_fed_with_tail(&mut story, |other| {
+        other.extent.times = Some(TimeSpan { first: 0, last: 0 });
+        other.attempt.serial += 1000;
+    });
+    assert!(!is_fed.await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_manifest_is_made_from_a_list_with_a_forgotten_batch() {
+    let mut story = Story::new(None).await;
+    story.save(0..20, |_| 0).await;
+    sleep(ms(5000)).await;
+    let holders = story.holders.clone();
+    holders.iter().for_each(|&holder| story.kill(holder));
+    let mut listed = story.saved.clone();
+    listed[1].digest.0[0] ^= 1;
+    let ledger = story.cluster.ledger(0);
+    for list in [listed, story.saved.clone()] {
+        let holds_all = async |_, span: Span, _| {
+            let within = list.iter().filter(|entry| span.contains(entry.snapshot));
+            let entries = within.map(|entry| (entry.clone(), true)).collect();
+            Ok(Inventory { entries, ..Inventory::default() })
+        };
+        ledger.reseal(story.shard, holds_all).await.unwrap();
+    }
+    let mut disk = story.cluster.nodes[&holders[0]].machine.image();
+    disk.files.retain(|path, _| !path.starts_with("manifests/"));
+    story.cluster.restart_from(holders[0], disk).await;
+    story.follow(holders[0]);
+    sleep(ms(20_000)).await;
+    story.check_entries(0).await;
+}
+
+/// Says whether a worker that comes back with these batches of a shard is fed, and so deletes them.
+async fn is_fed_with(story: &mut Story, worker: u32, shard: Shard, entries: Vec<Entry>) -> bool {
+    story.kill(worker);
+    story.cluster.restart(worker).await;
+    let follower = &story.cluster.nodes[&worker].follower;
+    let span = Span::through(entries.last().unwrap().snapshot);
+    follower.note_tail(Tail { shard, span, entries });
+    soon(follower.next(&Cursor::new())).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_the_ledger_has_forgotten_does_not_pass_for_one_that_is_released_or_dropped() {
+    let mut story = Story::new(None).await;
+    story.save(0..30, |_| 0).await;
+    sleep(ms(5000)).await;
+    let (ledger, shard, held) = (story.cluster.ledger(0), story.shard, story.saved.clone());
+    let (former, heir) = (story.holders[0], (3..).find(|it| !story.holders.contains(it)).unwrap());
+    for unknown in
+        [Shard { table: TableId(9), ..shard }, Shard { partition: PartitionId(999), ..shard }]
+    {
+        assert!(!is_fed_with(&mut story, former, unknown, held.clone()).await, "{unknown}");
+    }
+    assert!(!is_fed_with(&mut story, heir, shard, held.clone()).await, "a move is forgotten");
+
+    let (partition, from, to) = (shard.partition, NodeId(former), NodeId(heir));
+    let epoch = ledger.layout().partitions[&partition].epoch;
+    let epoch = ledger.replace_replica(partition, epoch, Some(from), Some(to)).await.unwrap();
+    ledger.release(partition, epoch, from).await.unwrap();
+    assert!(is_fed_with(&mut story, former, shard, held.clone()).await);
+    let mut other = held.clone();
+    other[29].digest.0[0] ^= 1;
+    assert!(!is_fed_with(&mut story, former, shard, other).await);
+
+    let drop = Step::DropTable { id: shard.table, name: "s".into() };
+    soon(ledger.transact(drop.into())).await.unwrap();
+    let holder = story.holders[1];
+    assert!(is_fed_with(&mut story, holder, shard, held.clone()).await);
+    let snapshot = soon(story.writer.save(0)).await.unwrap();
+    let later = vec![Entry { snapshot, ..held[0].clone() }];
+    assert!(!is_fed_with(&mut story, holder, shard, later).await);
 }
