@@ -700,13 +700,15 @@ impl Ledger {
 
     /// This replica must be up to date.
     async fn admit(&self, member: Member, has_moved: bool) -> Result<()> {
-        if let Some(known) = self.layout().members.get(&member.id)
+        let layout = self.layout();
+        if let Some(known) = layout.members.get(&member.id)
             && has_moved
             && (&known.site, known.roles) == (&member.site, member.roles)
             && known.peer != member.peer
             && self.0.cluster.has_left_address(known).await
         {
-            self.once(Change::Move { node: member.id, peer: member.peer.clone() }).await?;
+            let peer = member.peer.clone();
+            self.once(Change::CheckedMove { node: member.id, peer, seen: layout.version }).await?;
             tracing::info!(node = %member.id, from = known.peer, to = member.peer, "a node has moved");
         }
         if self.0.state(|state| state.has_member(&member))? {

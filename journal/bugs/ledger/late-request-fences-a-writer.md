@@ -14,4 +14,4 @@ The storm is unchanged. The other late commands of a gateway name the writer tha
 **Test.** `a_late_request_of_a_gateway_s_last_life_does_not_fence_its_writer`, in the ledger's `tests/cluster/faults.rs`.
 
 **Attack.** An independent check saw that test fail with `Fenced` five times of five without the fix. The rest it only read. Every writer that is given out has closed its node's earlier ones, as before. Each repetition follows a commit that the sender has applied, and needs another request of its node to have come between, so it cannot spin.
-Other late commands are bound to an epoch, a layout, a time, a list of losses or a writer. A late `Remove` or `Move` can still displace a node that has since returned or moved on, which must then join again. An operator's change whose outcome was unknown may still take effect late.
+Other late commands are bound to an epoch, a layout, a time, a list of losses or a writer. A late `Move` [could displace a node](late-move-displaces-a-node.md). An operator's change whose outcome was unknown may still take effect late.

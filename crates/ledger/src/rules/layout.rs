@@ -50,6 +50,15 @@ impl State {
         Ok(())
     }
 
+    /// A move may have been held up, and must not undo a later one. A node that still waits asks again.
+    pub(super) fn require_unmoved(&self, node: NodeId, to: &str, seen: Snapshot) -> Result<()> {
+        let is_there = self.layout.members.get(&node).is_some_and(|member| member.peer == to);
+        if !is_there && self.stamps.members.get(&node) > Some(&seen) {
+            return Err(Error::unavailable(format!("{node} has changed since it asked to move")));
+        }
+        Ok(())
+    }
+
     pub(super) fn move_member(&mut self, at: Snapshot, node: NodeId, peer: String) {
         if let Some(member) = self.layout.members.get(&node).cloned() {
             self.set_member(at, node, Some(Member { peer, ..member }));

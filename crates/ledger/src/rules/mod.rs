@@ -144,7 +144,7 @@ pub(crate) enum Command {
 /// A command that would do harm if it took effect twice.
 ///
 /// The log stores these by position, so a new variant goes last. The first four are only read, from
-/// logs that were written before there were transactions. So are `OpenWriter`, `GiveUp` and `ReserveTable`.
+/// logs that were written before there were transactions. So are `OpenWriter`, `GiveUp`, `ReserveTable` and `Move`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     CreateTable { spec: TableSpec, floor: Floor, if_not_exists: bool },
@@ -170,6 +170,8 @@ pub(crate) enum Change {
     // A `GiveUp`, whose sender has found no new tombstone of those batches through `checked`.
     CheckedGiveUp { table: TableId, known: usize, losses: Vec<Loss>, checked: Snapshot },
     ReserveTableWithin { spec: TableSpec, now_micros: i64, catalog_bytes: u64 },
+    // A `Move`, whose sender has found the node gone from its address in the layout of `seen`.
+    CheckedMove { node: NodeId, peer: String, seen: Snapshot },
 }
 
 /// What a command answers.
@@ -418,6 +420,10 @@ impl State {
                 self.retire(at, node)?
             }
             Change::Move { node, peer } => self.move_member(at, node, peer),
+            Change::CheckedMove { node, peer, seen } => {
+                self.require_unmoved(node, &peer, seen)?;
+                self.move_member(at, node, peer)
+            }
             Change::Remove(node) => self.remove(at, node)?,
             Change::AddPartition { partition, replicas } => {
                 self.add_partition(at, partition, replicas)?;

@@ -1,5 +1,7 @@
 //! Founding a cluster, and nodes that join, leave, or do not belong.
 
+use std::collections::BTreeSet;
+
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ledger::{Config, Cursor};
 use tallyfold_model::*;
@@ -268,4 +270,45 @@ async fn a_copy_of_a_folder_does_not_take_the_place_of_a_node_that_restarts() {
     cluster.restart(2).await;
     cluster.save(2, 0..5).await;
     cluster.check(0..3).await;
+}
+
+/// A worker asks to move, and what its gateway then sends is held up. Meanwhile it starts at `last`.
+/// Gives each address that the ledger may have for it in the end.
+async fn addresses_after_a_late_move(last: &str) -> BTreeSet<String> {
+    let mut addresses = BTreeSet::new();
+    // At one of these times, what is held up is the move.
+    for lived_ms in (90..210).step_by(30) {
+        let mut cluster = Cluster::new(1, 5, 3, |_| {}).await;
+        cluster.enrol_workers().await;
+        let config = &mut cluster.nodes.get_mut(&4).unwrap().config;
+        (config.me.peer, config.has_moved) = ("second:1".into(), true);
+        cluster.restart(4).await;
+        let follower = cluster.nodes[&4].follower.clone();
+        let joining = tokio::spawn(async move { follower.next(&Cursor::new()).await.map(drop) });
+        tokio::time::sleep(ms(lived_ms)).await;
+        cluster.network.set_distance(NodeId(1), ms(5000));
+        tokio::time::sleep(ms(30)).await;
+        joining.abort();
+        cluster.network.set_distance(NodeId(1), ms(0));
+        cluster.kill(4);
+        cluster.restart(1).await;
+        cluster.nodes.get_mut(&4).unwrap().config.me.peer = last.into();
+        cluster.restart(4).await;
+        step(&cluster.nodes[&4].follower, &mut Cursor::new()).await;
+        tokio::time::sleep(ms(8000)).await;
+        addresses.insert(cluster.ledger(0).layout().members[&NodeId(4)].peer.clone());
+    }
+    addresses
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_move_does_not_displace_a_node_that_has_moved_on() {
+    assert_eq!(addresses_after_a_late_move("third:1").await, ["third:1".into()].into());
+}
+
+/// Shows an open bug: journal/bugs/ledger/late-move-displaces-a-node.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "displaced")]
+async fn a_late_move_does_not_displace_a_node_that_has_gone_back() {
+    assert!(!addresses_after_a_late_move("host4:1").await.contains("second:1"), "it is displaced");
 }

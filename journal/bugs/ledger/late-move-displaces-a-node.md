@@ -1,0 +1,18 @@
+# ledger/late-move-displaces-a-node
+
+**Mended, but for a node that goes back, which is open.** Nothing is lost, and no answer is wrong.
+
+**Showed.** A worker was started at a second address, and its gateway's command was held up for 5 s. Meanwhile it was started at a third, and admitted. The ledger then had it at the second, which stops a worker as if it had a twin.
+
+**Cause.** `Move` said nothing of what its sender had seen.
+
+**Fix.** `CheckedMove` names the version of the layout in which the sender found the node gone. It is refused if the member has changed since, and a node that still waits asks again.
+
+A late `Remove` does no such harm. Only the steward sends one, and only for a node that is retiring. Nothing takes that mark back, and such a node can never join again once it is removed.
+
+**Test.** `members::a_late_move_does_not_displace_a_node_that_has_moved_on`, in the ledger's suite `cluster`.
+
+**Cost.** One more kind of change in the log, and so version 9 of the messages. `Move` replays as it did.
+
+**Open.** A node that goes back to its first address is a member as it stands, so its return leaves nothing in the log by which the late move could be refused. It must be started once more, with `has_moved`.
+To write each return into the log would end that, but no node could then start while the ledger takes no commands. `members::a_late_move_does_not_displace_a_node_that_has_gone_back` is expected to fail.
