@@ -201,7 +201,7 @@ impl Cluster {
         seeds.retain(|seed| *seed != me.peer);
         let own = me.roles.keeps_ledger().then(|| (me.id, me.clone()));
         Ok(Arc::new(Self {
-            witness: Witness::open(&host, net.clone(), part).await,
+            witness: Witness::open(&host, net.clone(), part).await?,
             host,
             net,
             me,

@@ -5,13 +5,14 @@
 //! a voter that [asks](crate::consensus).
 //!
 //! The file has two slots, of which one is overwritten while the other is safe. A write that fails stops
-//! nothing, or a full disk could never be freed, and a damaged file counts as none.
+//! nothing, or a full disk could never be freed, and a damaged file counts as none. One that cannot be
+//! read may yet be whole, and the only proof of a loss, so its node does not start.
 
 use std::{io, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Code, Error, NodeId};
+use tallyfold_model::{Code, Error, NodeId, Result};
 use tallyfold_net::Net;
 use tokio::{
     sync::{SetOnce, watch},
@@ -75,15 +76,15 @@ pub(crate) struct Witness {
 
 impl Witness {
     /// Reads the file with this name, and keeps it up to date from now on.
-    pub async fn open(host: &Host, net: Net, name: &'static str) -> Self {
+    pub async fn open(host: &Host, net: Net, name: &'static str) -> Result<Self> {
         let path = format!("{WITNESS_FOLDER}/{name}");
-        let slots = read_slots(host, name).await;
+        let slots = read_slots(host, name).await?;
         let (seen, changes) = watch::channel(slots[0].max(slots[1]).unwrap_or_default());
         let slot = usize::from(slots[0] > slots[1]);
         let losses = seen.borrow().losses;
         host.spawn(Slots { host: host.clone(), path, file: None, slot, losses }.keep(changes));
         net.note_losses(name, losses);
-        Self { name, net, seen, outdated: SetOnce::new() }
+        Ok(Self { name, net, seen, outdated: SetOnce::new() })
     }
 
     pub fn seen(&self) -> Landmark {
@@ -102,10 +103,10 @@ impl Witness {
 }
 
 /// What the file with this name has in its two slots.
-pub(crate) async fn read_slots(host: &Host, name: &str) -> [Option<Landmark>; 2] {
+pub(crate) async fn read_slots(host: &Host, name: &str) -> Result<[Option<Landmark>; 2]> {
     let (disk, path) = (host.clone(), format!("{WITNESS_FOLDER}/{name}"));
-    let bytes = host.io(move || disk.read(&path)).await.unwrap_or_default();
-    [0, 1].map(|slot| frame::first_value(bytes.get(slot * SLOT_BYTES..)?).ok()?)
+    let bytes = host.io(move || frame::read(&disk, &path).map_err(|error| error.at(path))).await?;
+    Ok([0, 1].map(|slot| frame::first_value(bytes.get(slot * SLOT_BYTES..)?).ok()?))
 }
 
 struct Slots {

@@ -93,7 +93,7 @@ struct Told {
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, AskReplica| async move {
         // The worker may have seen more, and may take long to open its store.
-        let [one, other] = read_slots(&node.host, "worker").await;
+        let [one, other] = read_slots(&node.host, "worker").await?;
         Ok(node.cluster.witness.seen().max(one.max(other).unwrap_or_default()))
     });
     node.serve(|node, _, Foresee| async move { foresee(&node).await });

@@ -122,7 +122,7 @@ pub(crate) fn unchecked_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 /// All of a file, or nothing if it is missing.
-pub(super) fn read(host: &Host, path: &str) -> Result<Bytes> {
+pub(crate) fn read(host: &Host, path: &str) -> Result<Bytes> {
     match host.read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Bytes::new()),
         bytes => Ok(bytes?),

@@ -64,6 +64,45 @@ async fn a_single_node_whose_log_is_cut_stops_until_it_has_it_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_witness_that_cannot_be_read_is_not_taken_for_none() {
+    let mut cluster = Cluster::new(1, 1, 1, |_| {}).await;
+    cluster.save(0, 0..40).await;
+    sleep(ms(2000)).await;
+    let mut cut = cluster.nodes[&0].machine.image();
+    let log = log_of(&mut cut);
+    log.truncate(log.len() / 2);
+    cluster.kill(0);
+    let machine = cluster.nodes[&0].machine.restart_from(cut);
+    machine.fail_reads(Some("witness/"));
+    let started = cluster.try_start(0, cluster.nodes[&0].config.clone(), machine.clone()).await;
+    let refusal = started.unwrap_err();
+    assert!(refusal.message.contains("witness/replica"), "{refusal}");
+
+    machine.fail_reads(None);
+    cluster.restart(0).await;
+    has_stopped(cluster.ledger(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_does_not_speak_for_a_worker_whose_witness_it_cannot_read() {
+    let mut cluster = Cluster::new(1, 1, 1, |_| {}).await;
+    cluster.save(0, 0..40).await;
+    follow(&cluster, 0).await;
+    let mut cut = cluster.nodes[&0].machine.image();
+    cut.files.remove("witness/replica");
+    let log = log_of(&mut cut);
+    log.truncate(log.len() / 2);
+    cluster.restart_from(0, cut).await;
+    cluster.nodes[&0].machine.fail_reads(Some("witness/worker"));
+    let answer = timeout(ms(10_000), cluster.ledger(0).newest()).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "{answer:?}");
+
+    cluster.nodes[&0].machine.fail_reads(None);
+    sleep(ms(5000)).await;
+    has_stopped(cluster.ledger(0)).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn voters_that_forget_together_are_stopped_by_a_worker_until_one_is_restored() {
     let mut cluster = Cluster::new(2, 4, 3, |_| {}).await;
     let (_, newest) = forget(&mut cluster, false).await;

@@ -210,6 +210,16 @@ impl Cluster {
     }
 
     async fn start(&mut self, slot: u32, config: Config, machine: MemoryMachine) {
+        self.try_start(slot, config, machine).await.unwrap();
+    }
+
+    /// A node that does not start leaves nothing running.
+    pub async fn try_start(
+        &mut self,
+        slot: u32,
+        config: Config,
+        machine: MemoryMachine,
+    ) -> Result<()> {
         let host = Host::new(machine.clone());
         let net = match slot == TWIN {
             true => self.network.take_address(&config.me, host.clone()),
@@ -218,10 +228,12 @@ impl Cluster {
         let mut ledger = None;
         if config.me.roles.keeps_ledger() {
             let started = Ledger::start(config.clone(), host.clone(), net.clone(), Storage::Plain);
-            ledger = Some(started.await.unwrap());
+            ledger = Some(started.await.inspect_err(|_| host.stop())?);
         }
-        let follower = Follower::start(config.clone(), host.clone(), net.clone()).await.unwrap();
+        let follower = Follower::start(config.clone(), host.clone(), net.clone()).await;
+        let follower = follower.inspect_err(|_| host.stop())?;
         self.nodes.insert(slot, Node { config, machine, host, ledger, follower, net });
+        Ok(())
     }
 
     pub fn kill(&self, i: u32) {
