@@ -1,8 +1,12 @@
 //! Where a backup is kept: a folder that all workers share, or a prefix in an S3 bucket.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{File, TryLockError},
+    io::{
+        self,
+        ErrorKind::{NotADirectory, NotFound},
+    },
     path::PathBuf,
     sync::Arc,
     time::Duration,
@@ -70,7 +74,9 @@ impl Destination {
     ) -> Result<usize> {
         // These are listed first, since a file that appears after the manifest may be the next backup's.
         let mut unlisted = self.list(&self.prefix.clone().join(TABLES_FOLDER)).await?;
-        let unfinished = self.folder().map(|it| unfinished(&it.join(TABLES_FOLDER))).transpose()?;
+        let leftovers = self.folder().map(|it| leftovers(&it.join(TABLES_FOLDER), manifest));
+        let leftovers =
+            leftovers.transpose().map_err(|why| refused(format!("{}: {why}", self.url)))?;
         let is_whole = |(path, part): (Path, &Part)| match unlisted.remove(&path) {
             Some(file) if file.bytes == part.bytes => Ok(()),
             _ => {
@@ -100,8 +106,13 @@ impl Destination {
                 Err(why) => return Err(self.failure(path, &why)),
             }
         }
-        // One that is gone has been finished meanwhile. One that stays is tried again the next time.
-        unfinished.into_iter().flatten().for_each(|file| _ = std::fs::remove_file(file));
+        for file in leftovers.into_iter().flatten() {
+            if let Err(why) = std::fs::remove_file(&file)
+                && why.kind() != NotFound
+            {
+                return Err(refused(format!("{}: {why}", file.display())));
+            }
+        }
         Ok(unlisted.len())
     }
 
@@ -120,7 +131,7 @@ impl Destination {
         let Some(path) = self.folder().map(|folder| folder.join(LOCK_FILE)) else {
             return Ok(None);
         };
-        let failure = |why: std::io::Error| refused(format!("{}: {why}", path.display()));
+        let failure = |why: io::Error| refused(format!("{}: {why}", path.display()));
         let file = File::options().create(true).append(true).open(&path).map_err(failure)?;
         loop {
             match file.try_lock() {
@@ -217,18 +228,58 @@ impl Destination {
     }
 }
 
-/// The files that workers died while writing. The library names those `NAME#1`, and hides them.
-fn unfinished(tables: &std::path::Path) -> std::io::Result<Vec<PathBuf>> {
+/// The files of a folder that the manifest does not list, and that the library may hide: those that workers
+/// died while writing, which it names `NAME#1`, and any part that it fails to examine.
+fn leftovers(tables: &std::path::Path, manifest: &Manifest) -> io::Result<Vec<PathBuf>> {
+    let entries = |folder: &std::path::Path| match std::fs::read_dir(folder) {
+        Err(why) if matches!(why.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+        entries => entries?.collect(),
+    };
+    let parts = manifest.tables.iter().flat_map(|table| &table.parts);
+    let listed = BTreeSet::from_iter(parts.map(|part| part.file.to_string()));
     let mut found = Vec::new();
-    for table in std::fs::read_dir(tables).into_iter().flatten() {
-        for file in std::fs::read_dir(table?.path()).into_iter().flatten() {
-            let file = file?;
-            let name = file.file_name();
-            let staged = name.to_str().and_then(|name| name.split_once('#'));
-            if staged.is_some_and(|(part, _)| part.parse::<PartName>().is_ok()) {
+    for table in entries(tables)? {
+        for file in entries(&table.path())? {
+            let Ok(name) = file.file_name().into_string() else { continue };
+            let part = name.split_once('#').map_or(&*name, |(part, _)| part);
+            if part.parse::<PartName>().is_ok() && !listed.contains(&name) {
                 found.push(file.path());
             }
         }
     }
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_model::Snapshot;
+
+    use super::*;
+    use crate::Location;
+
+    #[tokio::test]
+    async fn a_former_part_is_deleted_though_it_could_not_be_examined() {
+        let folder = tempfile::tempdir().unwrap();
+        let table = folder.path().join("tables/t");
+        std::fs::create_dir_all(&table).unwrap();
+        let name = "p0-2.2.7-40-77c53b9681f90730-bc0a966672f0a32e.parquet";
+        // The library passes over a broken link just as over a file on a failing disk.
+        std::os::unix::fs::symlink("nowhere", table.join(name)).unwrap();
+        for other in [table.join("notes"), table.with_file_name("notes")] {
+            std::fs::write(other, "someone else's").unwrap();
+        }
+        let url = folder.path().display().to_string();
+        let destination = Location::of_argument(&url).unwrap().open().unwrap();
+        let manifest = Manifest {
+            cluster: 1,
+            snapshot: Snapshot(3),
+            generation: 1,
+            tables: Vec::new(),
+            materialized_views: Vec::new(),
+            plain_views: Vec::new(),
+        };
+        destination.complete(None, &manifest).await.unwrap();
+        let left = Vec::from_iter(table.read_dir().unwrap().map(|it| it.unwrap().file_name()));
+        assert_eq!(left, ["notes"]);
+    }
 }
