@@ -36,8 +36,10 @@ pub fn carry_out(host: &Host, data_dir: &Path) -> Result<Vec<PathBuf>> {
             }
         }
         host.sync_folder(&folder)?;
-        for witness in WITNESSES.into_iter().filter(|path| data_dir.join(path).exists()) {
-            host.remove(witness)?;
+        for witness in WITNESSES {
+            if data_dir.join(witness).try_exists()? {
+                host.remove(witness)?;
+            }
         }
         host.sync_folder("witness")?;
         host.remove(NOTE)?;

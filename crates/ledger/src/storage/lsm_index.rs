@@ -47,7 +47,7 @@ pub(super) struct LsmIndex {
 impl LsmIndex {
     pub fn open(folder: &Path) -> Result<Self> {
         // The tree deletes whatever its list does not name, so the list must be right and durable.
-        if folder.exists() {
+        if folder.try_exists()? {
             check_list_of_tables(folder)?;
             File::open(folder)?.sync_all()?;
         }

@@ -115,7 +115,7 @@ impl Plan {
 
     /// The plan in `dir`, or a new one, with the nodes and settings that `shape` adds.
     pub fn extended(dir: &Path, shape: &Shape) -> Result<Self> {
-        let is_new = !dir.join(FILE_NAME).exists();
+        let is_new = !dir.join(FILE_NAME).try_exists().context("looking for cluster.json")?;
         let mut plan = if is_new { Self::new(dir, shape)? } else { Self::load(dir)? };
         if shape.base_port.is_some_and(|port| u32::from(port) != plan.base_port) {
             eprintln!("note: this cluster keeps the ports that it has, from {}", plan.base_port);

@@ -69,7 +69,7 @@ pub fn issue(dir: &Path, id: NodeId, hosts: &[&str]) -> Result<PathBuf> {
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let ca_key = kept_or_made(&dir.join("ca.key"), || {
-        ensure!(!dir.join("ca.pem").exists(), "there is a ca.pem, but its key is missing");
+        ensure!(!dir.join("ca.pem").try_exists()?, "there is a ca.pem, but its key is missing");
         Ok(KeyPair::generate()?.serialize_pem())
     })?;
     let ca_key = KeyPair::from_pem(&ca_key).context("reading ca.key")?;
@@ -103,7 +103,7 @@ fn params(subject: &str, year: i32, years: i32, names: &[&str]) -> Result<Certif
 }
 
 fn kept_or_made(path: &Path, make: impl FnOnce() -> Result<String>) -> Result<String> {
-    if !path.exists() {
+    if !path.try_exists().with_context(|| format!("looking for {}", path.display()))? {
         write(path, &make()?)?;
     }
     fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))
@@ -137,7 +137,7 @@ pub fn load(folder: &Path) -> Result<(Keys, PeerTls)> {
         |name: &str| PrivateKeyDer::from_pem_slice(&read(name)?).with_context(|| name.to_owned());
 
     let peers = PeerTls::new(chain("ca.pem")?, chain("node.pem")?, key("node.key")?);
-    let shown = if folder.join("public.pem").exists() { "public" } else { "node" };
+    let shown = if folder.join("public.pem").try_exists()? { "public" } else { "node" };
     let for_clients = ServerConfig::builder_with_provider(tallyfold_net::crypto())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
@@ -157,6 +157,16 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn a_root_token_that_cannot_be_examined_is_not_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let token = dir.path().join("root.token");
+        // A link to itself fails as a file on a failing disk does.
+        std::os::unix::fs::symlink(&token, &token).unwrap();
+        assert!(issue(dir.path(), NodeId(0), &[]).is_err());
+        assert!(token.is_symlink());
+    }
 
     #[test]
     fn a_certificate_holds_however_far_a_clock_is_behind() {
