@@ -68,9 +68,13 @@ fn count_query(delete: &ast::Delete) -> Result<(&ast::ObjectName, String)> {
     }
     let ast::FromTable::WithFromKeyword(from) = from else { return Err(form()) };
     let [ast::TableWithJoins { relation, joins }] = &from[..] else { return Err(form()) };
-    let (ast::TableFactor::Table { name, args: None, .. }, []) = (relation, &joins[..]) else {
+    let (ast::TableFactor::Table { name, args: None, with_hints, .. }, []) = (relation, &joins[..])
+    else {
         return Err(form());
     };
+    if !with_hints.is_empty() {
+        return Err(form());
+    }
     let mut count = format!("SELECT count(*) FROM {}", sql_of(relation));
     if let Some(predicate) = selection {
         if ast::visit_expressions(predicate, find_subquery).is_break() {

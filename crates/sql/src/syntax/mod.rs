@@ -70,7 +70,15 @@ fn parsed<T: ast::Visit + ast::VisitMut>(
 
 /// Refuses the constants that the parser would misread: PostgreSQL joins two texts that only a
 /// newline parts, and the parser takes the second for a name. `X'1F'` is bits, and not bytes.
+/// `0b11` is not a 0 with the name `b11`.
 fn check_constants(tokens: &[TokenWithSpan]) -> Result<()> {
+    for [first, next] in tokens.array_windows() {
+        if let (Token::Number(digits, _), Token::Word(word)) = (&first.token, &next.token)
+            && word.quote_style.is_none()
+        {
+            return Err(bad_sql(format!("a number cannot go on with letters: {digits}{word}")));
+        }
+    }
     let mut follows_text = false;
     for token in tokens {
         follows_text = match token.token {
@@ -121,6 +129,10 @@ pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
 pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
     parsed(sql, |parser| {
         let mut statements = parser.parse_statements().map_err(syntax_error)?;
+        // The parser also stops at an `END`, and would leave out all that follows it.
+        if parser.peek_token_ref().token != Token::EOF {
+            return parser.expected("end of statement", parser.peek_token()).map_err(syntax_error);
+        }
         let statement = statements.pop().ok_or_else(|| bad_sql("there is no statement"))?;
         if !statements.is_empty() {
             return Err(unsupported("send one statement at a time"));

@@ -131,3 +131,20 @@ fn an_insert_takes_no_rows_of_other_types_than_it_was_checked_for() {
     assert_eq!(assign(Arc::new(Int64Array::from(vec![2]))), Ok(1));
     assert_eq!(assign(Arc::new(Float64Array::from(vec![2.5]))), Err(Code::SerializationFailure));
 }
+
+#[test]
+fn no_part_of_a_statement_is_left_unread() {
+    let database = Database::new();
+    for sql in [
+        "DELETE FROM r END WHERE id = 1",
+        "DELETE FROM r WHERE CASE WHEN id > 0 THEN true END END AND id = 2",
+        "INSERT INTO r (id) VALUES (1) END, (2)",
+        "SELECT count(*) FROM r END WHERE id = 1",
+        "TRUNCATE r END",
+        "INSERT INTO r (id) SELECT 0b11",
+    ] {
+        assert_eq!(database.plan(sql).err().map(|it| it.code), Some(Code::BadSql), "{sql}");
+    }
+    assert_eq!(database.plan("DELETE FROM r WITH (id = 1)").unwrap_err().code, Code::Unsupported);
+    database.plan("DELETE FROM r WHERE CASE WHEN id > 1e0 THEN true END; -- end").unwrap();
+}

@@ -101,7 +101,7 @@ fn time_and_zone(text: &str) -> Option<(i64, Option<Zone>)> {
     let zone = match zone.trim() {
         "" => None,
         offset if offset.starts_with(['+', '-']) => Some(Zone::of_iso_offset(offset)?),
-        name if name.starts_with(char::is_alphabetic) => Some(Zone::named(name)?),
+        name if name.starts_with(char::is_alphabetic) => Some(Zone::named_after_time(name)?),
         _ => return None,
     };
     let time = match time.find('.').unwrap_or(time.len()) {

@@ -56,6 +56,12 @@ impl Zone {
         }
     }
 
+    /// The same after a time, where an offset may follow only a zone's name: `PM+01` is none.
+    pub(super) fn named_after_time(name: &str) -> Option<Self> {
+        Self::named(name.trim_end_matches(|sign: char| !sign.is_ascii_alphabetic()))?;
+        Self::named(name)
+    }
+
     /// An offset as ISO 8601 writes it after a time: `+02`, `+0530` or `-03:30`.
     pub(super) fn of_iso_offset(offset: &str) -> Option<Self> {
         let seconds = match offset.len() {
