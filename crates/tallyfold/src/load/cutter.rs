@@ -10,7 +10,9 @@
 //! A last line without its line break may be half of one. It is a batch of its own, so that it alone
 //! can be replaced once the line has grown.
 
-use anyhow::Result;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use anyhow::{Result, bail};
 
 use super::{
     identity::{Record, changed},
@@ -85,8 +87,36 @@ impl Iterator for Cutter {
     type Item = Result<(Piece, bool)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let piece = if self.has_ended { Ok(None) } else { self.cut() };
+        if self.has_ended {
+            return None;
+        }
+        // A reader's thread that merely died would look like the end of the file.
+        let piece = catch_unwind(AssertUnwindSafe(|| self.cut()));
+        let piece = piece.unwrap_or_else(|_| bail!("it cannot be read past row {}", self.position));
         self.has_ended |= piece.is_err();
         piece.transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufReader, Read};
+
+    use tallyfold_ingest::Format;
+
+    use super::*;
+    use crate::load::text::Text;
+
+    #[test]
+    fn a_reader_that_panics_has_not_come_to_the_end() {
+        struct Panicking;
+        impl Read for Panicking {
+            fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+                panic!("malformed")
+            }
+        }
+        let text = Text::new(BufReader::new(b"n\n1\n".chain(Panicking)), Format::Csv).unwrap();
+        let pieces = Vec::from_iter(Cutter::new(Box::new(text), 1, Record::default()));
+        assert!(matches!(pieces[..], [Err(_)]));
     }
 }

@@ -13,7 +13,11 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tallyfold_ingest::Format as Body;
 use tallyfold_model::TableSpec;
 
-use super::{parquet::Parquet, piece::Rows, text::Text};
+use super::{
+    parquet::{Parquet, require_whole},
+    piece::Rows,
+    text::Text,
+};
 
 /// How much of a text is read ahead, from which its columns' types can be guessed.
 pub const OPENING_BYTES: usize = 16 << 20;
@@ -65,6 +69,9 @@ impl Input {
         let (shown, progress) = (path.display().to_string(), ProgressBar::hidden());
         let content = file.and_then(|file| Content::of(file, format, &progress));
         let content = content.with_context(|| format!("cannot read {shown}"))?;
+        if let Content::Parquet(file) = &content {
+            require_whole(file).with_context(|| shown.clone())?;
+        }
         let name = path.file_name().unwrap_or_default().to_string_lossy().into();
         Ok(Self { shown, name, content, progress })
     }

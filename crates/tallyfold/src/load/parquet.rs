@@ -1,8 +1,8 @@
 //! The rows of a Parquet file, decoded a few at a time.
 
-use std::{fs::File, ops::Range, sync::Arc};
+use std::{fs::File, ops::Range, panic::catch_unwind, sync::Arc};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use arrow::{
     array::{ArrayRef, AsArray, RecordBatch, RecordBatchReader},
     datatypes::{DataType, FieldRef, Schema, TimeUnit, TimestampMicrosecondType},
@@ -37,6 +37,25 @@ pub struct Parquet {
 pub fn open(file: &File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     Ok(ParquetRecordBatchReaderBuilder::try_new_with_options(file.try_clone()?, options)?)
+}
+
+/// Reads a file through, so that no row is saved of one that has lost some. A page that is passed
+/// over shifts its column against the others, and that shows only at the end.
+pub fn require_whole(file: &File) -> Result<()> {
+    let read = || {
+        let opened = open(file)?;
+        require_one_parquet_file(file, opened.metadata())?;
+        let groups = opened.metadata().row_groups().iter();
+        let stated: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
+        let mut rows = 0;
+        for chunk in opened.build()? {
+            rows += chunk?.num_rows() as i128;
+        }
+        ensure!(rows == stated, "it is damaged: it has {rows} rows, and its footer says {stated}");
+        Ok(())
+    };
+    // The library answers some malformed input with a panic.
+    catch_unwind(read).unwrap_or_else(|_| bail!("it is not well-formed Parquet"))
 }
 
 /// Spark's and Hive's timestamps are read as nanoseconds, which are then rounded like any others. Times
@@ -88,7 +107,6 @@ fn first_row(file: &File) -> Result<Option<Vec<u8>>> {
 
 impl Parquet {
     pub fn new(file: &File, progress: ProgressBar) -> Result<Self> {
-        require_one_parquet_file(file, open(file)?.metadata())?;
         let first_row = first_row(file)?;
         let file = open_without_wrapping(file)?;
         progress.set_length(file.metadata().file_metadata().num_rows().unsigned_abs());
@@ -134,5 +152,41 @@ impl Rows for Parquet {
         let body = arrow_stream(&self.reader.schema(), &std::mem::take(&mut self.passed))?;
         let places = rows.start + 1..rows.end + 1;
         Ok(Piece { rows, format: Format::Arrow, body, places, header_lines: 0, last_row_at: 0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use parquet::{arrow::ArrowWriter, file::properties::WriterProperties};
+
+    use super::*;
+    use crate::load::input::Input;
+
+    #[test]
+    fn a_file_that_has_lost_rows_is_refused_before_any_is_read() {
+        let numbers: ArrayRef = Arc::new(Int64Array::from_iter_values(0..300));
+        let rows = RecordBatch::try_from_iter([("n", numbers)]).unwrap();
+        let in_pages = WriterProperties::builder()
+            .set_dictionary_enabled(false)
+            .set_write_batch_size(100)
+            .set_data_page_row_count_limit(100);
+        let mut writer =
+            ArrowWriter::try_new(Vec::new(), rows.schema(), Some(in_pages.build())).unwrap();
+        writer.write(&rows).unwrap();
+        let sound = writer.into_inner().unwrap();
+        let rows_in = |bytes: &[u8]| -> Result<usize> {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, bytes).unwrap();
+            let (mut rows, _) = Input::open(file.path(), None)?.rows().unwrap();
+            Ok(std::iter::from_fn(|| rows.advance().unwrap()).count())
+        };
+        assert_eq!(rows_in(&sound).unwrap(), 300);
+        // These are in the first page's header, which has its kind and its number of values.
+        for (at, flip) in [(5, 2), (14, 8), (15, 1)] {
+            let mut damaged = sound.clone();
+            damaged[at] ^= flip;
+            assert!(rows_in(&damaged).is_err(), "byte {at}");
+        }
     }
 }
