@@ -28,7 +28,7 @@ const PART_TIMEOUT: Duration = Duration::from_secs(300);
 pub struct Outline {
     /// The manifest of the newest snapshot, as yet without parts.
     pub manifest: Manifest,
-    /// The shards that have batches.
+    /// The shards that have batches, in the order in which they should be written.
     pub shards: Vec<ShardSize>,
 }
 
@@ -89,13 +89,29 @@ impl Backups {
 
     /// Describes a snapshot that holds all that was acknowledged before the call.
     pub async fn outline(&self) -> Result<Outline> {
-        self.ledger.newest().await?;
+        let mut newest = self.ledger.newest().await?;
+        loop {
+            match self.outline_of_head().await {
+                // A table has been purged meanwhile, say, so a later snapshot must do.
+                Err(error) if matches!(error.code, Code::UnknownTable | Code::Expired) => {
+                    let before = std::mem::replace(&mut newest, self.ledger.newest().await?);
+                    if newest == before {
+                        return Err(error);
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn outline_of_head(&self) -> Result<Outline> {
         let head = self.ledger.head();
         self.ledger.reached(head.snapshot).await;
         let catalog = head.catalog();
         let mut tables = Vec::new();
         let mut shards = Vec::new();
-        for table in catalog.visible_tables() {
+        // The youngest tables are the likeliest to be purged soon, so they go first.
+        for table in Vec::from_iter(catalog.visible_tables()).into_iter().rev() {
             let lost = |loss: &Arc<Loss>| LostRows {
                 cohorts: head.lost_until(table.id, loss),
                 extent: loss.extent.clone(),
@@ -123,6 +139,7 @@ impl Backups {
                 shards.push(ShardSize { shard, rows: status.rows });
             }
         }
+        tables.reverse();
         let view =
             |name: &str, select: &str| ViewManifest { name: name.into(), select: select.into() };
         let mut plain_views = Vec::from_iter(&catalog.plain_views);

@@ -13,3 +13,5 @@
 **Attack.** An independent check read it. A raised floor bars only batches that have expired under the very retention which the restored table has, and it is given before the first batch. The test passed 30 times on a busy machine; a slow one only lets the batch expire sooner.
 One gap was real. The outline lists a table's shards a moment after it reads its floor, and if all of them expired in that moment, no part brought a higher one.
 For a table without shards it now reads the floor again, as a part does: `given_up::a_batch_that_expires_during_an_outline_is_below_its_floor` in the node's `queries`.
+A second check, on real processes, backed up eight tables 24 times while their batches expired and their retentions changed, and replayed 340 partly deleted batches into the restores under a longer retention. No deleted row came back.
+It did find that [a purge ends an outline](backup-meets-a-purge.md), which is older than this fix.

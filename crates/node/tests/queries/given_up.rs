@@ -37,6 +37,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_loss_from_an_older_backup_is_named_too", || restored(true).boxed_local()),
     ("a_backup_tells_a_correction_from_a_loss", || overtaken().boxed_local()),
     ("a_batch_that_expires_during_an_outline_is_below_its_floor", || outlined().boxed_local()),
+    ("an_outline_outlasts_a_purge_and_begins_with_the_youngest_table", || purged().boxed_local()),
     ("no_cohort_of_an_older_backup_ends_early", || cohorts(true, [2, 2]).boxed_local()),
     ("each_cohort_of_a_backup_ends_in_time", || cohorts(false, [2, 1]).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
@@ -444,6 +445,33 @@ async fn outlined() -> Result<()> {
         let outline = outline.await?;
         let floor = scene.0.ledger.catalog().table("t")?.floor;
         ensure!(!outline.shards.is_empty() || outline.manifest.tables[0].floor == floor);
+    }
+    Ok(())
+}
+
+/// The outline is held up at each of its waits in turn, while a table is purged.
+async fn purged() -> Result<()> {
+    for mut waits in 1.. {
+        let scene = Scene::with(&OPEN, 0..1).await?;
+        for table in ["scratch", "young"] {
+            scene.run(&format!("CREATE TABLE {table} (n INT)")).await?;
+            scene.0.save(table, "p", 0, "n\n1").await?;
+        }
+        scene.0.machines.iter().for_each(|it| it.slow_disk(Duration::from_millis(2)));
+        let mut outline = pin!(scene.0.nth_front(0).backups.outline());
+        let is_done = poll_fn(|task| {
+            waits -= 1;
+            let is_done = outline.as_mut().poll(task).is_ready();
+            if is_done || waits == 0 { Poll::Ready(is_done) } else { Poll::Pending }
+        });
+        if is_done.await {
+            break;
+        }
+        scene.run("DROP TABLE scratch PURGE").await?;
+        let outline = outline.await?;
+        let tables = outline.manifest.tables.iter().map(|it| it.id);
+        ensure!(tables.clone().is_sorted() && tables.len() >= 2);
+        ensure!(tables.rev().eq(outline.shards.iter().map(|it| it.shard.table)));
     }
     Ok(())
 }
