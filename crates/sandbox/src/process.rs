@@ -50,6 +50,7 @@ const LONG_CPU_TIME: Duration = Duration::from_millis(100);
 const IDLE_TIME: Duration = Duration::from_secs(15);
 /// A failure to start is forgotten after so long, since there may be no further start to clear it.
 const FAILURE_LASTS: Duration = Duration::from_secs(15);
+const REMOVAL_PAUSE: Duration = Duration::from_secs(1);
 
 /// How a node starts and limits its sandboxes.
 pub struct Config {
@@ -345,7 +346,18 @@ async fn supervise(
         }
     }
     account.close();
-    spawn_blocking(|| std::fs::remove_dir_all(folder));
+    tokio::spawn(remove(folder));
+}
+
+/// Tries until the folder is gone, since it may have rows that are later erased.
+async fn remove(folder: PathBuf) {
+    loop {
+        let folder = folder.clone();
+        match spawn_blocking(|| std::fs::remove_dir_all(folder)).await {
+            Ok(Err(error)) if error.kind() != io::ErrorKind::NotFound => sleep(REMOVAL_PAUSE).await,
+            _ => return,
+        }
+    }
 }
 
 async fn spawn(
@@ -416,6 +428,19 @@ mod tests {
         assert_eq!(pool.why_stuck(), Some(refusal));
         sleep(FAILURE_LASTS).await;
         assert_eq!(pool.why_stuck(), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_folder_that_cannot_be_removed_is_tried_again() {
+        let folder = std::env::temp_dir().join(format!("tallyfold-stuck-{}", std::process::id()));
+        // A file in its place makes the removal fail.
+        std::fs::write(&folder, "").unwrap();
+        let removal = tokio::spawn(remove(folder.clone()));
+        sleep(REMOVAL_PAUSE * 5 / 2).await;
+        std::fs::remove_file(&folder).unwrap();
+        std::fs::create_dir_all(folder.join("runs")).unwrap();
+        removal.await.unwrap();
+        assert!(!folder.exists());
     }
 
     #[test]

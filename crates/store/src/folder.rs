@@ -4,7 +4,7 @@
 //! so sets off the repair.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -43,6 +43,8 @@ pub struct Surroundings {
     pub earlier_lives_end: OnceLock<Snapshot>,
     /// Held while a large batch is decoded for its proof.
     pub proving: Mutex<()>,
+    /// The folders of removed shards that may still be on the disk.
+    pub undeleted: Mutex<BTreeMap<String, Shard>>,
     pub damage_found: Notify,
     pub uncommitted_copies_lost: AtomicU64,
     /// One segment is written at a time, which bounds the memory and the cores that it takes.

@@ -144,6 +144,7 @@ impl Store {
             awaits_first_audits: Default::default(),
             earlier_lives_end: Default::default(),
             proving: Default::default(),
+            undeleted: Default::default(),
             damage_found: Default::default(),
             uncommitted_copies_lost: Default::default(),
             compacting: Default::default(),
@@ -434,10 +435,17 @@ impl Store {
 
     /// Forgets a shard and deletes its files. After a crash, some of it may be back.
     pub fn remove(&self, shard: Shard) {
-        if let Some(open) = self.shards.lock().open.remove(&shard) {
+        let mut shards = self.shards.lock();
+        if let Some(open) = shards.open.remove(&shard) {
+            self.around.undeleted.lock().insert(open.folder.path.clone(), shard);
             open.folder.removed.cancel();
             open.folder.advanced.notify_waiters();
         }
+    }
+
+    /// The shards that have been removed, and whose files may still be on the disk.
+    pub fn undeleted_shards(&self) -> Vec<Shard> {
+        self.around.undeleted.lock().values().copied().collect()
     }
 
     /// Checks the next segment or log. What is damaged becomes lacking.

@@ -46,14 +46,21 @@ pub struct Put {
 /// Serves a shard until it is removed, and then deletes its files.
 pub async fn serve(folder: Arc<Folder>, puts: mpsc::UnboundedReceiver<Put>) {
     tokio::join!(biased; save(&folder, puts), keep_up(&folder));
-    let host = folder.around.host.clone();
-    let deleted = host.io(move || {
-        folder.paths().try_for_each(|path| folder.delete(path).map_err(|error| error.at(path)))?;
-        Result::<()>::Ok(folder.around.host.sync_folder(crate::recovery::ROOT)?)
-    });
-    if let Err(error) = deleted.await {
-        tracing::warn!(%error, "a removed shard stays on disk until the next start");
+    let delete = || {
+        let job = folder.clone();
+        folder.around.host.io(move || {
+            job.paths().try_for_each(|path| job.delete(path).map_err(|error| error.at(path)))?;
+            unless_gone(job.around.host.sync_folder(crate::recovery::ROOT))
+        })
+    };
+    let mut was_failing = false;
+    while let Err(error) = delete().await {
+        if !std::mem::replace(&mut was_failing, true) {
+            tracing::warn!(%error, "a removed shard cannot be deleted, which will be tried again");
+        }
+        tokio::time::sleep(REST).await;
     }
+    folder.around.undeleted.lock().remove(&folder.path);
 }
 
 /// All copies that arrive during one fsync share the next.
@@ -257,9 +264,10 @@ impl Folder {
     /// its name, and a later segment must not overlap it.
     pub fn abandon(&self, span: Span) {
         let path = Segment::path(&self.path, span);
-        // Should this fail too, the next try or the next start removes it.
-        let _ = self.delete(&SegmentWriter::draft_path(&path));
+        let draft = SegmentWriter::draft_path(&path);
+        let stays = self.delete(&draft).is_err();
         let mut holdings = self.holdings.lock();
+        holdings.trash.extend(stays.then_some(draft));
         let is_in_use = holdings.segment_at(span.through).is_some_and(|it| it.path == path);
         if !is_in_use && !holdings.aside.segments.contains_key(&path) {
             holdings.trash.push(path);

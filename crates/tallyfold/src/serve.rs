@@ -66,8 +66,10 @@ async fn serve(settings: &Settings) -> Result<()> {
     let host = Host::new(machine.with_context(|| format!("opening {}", folder.display()))?);
     lock(folder).await?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
-    // What a killed process left there is of no use, and one that is not there is no harm.
-    let _ = host.remove(sandbox::SPILL_FOLDER);
+    // No erasure would reach the rows that a killed process has left there.
+    if !host.list(sandbox::SPILL_FOLDER)?.is_empty() {
+        host.remove(sandbox::SPILL_FOLDER).context("deleting the sorts of an earlier process")?;
+    }
     let (peers, clients) =
         (listen(settings, &settings.peer).await?, listen(settings, &settings.http).await?);
     let pg_clients = listen_for_pg(settings, clients.local_addr()?).await?;

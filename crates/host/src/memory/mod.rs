@@ -53,6 +53,7 @@ struct State {
     /// See [`MemoryMachine::fail_reads_at_random`].
     are_reads_flaky: bool,
     unopenable: Option<String>,
+    unremovable: Option<String>,
     /// See [`MemoryMachine::panic_on`].
     cursed: Option<&'static str>,
     steps_left: Option<u64>,
@@ -79,6 +80,7 @@ impl MemoryMachine {
             unreadable: None,
             are_reads_flaky: false,
             unopenable: None,
+            unremovable: None,
             cursed: None,
             steps_left: None,
             steps_before_error: None,
@@ -199,6 +201,11 @@ impl MemoryMachine {
         self.state.lock().unopenable = part.map(String::from);
     }
 
+    /// The same for removing them.
+    pub fn fail_removals(&self, part: Option<&str>) {
+        self.state.lock().unremovable = part.map(String::from);
+    }
+
     /// Makes whoever creates or opens a file with this in its path panic, as a bug there would.
     pub fn panic_on(&self, part_of_path: &'static str) {
         self.state.lock().cursed = Some(part_of_path);
@@ -312,7 +319,9 @@ impl Disk for MemoryMachine {
     }
 
     fn remove(&self, path: &str) -> Result<()> {
-        self.step()?.volume.remove(path)
+        let mut state = self.step()?;
+        let fails = state.unremovable.as_ref().is_some_and(|part| path.contains(part));
+        if fails { Err(io_failure()) } else { state.volume.remove(path) }
     }
 
     fn sync_folder(&self, folder: &str) -> Result<()> {

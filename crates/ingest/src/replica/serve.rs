@@ -180,7 +180,10 @@ impl Replica {
             self.store.excuse(shard, |it| view.fences.was_staged_at(it, removals.erasing_since));
             self.store.erased(shard)
         });
-        erased.fold(removals.erasing, Snapshot::min)
+        let erased = erased.fold(removals.erasing, Snapshot::min);
+        // This is asked last, so that a shard which is removed meanwhile is in one list or the other.
+        let lingers = self.store.undeleted_shards().iter().any(|shard| shard.table == table);
+        if lingers { Snapshot::EMPTY } else { erased }
     }
 
     /// How much of the disk a partition takes.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
-use tallyfold_host::{Host, MemoryMachine};
+use tallyfold_host::{Disk, Host, MemoryMachine};
 use tallyfold_ingest::Format;
 use tallyfold_ledger::{Clause, ErasureStep, Staged, Transaction};
 use tallyfold_model::{NodeId, Snapshot, TableId};
@@ -108,6 +108,36 @@ async fn no_erasure_is_done_while_a_store_that_was_set_aside_may_have_its_rows()
     cluster.heal().await;
     set_all_aside(&mut cluster).await;
     assert!(!is_erased_soon(&cluster, 3).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_erasure_is_done_while_a_former_replica_cannot_delete_its_shard() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.save(0..4).await;
+    cluster.heal().await;
+    let machine = cluster.kill(3);
+    cluster.start(6, MemoryMachine::new(6)).await;
+    seconds(LONG_ENOUGH).await;
+    machine.fail_removals(Some("shards/"));
+    cluster.start(3, machine).await;
+    seconds(2).await;
+    let has_folder = || cluster.machine(3).list("shards").unwrap().contains(&"0-0-1".into());
+    assert!(has_folder());
+
+    let retracted = erase(&cluster, 3).await;
+    let is_erased_soon = async || {
+        for _ in 0..20 {
+            seconds(1).await;
+            for store in [3, 4, 5, 6].map(|worker| cluster.store(worker)) {
+                let readers = store.shards().into_iter().flat_map(|it| store.local_reader(it));
+                readers.for_each(|reader| reader.note_summaries_erased());
+            }
+        }
+        cluster.ledger(0).removals(table(&cluster)).state().unwrap().erased == retracted
+    };
+    assert!(!is_erased_soon().await);
+    cluster.machine(3).fail_removals(None);
+    assert!(is_erased_soon().await && !has_folder());
 }
 
 /// The ledger has forgotten that the partition had moved to node 6, and that its replicas had been released.

@@ -126,6 +126,23 @@ fn marks(world: &World) -> Vec<String> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_draft_that_a_failing_disk_has_left_does_not_outlast_an_erasure() {
+    let mut world = World::new(0).await;
+    world.save(4).await;
+    world.machine.fail_syncs(true);
+    world.machine.fail_removals(Some(".draft"));
+    rest().await;
+    assert_eq!(world.files(".segment.draft").len(), 1);
+
+    // The next segment has another span, and so another draft.
+    world.machine.fail_syncs(false);
+    world.machine.fail_removals(None);
+    world.save(1).await;
+    Delete::carry_out(&mut world).await;
+    assert!(world.files(".segment.draft").is_empty() && !is_on_disk(&world, VICTIM));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_mark_that_is_rotten_gone_or_unreadable_costs_no_batch() {
     let mut world = World::new(0).await;
     world.save(11).await;

@@ -1,0 +1,14 @@
+# store/undeleted-shard-outlasts-erasure
+
+**Showed.** A worker that had been replaced came back while its disk refused to delete files. It recovered, all rows were deleted, and `system.erasures` said done. The worker still had its whole former shard.
+
+**Cause.** A shard's folder was deleted with one try, and else at the next start. A worker answered for the erasure of only those shards that it still served. The rows of a purged table stayed in the same way.
+
+**Fix.** The deletion is tried every second, and the worker calls no erasure of that table done until it has succeeded.
+
+Two relatives: the folder in which a sandbox has spilled its sorts, of which 140 MB were seen to stay, is also tried until it is gone, and a node does not start if it cannot delete those of its last process.
+No erasure waits for a sandbox's folder, as none does for a query that is running.
+
+**Test.** `garbage::no_erasure_is_done_while_a_former_replica_cannot_delete_its_shard`, in the ingest crate's `stories`, and `process::tests::a_folder_that_cannot_be_removed_is_tried_again`, in the sandbox crate.
+
+**Cost.** An erasure waits for such a worker's disk.
