@@ -7,7 +7,10 @@
 //!
 //! Whoever frees room hands it to those who wait, whose own tasks may be busy with something else.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -33,6 +36,12 @@ struct Books {
 pub struct Reservation {
     budget: Budget,
     bytes: usize,
+}
+
+/// A budget for each client, which it pays besides a common one, so that it cannot take all of that.
+pub struct Portions {
+    each_bytes: usize,
+    in_use: Mutex<BTreeMap<u64, Weak<Shared>>>,
 }
 
 /// A place in the line. When it is dropped, it gives up that place, or what it was handed and still has.
@@ -99,6 +108,24 @@ impl Budget {
         // They are woken outside the lock.
         drop(books);
         outcome
+    }
+}
+
+impl Portions {
+    /// Each has this size.
+    pub fn new(each_bytes: usize) -> Self {
+        Self { each_bytes, in_use: Mutex::default() }
+    }
+
+    /// The same one, for as long as it or any of its reservations is kept.
+    pub fn of(&self, client: u64) -> Budget {
+        let mut in_use = self.in_use.lock();
+        in_use.get(&client).and_then(Weak::upgrade).map(Budget).unwrap_or_else(|| {
+            in_use.retain(|_, portion| portion.strong_count() > 0);
+            let portion = Budget::new(self.each_bytes);
+            in_use.insert(client, Arc::downgrade(&portion.0));
+            portion
+        })
     }
 }
 

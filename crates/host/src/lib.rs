@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use aside::{MOST_ASIDE, aside};
 pub use backlog::{Admitted, Backlog};
-pub use budget::{Budget, Reservation};
+pub use budget::{Budget, Portions, Reservation};
 pub use disk::{Disk, File};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};

@@ -149,11 +149,15 @@ impl Front {
     }
 
     /// Long statements wait for a sandbox before they have a place, so this is what bounds their queue.
-    fn charge_text(&self, question: &Question) -> Result<Option<Reservation>> {
+    fn charge_text(&self, question: &Question) -> Result<Vec<Reservation>> {
         let bytes = question.sql.len() + question.session.as_ref().map_or(0, String::len);
         let full = || Error::new(Code::Overloaded, "this gateway holds too many long statements");
-        let charge = || self.long_texts.try_reserve(bytes).ok_or_else(full);
-        (bytes > LONG_TEXT_BYTES).then(charge).transpose()
+        if bytes <= LONG_TEXT_BYTES {
+            return Ok(Vec::new());
+        }
+        let portion = question.rationed_token().map(|token| self.long_texts_of_tokens.of(token));
+        let budgets = portion.iter().chain([&self.long_texts]);
+        budgets.map(|budget| budget.try_reserve(bytes).ok_or_else(full)).collect()
     }
 
     /// The columns that a question's answer would have.
@@ -219,8 +223,8 @@ impl Front {
         named: BTreeSet<String>,
         deadline: Instant,
     ) -> Result<Answer> {
-        let full = |_| Error::new(Code::Overloaded, "too many queries about the system at once");
-        let place = Arc::clone(&self.system_places).try_acquire_owned().map_err(full)?;
+        let full = || Error::new(Code::Overloaded, "too many queries about the system at once");
+        let place = self.system_places.try_take(&question).ok_or_else(full)?;
         let query = self.plan_system(&question, caller, named).await?;
         let rows = query.finish(Vec::new()).await?;
         let rows = stream::try_unfold((rows, place), move |(mut rows, place)| async move {
@@ -275,5 +279,34 @@ impl Front {
         self.sandboxed
             .plan_system(&question.sql, &catalog, &system, question.now_micros(now_micros))
             .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::{Host, MemoryMachine};
+    use tallyfold_ledger::Storage;
+    use tallyfold_model::{Member, NodeId, Rights, Roles};
+    use tallyfold_net::MemoryNetwork;
+
+    use super::*;
+    use crate::{Config, Node};
+
+    #[tokio::test]
+    async fn one_token_leaves_room_for_the_long_statements_of_others() {
+        let roles = Roles { ledger: true, gateway: true, worker: true };
+        let (site, peer) = ("s".into(), "n:1".to_owned());
+        let me = Member { id: NodeId(0), site, peer: peer.clone(), roles, retiring: false };
+        let host = Host::new(MemoryMachine::new(0));
+        let net = MemoryNetwork::new(0).attach(&me, host.clone());
+        let node =
+            Node::start(Config::new(me, vec![peer], Storage::Plain), host, net).await.unwrap();
+        let charge = |token| {
+            let long = Question::new(" ".repeat(1 << 20));
+            let question = Question { token: Some(token), rights: Rights::none(), ..long };
+            node.front().unwrap().charge_text(&question).ok()
+        };
+        let greedy = Vec::from_iter(std::iter::from_fn(|| charge(1)));
+        assert!(!greedy.is_empty() && charge(2).is_some());
     }
 }

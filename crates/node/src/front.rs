@@ -6,16 +6,15 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_backup::Backups;
-use tallyfold_host::{Budget, Host};
+use tallyfold_host::{Budget, Host, Portions};
 use tallyfold_ingest::{Fetcher, Intake, Original, Receipt, Steward};
 use tallyfold_ledger::{Advance, IdentitySet, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
     BatchId, Catalog, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span,
     Table, TableId,
 };
-use tallyfold_query::Gateway;
+use tallyfold_query::{Gateway, Places};
 use tallyfold_sql::Sandboxed;
-use tokio::sync::Semaphore;
 
 use crate::system::Running;
 
@@ -40,7 +39,8 @@ pub struct Front {
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) running: Running,
     pub(crate) long_texts: Budget,
-    pub(crate) system_places: Arc<Semaphore>,
+    pub(crate) long_texts_of_tokens: Arc<Portions>,
+    pub(crate) system_places: Arc<Places>,
 }
 
 /// One batch of a snapshot.

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use tallyfold_backup::{Backups, PartWorker};
-use tallyfold_host::{Budget, Host, Share};
+use tallyfold_host::{Budget, Host, Portions, Share};
 use tallyfold_ingest::{
     DeltaBases, Fetcher, Intake, PredicateCompiler, ProbeKeyErasure, Relay, Replica, Steward,
 };
@@ -33,11 +33,11 @@ use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
 use tallyfold_net::Net;
 use tallyfold_query::{
-    DEFAULT_MEMORY_BYTES, Gateway, Memory, QueryConfig, Worker, compile_predicate,
+    DEFAULT_MEMORY_BYTES, Gateway, Memory, Places, QueryConfig, Worker, compile_predicate,
 };
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
-use tokio::{sync::Semaphore, task::unconstrained};
+use tokio::task::unconstrained;
 
 pub use ask::{Caller, encoded};
 pub use bearer::Bearer;
@@ -179,7 +179,8 @@ impl Node {
                     sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
                     long_texts: Budget::new(long_texts_bytes),
-                    system_places: Arc::new(Semaphore::new(ask::MOST_OF_SYSTEM)),
+                    long_texts_of_tokens: Arc::new(Portions::new(long_texts_bytes / 2)),
+                    system_places: Arc::new(Places::new(ask::MOST_OF_SYSTEM)),
                 }
             });
             if let Some(Front { gateway, steward, .. }) = node.front.clone() {

@@ -34,9 +34,9 @@ enum Ending {
     Revoked(Error),
 }
 
-/// Whether a text takes long to read. An `EXECUTE` may stand for one of any length.
+/// Whether a text takes long to read. A `PREPARE` or an `EXECUTE` may stand for one of any length.
 pub fn is_heavy(sql: &str) -> bool {
-    sql.len() > LONG_TEXT_BYTES || mentions(sql, "execute")
+    sql.len() > LONG_TEXT_BYTES || mentions(sql, "execute") || mentions(sql, "prepare")
 }
 
 impl Connection {
@@ -119,10 +119,7 @@ impl Connection {
         let is_heavy = match &request {
             Frontend::Query(query) => is_heavy(&query.query),
             Frontend::Parse(parse) => is_heavy(&parse.query),
-            Frontend::Bind(bind) => {
-                let values_bytes: usize = bind.parameters.iter().flatten().map(|it| it.len()).sum();
-                values_bytes > LONG_TEXT_BYTES || self.is_heavy(&bind.statement_name)
-            }
+            Frontend::Bind(bind) => self.is_heavy_once_bound(bind),
             Frontend::Describe(describe) => self.is_heavy(&describe.name),
             Frontend::Execute(execute) => self.is_heavy(&execute.name),
             _ => false,

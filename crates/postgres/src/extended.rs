@@ -19,7 +19,8 @@ use pgwire::messages::{
     response::EmptyQueryResponse,
 };
 use tallyfold_sql::{
-    OutputColumn, bind, mentions, parameter_count, postgres_type, repeated_parameters, statements,
+    LONG_TEXT_BYTES, OutputColumn, bind, mentions, parameter_count, postgres_type,
+    repeated_parameters, statements,
 };
 
 use crate::{
@@ -32,6 +33,8 @@ use crate::{
 };
 
 const MOST_PORTALS: usize = 16;
+/// A short statement may have many more, and a value is made up for each to describe it.
+const QUICK_PARAMETERS: usize = 1024;
 
 /// By name. The unnamed one is replaced by the next.
 pub type Portals = BTreeMap<Option<String>, Portal>;
@@ -51,8 +54,20 @@ pub struct Portal {
 impl Connection {
     /// Whether the statement or the portal with this name takes long to read.
     pub fn is_heavy(&self, name: &Option<String>) -> bool {
-        self.session.statements.get(name).is_ok_and(|it| is_heavy(&it.sql))
+        let is_long =
+            |it: &Statement| is_heavy(&it.sql) || it.parameter_types.len() > QUICK_PARAMETERS;
+        self.session.statements.get(name).is_ok_and(is_long)
             || self.session.transaction.portals.get(name).is_some_and(|it| is_heavy(&it.bound))
+    }
+
+    /// The same for a statement with these values, each of which may stand in all its places.
+    pub fn is_heavy_once_bound(&self, bind: &Bind) -> bool {
+        let lengths = || bind.parameters.iter().flatten().map(Bytes::len);
+        let statement = self.session.statements.get(&bind.statement_name);
+        let places = || statement.as_ref().map_or(0, |it| it.sql.matches('$').count());
+        self.is_heavy(&bind.statement_name)
+            || lengths().sum::<usize>() > LONG_TEXT_BYTES
+            || lengths().max().is_some_and(|longest| longest * places() > LONG_TEXT_BYTES)
     }
 
     /// The memory that its portals take. Each may be all that keeps its statement.
@@ -131,6 +146,7 @@ impl Connection {
         };
         let bound =
             bind(&statement.sql, &(0..given).map(constant).collect::<Result<Vec<_>, _>>()?)?;
+        self.link.allowance.work_on_text(&bound)?;
         let formats = Formats(request.result_column_format_codes);
         // Other statements may come before a portal is executed, and it must not see what they do.
         let rows = match is_query(&statement.sql)? {
@@ -240,7 +256,9 @@ impl Connection {
     ) -> Result<Vec<OutputColumn>> {
         let mut first_fault = None;
         for examples in parameter::examples(types) {
-            match self.session.columns(&mut self.link, &bind(sql, &examples)?, sql).await {
+            // They may take far more memory than the statement, and so must be gone before it waits.
+            let bound = examples.and_then(|examples| bind(sql, &examples))?;
+            match self.session.columns(&mut self.link, &bound, sql).await {
                 Err(fault) if matches!(&fault.state[..2], "22" | "42" | "0A") => {
                     first_fault.get_or_insert(fault);
                 }

@@ -221,7 +221,12 @@ impl Link {
             self.socket.write_all_buf(&mut self.outgoing).await?;
             self.socket.flush().await
         };
-        Ok(timeout(DEPARTURE, writing).await.map_err(io::Error::from)??)
+        timeout(DEPARTURE, writing).await.map_err(io::Error::from)??;
+        // The room for one long message would be kept for as long as the session lasts.
+        if self.outgoing.try_reclaim(4 * FLUSH_BYTES) {
+            self.outgoing = BytesMut::new();
+        }
+        Ok(())
     }
 
     /// Says why the connection ends, if the client is still there to hear it, and ends TLS in order.
@@ -255,5 +260,19 @@ fn decode(frame: &mut BytesMut, context: &DecodeContext) -> Result<Frontend> {
         Ok(Ok(Some(message))) => Ok(message),
         Ok(Err(error)) => Err(Report::violation(error.to_string())),
         Ok(Ok(None)) | Err(_) => Err(Report::violation("a message is shorter than its contents")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_room_for_a_long_message_is_not_kept() {
+        let (socket, _client) = tokio::io::duplex(2 << 20);
+        let mut link = Link::new(socket);
+        let long = Report { detail: Some("x".repeat(1 << 20)), ..Report::warning("") };
+        link.send(long.into()).await.unwrap();
+        assert!(!link.outgoing.try_reclaim(1 << 20));
     }
 }

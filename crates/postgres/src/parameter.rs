@@ -139,12 +139,12 @@ pub fn converted(value: &str, oid: u32) -> Result<String> {
 
 /// Sets of values with which a statement may plan, to learn its columns before it has real ones.
 /// NULL will not do where a constant is needed: as a limit, a quantile, or a unit of time.
-pub fn examples(oids: &[u32]) -> [Vec<String>; 3] {
-    [None, Some("1"), Some("day")].map(|text| {
+pub fn examples(oids: &[u32]) -> impl Iterator<Item = Result<Vec<String>>> {
+    [None, Some("1"), Some("day")].into_iter().map(|text| {
         let example = |&oid: &u32| {
             let item = item_type(oid);
             let value = match our_type(item.unwrap_or(oid)) {
-                None if is_text(oid) => text,
+                None if is_text(oid) => text.filter(|text| !is_changed_by(oid, text)),
                 Some("INT" | "BIGINT" | "REAL" | "FLOAT8" | "NUMERIC") => Some("1"),
                 Some("DATE" | "TIMESTAMP" | "TIMESTAMPTZ") => Some("2000-01-01"),
                 Some("INTERVAL") => Some("1 day"),
@@ -155,7 +155,7 @@ pub fn examples(oids: &[u32]) -> [Vec<String>; 3] {
                 None => plain_constant(oid, value.map(Into::into)),
             }
         };
-        oids.iter().map(example).collect::<Result<_>>().expect("the examples are valid")
+        oids.iter().map(example).collect()
     })
 }
 
@@ -267,6 +267,11 @@ mod tests {
         let from = |first: u32| [1, 0, 23, 1, first, 4, 7].map(u32::to_be_bytes).concat();
         assert!(constant(1007, Some(&from(1)), true).is_ok());
         assert!(constant(1007, Some(&from(0)), true).is_err());
+    }
+
+    #[test]
+    fn every_type_has_examples() {
+        assert!(examples(&Vec::from_iter(0..4096)).all(|examples| examples.is_ok()));
     }
 
     #[test]

@@ -8,6 +8,9 @@ use tallyfold_model::{Code, Error};
 
 pub type Result<T, E = Report> = std::result::Result<T, E>;
 
+/// A message may quote a value of any length, and is in no budget. So much is kept of each of its ends.
+const END_BYTES: usize = 8 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Severity {
     Notice,
@@ -35,7 +38,7 @@ impl Report {
         Self {
             severity,
             state,
-            message: message.into(),
+            message: shortened(message.into()),
             detail: None,
             position: None,
             routine: None,
@@ -80,6 +83,14 @@ impl Report {
     pub fn fatal(self) -> Self {
         Self { severity: Severity::Fatal, ..self }
     }
+}
+
+fn shortened(message: String) -> String {
+    if message.len() <= 2 * END_BYTES {
+        return message;
+    }
+    let start = &message[..message.floor_char_boundary(END_BYTES)];
+    format!("{start}...{}", &message[message.ceil_char_boundary(message.len() - END_BYTES)..])
 }
 
 impl From<Error> for Report {
@@ -153,5 +164,18 @@ impl From<Report> for Backend {
             }
             Severity::Error | Severity::Fatal => Self::ErrorResponse(ErrorResponse::new(fields)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_value_is_not_quoted_whole() {
+        let message = format!("\"{}\" is not a valid INT", "€".repeat(1 << 20));
+        let Report { state, message, .. } = Error::new(Code::BadValue, message).into();
+        assert!(state == "22P02" && message.len() < 20_000);
+        assert!(message.starts_with("\"€") && message.ends_with("€\" is not a valid INT"));
     }
 }

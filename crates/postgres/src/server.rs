@@ -8,7 +8,7 @@ use pgwire::messages::{
     response::{GssEncResponse, SslResponse},
     startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
 };
-use tallyfold_host::Budget;
+use tallyfold_model::Right;
 use tallyfold_net::{Lobby, Visitor};
 use tallyfold_node::Bearer;
 use tokio::{
@@ -19,7 +19,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     Door,
-    allowance::Allowance,
+    allowance::Room,
     connection::Connection,
     link::Link,
     report::{Report, Result},
@@ -43,14 +43,14 @@ type Key = (i32, i32);
 struct Server {
     door: Arc<Door>,
     closing: CancellationToken,
-    memory: Budget,
+    memory: Room,
     sessions: Mutex<BTreeMap<Key, Cancel>>,
 }
 
 /// Serves clients until `closing` is cancelled, and then until the statements in hand have ended.
 pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken) {
     let most_strangers = door.budget_bytes.div_ceil(BUDGET_FOR_A_STRANGER_BYTES);
-    let memory = Budget::new(door.budget_bytes);
+    let memory = Room::new(door.budget_bytes);
     let server =
         Arc::new(Server { door: Arc::new(door), closing, memory, sessions: Mutex::default() });
     let lobby =
@@ -88,10 +88,9 @@ impl Server {
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE);
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok();
         let opening = timeout(LOGIN, Box::pin(self.open(Link::new(stream), &visitor)));
-        let Some(Ok(Some((mut link, session, _seat)))) = visitor.stay(opening).await else {
+        let Some(Ok(Some((link, session, _seat)))) = visitor.stay(opening).await else {
             return;
         };
-        link.allowance = Allowance::within(&self.memory);
         visitor.stay(Connection::new(link, session).run(&self.closing)).await;
     }
 
@@ -153,7 +152,7 @@ impl Server {
             link.flush().await?;
             token = Some(link.password().await?);
         }
-        (self.door.rights)(token.clone()).await?;
+        let is_admin = (self.door.rights)(token.clone()).await?.require(Right::Admin).is_ok();
         let seat = self.seat();
         let (pid, secret) = seat.key;
         let settings = Settings::new(parameters, pid)?;
@@ -172,6 +171,7 @@ impl Server {
         }
         link.send(Backend::BackendKeyData(BackendKeyData::new(pid, SecretKey::I32(secret))))
             .await?;
+        link.allowance = self.memory.allowance(cancel.bearer.digest().filter(|_| !is_admin));
         Ok((Session::new(self.door.clone(), token, settings, cancel), seat))
     }
 

@@ -99,12 +99,13 @@ impl Transaction {
         }
     }
 
-    /// About the memory of its texts, savepoints and cursors.
+    /// About the memory of its steps, texts, savepoints and cursors.
     pub fn bytes(&self) -> usize {
         let saved = self.savepoints.iter().map(|savepoint| savepoint.bytes);
         let texts =
             self.cursors.keys().chain(self.last_write.iter().map(|it| &it.sql)).map(String::len);
-        saved.chain(texts).chain(self.cursors.values().map(Cursor::bytes)).sum()
+        let rows = self.cursors.values().map(Cursor::bytes);
+        self.writes.steps().bytes() + saved.chain(texts).chain(rows).sum::<usize>()
     }
 
     /// Whether it was opened by `BEGIN`.

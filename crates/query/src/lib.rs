@@ -39,8 +39,8 @@ mod tuning;
 mod worker;
 
 pub use gateway::{
-    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows, Question,
-    Stats, authorize_step, check_renames,
+    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows, Places,
+    Question, Stats, authorize_step, check_renames,
 };
 pub use log::QueryId;
 pub use memory::Memory;

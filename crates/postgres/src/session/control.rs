@@ -169,7 +169,7 @@ impl Session {
         lone_write: Option<Write>,
         count: Count,
     ) -> Result<Option<Rows>> {
-        let question = self.question("COMMIT").await?;
+        let question = self.question(link, "COMMIT").await?;
         let front = &self.door.front;
         let writes =
             self.transaction.take_writes(self.settings.isolation(), &front.last_catalog())?;

@@ -30,7 +30,7 @@ impl Session {
         columns: &[String],
         options: CopyOptions,
     ) -> Result<u64> {
-        let question = self.question(sql).await?;
+        let question = self.question(link, sql).await?;
         let front = &self.door.front;
         let table = self.cancel.or(link, front.table_to_write(table, &question)).await??;
         let reader = copy::begin_in(link, options, listed_columns(&table, columns)?).await?;

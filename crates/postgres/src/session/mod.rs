@@ -166,7 +166,7 @@ impl Session {
         let reads = (is_serializable && !self.settings.looks_back()).then(Arc::default);
         let begun_reads = reads.clone();
         let question =
-            Question { is_looping, began_micros, begun_reads, ..self.question(sql).await? };
+            Question { is_looping, began_micros, begun_reads, ..self.question(link, sql).await? };
         let Self { door, settings, last, transaction, cancel, .. } = self;
         let caller = Caller { protocol: PROTOCOL, settings: &|| all_settings(settings, last) };
         let asking =
@@ -215,7 +215,7 @@ impl Session {
                     protocol: PROTOCOL,
                     settings: &|| all_settings(&self.settings, &self.last),
                 };
-                let planning = self.door.front.columns(self.question(sql).await?, caller);
+                let planning = self.door.front.columns(self.question(link, sql).await?, caller);
                 let columns = self.cancel.or(link, planning).await?;
                 columns.map_err(|error| Report::located(error, sql, original))
             }
@@ -227,11 +227,12 @@ impl Session {
         link: &mut Link,
         sql: &str,
     ) -> Result<Vec<Option<DataType>>> {
-        let planning = self.door.front.parameter_types(self.question(sql).await?);
+        let planning = self.door.front.parameter_types(self.question(link, sql).await?);
         Ok(self.cancel.or(link, planning).await??)
     }
 
-    async fn question(&self, sql: &str) -> Result<Question> {
+    async fn question(&self, link: &mut Link, sql: &str) -> Result<Question> {
+        link.allowance.work_on_text(sql)?;
         let rights = (self.door.rights)(self.token.clone()).await.map_err(Report::of_token)?;
         let token = self.cancel.bearer.digest();
         let session = self.last.as_ref().map(|last| last.session.clone());

@@ -53,7 +53,7 @@ impl<'a> Named<'a> {
 /// The parts of a `PREPARE`, and its statement.
 pub(super) fn declared(sql: &str) -> Result<(Named<'_>, &str)> {
     let usage = || Report::error("42601", "write PREPARE name [(types)] AS statement");
-    let named = Named::parse(sql)?.ok_or_else(usage)?;
+    let named = Named::parse(sql)?.filter(|_| is_heavy(sql)).ok_or_else(usage)?;
     let body = match &named.rest[..] {
         [keyword, first, ..] if sql[keyword.clone()].eq_ignore_ascii_case("as") => {
             &sql[first.start..]

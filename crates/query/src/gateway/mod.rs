@@ -36,10 +36,11 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::access::{authorize_step, check_renames};
 pub use self::own_writes::OwnRows;
+pub use self::places::Places;
 pub use self::question::{Answer, BegunRead, Missing, OnUnreachable, Question, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 use self::{
-    cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions, places::Places,
+    cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions,
     results::ResultCache,
 };
 use crate::{

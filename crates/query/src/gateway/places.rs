@@ -6,11 +6,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyfold_model::Right;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Question;
 
+/// So many statements may run at once.
 pub struct Places {
     all: Arc<Semaphore>,
     share: usize,
@@ -25,6 +25,7 @@ pub struct Place {
 }
 
 impl Places {
+    /// All are free.
     pub fn new(count: usize) -> Self {
         Self {
             all: Arc::new(Semaphore::new(count)),
@@ -33,6 +34,7 @@ impl Places {
         }
     }
 
+    /// Waits for one.
     pub async fn take(&self, question: &Question) -> Option<Place> {
         let of_token = match self.share_of(question) {
             Some(share) => Some(share.acquire_owned().await.ok()?),
@@ -41,6 +43,7 @@ impl Places {
         Some(Place { _of_token: of_token, _of_all: self.all.clone().acquire_owned().await.ok()? })
     }
 
+    /// `None` if its asker may have no more now.
     pub fn try_take(&self, question: &Question) -> Option<Place> {
         let of_token =
             self.share_of(question).map(Semaphore::try_acquire_owned).transpose().ok()?;
@@ -48,7 +51,7 @@ impl Places {
     }
 
     fn share_of(&self, question: &Question) -> Option<Arc<Semaphore>> {
-        let token = question.token.filter(|_| question.rights.require(Right::Admin).is_err())?;
+        let token = question.rationed_token()?;
         let mut shares = self.shares.lock();
         shares.get(&token).and_then(Weak::upgrade).or_else(|| {
             shares.retain(|_, share| share.strong_count() > 0);

@@ -11,7 +11,9 @@ use futures::stream::BoxStream;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Dependencies, Step, Transaction};
-use tallyfold_model::{Catalog, Code, Error, Extent, PartitionId, Result, Rights, Snapshot, Table};
+use tallyfold_model::{
+    Catalog, Code, Error, Extent, PartitionId, Result, Right, Rights, Snapshot, Table,
+};
 use tallyfold_sql::{Caveat, Insert, NamesRead, OutputColumn};
 use tokio::time::Instant;
 
@@ -77,6 +79,11 @@ impl Question {
     /// What `now()` stands for, if this is the time.
     pub fn now_micros(&self, clock_micros: i64) -> i64 {
         self.began_micros.as_ref().map_or(clock_micros, |began| *began.get_or_init(|| clock_micros))
+    }
+
+    /// Its asker's token, unless that is an admin's. No other may take all of what clients share.
+    pub fn rationed_token(&self) -> Option<u64> {
+        self.token.filter(|_| self.rights.require(Right::Admin).is_err())
     }
 
     /// Fails if it is part of a read-only transaction.

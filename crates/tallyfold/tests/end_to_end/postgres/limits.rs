@@ -106,6 +106,72 @@ async fn one_token_cannot_take_all_places() {
     assert_eq!(cluster.rows("SELECT 7").await, json!([[7]]));
 }
 
+#[tokio::test]
+async fn one_token_cannot_take_all_places_for_queries_about_the_system() {
+    let cluster = Cluster::secure(1);
+    let token = cluster.token("create meter --rights write --tables t");
+    let declare = |n| format!("DECLARE c{n} CURSOR FOR SELECT oid FROM pg_namespace;");
+    let cursors = String::from_iter((0..16).map(declare));
+    let mut sessions = Vec::new();
+    loop {
+        let mut session = Client::secure(&cluster, &token).0;
+        if session.ask(&format!("SET statement_timeout = 0; BEGIN; {cursors}")).contains("53000") {
+            break;
+        }
+        sessions.push(session);
+    }
+    assert_eq!(sessions.len(), 8);
+    assert_eq!(cluster.rows("SELECT count(*) FROM system.nodes").await, json!([[1]]));
+}
+
+/// Sessions that leave under 1 MB of the 8 MiB that statements have on a node of 256 MiB.
+fn nearly_all_room(cluster: &Cluster) -> [Client<TcpStream>; 3] {
+    [&[1_000_000; 3], &[1_000_000; 3], &[1_000_000, 500_000, 250_000]].map(|lengths| {
+        let mut holder = Client::ready(cluster);
+        for (nth, &length) in lengths.iter().enumerate() {
+            holder.say(b'P', format!("s{nth}\0SELECT '{}'\0\0\0", "x".repeat(length)));
+            assert_eq!(holder.say(b'S', "").hear(), "1 Z");
+        }
+        holder
+    })
+}
+
+#[tokio::test]
+async fn the_deletions_of_an_open_transaction_count_against_the_budget() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=268435456"]);
+    cluster.ask("CREATE TABLE t (k INT, s TEXT)").await;
+    cluster.ask("INSERT INTO t (k) SELECT * FROM generate_series(0, 11)").await;
+    let _holders = nearly_all_room(&cluster);
+    let mut client = Client::ready(&cluster);
+    client.ask("SET statement_timeout = 0; BEGIN");
+    // A condition is kept compressed.
+    let mix = |n: u64| format!("{:016x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let noise = String::from_iter((0..10_000).map(mix));
+    let done = (0..12).take_while(|k| {
+        let sql = format!("DELETE FROM t WHERE k = {k} OR s = '{noise}'\0");
+        let message = [b"Q", &(sql.len() as u32 + 4).to_be_bytes()[..], sql.as_bytes()].concat();
+        // A session that is closed while it is sending may not hear why.
+        client.socket.write_all(&message).is_ok() && client.hear() == "C ZT"
+    });
+    assert!((2..12).contains(&done.count()));
+}
+
+#[test]
+fn a_statement_counts_as_long_as_its_values_and_types_make_it() {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=268435456"]);
+    let _holders = nearly_all_room(&cluster);
+    let (mut client, short) = (Client::ready(&cluster), "x".repeat(3000));
+    let select = format!("SELECT {}1", "$1, ".repeat(300));
+    assert_eq!(client.ask(&format!("PREPARE p (\"{short}\") AS {select}")), "53000 Z");
+    client
+        .say(b'P', format!("s\0{select}\0\0\0"))
+        .say(b'P', format!("\0EXECUTE s ('{short}')\0\0\0"));
+    assert_eq!(client.say(b'D', "S\0").say(b'S', "").hear(), "1 1 53000 Z");
+    client.say(b'P', format!("\0INSERT INTO t {select}\0\0\0"));
+    client.say(b'B', [b"\0\0\0\0\0\x01\0\0\x0b\xb8", short.as_bytes(), b"\0\0"].concat());
+    assert_eq!(client.say(b'S', "").hear(), "1 53000 Z");
+}
+
 #[test]
 fn statements_that_never_wait_stop_for_a_cancel() {
     let cluster = Cluster::start(1);
