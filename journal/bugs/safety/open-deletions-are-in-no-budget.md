@@ -8,4 +8,4 @@
 
 **Test.** `postgres::limits::the_deletions_of_an_open_transaction_count_against_the_budget` in `end_to_end`.
 
-**Cost.** The steps are measured after each message of a transaction.
+**Cost.** The steps are measured once more after each change.

@@ -13,7 +13,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -242,6 +242,8 @@ pub struct Transaction {
     /// The last committed catalog that these steps were applied to, and the result. A sandbox is sent
     /// each catalog once, so a run of statements should see the very same one.
     applied: Arc<Mutex<Option<[Arc<Catalog>; 2]>>>,
+    /// Kept, since a session asks for it after each message.
+    bytes: OnceLock<usize>,
 }
 
 impl From<Step> for Transaction {
@@ -263,8 +265,10 @@ impl Transaction {
 
     /// About the memory that its steps take.
     pub fn bytes(&self) -> usize {
-        postcard::to_stdvec(&self.steps).expect("steps are plain data").len()
-            + size_of_val(&self.steps[..])
+        *self.bytes.get_or_init(|| {
+            postcard::to_stdvec(&self.steps).expect("steps are plain data").len()
+                + size_of_val(&self.steps[..])
+        })
     }
 
     /// Adds a step, unless the transaction would grow too large.
@@ -276,7 +280,7 @@ impl Transaction {
             return Err(Error::new(Code::TooLarge, format!("a transaction may make {limit}")));
         }
         Arc::make_mut(&mut self.steps).push(step);
-        self.applied = Arc::default();
+        (self.applied, self.bytes) = Default::default();
         Ok(())
     }
 
@@ -310,7 +314,7 @@ impl Transaction {
         });
         // The check comes before the transaction's own changes.
         steps.insert(0, Step::SameDependencies(dependencies));
-        self.applied = Arc::default();
+        (self.applied, self.bytes) = Default::default();
     }
 
     /// Whether it has added rows to a table.
