@@ -40,9 +40,7 @@ class Archivist(Client):
         return event["ok"]
 
     def backup_words(self):
-        address = self.stage.nodes[self.gateway()]["http"]
-        access = (f"https://{address}", "--ca", self.stage.folder / "certs/ca.pem", "--token", self.token) if self.token else (f"http://{address}",)
-        return "backup", "--to", self.folder, "--url", *access
+        return "backup", "--to", self.folder, *self.access_words()
 
     def step(self):
         """A fault may make a backup fail, but the earlier one must then still be whole."""

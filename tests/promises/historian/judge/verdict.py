@@ -7,7 +7,8 @@ PROMISES = {
     7: "listings are exact", 8: "fetches are exact", 9: "late rows count", 10: "any node takes a batch", 11: "offsets leave no gap or overlap",
     13: "exact statistics equal a recomputation", 14: "estimates state and keep their bounds", 15: "frequent values' counts keep theirs",
     16: "materialized views are never stale", 17: "caches change no answer", 18: "joins read one snapshot", 19: "streamed rows are exact",
-    20: "as_of looks back exactly", 24: "a session never goes backwards", 25: "complete answers never go backwards",
+    20: "as_of looks back exactly", 21: "portals and parameters are as in PostgreSQL",
+    24: "a session never goes backwards", 25: "complete answers never go backwards",
     26: "never silently incomplete", 27: "a partial answer says exactly what it lacks", 28: "removed rows stay removed",
     29: "a removal takes no other row", 30: "a replacement is atomic, and has one winner", 31: "a removed identity stays taken",
     32: "erasures finish in time", 33: "retention is never early, and is for good", 34: "transactions are all or nothing",
@@ -17,7 +18,7 @@ PROMISES = {
     44: "the cluster recovers by itself", 45: "no exit, panic or internal error", 46: "the loss of a node or site is survived",
     47: "wrong clocks change no answer", 48: "nodes come and go without loss", 49: "given-up batches are named, and the rest is exact",
     50: "healthy means that the next disk may go", 53: "a backup is one snapshot, and stays whole", 54: "a restore gives the same answers and identities",
-    59: "a token has its rights, and none once it is revoked",
+    56: "a load adds only the missing rows", 57: "verify calls no right answer wrong", 59: "a token has its rights, and none once it is revoked",
 }
 
 
