@@ -915,7 +915,58 @@ Of the planted errors, all 45 were caught in the record of 27011001, and 61 of 6
 **The late erasure.** Seed 27011009 has an `erase_within_ms` of 9 s, so the check waits 24 s. Those began 5 s after a fault that had emptied the disks of three nodes, and the load was 385 as they ended.
 The erasure was moving: `erased_through` rose after 15 s, and then `waiting_for` shrank from eight or nine nodes to one, in all tables but one. That was the ledger's leader, one of the three that had been emptied.
 `system.erasures` never said too early that it was done, as far as the record shows, and all was done when the check next asked, 107 s later. The folders were not searched in this run.
-The likely cause is the starved machine, where [the promise's condition](../docs/guarantees.md), that a third of the time suffices to rewrite the files, would not hold. **That is not proven**: the logs do not time the rewrites, and the run was not repeated on a quiet machine.
+The likely cause is the starved machine, where [the promise's condition](../docs/guarantees.md), that a third of the time suffices to rewrite the files, would not hold. **That is not proven**: the logs do not time the rewrites.
+For diagnosis the seed was later repeated at a load of about 60. Nothing broke then, over 33 faults, 8,551 writes and 16,204 answers. A seed does not repeat the timing, so that does not undo the break.
+
+On `e53d776`, seeds 27011061 and 27011062 broke nothing, over 33 faults each, 7,943 and 8,679 writes, and 14,901 and 14,945 answers.
+
+## The seventeenth check
+
+On 2 January 2027 an independent check ran the history check on a release build of `9f05976`, against the same [list of promises](../docs/promises.md). The seeds were fresh, no fault or request was left out, and no limit was changed.
+Up to four ran at a time beside other work, on 32 cores. The last seed ran twice, side by side, to time the additions below. The cases were not run, and the nodes' logs were not searched for warnings.
+
+| seed | voters | secure | with the additions | load: mean, peak | seconds of faults | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 27012001 | 3 | no | no | 106, 155 | 329 | 33 | 7,143 | 10,922 | none |
+| 27012002 | 6 | no | no | 108, 155 | 301 | 33 | 6,141 | 9,267 | none; P32 not judged |
+| 27012003 | 3 | yes | no | 106, 155 | 435 | 35 | 7,095 | 12,608 | none |
+| 27012004 | 6 | yes | no | 112, 157 | 458 | 35 | 7,393 | 13,070 | none |
+| 27012005 | 3 | yes | no | 115, 157 | 435 | 35 | 6,108 | 11,157 | none; P32 not judged |
+| 27012006 | 6 | no | no | 115, 157 | 291 | 33 | 6,218 | 9,581 | none; P32 not judged |
+| 27012007 | 3 | no | yes | 158, 214 | 394 | 33 | 7,546 | 10,789 | none |
+| 27012008 | 6 | yes | yes | 148, 214 | 484 | 35 | 6,614 | 10,317 | none; P32 not judged |
+| 27012009 | 3 | yes | yes | 150, 214 | 555 | 35 | 7,126 | 11,697 | none; P32 not judged |
+| 27012010 | 6 | yes | yes | 115, 146 | 609 | 35 | 7,752 | 13,329 | none |
+| 27012011 | 3 | no | yes | 129, 146 | 403 | 33 | 6,910 | 9,648 | none |
+| 27012012 | 6 | no | yes | 119, 146 | 360 | 33 | 6,983 | 9,300 | none; P32 not judged |
+| 27012013 | 3 | no | no | 64, 87 | 253 | 33 | 7,497 | 13,250 | none |
+| 27012013 | 3 | no | yes | 65, 87 | 252 | 33 | 7,406 | 12,829 | none |
+
+That is 474 faults, 97,932 confirmed writes and 157,764 recomputed answers. **No promise was broken**, and no erasure was late. In each run, from 40 to 158 more answers could not be judged.
+All 61 planted errors were caught in the record of 27012003, and with two new ones all 63 in that of 27012008.
+
+| seed | `--faults` | result |
+| --- | --- | --- |
+| 27012051 | `power,power:all,failing-disk`, on loop-mounted disks, with six voters | nothing broke, over 9 faults, 1,250 writes and 1,955 answers |
+| 27012052 | `failing-reads,kill-sandboxes,kill:gateway,destroy`, secure | nothing broke, over 6 faults, 1,019 writes and 2,442 answers |
+| 27012053 | `failing-reads,destroy`, **as a control on `5e3f0b5`** | **P21, P36, P39 and P49**, as it should be, over 4 faults, 1,383 writes and 3,599 answers |
+| 27012054 | `failing-reads,failing-reads:leader,failing-reads:gateway,kill:partition`, with six voters | nothing broke, over 17 faults, 4,062 writes and 7,044 answers |
+| 27012055 | `failing-reads,failing-reads:leader,power,old-disk,lag,destroy` | nothing broke, over 18 faults, 4,018 writes and 6,640 answers |
+
+### What was added
+
+These kinds of request and fault were behind recent bugs, and the check lacked them. No rule was changed or dropped, and CI runs none of this.
+
+| added | behind | on `5e3f0b5` |
+| --- | --- | --- |
+| A tenth, half or all of one node's reads fail. A usual run has that during `kill-sandboxes`; the fault `failing-reads` also restarts the node meanwhile. | [sound copies that were let go](bugs/store/flaky-read-taken-for-damage.md) | nothing broke in three such faults |
+| [Portals, cursors and binary parameters](../tests/promises/historian/clients/wire.py), by hand on the wire | [later writes](bugs/txn/portal-sees-later-writes.md), [rolled-back rows](bugs/txn/portal-outlives-rollback.md), [misread bytes](bugs/txn/binary-parameter-read-as-text.md), [skipped rows](bugs/txn/cursor-skips-rows.md) | the first three were caught. The cursor had too few rows; with more, and run by itself, it shows that bug too. Seeds 27012052 to 27012054 had the weaker form |
+| A `SERIALIZABLE` transaction stays open across the give-up | [a commit that missed one](bugs/txn/commit-misses-a-give-up.md) | caught |
+| [Two loads at once](../tests/promises/historian/clients/tools.py) of a growing file, some of them killed; and `verify` | the bugs of both tools | nothing broke |
+
+Side by side, the faults took 253 s without the additions and 252 s with them. The other runs with them took longer than those without, mostly at a higher load: 27012010 used 831 of the runner's 900 s.
+
+Still not among the faults and requests: slow links, rows that are wrong under true checksums, folders from before the upgrade, a batch that expires during a backup, Kafka, odd headers of a body, the end mark of `COPY`, and the statements behind the bugs of SQL.
 
 ## Generated statements and shapes, on fresh seeds
 
@@ -936,7 +987,7 @@ Statements that PostgreSQL itself rejects are not counted.
 | `86b87c0` | 822100–09, and so on to 822600–09 | 60 | 0 |
 | `8c763dd` | 932100–09, side by side; one after another they had not ended within the runner's 15 minutes | 10 | 0 |
 | `d61db17` | 27010601–20 | 20 | 0 |
-| `1502e5b` | from 27011201 and from 27011301, as far as they had come when this was written | 48 | **1** |
+| `1502e5b` | 27011201–60, 27011301–24 | 82 | **2** |
 
 Seed 710202 met [an internal error](bugs/sql/lookup-at-the-gateway.md), and 710210 [a constant key of a `CUBE`](bugs/sql/rollup-of-a-constant.md). Both forms are refused now.
 In 710306 it was PostgreSQL that [dropped a total's row](suspicions-queries.md#a-search-by-hand). So `differ.py` now asks it a second time where a statement with grouping sets differs, with the keys hidden in a function, and counts
@@ -944,6 +995,7 @@ those that then agree apart. An independent check accepted that change, and no s
 
 In 27011147, two keys of a `CUBE` were one column of a subquery under two names, and PostgreSQL lost a group. With an `OFFSET 0` in that subquery, which changes no meaning, it gives Tallyfold's rows.
 An independent reader agreed that the error is PostgreSQL's. The check is unchanged. Seed 27011302 of `shapes.py` had 830 right answers, and failed on [a line of a log](bugs/store/shipped-segment-called-damaged.md).
+Seed 27011312 did not end within the runner's 15 minutes. Both pass on `e53d776`, which mends that line.
 
 ## The simulation, and power losses on one machine
 
@@ -986,7 +1038,7 @@ Runs that were stopped count only as far as they had reported.
 | `d61db17` | 960000, likewise | 500 in all | none |
 | `fb37035` | 970000, likewise | 1,530 in all | none |
 | `7c05487` | 980000, likewise | 10,180 in all | none |
-| `1502e5b` | 800000 and 810000, likewise | 2,330 in all, when this was written | none |
+| `1502e5b` | 800000 and 810000, likewise | 5,920 in all | none |
 
 1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
 2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
@@ -1034,6 +1086,7 @@ Power was cut on loop-mounted ext4 images, which were shut down without a flush:
 | `1502e5b` | all the cases | 320 of 324 hold, and the others are in `open-bugs.txt` |
 | `1502e5b` | `bench --faults --seconds 22 --seed 940007` | every promise kept, over 28 faults, 63,507 batches and 39,355 answers |
 | `1502e5b` | `bench --differential 600 --seed 940008` | every promise kept, over 75 faults and 141,946 answers |
+| `9f05976` | `.ci/run` | passed on two machines |
 
 `bench --greedy 200 --seed 2296757753` had failed twice on timing, at a load of 50 to 300. It was run once more, on `5e3f0b5`, at a raised priority, and **passed**.
 The machine of 32 cores was quiet only at its start: the load was 5 then, and between 19 and 95 afterwards, with a median of 67.
