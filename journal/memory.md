@@ -55,7 +55,9 @@ Now there is one [`Budget`](../crates/host/src/budget.rs), and one table of [sha
 | fetched batches and unread responses | `Budget`, once they are made; only so many are made at once | a refusal, for a fetch after a wait |
 | groups and sorted rows | `Budget`, after each step of their growth | they spill |
 | sandboxes, and rows that come from them | not a `Budget`: they get what the node is [measured](isolation.md) not to use | the largest is killed |
-| rollups, dictionaries, the cache, delta contexts, sides of joins | a share, which each counts for itself | eviction, or a refusal |
+| large rows of an answer | `Budget`, before they are read back from disk | a wait |
+| rollups, dictionaries, the cache, delta contexts | a share, which each counts for itself | eviction, or a refusal |
+| sides of joins | a share, and beyond it a [loan](bugs/safety/joins-lost-their-room.md) from the `Budget` of groups | eviction, or a refusal |
 | forks, compactions, slices of a shuffle, connections | a number of pieces that follows from `memory_bytes` | a wait, or the oldest gives way |
 | the catalog | a share, which [the ledger checks](bugs/safety/catalog-is-in-no-budget.md) | a refusal |
 | the ledger's state and cache, small messages | nothing that follows `memory_bytes`; some have limits of their own | |

@@ -26,7 +26,7 @@ pub enum Share {
     Groups,
     /// What long scans fold on further cores.
     Forks,
-    /// The small sides of joins.
+    /// The small sides of joins. They may borrow twice as much again from [`Self::Groups`].
     JoinSides,
     /// The rows that a compaction codes.
     Compaction,

@@ -101,7 +101,7 @@ impl QueryConfig {
             cache_budget_bytes: of(Share::Cache),
             joins: JoinLimits {
                 small_bytes: of(Share::JoinSides) as u64 / 4,
-                budget_bytes: of(Share::JoinSides) as u64,
+                budget_bytes: 3 * of(Share::JoinSides) as u64,
                 own_keys_from_rows: 20_000,
             },
             join_site: None,

@@ -3,15 +3,18 @@
 //! Half is a pool for questions that are answered in memory. One that finds the pool empty fails
 //! with `TooLarge`, which its gateway takes as the sign to shuffle. The other half is for shuffles,
 //! whose steps are all of a known size, and so simply take turns.
+//!
+//! A large row on its way to a client can be neither spilled nor cut, so it waits for its turn too.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tallyfold_host::{Budget, Reservation};
 use tallyfold_model::{Code, Error, Result};
+use tallyfold_sql::SideRoom;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::{QueryConfig, tuning::stream::ROW_COPIES};
+use crate::{QueryConfig, fold::FirstRows, tuning::sort::LARGE_ROW_BYTES};
 
 /// So little is never refused, or one heavy question would send every dashboard to the disk.
 const ALWAYS_GRANTED_BYTES: usize = 1 << 20;
@@ -25,6 +28,12 @@ pub struct Memory {
     pool: Budget,
     /// Both halves, which is the limit for what cannot be cut.
     whole_bytes: usize,
+    /// What large rows take of both halves while they are written for clients.
+    answers: Budget,
+    /// The sides of joins have a third of their budget to themselves, and borrow the rest as rows do.
+    pub(crate) sides: SideRoom,
+    /// For fetching a large row and setting it aside. Whoever has this turn waits for no client.
+    pub(crate) receiving: Turns,
     /// For folding rows into runs on disk.
     pub(crate) spilling: Turns,
     /// For reading a slice back. Whoever has such a turn waits for no other node.
@@ -40,9 +49,25 @@ impl Memory {
         let pool_bytes = whole_bytes / 2;
         let plenty =
             (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
-        let [spilling, serving, merging] = [2, 2 * plenty, 4 * plenty]
+        let [receiving, spilling, serving, merging] = [1, 2, 2 * plenty, 4 * plenty]
             .map(|turns| Turns { free: Semaphore::new(turns), count: turns });
-        Arc::new(Self { pool: Budget::new(pool_bytes), whole_bytes, spilling, serving, merging })
+        let pool = Budget::new(pool_bytes);
+        let sides_bytes = config.joins.budget_bytes as usize;
+        Arc::new(Self {
+            sides: SideRoom {
+                own_bytes: sides_bytes / 3,
+                budget_bytes: sides_bytes,
+                lender: pool.clone(),
+                lender_bytes: whole_bytes,
+            },
+            pool,
+            whole_bytes,
+            answers: Budget::new(whole_bytes),
+            receiving,
+            spilling,
+            serving,
+            merging,
+        })
     }
 
     pub(crate) fn grant(self: &Arc<Self>) -> Grant {
@@ -57,6 +82,30 @@ impl Memory {
     /// The rows that a merge has in hand are far smaller than this, unless single ones are huge.
     pub(crate) fn check_rows(&self, heap_bytes: usize) -> Result<()> {
         require(heap_bytes, self.whole_bytes, "a few rows need")
+    }
+
+    /// A row that a query computes may take a third of the budget, as may one of a new batch.
+    pub(crate) fn check_computed(&self, page_bytes: usize) -> Result<()> {
+        require(page_bytes.saturating_sub(LARGE_ROW_BYTES), self.whole_bytes / 3, "one row needs")
+    }
+
+    /// Whether a row is too large to be gathered under a `LIMIT`, for which it is copied many times.
+    pub(crate) fn check_gathered(&self, row_bytes: usize) -> Result<()> {
+        require(row_bytes, (self.whole_bytes / 12).max(LARGE_ROW_BYTES), "one row needs")
+    }
+
+    /// Waits for room to copy a page on its way to a client. One with the largest of rows goes alone:
+    /// it takes all but the quarter of modest holders. Groups give way to it when they next grow.
+    pub(crate) async fn room_for_answer(
+        &self,
+        page_bytes: usize,
+        copies: usize,
+    ) -> [Reservation; 2] {
+        let bytes = copies * page_bytes.saturating_sub(LARGE_ROW_BYTES);
+        let turn = self.answers.reserve(bytes.min(self.whole_bytes / 4 * 3)).await;
+        let mut of_pool = self.pool.empty_reservation();
+        of_pool.set(turn.bytes());
+        [turn, of_pool]
     }
 }
 
@@ -94,18 +143,12 @@ impl Grant {
         self.resize_within(bytes, self.memory.pool.total_bytes())
     }
 
-    /// The same for rows that can be neither spilled nor cut, which may borrow the other half.
-    pub fn resize_for_rows(&self, bytes: usize) -> Result<()> {
-        self.resize_within(bytes, self.memory.whole_bytes)
-    }
-
-    /// The same for a row that will be copied on its way to a client. One that a batch may have held,
-    /// which is a third of the budget, goes alone: it takes all but the quarter of modest holders.
-    pub fn resize_for_answer(&self, row_bytes: usize) -> Result<()> {
-        let whole_bytes = self.memory.whole_bytes;
-        let most_bytes =
-            if row_bytes <= whole_bytes / 3 { whole_bytes / 4 * 3 } else { usize::MAX };
-        self.resize_for_rows((ROW_COPIES * row_bytes).min(most_bytes))
+    /// The same for the rows of a plain `LIMIT`, which may borrow the other half. They are copied many
+    /// times, so it also fails if they alone take a sixth of the budget. They are then streamed instead.
+    pub fn resize_for_rows(&self, first: &FirstRows) -> Result<()> {
+        let most_bytes = (self.memory.whole_bytes / 6).max(ALWAYS_GRANTED_BYTES);
+        require(first.size_bytes(), most_bytes, "the first rows need")?;
+        self.resize_within(first.heap_bytes(), self.memory.whole_bytes)
     }
 
     fn resize_within(&self, bytes: usize, limit_bytes: usize) -> Result<()> {
@@ -156,6 +199,7 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tuning::stream::ROW_COPIES;
 
     #[test]
     fn questions_share_one_pool_and_small_ones_are_never_refused() {
@@ -175,30 +219,32 @@ mod tests {
         const MOST_BYTES: usize = 192 << 20;
         let memory = Memory::new(&QueryConfig::within(1 << 30));
         for (bytes, fits) in [(MOST_BYTES, true), (MOST_BYTES + 1, false)] {
-            assert_eq!(memory.grant().resize_for_rows(bytes).is_ok(), fits);
             assert_eq!(memory.check_rows(bytes).is_ok(), fits);
             assert_eq!(memory.check_slice(bytes).is_ok(), fits);
         }
     }
 
     #[test]
-    fn the_largest_row_of_a_batch_goes_alone() {
+    fn the_sides_of_joins_may_take_three_sixteenths_of_an_idle_node() {
+        let Memory { sides, .. } = &*Memory::new(&QueryConfig::within(1 << 30));
+        assert_eq!(sides.own_bytes, tallyfold_host::Share::JoinSides.of(1 << 30));
+        assert_eq!(sides.budget_bytes, 192 << 20);
+        assert!(sides.budget_bytes - sides.own_bytes <= sides.lender_bytes);
+    }
+
+    #[tokio::test]
+    async fn the_largest_row_of_a_batch_goes_alone() {
         for node_bytes in [256 << 20, 1 << 30, 4 << 30] {
             let memory = Memory::new(&QueryConfig::within(node_bytes));
             let row_bytes = tallyfold_host::Share::Unpacking.of(node_bytes);
-            let pages = memory.grant();
-            assert!(pages.resize_modestly(memory.pool.total_bytes() / 2));
-            assert!(memory.grant().resize_for_answer(row_bytes + 1).is_err());
-            memory.grant().resize_for_answer(row_bytes).unwrap();
+            memory.check_computed(row_bytes).unwrap();
+            assert!(memory.check_computed(row_bytes + LARGE_ROW_BYTES + 1).is_err());
+            let first = memory.room_for_answer(row_bytes, ROW_COPIES).await;
+            let mut second = std::pin::pin!(memory.room_for_answer(row_bytes, ROW_COPIES));
+            assert!(futures::poll!(&mut second).is_pending());
+            memory.room_for_answer(LARGE_ROW_BYTES, ROW_COPIES).await;
+            drop(first);
+            second.await;
         }
-    }
-
-    /// The known issue `safety/large-rows-unanswered`.
-    #[test]
-    #[should_panic(expected = "this query and those beside it need")]
-    fn two_partitions_may_each_send_a_large_row() {
-        let memory = Memory::new(&QueryConfig::within(256 << 20));
-        let sources = [memory.grant(), memory.grant()];
-        sources.iter().try_for_each(|source| source.resize_for_answer(8 << 20)).unwrap();
     }
 }

@@ -25,6 +25,8 @@ pub struct StreamPlan {
     pub partition_columns: Vec<(usize, usize)>,
     /// Whether the rows of all partitions must be merged in order.
     pub is_ordered: bool,
+    /// Whether each row is a part of one that was confirmed, and so must be sent whatever its size.
+    pub is_as_stored: bool,
 }
 
 impl StreamPlan {
@@ -51,6 +53,7 @@ impl StreamPlan {
             passes,
             partition_columns: stream.partition_columns.iter().filter_map(stored).collect(),
             is_ordered: !stream.order.is_empty() || stream.top.is_some(),
+            is_as_stored: stream.is_as_stored(),
         })
     }
 

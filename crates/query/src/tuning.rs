@@ -215,6 +215,8 @@ pub mod sort {
     pub const SLICES_PER_RUN: usize = 2;
     /// A merge has one page of each run in memory.
     pub const RUN_PAGE_BYTES: usize = 32 << 10;
+    /// A larger row waits on disk, so that a merge can have any number of them in hand.
+    pub const LARGE_ROW_BYTES: usize = 1 << 20;
     /// More runs than this are first merged into longer ones, so an idle cursor on disk takes 1 MiB.
     pub const MERGE_FAN_IN: usize = 32;
     /// For more rows of each key than this, cutoffs cost more than the sorting that they spare.
@@ -236,8 +238,12 @@ pub mod stream {
     pub const MOST_RANGE_GROWTH: f64 = 16.0;
     /// A page that takes this long lies on a disk that has hung, or its request was lost.
     pub const LONGEST_FETCH: Duration = Duration::from_secs(10);
+    /// Even the smallest node decodes a page of this size, since it may have confirmed a row of 64 MiB.
+    pub const LARGEST_STORED_BYTES: usize = 80 << 20;
     /// A row may take so many times its size while it is written for a client.
-    pub const ROW_COPIES: usize = 13;
+    pub const ROW_COPIES: usize = 4;
+    /// The same for a row with lists or records, whose items are spelled out one by one.
+    pub const NESTED_ROW_COPIES: usize = 13;
 }
 
 pub mod tree {

@@ -52,6 +52,7 @@ pub enum Shape {
         measures: Vec<Measure>,
     },
     /// Plain rows. More than `limit` may be given, in any order, as long as the first are there.
+    /// But if they are streamed, they are in `order`.
     Rows {
         /// What each row holds.
         columns: Vec<Expr>,

@@ -89,8 +89,8 @@ pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{Insert, InsertSource, encode_rows, listed_columns, table_to_write};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use lookup::{
-    ExpressionParts, SideBuilder, SideStore, SideUse, SideVersion, SmallSide, is_several_matches,
-    may_match_several, sides_of,
+    ExpressionParts, SideBuilder, SideRoom, SideStore, SideUse, SideVersion, SmallSide,
+    is_several_matches, may_match_several, sides_of,
 };
 pub use names::table_of;
 pub use planner::{Planner, Statement};
@@ -98,11 +98,11 @@ pub use program::Program;
 pub use query::{OutputColumn, Query};
 pub use sandboxed::{
     Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideOutline,
-    SqlService,
+    SqlService, rows_within,
 };
 pub use scalar::{as_text, client_text, date_bin, parse_instant};
 pub use sieve::Sieve;
-pub use size::batch_bytes;
+pub use size::{batch_bytes, widest_bytes};
 pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};
 pub use subquery::{aggregates_its_matches, loses_unknowns};

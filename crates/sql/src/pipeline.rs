@@ -6,7 +6,10 @@
 //! describes such a *pipeline* to the node, which runs it whenever its [`Cost`] on the rows at hand
 //! is small. Otherwise, and if a step fails, the sandbox finishes the query as it does any other.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use arrow::{
     array::{ArrayRef, AsArray, RecordBatch},
@@ -24,7 +27,7 @@ use datafusion::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Weight, batch_bytes,
+    Fragment, Shape, Weight, batch_bytes,
     cost::Cost,
     cut::inline,
     program::{Compiled, text_bytes},
@@ -44,12 +47,18 @@ const MOST_WORK_BYTES: usize = 512 << 10;
 pub(crate) struct Pipeline {
     /// Each with its expressions, which name the columns of its input by position.
     steps: Vec<(Operator, Bytes)>,
-    /// The answer's columns as positions in the fragment's, if the steps do no more than pick them.
-    /// A stream of any length then needs no sandbox.
-    pub(crate) picks: Option<Vec<usize>>,
+    /// If the steps do no more than pick from a stream, one of any size needs no sandbox.
+    pub(crate) picks: Option<Picks>,
     /// Made from the first rows that it is given. `None` if some expression has no bound.
     #[serde(skip)]
     compiled: OnceLock<Option<Vec<Step>>>,
+}
+
+/// An answer, as positions in a fragment's streamed result.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Picks {
+    pub(crate) columns: Vec<usize>,
+    pub(crate) rows: Range<usize>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,9 +83,11 @@ struct Step {
 
 impl Pipeline {
     /// `None` unless the plan is a short line of simple steps above a fragment's result.
-    pub(crate) fn of(mut plan: &LogicalPlan) -> Option<Self> {
-        let picks = picks_of(plan).into_iter().collect::<Option<Vec<_>>>();
-        let picks = picks.filter(|picks| !picks.is_empty());
+    pub(crate) fn of(mut plan: &LogicalPlan, fragments: &[Fragment]) -> Option<Self> {
+        let picks = picks_of(plan, fragments).and_then(|(columns, rows)| {
+            Some(Picks { columns: columns.into_iter().collect::<Option<_>>()?, rows })
+        });
+        let picks = picks.filter(|picks| !picks.columns.is_empty());
         let mut steps = Vec::new();
         let mut all_exprs = Vec::new();
         while !is_slot(plan) {
@@ -165,26 +176,43 @@ fn sorted(
     take_record_batch(rows, &lexsort_to_indices(&keys, None).ok()?).ok()
 }
 
-/// For each column of a step, the column of a fragment's result that it passes on whole, if any.
+/// For each column of a step, the column of a fragment's stream that it passes on whole, if any. And
+/// which of the stream's rows it gives.
 #[recursive::recursive]
-fn picks_of(step: &LogicalPlan) -> Vec<Option<usize>> {
-    let fields = step.schema().fields();
-    match step {
-        LogicalPlan::SubqueryAlias(alias) => picks_of(&alias.input),
-        LogicalPlan::Projection(projection) => {
-            let input = picks_of(&projection.input);
-            let pick = |expr: &Expr| {
-                let expr = expr.clone().unalias_nested().data;
-                input[projection.input.schema().maybe_index_of_column(expr.try_as_col()?)?]
-            };
-            projection.expr.iter().map(pick).collect()
+fn picks_of(
+    step: &LogicalPlan,
+    fragments: &[Fragment],
+) -> Option<(Vec<Option<usize>>, Range<usize>)> {
+    if is_slot(step) {
+        // A column of any other type is converted on its way into an answer.
+        let is_final = |own: &DataType| !own.is_null() && canonical(own) == *own;
+        let fields = step.schema().fields().iter().enumerate();
+        let columns = fields.map(|(at, field)| is_final(field.data_type()).then_some(at));
+        return Some((columns.collect(), 0..usize::MAX));
+    }
+    let [input] = step.inputs()[..] else { return None };
+    let (columns, rows) = picks_of(input, fragments)?;
+    if matches!(step, LogicalPlan::SubqueryAlias(_)) {
+        return Some((columns, rows));
+    }
+    let position = |expr: &Expr| {
+        input.schema().maybe_index_of_column(expr.clone().unalias_nested().data.try_as_col()?)
+    };
+    match (operator_of(step)?, fragments) {
+        ((Operator::Project, exprs), _) => {
+            Some((exprs.into_iter().map(|expr| columns[position(expr)?]).collect(), rows))
         }
-        _ if is_slot(step) => {
-            // A column of any other type is converted on its way into an answer.
-            let is_final = |own: &DataType| !own.is_null() && canonical(own) == *own;
-            (0..fields.len()).map(|at| is_final(fields[at].data_type()).then_some(at)).collect()
+        ((Operator::Limit { skip, fetch }, _), _) => {
+            let start = rows.start.saturating_add(skip).min(rows.end);
+            let end = start.saturating_add(fetch.unwrap_or(usize::MAX)).min(rows.end);
+            Some((columns, start..end))
         }
-        _ => vec![None; fields.len()],
+        ((Operator::Sort(ways), keys), [Fragment { shape: Shape::Rows { order, .. }, .. }]) => {
+            let asked = keys.into_iter().map(position).zip(ways);
+            let given = order.iter().map(|&(at, by)| (Some(at), (by.descending, by.nulls_first)));
+            (is_slot(input) && asked.eq(given)).then_some((columns, rows))
+        }
+        _ => None,
     }
 }
 

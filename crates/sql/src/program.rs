@@ -4,7 +4,7 @@
 //! Those run on the calling thread, in slices that are small enough to be abandoned soon. For any
 //! others, and for a batch on which the bound is too high, the rows are sent to a sandbox.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, RecordBatch},
@@ -44,6 +44,8 @@ pub struct Program {
     exprs: Vec<Expr>,
     schema: SchemaRef,
     cost: Option<Cost>,
+    /// Whether it only picks columns, which costs nothing however large their values are.
+    only_picks: bool,
     /// `None` if they always run in a sandbox. Compiling is work too: it evaluates constant lists.
     compiled: Option<Compiled>,
     /// `None` if sandboxes are within this process, so that nothing is gained by using one.
@@ -74,6 +76,7 @@ impl Program {
     pub(crate) fn new(planner: &Planner, exprs: &[Expr], schema: &SchemaRef) -> Result<Self> {
         let sandboxed = planner.sandboxed();
         let mut exprs = exprs.to_vec();
+        let only_picks = are_distinct_columns(&exprs);
         let probes = Probes::extract(planner, &mut exprs, schema)?;
         let schema = probes.as_ref().map_or(schema, |probes| &probes.schema);
         let columns = DFSchema::try_from(schema.clone()).map_err(error_of)?;
@@ -91,6 +94,7 @@ impl Program {
             schema: schema.clone(),
             probes,
             cost,
+            only_picks,
             compiled,
             sandboxes,
         })
@@ -106,6 +110,7 @@ impl Program {
         };
         let rows = joined.as_ref().unwrap_or(rows);
         match (&self.compiled, self.cost, &self.sandboxes) {
+            (Some(compiled), _, _) if self.only_picks => compiled.evaluate(rows),
             (Some(compiled), Some(cost), _) if is_affordable(cost, rows) => {
                 in_slices(compiled, cost, rows)
             }
@@ -140,6 +145,10 @@ impl Program {
             _ => Ok((self.evaluate(rows)?.remove(0), None)),
         }
     }
+}
+
+pub(crate) fn are_distinct_columns(exprs: &[Expr]) -> bool {
+    BTreeSet::from_iter(exprs.iter().filter_map(Expr::try_as_col)).len() == exprs.len()
 }
 
 /// Whether the results are modest, and each row by itself is at most a slice of work.

@@ -251,7 +251,7 @@ impl Query {
 
     /// What follows its fragment, if it has only one and the steps are simple.
     pub(crate) fn pipeline(&self) -> Option<Pipeline> {
-        Pipeline::of(&self.plan)
+        Pipeline::of(&self.plan, &self.fragments)
     }
 
     /// The prerequisites in their order, and then the query itself.

@@ -19,7 +19,7 @@ pub(crate) fn total_bytes(values: &dyn Array) -> usize {
 }
 
 /// What the largest of the values takes.
-pub(crate) fn widest_bytes(values: &dyn Array) -> usize {
+pub fn widest_bytes(values: &dyn Array) -> usize {
     let rows = if is_fixed(values.data_type()) { 1 } else { values.len() };
     (0..rows).map(|row| bytes_of(values, row..row + 1)).max().unwrap_or(0)
 }

@@ -24,7 +24,7 @@ Batches of 55 MB that the former version had confirmed on nodes of 256 and 512 M
 | --- | --- | --- | --- |
 | unpacking, fetches, tiles, sessions, unread answers | 512 each | 256 each | half as many large ones at once, and then a wait, 429 or 53200 |
 | groups | 1,536 | 768 | queries are shuffled sooner, and with fewer slices at once |
-| small sides of joins | 768 | 256 | a join with a side between the two is refused |
+| small sides of joins | 768 | 256 | a join with a side between the two was refused, and [now borrows](joins-lost-their-room.md) |
 | forks | 256 | 64 | long scans merge what they have folded more often |
 | compaction | 512 | 128 | one block is coded at a time and not four; under 4 GiB blocks are smaller |
 | rollups; dictionaries; cache; delta contexts | 768; 512; 256; 341 | 192; 128; 64; 32 | more is read from disk, computed again or sent |
@@ -40,6 +40,6 @@ A node of 256 MiB takes batches of 16 MiB and not 64, and a row of a `COPY` may 
 So are the messages that are arriving from peers, which each sender's budgets bound. [The guarantees](../../../docs/guarantees.md#limits) list them.
 
 **Attack.** An independent check had the former version confirm 30 to 60 MB on nodes of 256 MiB, as 1, 10 and 5,000 rows, and a row of 66 MB on one of 4 GiB. All were fetched, backed up and restored,
-and on the small nodes both versions answered and refused the same queries. Both refuse [some large rows](large-rows-unanswered.md).
+and on the small nodes both versions answered and refused the same queries. Both refused [some large rows](large-rows-unanswered.md).
 A replica that had missed three batches of 60 MB caught up after the upgrade.
 The shares add up to exactly the whole, so joins can have more only at the cost of another use.

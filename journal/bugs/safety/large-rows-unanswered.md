@@ -1,20 +1,34 @@
 # safety/large-rows-unanswered
 
 **Showed.** A node of 256 MiB confirmed a row of 8 MB, and then gave `SELECT *` a 413. So did one of 4 GiB with a row of 66 MB.
+Once such a row could go alone, a query was still refused if it had several in hand, from two partitions or from the runs of one sort, or a single one under a `LIMIT`.
 
-**Cause.** A streamed row counts 13 times its size against 3/16 of `memory_bytes`, but a batch may hold a row of 1/16.
+**Cause.** A batch may hold a row of 1/16 of `memory_bytes`, but rows in hand get 3/16, and one on its way to a client counted 13 times. A merge held a whole row of each source.
+A `LIMIT` gathered its rows in memory and finished them in a sandbox. And a value of over 16 MiB went through a sandbox even to be selected.
 
-**Fix.** Such a row counts as at most three quarters of that budget, so it goes alone. Larger ones, which a query can compute, count as before.
+**Fix.** A query has one large row in hand at a time.
 
-**Test.** `the_largest_row_of_a_batch_goes_alone` in `tallyfold-query`. Rows of 8 and 16 MB on 256 MiB, 60 MB on 1 GiB and 66 MB on 4 GiB were read over HTTP and PostgreSQL, and the node's process stayed below `memory_bytes`.
+- A row of over 1 MiB is [spilled by itself](../../../crates/query/src/sort/page.rs), unless memory is plentiful. Merges, on workers and at the gateway, hold its first 32 KiB, and read on only to break a tie.
+- A worker sends an empty page before it. The gateway then fetches one such row at a time, and sets it aside. No message has changed, since a page could always be empty.
+- Before the row is read back for its client, the query [waits for room](../../../crates/query/src/gateway/stream/room.rs), until its timeout. It holds none while it waits.
+  A row without arrays or records now counts 4 times, since a long text is written as JSON a slice at a time.
+- A `LIMIT` whose rows take over 1/32, or one of them over 1/64, is streamed instead. A `LIMIT` over a stream needs no sandbox, and neither does picking columns.
+- Only rows that a query computes are held to 1/16, so a larger one from when the limits were higher is read too.
 
-**Cost.** While a client reads such a row, other queries' groups are shuffled, and their large rows are refused.
+**Test.** `two_partitions_may_each_send_a_large_row` in `tallyfold-node`, and `a_merge_holds_only_the_beginnings_of_large_rows_and_sorts_by_all_of_them` and
+`the_largest_row_of_a_batch_goes_alone` in `tallyfold-query`. On real processes, all rows were read over HTTP and PostgreSQL: in no order, by id, by the large text, under four kinds of `LIMIT`, and by three clients at once.
 
-**Open.** A query still gets a 413 if two partitions each send it such a row: `two_partitions_may_each_send_a_large_row` is expected to fail.
-Under a plain `LIMIT`, a row of 16 MB on 256 MiB or 60 MB on 1 GiB runs the node out of memory, and the query is ended. So is any that selects a row of 30 MB which the former version confirmed on 256 MiB, and a `LIMIT 5` over such a batch of 60 MB in 5,000 rows.
-All those rows can be fetched with their batch, backed up, restored, and deleted by a condition on another column.
+| `memory_bytes` | nodes | rows | peak of a node with its sandboxes, MiB |
+| --- | --- | --- | --- |
+| 256 MiB | 4 | 30 of 3 MB | 101 |
+| 256 MiB | 1; 6; 12 | 6; 5; 8 of 16.5 MB | 171; 151; 165 |
+| 1 GiB | 4 | 4 of 66 MB | 471 |
+| 256 MiB, with `max_batch_bytes` of 64 MiB | 4 | 3 of 30 MB | 232 |
+| the same | 1 | 2 of 66 MB | 441, and 503 with three clients |
 
-**Not done.** A source cannot wait for room, since an ordered merge needs a row of each. Counting fewer copies would only move the limit.
-No limit on new rows is small enough for any number of partitions, and it would not help those that are confirmed.
+**Cost.** A large row takes one more round trip, and may be written to the gateway's disk. While a client reads one, other queries' groups are shuffled, and their large rows wait.
+A `LIMIT` that is streamed after all is scanned again, and sorted in full if it is ordered and over 64. Ordered rows are now decoded when they are asked for, and not one page ahead.
 
-**Attack.** An independent check read the fix, and did not break it. It never counts a row higher than before, so no query that was answered alone is now refused.
+**Left.** As the last line shows, a row far over 1/16 [takes what it needs](../../../docs/guarantees.md#limits), which is about six times its size. To save those two took 345 to 407 MiB.
+A query that computes with large rows, as by a window, a union or a function of the large value, does so in a sandbox, and is ended if the node's memory runs out.
+Several clients that read large rows at once over HTTP can still fill the budget of unread responses. One then gets a 429, or its answer breaks off.

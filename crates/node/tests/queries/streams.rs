@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::{FutureExt, TryStreamExt};
-use tallyfold_model::NodeId;
+use tallyfold_model::{Code, NodeId};
 use tallyfold_net::Purpose;
 use tallyfold_query::{Answer, OnUnreachable, Question};
 use tokio::time::sleep;
@@ -25,6 +25,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("only_strays_move_for_a_window", || only_strays().boxed_local()),
     ("only_each_partitions_first_rows_move", || only_first_rows().boxed_local()),
     ("a_huge_window_partition_gives_the_same", || huge_partition().boxed_local()),
+    ("two_partitions_may_each_send_a_large_row", || large_rows().boxed_local()),
 ];
 
 /// Sorts spill, and a partition's rows take many pages.
@@ -301,5 +302,55 @@ async fn huge_partition() -> Result<()> {
         [n, if n == first { -1 } else { n - 1 }, n - first + 1]
     };
     ensure!(got == Vec::from_iter((0..COUNT).map(row)));
+    Ok(())
+}
+
+/// Each partition has more large rows than its node could hold, and all begin alike.
+async fn large_rows() -> Result<()> {
+    const SMALL: Setup = Setup {
+        name: "small",
+        nodes: 2,
+        sites: 1,
+        tune: |it| (it.query.groups_budget_bytes, it.query.slice_bytes) = (4 << 20, 200_000),
+    };
+    let text = |id: i64| format!("{}{}", "x".repeat(1_200_000), 9 - id);
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask("CREATE TABLE t (id BIGINT, s TEXT) WITH (placement = 'scattered')", None).await?;
+    for id in 0..8 {
+        cluster.save("t", &format!("p{id}"), 0, &format!("id,s\n{id},{}\n", text(id))).await?;
+    }
+    catch_up().await;
+    let table = cluster.gateway(0).ask(question("SELECT count(*) FROM t")).await?;
+    ensure!(table.stats.tree().len() > 1, "one partition has all the rows");
+
+    let ids = async |sql: &str| {
+        let mut answer = cluster.gateway(0).ask(question(sql)).await?;
+        let mut ids = Vec::new();
+        while let Some(rows) = answer.rows.try_next().await? {
+            let texts = rows.column(1).as_string::<i32>();
+            for (&id, got) in rows.column(0).as_primitive::<Int64Type>().values().iter().zip(texts)
+            {
+                ensure!(got == Some(&text(id)), "{sql}: the text of {id} is wrong");
+                ids.push(id);
+            }
+        }
+        Ok(ids)
+    };
+    let (mut all, by_text) =
+        futures::try_join!(ids("SELECT * FROM t"), ids("SELECT * FROM t ORDER BY s"))?;
+    all.sort_unstable();
+    ensure!(all == [0, 1, 2, 3, 4, 5, 6, 7] && by_text == [7, 6, 5, 4, 3, 2, 1, 0]);
+    ensure!(ids("SELECT * FROM t LIMIT 5").await?.len() == 5);
+    ensure!(ids("SELECT * FROM t ORDER BY id DESC LIMIT 4 OFFSET 2").await? == [5, 4, 3, 2]);
+    let both = "(SELECT * FROM t ORDER BY id LIMIT 1) UNION ALL (SELECT * FROM t WHERE id > 5)";
+    ensure!(ids(both).await?.len() == 3);
+
+    // A row that was confirmed under higher limits is read too, but no query may compute one like it.
+    let csv = format!("id,s\n8,{}\n", "x".repeat(5 << 20));
+    cluster.save("t", "p8", 0, &csv).await?;
+    let stored = cluster.ask("SELECT s FROM t WHERE id = 8 LIMIT 1", None).await?;
+    ensure!(stored.rows[0][0].as_str().map(str::len) == Some(5 << 20));
+    let computed = cluster.ask("SELECT s || s FROM t WHERE id = 0 OR id = 8", None).await;
+    ensure!(computed.is_err_and(|error| error.code == Code::TooLarge));
     Ok(())
 }

@@ -6,6 +6,7 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use tallyfold_model::Result;
+use tallyfold_sql::batch_bytes;
 
 use super::batch_of;
 use crate::error::OrModelError;
@@ -46,6 +47,11 @@ impl FirstRows {
 
     pub fn heap_bytes(&self) -> usize {
         self.batches.iter().map(RecordBatch::get_array_memory_size).sum()
+    }
+
+    /// The same without the rest of the buffers that its rows are slices of.
+    pub fn size_bytes(&self) -> usize {
+        self.batches.iter().map(batch_bytes).sum()
     }
 
     pub fn add(&mut self, columns: Vec<ArrayRef>, rows: usize) -> Result<()> {

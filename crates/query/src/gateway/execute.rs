@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tallyfold_model::{Code, Error, PartitionId, Result, TimeSpan};
-use tallyfold_sql::Fragment;
+use tallyfold_sql::{Fragment, Shape};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -122,6 +122,9 @@ impl Run<'_> {
                 Err(Stop::Unreachable(unreached)) => {
                     self.react(unreached).await?;
                     continue;
+                }
+                Err(Stop::TooLarge(_)) if matches!(fragment.shape, Shape::Rows { .. }) => {
+                    Box::pin(super::stream::open_first_rows(self, &planned.plan)).await?
                 }
                 Err(Stop::TooLarge(error) | Stop::Failed(error)) => return Err(error),
                 Err(Stop::GaveUp) => return Err(Error::met_a_bug()),

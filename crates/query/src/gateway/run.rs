@@ -17,6 +17,7 @@ use super::{
     Answer, Missing, OnUnreachable, Question, Shared, Stats,
     joins::{holding, join_statistics, small_side},
     session::Session,
+    stream::PageRoom,
     validity::Footprint,
 };
 use crate::{
@@ -36,6 +37,7 @@ pub struct Run<'a> {
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
+    pub page_room: PageRoom,
     /// The partitions that a partial answer does without, in every fragment alike.
     pub left_out: BTreeSet<PartitionId>,
     /// The partitions that some fragment has counted.
@@ -73,6 +75,7 @@ impl<'a> Run<'a> {
             on_unreachable: question.on_unreachable,
             deadline,
             stats,
+            page_room: PageRoom::new(&gateway.tree.memory, deadline),
             left_out: BTreeSet::new(),
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),

@@ -93,11 +93,11 @@ impl Partial {
         Ok(Self { coverage: Coverage::default(), body, limit_bytes })
     }
 
-    /// Has a grant hold its memory. Too many groups can be shuffled instead, and plain rows cannot.
+    /// Has a grant hold its memory. Too many groups can be shuffled instead, and plain rows streamed.
     pub fn charge(&self, grant: &Grant) -> Result<()> {
-        match self.body {
+        match &self.body {
             Body::Groups { .. } => grant.resize(self.heap_bytes()),
-            Body::Rows(_) => grant.resize_for_rows(self.heap_bytes()),
+            Body::Rows(first) => grant.resize_for_rows(first),
         }
     }
 

@@ -7,6 +7,9 @@
 //! A [`Sorter`] collects rows and spills sorted runs. [`SortedRows`] reads the runs back through a
 //! [`Merger`], which a gateway also uses to merge the streams of partitions. Where only the first rows
 //! of each key are wanted, `cutoffs` keeps most others out of the sort, and a [`Ranker`] drops the rest.
+//!
+//! A merge needs a row of each source, and any of them may be as large as a batch. So a large row is
+//! spilled by itself, and only its beginning goes through merges. It is read back when it is decoded.
 
 mod cutoffs;
 mod merger;
@@ -63,9 +66,13 @@ impl RowFormat {
         Ok(page)
     }
 
+    /// It blocks if a row is spilled.
     pub fn decode(&self, page: &Page) -> Result<RecordBatch> {
+        let spilled = page.spilled.as_ref().map(|row| row.read()).transpose()?;
+        let whole = page.rows().take(page.len() - usize::from(spilled.is_some()));
         let parser = self.converter.parser();
-        let laid_out = self.converter.convert_rows(page.rows().map(|row| parser.parse(row)));
+        let rows = whole.chain(spilled.as_deref()).map(|row| parser.parse(row));
+        let laid_out = self.converter.convert_rows(rows);
         let laid_out = laid_out.or_model()?;
         let column = |at| {
             let place = self.layout.iter().position(|key| key.0 == at);

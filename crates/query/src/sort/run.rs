@@ -8,7 +8,7 @@ use tallyfold_model::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Page;
-use crate::spill;
+use crate::{spill, tuning::sort::RUN_PAGE_BYTES};
 
 pub enum SortedRun {
     InMemory(VecDeque<Page>),
@@ -16,6 +16,19 @@ pub enum SortedRun {
 }
 
 pub struct StoredPage {
+    rows: Block,
+    spilled: Option<Arc<SpilledRow>>,
+}
+
+/// A large row in a spill file, in chunks of [`RUN_PAGE_BYTES`].
+pub struct SpilledRow {
+    file: Arc<dyn File>,
+    chunks: Vec<Block>,
+    pub bytes: usize,
+}
+
+/// Some bytes, compressed.
+struct Block {
     offset: u64,
     bytes: usize,
     checksum: u64,
@@ -36,18 +49,29 @@ impl RunWriter {
     }
 
     pub fn write(&mut self, page: &Page) -> Result<()> {
+        if page.has_large_row() && page.spilled.is_none() {
+            let page = page.spill_last_row(self)?;
+            return self.write(&page);
+        }
         let mut plain = Writer::new();
         page.rows().for_each(|row| plain.bytes(row));
-        let stored = lz4_flex::compress_prepend_size(&plain.into_bytes());
+        let rows = self.write_block(&plain.into_bytes())?;
+        self.pages.push_back(StoredPage { rows, spilled: page.spilled.clone() });
+        Ok(())
+    }
+
+    pub fn write_row(&mut self, row: &[u8]) -> Result<SpilledRow> {
+        let chunks = row.chunks(RUN_PAGE_BYTES).map(|chunk| self.write_block(chunk));
+        let chunks = chunks.collect::<Result<_>>()?;
+        Ok(SpilledRow { file: self.file()?.clone(), chunks, bytes: row.len() })
+    }
+
+    fn write_block(&mut self, plain: &[u8]) -> Result<Block> {
+        let stored = lz4_flex::compress_prepend_size(plain);
         let offset = self.file_bytes;
         self.file()?.write_at(offset, &stored)?;
         self.file_bytes += stored.len() as u64;
-        self.pages.push_back(StoredPage {
-            offset,
-            bytes: stored.len(),
-            checksum: xxh3_64(&stored),
-        });
-        Ok(())
+        Ok(Block { offset, bytes: stored.len(), checksum: xxh3_64(&stored) })
     }
 
     /// The pages that have been written since the last call.
@@ -71,19 +95,41 @@ impl SortedRun {
 }
 
 impl StoredPage {
-    fn read(&self, file: &dyn File) -> Result<Page> {
+    fn read(self, file: &dyn File) -> Result<Page> {
+        let plain = self.rows.read(file)?;
+        let mut rows = Reader::new(&plain);
+        let mut page = Page::default();
+        while rows.remaining() > 0 {
+            page.push(rows.bytes()?);
+        }
+        page.spilled = self.spilled;
+        Ok(page)
+    }
+}
+
+impl SpilledRow {
+    /// Those beyond its end are empty.
+    pub fn chunk(&self, number: usize) -> Result<Vec<u8>> {
+        self.chunks.get(number).map_or(Ok(Vec::new()), |chunk| chunk.read(&*self.file))
+    }
+
+    pub fn read(&self) -> Result<Vec<u8>> {
+        let mut row = Vec::with_capacity(self.bytes);
+        for chunk in &self.chunks {
+            row.extend(chunk.read(&*self.file)?);
+        }
+        Ok(row)
+    }
+}
+
+impl Block {
+    fn read(&self, file: &dyn File) -> Result<Vec<u8>> {
         // The rows themselves are sound, so another replica can do better.
         let damaged = || Error::unavailable("rows that were spilled have been damaged");
         let stored = file.read_at(self.offset, self.bytes)?;
         if xxh3_64(&stored) != self.checksum {
             return Err(damaged());
         }
-        let plain = lz4_flex::decompress_size_prepended(&stored).map_err(|_| damaged())?;
-        let mut rows = Reader::new(&plain);
-        let mut page = Page::default();
-        while rows.remaining() > 0 {
-            page.push(rows.bytes()?);
-        }
-        Ok(page)
+        lz4_flex::decompress_size_prepended(&stored).map_err(|_| damaged())
     }
 }

@@ -37,12 +37,12 @@ impl SortedRows {
         loop {
             while let Some(run) = self.merger.wanted() {
                 self.merger.feed(self.runs[run].next_page()?);
-                self.memory.check_rows(self.merger.size_bytes())?;
+                self.memory.check_rows(self.merger.heap_bytes())?;
             }
             if self.is_finished() || page.size_bytes() >= most_bytes {
                 return Ok(page);
             }
-            self.merger.drain(&mut page, most_bytes);
+            self.merger.drain(&mut page, most_bytes)?;
         }
     }
 

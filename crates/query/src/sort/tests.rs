@@ -8,8 +8,11 @@ use arrow::{
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_sql::{RankFunction, Top};
 
-use super::{Ranker, RowFormat, Sorter};
-use crate::{Memory, QueryConfig};
+use super::{Merger, Page, Ranker, RowFormat, Sorter};
+use crate::{
+    Memory, QueryConfig,
+    tuning::sort::{LARGE_ROW_BYTES, RUN_PAGE_BYTES},
+};
 
 /// A key, a value that ranks the rows of a key, and a text whose beginning is the same in all rows.
 type Row = (i64, i64, String);
@@ -83,4 +86,34 @@ async fn rows_come_out_the_same_in_memory_spilled_and_merged_twice() {
             assert!(sorted(top, run_bytes).await == expected(top), "{top:?}, {run_bytes}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_merge_holds_only_the_beginnings_of_large_rows_and_sorts_by_all_of_them() {
+    let host = Host::new(MemoryMachine::new(0));
+    let memory = Memory::new(&QueryConfig { groups_budget_bytes: 0, ..QueryConfig::default() });
+    let lengths = [1, RUN_PAGE_BYTES, LARGE_ROW_BYTES, LARGE_ROW_BYTES + RUN_PAGE_BYTES];
+    let ends: [&[u8]; 4] = [b"y", b"", b"w", b"y"];
+    let rows = ends.iter().flat_map(|end| lengths.map(|it| [&vec![b'x'; it], *end].concat()));
+    let mut rows = Vec::from_iter(rows);
+    let pages = rows.iter().map(|row| {
+        let mut page = Page::default();
+        page.push(row);
+        Some(page.set_aside(&host, memory.grant()).unwrap())
+    });
+    let mut pages = Vec::from_iter(pages);
+    let mut merger = Merger::new(pages.len());
+    let mut merged = Vec::new();
+    while !merger.is_finished() {
+        while let Some(source) = merger.wanted() {
+            merger.feed(pages[source].take());
+        }
+        assert!(merger.heap_bytes() < 2 * LARGE_ROW_BYTES);
+        let mut page = Page::default();
+        merger.drain(&mut page, 1).unwrap();
+        let spilled = page.spilled.as_ref().map(|row| row.read().unwrap());
+        merged.extend(spilled.or(page.rows().next().map(Vec::from)));
+    }
+    rows.sort();
+    assert!(merged == rows);
 }

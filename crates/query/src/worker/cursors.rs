@@ -2,6 +2,8 @@
 //!
 //! A cursor is only a shortcut. Any replica can open the same one at any offset, since all sort alike.
 //! It is kept under a lease, in case its gateway dies without a word.
+//!
+//! An empty page goes before one with a large row, so that a gateway can fetch those one at a time.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -25,12 +27,13 @@ use super::{
     strays::StraySet,
 };
 use crate::{
+    Memory,
     error::OrModelError,
     fingerprint,
     fold::batch_of,
     messages::{Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket},
     plan::Plan,
-    sort::{Cutoffs, Ranker, RowFormat, SortedRows, Sorter},
+    sort::{Cutoffs, Page, Ranker, RowFormat, SortedRows, Sorter},
     stream::StreamPlan,
     tuning::{
         stream::{MOST_PAGES_READ, PAGE_BYTES},
@@ -49,6 +52,11 @@ struct Cursor {
     /// How many rows it has handed out or skipped.
     position: u64,
     page_bytes: usize,
+    /// A page with a large row, which waits for an empty one to go before it.
+    large: Option<Page>,
+    was_last_empty: bool,
+    /// What limits the size of its rows, unless they are as they were stored.
+    limit: Option<Arc<Memory>>,
 }
 
 /// Sorts the rows of a scan that belong to one share.
@@ -111,6 +119,9 @@ impl Worker {
             ranker: Ranker::new(format),
             position: 0,
             page_bytes: (request.page_bytes as usize).clamp(1, PAGE_BYTES),
+            large: None,
+            was_last_empty: false,
+            limit: (!stream.is_as_stored).then(|| self.tree.memory.clone()),
         };
         let page = self.read_page(request.ticket, cursor, request.offset).await?;
         Ok(RowPage { rows_scanned, ..page })
@@ -191,7 +202,14 @@ impl Cursor {
         let mut batches = Vec::new();
         let mut bytes = 0;
         for _ in 0..MOST_PAGES_READ {
-            let mut rows = self.format.decode(&self.rows.next_page(self.page_bytes)?)?;
+            let page =
+                self.large.take().map_or_else(|| self.rows.next_page(self.page_bytes), Ok)?;
+            self.limit.iter().try_for_each(|memory| memory.check_rows(page.size_bytes()))?;
+            if page.has_large_row() && !self.was_last_empty {
+                self.large = Some(page);
+                break;
+            }
+            let mut rows = self.format.decode(&page)?;
             if let Some(ranker) = &mut self.ranker {
                 (rows, _) = ranker.keep_first(&rows)?;
             }
@@ -203,13 +221,17 @@ impl Cursor {
                 break;
             }
         }
+        let rows = concat_batches(&self.format.schema, &batches).or_model()?;
+        drop(batches);
+        self.was_last_empty = rows.num_rows() == 0;
         let mut out = Writer::new();
-        out.rows(&concat_batches(&self.format.schema, &batches).or_model()?)?;
+        out.rows(&rows)?;
         Ok(RowPage { rows: out.into_bytes().into(), is_last: self.is_finished(), rows_scanned: 0 })
     }
 
     fn is_finished(&self) -> bool {
-        self.rows.is_finished() || self.ranker.as_ref().is_some_and(Ranker::is_finished)
+        self.rows.is_finished() && self.large.is_none()
+            || self.ranker.as_ref().is_some_and(Ranker::is_finished)
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tallyfold_codec::Tile;
 use tallyfold_model::Result;
+use tallyfold_sql::widest_bytes;
 
 use super::{
     export::Export,
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{
     fold::{Cells, FirstRows, Selected, Tail},
-    memory::Grant,
+    memory::{Grant, Memory},
     plan::Plan,
     tuning::worker::ROWS_AT_ONCE,
 };
@@ -79,12 +80,15 @@ pub struct RowsFold {
     pub first: FirstRows,
     /// A fork has none.
     pub grant: Option<Grant>,
+    pub memory: Arc<Memory>,
 }
 
 impl RowsFold {
+    /// If it fails with `TooLarge`, the gateway has the rows streamed instead.
     fn keep(&mut self, Selected { columns, rows }: Selected) -> Result<()> {
+        self.memory.check_gathered(columns.iter().map(|column| widest_bytes(column)).sum())?;
         self.first.add(columns, rows)?;
-        self.grant.as_ref().map_or(Ok(()), |grant| grant.resize_for_rows(self.first.heap_bytes()))
+        self.grant.as_ref().map_or(Ok(()), |grant| grant.resize_for_rows(&self.first))
     }
 }
 
@@ -95,7 +99,12 @@ impl Fold for RowsFold {
     }
 
     fn fork(&self, _: usize) -> Result<Option<Self>> {
-        Ok(self.first.fork().map(|first| Self { plan: self.plan.clone(), first, grant: None }))
+        Ok(self.first.fork().map(|first| Self {
+            plan: self.plan.clone(),
+            first,
+            grant: None,
+            memory: self.memory.clone(),
+        }))
     }
 
     fn absorb(&mut self, fork: Self) -> Result<()> {

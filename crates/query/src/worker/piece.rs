@@ -74,8 +74,10 @@ impl Folding<'_> {
     async fn rows(&mut self, wanted: &RowLimit) -> Result<Bytes> {
         let _admitted = self.worker.admit_scan(self.may_decline)?;
         let rows = rows_for(&self.plan, &self.reader, self.piece.span, None);
-        let (first, grant) = (FirstRows::new(wanted), Some(self.worker.tree.memory.grant()));
-        let fold = RowsFold { plan: self.plan.clone(), first, grant };
+        let memory = self.worker.tree.memory.clone();
+        let grant = Some(memory.grant());
+        let fold =
+            RowsFold { plan: self.plan.clone(), first: FirstRows::new(wanted), grant, memory };
         let encode = |fold: RowsFold| encode_rows(&fold.first);
         let states;
         (states, self.rows_scanned) =

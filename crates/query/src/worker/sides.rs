@@ -149,7 +149,7 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
                 None => side.finish(),
             };
             let side = worker.tree.host.compute(finish).await?;
-            store.insert(side, limits.budget_bytes as usize)?
+            store.insert(side, &worker.tree.memory.sides)?
         }
     };
     share.edition = Some(side.edition());

@@ -45,7 +45,7 @@ pub use self::{
     builder::SideBuilder,
     parts::ExpressionParts,
     side::{SideVersion, SmallSide},
-    store::SideStore,
+    store::{SideRoom, SideStore},
 };
 use crate::{Fragment, error_of, scalar, types::canonical};
 

@@ -37,7 +37,7 @@ pub(crate) use self::messages::{read_batch, write_batch};
 pub use self::{
     messages::{Explanation, NamesRead, SideOutline},
     pass::SandboxedPass,
-    query::PlannedQuery,
+    query::{PlannedQuery, rows_within},
     service::SqlService,
 };
 use crate::{Statement, Subject, System, Weight, error_of, quoted_name, syntax};

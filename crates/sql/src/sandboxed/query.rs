@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -31,7 +32,7 @@ use crate::{
     Weight,
     clock::{Readings, Validity},
     error_of,
-    pipeline::Pipeline,
+    pipeline::{Picks, Pipeline},
     session::BATCH_ROWS,
     size::{take_piece, total_bytes},
     weight, wire,
@@ -292,7 +293,8 @@ impl PlannedQuery {
     /// The rows of this stage, from the result of each of its fragments.
     pub async fn finish(&self, mut inputs: Vec<Rows>) -> Result<Rows> {
         let pipeline = self.pipeline.as_ref().filter(|_| self.is_at_last_stage());
-        if let Some(picks) = pipeline.and_then(|it| it.picks.clone())
+        if let Some(Picks { columns: picks, rows: wanted }) =
+            pipeline.and_then(|it| it.picks.clone())
             && let [input] = &inputs[..]
             && !is_in_memory(input)
         {
@@ -301,7 +303,7 @@ impl PlannedQuery {
                 let columns = picks.iter().map(|&at| rows.column(at).clone()).collect();
                 RecordBatch::try_new(schema.clone(), columns).map_err(|it| error_of(it.into()))
             };
-            return Ok(inputs.remove(0).map(move |rows| pick(rows?)).boxed());
+            return Ok(rows_within(inputs.remove(0), wanted).map(move |rows| pick(rows?)).boxed());
         }
         if let Some(pipeline) = pipeline
             && let [input] = &mut inputs[..]
@@ -350,6 +352,21 @@ pub(super) fn rows_of(sandbox: Sandbox, inputs: Vec<Input>, reply: (Reply, Bytes
     });
     let batches = stream::iter([Ok(rows)]).chain(later);
     Ok(batches.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed())
+}
+
+/// The rows at some positions. The work on the others ends as soon as the last of these has come.
+pub fn rows_within(rows: Rows, wanted: Range<usize>) -> Rows {
+    let next = async |(rows, wanted): (Option<Rows>, Range<usize>)| {
+        let Some(mut rows) = rows else { return Ok(None) };
+        let Some(batch) = rows.try_next().await? else { return Ok(None) };
+        let count = batch.num_rows();
+        let start = wanted.start.min(count);
+        let batch = batch.slice(start, wanted.end.min(count) - start);
+        let left = wanted.start - start..wanted.end.saturating_sub(count);
+        Ok(Some((batch, ((!left.is_empty()).then_some(rows), left))))
+    };
+    let batches = stream::try_unfold((Some(rows), wanted), next);
+    batches.try_filter(|batch| std::future::ready(batch.num_rows() > 0)).boxed()
 }
 
 fn is_in_memory(rows: &Rows) -> bool {

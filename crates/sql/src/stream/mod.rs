@@ -24,7 +24,7 @@ use datafusion::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::Result;
 
-use crate::{Measure, error_of, fragment::written};
+use crate::{Measure, error_of, fragment::written, program::are_distinct_columns};
 
 /// The position of a column to sort by, and its direction.
 pub type SortKey = (usize, SortOptions);
@@ -91,6 +91,11 @@ impl RowStream {
             schemas.push(pass.output_schema(&schemas[at])?);
         }
         Ok(schemas)
+    }
+
+    /// Whether its rows hold only columns of the table, none of them twice.
+    pub fn is_as_stored(&self) -> bool {
+        self.passes.is_empty() && are_distinct_columns(&self.columns)
     }
 
     pub(crate) fn output_types(&self, table: &Schema) -> Result<Vec<DataType>> {

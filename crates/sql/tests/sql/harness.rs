@@ -6,7 +6,10 @@ use arrow::{
     array::{
         Array, ArrayRef, AsArray, Int32Array, RecordBatch, StringArray, UInt32Array, new_null_array,
     },
-    compute::{cast, concat_batches, filter_record_batch, take},
+    compute::{
+        SortColumn, cast, concat_batches, filter_record_batch, lexsort_to_indices, take,
+        take_record_batch,
+    },
     row::{RowConverter, SortField},
     util::display::{ArrayFormatter, FormatOptions},
 };
@@ -42,7 +45,7 @@ pub struct Database {
     pub catalog: Arc<Catalog>,
     pub table: Arc<Table>,
     pub rows: RecordBatch,
-    /// Whether fragments' results come as they would from a shuffle, which only a sandbox takes.
+    /// Whether fragments' results are streamed. Only a sandbox takes those, unless they are just picked from.
     pub streams_inputs: bool,
 }
 
@@ -115,7 +118,13 @@ impl Database {
             let types = Vec::from_iter(schema.fields().iter().map(|it| it.data_type().clone()));
             let mut side = SideBuilder::new(&types, outline.keys, None)?;
             rows.try_for_each(|batch| std::future::ready(side.push(batch.columns()))).await?;
-            let side = self.planner.sides().insert(side.finish()?, usize::MAX)?;
+            let room = tallyfold_sql::SideRoom {
+                own_bytes: usize::MAX,
+                budget_bytes: usize::MAX,
+                lender: tallyfold_host::Budget::new(0),
+                lender_bytes: 0,
+            };
+            let side = self.planner.sides().insert(side.finish()?, &room)?;
             query.supply_side(&side).await?;
         }
         let batches: Vec<_> = self.run(&query).await?.try_collect().await?;
@@ -139,7 +148,20 @@ impl Database {
         for fragment in &query.fragments {
             let received = self.planner.decode(&fragment.encode(&self.table)?, &self.catalog)?;
             assert_eq!(&received, fragment);
-            let mut rows = Some(Ok(self.fold(&received)?));
+            let mut rows = self.fold(&received)?;
+            if let Shape::Rows { order, .. } = &fragment.shape
+                && self.streams_inputs
+                && !order.is_empty()
+            {
+                let key = |&(at, by)| SortColumn {
+                    values: Arc::clone(rows.column(at)),
+                    options: Some(by),
+                };
+                let sorted =
+                    lexsort_to_indices(&Vec::from_iter(order.iter().map(key)), None).unwrap();
+                rows = take_record_batch(&rows, &sorted).unwrap();
+            }
+            let mut rows = Some(Ok(rows));
             inputs.push(match self.streams_inputs {
                 true => stream::iter(std::iter::from_fn(move || rows.take())).boxed(),
                 false => stream::iter(rows).boxed(),

@@ -107,6 +107,10 @@ async fn a_pipeline_gives_what_a_sandbox_gives() {
         "SELECT id FROM r GROUP BY 1 ORDER BY 1 OFFSET 9",
         "SELECT 4 / min(feeder) FROM r GROUP BY district",
         "SELECT district || '!', day FROM r ORDER BY id DESC LIMIT 4",
+        "SELECT district || '!', day FROM (SELECT * FROM r ORDER BY id DESC LIMIT 4) a",
+        "SELECT * FROM (SELECT day, id FROM r ORDER BY id DESC LIMIT 4 OFFSET 1) a LIMIT 9 OFFSET 2",
+        "SELECT * FROM (SELECT id FROM r ORDER BY id DESC LIMIT 4) a ORDER BY id LIMIT 2",
+        "SELECT id FROM r ORDER BY id LIMIT 2 OFFSET 99",
         "SELECT FROM r LIMIT 2",
     ] {
         let query = plan(&database, sql, NOW_MICROS, true).await;

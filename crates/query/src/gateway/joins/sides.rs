@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot};
 use tallyfold_sql::{Fragment, PlannedQuery, SideBuilder, SideOutline, SideVersion, SmallSide};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
@@ -15,7 +15,10 @@ use crate::{
     messages::Edge,
     recent::Recent,
     stream::Rows,
-    tuning::joins::{LONGEST_SHARED_READ, MOST_SIDES},
+    tuning::{
+        joins::{LONGEST_SHARED_READ, MOST_SIDES},
+        worker::HOUSEKEEPING,
+    },
 };
 
 /// The steps and the fragments of a stage, and the partitions that it does without.
@@ -167,7 +170,19 @@ async fn read(
         }
     }
     let side = gateway.tree.host.compute(move || side.finish()).await?;
-    gateway.planner.sides().insert(side, budget_bytes)
+    let store = gateway.planner.sides().clone();
+    let side = store.insert(side, &gateway.tree.memory.sides)?;
+    let version = side.version();
+    if store.is_lent(version) {
+        // On a node that is no worker, nothing else would have the memory given back.
+        gateway.tree.host.spawn(async move {
+            while store.is_lent(version) {
+                sleep(HOUSEKEEPING).await;
+                store.forget_idle();
+            }
+        });
+    }
+    Ok(side)
 }
 
 fn too_large(run: &Run, query: &PlannedQuery, budget_bytes: usize) -> Error {

@@ -26,10 +26,9 @@ pub fn merged(host: &Host, sources: Vec<Pages>) -> Pages {
         }
         let drain = move || {
             let mut page = Page::default();
-            merger.drain(&mut page, PAGE_BYTES);
-            (page, merger)
+            merger.drain(&mut page, PAGE_BYTES).map(|()| (page, merger))
         };
-        let (page, merger) = host.compute(drain).await;
+        let (page, merger) = host.compute(drain).await?;
         Ok(Some((page, (host, merger, sources))))
     });
     pages.boxed()

@@ -8,29 +8,37 @@
 //! - Window functions run on each worker for the keys that only its partition has. A second source
 //!   sends the rows of its strays, and the gateway merges those and runs the same functions on them.
 //!
+//! Sources fetch large rows in turns and set them aside, so a query has only one at a time in hand.
+//!
 //! The terms are fixed before the first row: the snapshot, the partitions that are left out, and the
 //! version of each list of strays.
 
 mod merge;
 mod prefetch;
+mod room;
 mod source;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tallyfold_model::{Code, Result};
-use tokio::time::Instant;
+use tallyfold_sql::{
+    Fragment, RankFunction, RowStream, Shape, Top, may_match_several, rows_within,
+};
 
+pub use self::room::PageRoom;
 use self::{
     merge::{merged, ranked_rows},
     prefetch::prefetched,
-    source::{Source, Terms},
+    source::{Received, Source, Terms},
 };
 use super::{gathering::Scope, run::Run};
 use crate::{
+    error::OrModelError,
     memory::Grant,
     messages::{Piece, Privacy, Share, Task, Wording},
     plan::Plan,
+    sort::Page,
     stream::{Pages, Rows, StreamPlan},
     tree::{Tree, is_out_of_reach},
     tuning::stream::{PAGE_BYTES, SCARCE_PAGES_BYTES},
@@ -38,9 +46,35 @@ use crate::{
 
 /// The fragment's rows. It returns once each partition has sent its first page or is left out.
 pub async fn open(run: &mut Run<'_>, plan: &Arc<Plan>, stream: &Arc<StreamPlan>) -> Result<Rows> {
+    open_for(run, plan, stream, usize::MAX).await
+}
+
+/// The rows of a plain `LIMIT` that were too large to be gathered, in their order.
+pub async fn open_first_rows(run: &mut Run<'_>, gathered: &Plan) -> Result<Rows> {
+    let Fragment { table, filter, shape, .. } = gathered.fragment.clone();
+    let Shape::Rows { columns, order, limit } = shape else { unreachable!("it is of plain rows") };
+    if may_match_several(&gathered.fragment) {
+        drop(Box::pin(run.fragment(&Fragment::count(table, filter.clone()))).await?);
+    }
+    let without_rank = Vec::from_iter(0..columns.len());
+    let top = Top { keys: 0, limit, ranking: RankFunction::RowNumber };
+    let top = (!order.is_empty()).then_some(top);
+    let stream = RowStream { columns, passes: vec![], partition_columns: vec![], order, top };
+    let fragment = Fragment::new(table, filter, Shape::Stream(stream.into()));
+    let plan = Arc::new(Plan::compile(&run.gateway.planner, gathered.table.clone(), fragment)?);
+    let rows = open_for(run, &plan, plan.stream().expect("it is a stream"), limit).await?;
+    Ok(rows_within(rows, 0..limit).map(move |rows| rows?.project(&without_rank).or_model()).boxed())
+}
+
+async fn open_for(
+    run: &mut Run<'_>,
+    plan: &Arc<Plan>,
+    stream: &Arc<StreamPlan>,
+    most_rows: usize,
+) -> Result<Rows> {
     let sources = loop {
         let scope = Scope::of(run.gateway, plan, run.snapshot, &run.left_out)?;
-        match open_sources(run, plan, stream, &scope).await {
+        match open_sources(run, plan, stream, &scope, most_rows).await {
             Ok(Some(sources)) => break sources,
             Err(error) if error.code != Code::Conflict || scope.directories.is_empty() => {
                 return Err(error);
@@ -50,7 +84,7 @@ pub async fn open(run: &mut Run<'_>, plan: &Arc<Plan>, stream: &Arc<StreamPlan>)
         }
     };
     run.counted.extend(sources.iter().map(Source::partition));
-    Ok(combined(&run.gateway.tree, plan, stream, sources, run.deadline))
+    Ok(combined(run, plan, stream, sources))
 }
 
 /// `None` if it must be tried again on other terms.
@@ -59,6 +93,7 @@ async fn open_sources(
     plan: &Arc<Plan>,
     stream: &Arc<StreamPlan>,
     scope: &Scope,
+    most_rows: usize,
 ) -> Result<Option<Vec<Source>>> {
     let gateway = run.gateway;
     let unreached = scope.take_census(gateway, |_, _| true, &run.stats).await?;
@@ -85,6 +120,7 @@ async fn open_sources(
             extensions: Vec::new(),
         },
         snapshot: run.snapshot,
+        most_rows,
         page_bytes,
         _grant: grant,
         on_unreachable: run.on_unreachable,
@@ -137,13 +173,9 @@ fn shares_of(piece: &Piece, privacy: &Privacy, stream: &StreamPlan) -> &'static 
     }
 }
 
-fn combined(
-    tree: &Tree,
-    plan: &Plan,
-    stream: &Arc<StreamPlan>,
-    sources: Vec<Source>,
-    deadline: Instant,
-) -> Rows {
+fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Source>) -> Rows {
+    let tree = &run.gateway.tree;
+    let deadline = run.deadline;
     let host = &tree.host;
     let (strays, private): (Vec<_>, Vec<_>) =
         sources.into_iter().partition(|source| source.share() == Share::Strays);
@@ -154,11 +186,26 @@ fn combined(
     let format = stream.output().clone();
     if stream.is_ordered {
         let sorted = private.into_iter().map(Source::into_pages).chain(of_strays).collect();
-        let rows = ranked_rows(host, merged(host, sorted), format, plan.output.clone());
-        return prefetched(host, deadline, rows);
+        let pages = prefetched(host, deadline, merged(host, sorted));
+        let pages = run.page_room.admit(pages, &plan.output, Page::size_bytes);
+        return ranked_rows(host, pages, format, plan.output.clone());
     }
-    let of_strays = of_strays.map(|pages| ranked_rows(host, pages, format, plan.output.clone()));
-    stream::select_all(private.into_iter().map(Source::into_rows).chain(of_strays)).boxed()
+    let of_strays = of_strays.map(|pages| pages.map_ok(Received::SetAside).boxed());
+    let pages = stream::select_all(private.into_iter().map(Source::into_arrivals).chain(of_strays));
+    let host = host.clone();
+    let decode = move |received| {
+        let host = host.clone();
+        let format = format.clone();
+        async move {
+            match received {
+                Received::Rows(rows) => Ok(rows),
+                Received::SetAside(page) => host.compute(move || format.decode(&page)).await,
+            }
+        }
+    };
+    let rows =
+        run.page_room.admit(pages.boxed(), &plan.output, Received::size_bytes).and_then(decode);
+    rows.try_filter(|rows| std::future::ready(rows.num_rows() > 0)).boxed()
 }
 
 /// The output of the window passes for the strays of all partitions.

@@ -22,11 +22,12 @@ use crate::{
     memory::Grant,
     messages::{NextRows, OpenRows, Piece, Probe, RowPage, Share, Task},
     plan::Plan,
-    sort::RowFormat,
-    stream::{Pages, Rows, StreamPlan},
+    sort::{Page, RowFormat},
+    stream::{Pages, StreamPlan},
     tuning::{
         gateway::RETRY,
-        stream::{FIRST_RANGE_ROW_BYTES, LONGEST_FETCH, MOST_RANGE_GROWTH, PAGE_BYTES},
+        sort::LARGE_ROW_BYTES,
+        stream::{FIRST_RANGE_ROW_BYTES, LARGEST_STORED_BYTES, LONGEST_FETCH, MOST_RANGE_GROWTH},
     },
 };
 
@@ -37,6 +38,8 @@ pub struct Terms {
     pub stream: Arc<StreamPlan>,
     pub task: Task,
     pub snapshot: Snapshot,
+    /// How many rows its reader wants at most.
+    pub most_rows: usize,
     pub page_bytes: usize,
     /// For those pages.
     pub _grant: Grant,
@@ -51,10 +54,32 @@ pub struct Source {
     share: Share,
     range: SnapshotRange,
     cursor: Option<RemoteCursor>,
-    first_page: Option<RecordBatch>,
-    /// For a page with a huge row, until the next is fetched.
-    grant: Grant,
+    first_page: Option<Received>,
+    /// If so, the next page may have a large row.
+    was_last_empty: bool,
 }
+
+/// A page from a worker.
+pub enum Received {
+    Rows(RecordBatch),
+    /// Its large row may be on disk, until its reader has room for it.
+    SetAside(Page),
+}
+
+impl Received {
+    fn is_empty(&self) -> bool {
+        matches!(self, Self::Rows(rows) if rows.num_rows() == 0)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Rows(rows) => batch_bytes(rows),
+            Self::SetAside(page) => page.size_bytes(),
+        }
+    }
+}
+
+type Arrivals = BoxStream<'static, Result<Received>>;
 
 #[derive(Clone, Copy)]
 struct SnapshotRange {
@@ -75,6 +100,7 @@ struct RemoteCursor {
 impl Source {
     pub fn new(terms: &Arc<Terms>, piece: &Piece, share: Share) -> Result<Self> {
         let table_rows = terms.gateway.tree.config.slice_bytes / FIRST_RANGE_ROW_BYTES;
+        let table_rows = table_rows.min(terms.most_rows);
         Ok(Self {
             terms: terms.clone(),
             piece: piece.clone(),
@@ -82,7 +108,7 @@ impl Source {
             range: SnapshotRange::after(Snapshot::EMPTY, table_rows as u64, terms, piece)?,
             cursor: None,
             first_page: None,
-            grant: terms.gateway.tree.memory.grant(),
+            was_last_empty: false,
         })
     }
 
@@ -102,30 +128,35 @@ impl Source {
         Ok(())
     }
 
-    pub fn into_rows(self) -> Rows {
+    pub fn into_arrivals(self) -> Arrivals {
         self.into_stream(|rows| rows)
     }
 
     pub fn into_pages(self) -> Pages {
         let host = self.terms.gateway.tree.host.clone();
         let format = self.format().clone();
-        let encode = move |rows: RecordBatch| {
+        let encode = move |received| {
             let host = host.clone();
             let format = format.clone();
-            async move { host.compute(move || format.encode(&rows)).await }
+            async move {
+                match received {
+                    Received::Rows(rows) => host.compute(move || format.encode(&rows)).await,
+                    Received::SetAside(page) => Ok(page),
+                }
+            }
         };
         self.into_stream(|rows| rows.and_then(encode).boxed())
     }
 
     fn into_stream<T: Send + 'static>(
         self,
-        convert: impl FnOnce(Rows) -> BoxStream<'static, Result<T>>,
+        convert: impl FnOnce(Arrivals) -> BoxStream<'static, Result<T>>,
     ) -> BoxStream<'static, Result<T>> {
         let terms = self.terms.clone();
         let rows = stream::try_unfold(self, async |mut source| {
             Ok(source.next().await?.map(|rows| (rows, source)))
         });
-        let rows = rows.try_filter(|rows| std::future::ready(rows.num_rows() > 0));
+        let rows = rows.try_filter(|rows| std::future::ready(!rows.is_empty()));
         prefetched(&terms.gateway.tree.host, terms.deadline, convert(rows.boxed()))
     }
 
@@ -141,7 +172,7 @@ impl Source {
     }
 
     /// Rows have gone out by now, so it is too late to do without the partition or to change the terms.
-    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+    async fn next(&mut self) -> Result<Option<Received>> {
         if let Some(rows) = self.first_page.take() {
             return Ok(Some(rows));
         }
@@ -169,7 +200,7 @@ impl Source {
     }
 
     /// One attempt at the next page, which may be empty. After a failure it may be called again.
-    async fn fetch(&mut self) -> Result<Option<RecordBatch>> {
+    async fn fetch(&mut self) -> Result<Option<Received>> {
         if self.range.is_received {
             // The rows end here only if the ranges have covered the piece.
             if self.range.span.through >= self.piece.span.through {
@@ -178,26 +209,53 @@ impl Source {
             self.range = self.next_range()?;
         }
         let SnapshotRange { span, received_rows, .. } = self.range;
+        let gateway = self.terms.gateway.clone();
+        let tree = &gateway.tree;
+        let mut turn = None;
+        if self.was_last_empty && self.cursor.is_some() {
+            turn = Some(tree.memory.receiving.take().await);
+        }
         let RowPage { rows, is_last, .. } = match self.read_cursor(received_rows).await? {
             Some(page) => page,
-            None => self.open_cursor(span, received_rows).await?,
+            None => {
+                drop(turn.take());
+                self.open_cursor(span, received_rows).await?
+            }
         };
-        let tree = &self.terms.gateway.tree;
         let schema = self.format().schema.clone();
-        let limit_bytes = tree.config.groups_budget_bytes;
+        let stored_bytes = if self.terms.stream.is_as_stored { LARGEST_STORED_BYTES } else { 0 };
+        let limit_bytes = tree.config.groups_budget_bytes.max(stored_bytes);
         let decode = move || Reader::with_limit(&rows, limit_bytes).rows(&schema, None);
         let rows = tree.host.compute(decode).await?;
+        let count = rows.num_rows();
         let bytes = batch_bytes(&rows);
-        self.grant.resize_for_answer(bytes.saturating_sub(2 * PAGE_BYTES))?;
+        let received = match bytes > LARGE_ROW_BYTES {
+            true => Received::SetAside(self.set_aside(rows).await?),
+            false => Received::Rows(rows),
+        };
+        drop(turn);
 
-        self.range.received_rows += rows.num_rows() as u64;
+        self.was_last_empty = count == 0;
+        self.range.received_rows += count as u64;
         self.range.received_bytes += bytes;
         self.range.is_received = is_last;
         if is_last {
             // The worker has dropped the cursor, and need not be told to.
             self.cursor.take().inspect(|cursor| cursor.lease.holders.lock().clear());
         }
-        Ok(Some(rows))
+        Ok(Some(received))
+    }
+
+    async fn set_aside(&self, rows: RecordBatch) -> Result<Page> {
+        let tree = &self.terms.gateway.tree;
+        if !self.terms.stream.is_as_stored {
+            tree.memory.check_computed(batch_bytes(&rows))?;
+        }
+        let format = self.format().clone();
+        let page = tree.host.compute(move || format.encode(&rows)).await?;
+        let host = tree.host.clone();
+        let grant = tree.memory.grant();
+        tree.host.compute(move || page.set_aside(&host, grant)).await
     }
 
     /// `None` if there is no cursor, or its holder does not serve it any more.
