@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tallyfold_ledger::Staged;
-use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
+use tallyfold_ledger::{Staged, Step};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table};
 use tallyfold_query::{Question, authorize_step, check_renames};
 
 use super::{PendingRows, Writes};
@@ -14,10 +14,14 @@ impl Front {
     /// Commits a transaction, with a question's rights and timeout. After `InDoubt` it may yet take
     /// effect, as a whole. After any other error it never will.
     pub async fn commit(&self, mut writes: Writes, question: &Question) -> Result<Snapshot> {
+        let deadline = question.deadline();
+        // Another gateway may just have brought back the table that is to be purged.
+        if writes.steps.steps().iter().any(|step| matches!(step, Step::DropTable { .. })) {
+            before(deadline, self.ledger.newest()).await?;
+        }
         writes.guard_later_batches(self.ledger.catalog())?;
         let steps = writes.steps.steps();
         steps.iter().try_for_each(|step| authorize_step(&question.rights, step))?;
-        let deadline = question.deadline();
         before(deadline, self.stage_all(&mut writes)).await?;
         loop {
             check_renames(&self.ledger, writes.steps.steps())?;
@@ -59,20 +63,28 @@ impl PendingRows {
 
 impl Writes {
     /// To purge a table, or to drop it and give its name to another, is like a `TRUNCATE`: it must not
-    /// take the batches that were confirmed after its statement had answered.
+    /// take the batches that were confirmed after its statement had answered. Nor may a purge take a
+    /// table that another has dropped or brought back since.
     fn guard_later_batches(&mut self, committed: Arc<Catalog>) -> Result<()> {
         if self.claimed.is_empty() {
             return Ok(());
         }
         let after = self.steps.applied_to(committed.clone())?;
-        for table in committed.visible_tables() {
-            let is_replaced =
-                |it: &Arc<Table>| !it.is_visible() && after.table(&table.spec.name).is_ok();
-            if let Some(&since) = self.claimed.get(&table.id)
-                && after.tables.get(&table.id).is_none_or(is_replaced)
-            {
-                self.steps.require_unchanged(table, since)?;
+        for (id, &since) in &self.claimed {
+            let Some(table) = committed.tables.get(id) else { continue };
+            let name = &table.spec.name;
+            let is_replaced = |it: &Arc<Table>| !it.is_visible() && after.table(name).is_ok();
+            if !after.tables.get(id).is_none_or(is_replaced) {
+                continue;
             }
+            if table.is_visible() && !table.was_visible_at(since) {
+                let message = format!(
+                    "another transaction has brought back the table {name:?} meanwhile, so this one \
+                     changes nothing"
+                );
+                return Err(Error::new(Code::SerializationFailure, message));
+            }
+            self.steps.require_unchanged(table, since)?;
         }
         Ok(())
     }

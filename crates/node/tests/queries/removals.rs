@@ -21,6 +21,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_row_is_counted_by_one_delete", || rivals().boxed_local()),
     ("a_delete_is_never_counted_in_part", || partial().boxed_local()),
     ("a_truncation_takes_no_batch_that_came_after_its_answer", || truncation().boxed_local()),
+    ("a_purge_takes_no_table_that_was_dropped_or_brought_back_since", || purge().boxed_local()),
     ("reloads_that_share_a_tick_leave_one_load", || reloads().boxed_local()),
     ("a_write_does_not_follow_a_rename", || renamed().boxed_local()),
     ("an_insert_takes_no_identity_that_is_taken", || identities().boxed_local()),
@@ -212,6 +213,32 @@ async fn truncation() -> Result<()> {
     open.commit().await?;
     cluster.ask("UNDROP TABLE t", None).await?;
     expect(&cluster, json!([1, 2, 3, 4, 5, 6])).await
+}
+
+async fn purge() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    let purge = ["DROP TABLE t PURGE"];
+    let rival = async |sql| cluster.put_at(1, Question::new(sql)).await;
+    let open = Open::with(&cluster, &purge).await?;
+    cluster.save("t", "p", 1, "k,n\n1,2").await?;
+    rival("DROP TABLE t").await?;
+    ensure!(open.meets_a_rival().await, "it has gained a batch, and was dropped");
+
+    let open = Open::with(&cluster, &purge).await?;
+    rival("UNDROP TABLE t").await?;
+    cluster.save("t", "p", 2, "k,n\n1,3").await?;
+    rival("DROP TABLE t").await?;
+    ensure!(open.meets_a_rival().await, "it was back for long enough to gain a batch");
+
+    let open = Open::with(&cluster, &purge).await?;
+    rival("UNDROP TABLE t").await?;
+    ensure!(open.meets_a_rival().await, "it is back");
+    expect(&cluster, json!([1, 2, 3])).await?;
+
+    rival("DROP TABLE t").await?;
+    Open::with(&cluster, &purge).await?.commit().await?;
+    ensure!(rival("UNDROP TABLE t").await.is_err_and(|error| error.code == Code::UnknownTable));
+    Ok(())
 }
 
 async fn reloads() -> Result<()> {
