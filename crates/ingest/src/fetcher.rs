@@ -39,13 +39,19 @@ impl Fetcher {
     ) -> Result<RecordBatch> {
         let Self { host, net, ledger, compiler } = self;
         ledger.newest().await?;
-        let newest = ledger.applied();
+        let head = ledger.head();
+        let (newest, catalog) = (head.snapshot, head.catalog());
         let at = at.unwrap_or(newest);
         if newest < at {
             let message = format!("snapshot: the newest is {newest}, not {at}");
             return Err(Error::new(Code::BadRequest, message));
         }
-        let table = ledger.catalog().table(table)?.clone();
+        let (name, table) = (table, catalog.table(table)?.clone());
+        if catalog.names.has_passed_since(name, at) {
+            let message =
+                format!("the name {name:?} has passed to another table since snapshot {at}");
+            return Err(Error::new(Code::UnknownTable, message));
+        }
         let found = ledger.find(table.id, batch).await?.filter(|(_, entry)| entry.snapshot <= at);
         let (partition, entry) = found.ok_or_else(|| {
             let message =

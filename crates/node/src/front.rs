@@ -94,9 +94,13 @@ impl Front {
         let (newest, catalog) = (head.snapshot, head.catalog());
         let through = snapshot.unwrap_or(newest);
         let (name, table) = (table, catalog.table(table)?.id);
-        if catalog.names.has_passed_since(name, through) {
+        let has_passed = |since| catalog.names.has_passed_since(name, since);
+        // It would leave out batches that the name did not stand for at `after`.
+        let would_skip = has_passed(after) && !self.ledger.shards(table, after)?.is_empty();
+        if would_skip || has_passed(through) {
+            let since = if would_skip { after } else { through };
             let message =
-                format!("the name {name:?} has passed to another table since snapshot {through}");
+                format!("the name {name:?} has passed to another table since snapshot {since}");
             return Err(Error::new(Code::UnknownTable, message));
         }
         if newest < through {

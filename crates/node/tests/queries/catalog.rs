@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use serde_json::json;
-use tallyfold_model::{Code, NodeId, Snapshot};
+use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
 use tallyfold_node::{Caller, Writes};
 use tallyfold_query::Question;
 use tokio::time::sleep;
@@ -20,6 +20,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("an_answer_has_the_tables_of_its_snapshot", || swapped_while_queueing().boxed_local()),
     ("a_worker_reads_one_column_across_a_rename", || renamed_during_a_recall().boxed_local()),
     ("a_pinned_snapshot_refuses_a_name_that_has_passed", || pinned().boxed_local()),
+    ("a_fetch_or_a_listing_refuses_a_name_that_has_passed", || batches_by_name().boxed_local()),
     ("a_side_is_not_shared_between_transactions", || own_sides().boxed_local()),
     ("a_view_and_what_it_reads_do_not_change_past_each_other", || rival_views().boxed_local()),
     ("a_lone_drop_and_a_lone_view_do_not_both_succeed", || lone_rivals().boxed_local()),
@@ -206,6 +207,37 @@ async fn pinned() -> Result<()> {
     ensure!(listing.is_err_and(|error| error.code == Code::UnknownTable));
     let outcome = cluster.put_at(0, question).await;
     ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::SerializationFailure), "{outcome:?}");
+    Ok(())
+}
+
+async fn batches_by_name() -> Result<()> {
+    let cluster = Cluster::start(&THREE).await;
+    for (table, csv) in [("t", "n\n1"), ("next", "n\n2\n3")] {
+        cluster.ask(&format!("CREATE TABLE {table} (n INT)"), None).await?;
+        cluster.save(table, "p", 1, csv).await?;
+    }
+    let then = cluster.ask("SELECT count(*) FROM t", None).await?.snapshot;
+    let front = cluster.nth_front(0);
+    let batch = BatchId { producer: "p".into(), seq: 1 };
+    let fetch = async |table, at| {
+        let rows = front.fetcher.fetch(table, &batch, at, &mut Default::default()).await;
+        rows.map(|rows| rows.num_rows()).map_err(|error| error.code)
+    };
+    let list = async |table, after| {
+        let listing = async { front.list(table, after, None).await?.1.try_concat().await };
+        listing.await.map(|batches| batches.len()).map_err(|error| error.code)
+    };
+
+    transact(&cluster, 1, &["ALTER TABLE t RENAME TO old", "ALTER TABLE next RENAME TO t"]).await?;
+    let outcomes = [fetch("t", Some(then)).await, list("t", then).await];
+    ensure!(outcomes == [Err(Code::UnknownTable); 2], "{outcomes:?}");
+    ensure!(fetch("t", None).await == Ok(2) && fetch("old", Some(then)).await == Ok(1));
+    ensure!(list("t", Snapshot::EMPTY).await == Ok(1) && list("old", then).await == Ok(0));
+
+    // A table that is made anew has no earlier batch to leave out.
+    transact(&cluster, 1, &["DROP TABLE t", "CREATE TABLE t (n INT)"]).await?;
+    cluster.save("t", "p", 1, "n\n4").await?;
+    ensure!(list("t", then).await == Ok(1));
     Ok(())
 }
 
