@@ -31,6 +31,7 @@ impl ScalarUDFImpl for Untyped {
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
         let wider = |one: DataType, other: DataType| match common(&one, &other) {
+            _ if self.0 == LABEL && other.is_null() => other,
             _ if self.0 == LABEL => one,
             Some(shared) => shared,
             None if one == DataType::Utf8 => other,

@@ -409,7 +409,7 @@ fn is_position(step: &ast::AccessExpr) -> bool {
     }
 }
 
-fn is_text(expr: &Expr) -> bool {
+pub(super) fn is_text(expr: &Expr) -> bool {
     matches!(expr, Expr::Value(constant) if constant.clone().into_string().is_some())
 }
 

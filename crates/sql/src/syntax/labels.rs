@@ -3,15 +3,22 @@
 //! DataFusion finds a computed column again by the text of its expression, in `ORDER BY` and for
 //! `unnest`. That text leaves out brackets, and nearly all of a subquery. So each part that would be
 //! lost is put into a call that means nothing, and that typing takes off again.
+//!
+//! The same call hides a quoted constant that meets a value with a type. DataFusion takes it for a
+//! text, and would refuse it beside an interval or a boolean before typing could convert it.
 
 use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Query, UnaryOperator, Value, visit_expressions_mut,
+    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr,
+    UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::dialect::{call, number};
+use super::{
+    dialect::{call, is_text, number},
+    parts_of,
+};
 
 /// The name of that call, whose value is its first argument. A query that writes it has been refused before.
 pub(crate) const LABEL: &str = "labelled";
@@ -34,6 +41,72 @@ pub(super) fn add(query: &mut Query) {
         }
         ControlFlow::Continue(())
     });
+    let ControlFlow::Continue(()) = query.visit(&mut QuotedConstants);
+}
+
+struct QuotedConstants;
+
+impl VisitorMut for QuotedConstants {
+    type Break = Infallible;
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        hide_in_values(&mut query.body);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+        match expr {
+            Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | And | Or, right }
+            | Expr::IsDistinctFrom(left, right)
+            | Expr::IsNotDistinctFrom(left, right) => hide_quoted(vec![left, right]),
+            Expr::Array(array) => hide_quoted(array.elem.iter_mut().collect()),
+            Expr::Function(function) => {
+                if let "greatest" | "least" | "nullif" = &*parts_of(&function.name).concat()
+                    && let FunctionArguments::List(list) = &mut function.args
+                {
+                    let values = list.args.iter_mut().filter_map(|argument| match argument {
+                        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                        _ => None,
+                    });
+                    hide_quoted(values.collect());
+                }
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+#[recursive::recursive]
+fn hide_in_values(body: &mut SetExpr) {
+    match body {
+        SetExpr::Values(values) => {
+            let width = values.rows.first().map_or(0, |row| row.len());
+            for at in 0..width {
+                hide_quoted(values.rows.iter_mut().filter_map(|row| row.get_mut(at)).collect());
+            }
+        }
+        SetExpr::SetOperation { left, right, .. } => {
+            hide_in_values(left);
+            hide_in_values(right);
+        }
+        _ => {}
+    }
+}
+
+/// Among values that share a type, labels the quoted constants with NULL, which gives them none.
+/// They stay texts if nothing else has a type either.
+fn hide_quoted(values: Vec<&mut Expr>) {
+    let has_type = |value: &Expr| match value {
+        Expr::Value(it) => matches!(it.value, Value::Number(..) | Value::Boolean(_)),
+        _ => true,
+    };
+    if values.iter().any(|value| has_type(value)) {
+        for value in values.into_iter().filter(|value| is_text(value)) {
+            wrap(value, Some(Expr::value(Value::Null)));
+        }
+    }
 }
 
 fn wrap(expr: &mut Expr, label: Option<Expr>) {

@@ -25,12 +25,13 @@ use datafusion::{
     error::Result,
     logical_expr::{
         Aggregate, Distinct, Expr, Join, JoinConstraint, Limit, LogicalPlan, Projection, Union,
-        Values,
+        Values, cast,
         expr_rewriter::NamePreserver,
         lit,
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
+use expr::is_quoted;
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};
 pub(crate) use time::{are_wall_clock, reads_clock};
 pub(crate) use window::by_order as windows_by_order;
@@ -281,25 +282,49 @@ fn retyped(schema: &DFSchema, types: &[DataType]) -> Result<DFSchemaRef> {
 }
 
 fn typed_union(union: Union) -> Result<LogicalPlan> {
-    let mut types = vec![DataType::Null; union.schema.fields().len()];
-    for input in &union.inputs {
-        for (shared, field) in types.iter_mut().zip(input.schema().fields()) {
-            let own = crate::types::canonical(field.data_type());
-            *shared = crate::types::common(shared, &own).ok_or_else(|| {
-                let (one, other) = (crate::type_name(shared), crate::type_name(&own));
+    let mut columns = vec![Vec::new(); union.inputs.len()];
+    let mut types = Vec::new();
+    for at in 0..union.schema.fields().len() {
+        let mut samples: Vec<_> =
+            union.inputs.iter().map(|input| sample(input, at)).collect::<Result<_>>()?;
+        let are_quoted: Vec<_> = samples.iter().map(is_quoted).collect();
+        let constants = Typer::of(&union.schema);
+        constants.read_decimals(&mut samples);
+        let mut shared = DataType::Null;
+        for sample in samples.iter().filter(|sample| !is_quoted(sample)) {
+            let own = constants.type_of(sample)?;
+            shared = crate::types::common(&shared, &own).ok_or_else(|| {
+                let (one, other) = (crate::type_name(&shared), crate::type_name(&own));
                 bad_sql(format!("\"UNION\" cannot put {one} and {other} in one column"))
             })?;
         }
+        if shared.is_null() && are_quoted.contains(&true) {
+            shared = DataType::Utf8;
+        }
+        for (branch, sample) in samples.into_iter().enumerate() {
+            let schema = union.inputs[branch].schema();
+            let is_read_anew = are_quoted[branch] && shared != DataType::Utf8;
+            let value = if is_read_anew { sample } else { schema.qualified_field(at).into() };
+            columns[branch].push(Typer::of(schema).convert(value, &shared)?);
+        }
+        types.push(shared);
     }
     let schema = retyped(&union.schema, &types)?;
-    let convert = |input: Arc<LogicalPlan>| {
-        let typer = Typer::of(input.schema());
-        let columns = input.schema().columns().into_iter().map(Expr::Column).zip(&types);
-        let columns = columns.map(|(column, to)| typer.convert(column, to));
-        Ok(Arc::new(renamed(columns.collect::<Result<_>>()?, input.clone(), &schema)?))
-    };
-    let inputs = union.inputs.into_iter().map(convert).collect::<Result<_>>()?;
-    Ok(LogicalPlan::Union(Union { inputs, schema }))
+    let inputs = union.inputs.into_iter().zip(columns);
+    let inputs = inputs.map(|(input, columns)| renamed(columns, input, &schema).map(Arc::new));
+    Ok(LogicalPlan::Union(Union { inputs: inputs.collect::<Result<_>>()?, schema }))
+}
+
+/// The quoted constant that a branch of a union selects there, or else a NULL of that column's type.
+fn sample(branch: &LogicalPlan, at: usize) -> Result<Expr> {
+    if let LogicalPlan::Projection(selected) = branch
+        && let value = selected.expr[at].clone().unalias()
+        && is_quoted(&value)
+    {
+        return Ok(value);
+    }
+    let own = crate::types::canonical(branch.schema().field(at).data_type());
+    Ok(cast(lit(ScalarValue::Null), own))
 }
 
 fn typed_values(values: Values, typer: &Typer) -> Result<LogicalPlan> {

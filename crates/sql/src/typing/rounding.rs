@@ -5,6 +5,9 @@
 //! `round(avg(x))` would give 2 for 2.5, and not 3. This pass works out the type that PostgreSQL
 //! would give each value that is rounded. It runs before typing, which folds constants and so
 //! forgets where they came from.
+//!
+//! Arithmetic on such a value may also miss a half by its last bits, as 34.55 / 10 does. So a value
+//! that was computed is moved by those bits first.
 
 use std::cell::LazyCell;
 
@@ -16,12 +19,14 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Distinct, Expr, ExprSchemable, LogicalPlan, expr::ScalarFunction,
-        expr_rewriter::NamePreserver, lit, utils::grouping_set_to_exprlist,
+        Distinct, Expr, ExprSchemable, LogicalPlan, expr_rewriter::NamePreserver, lit,
+        utils::grouping_set_to_exprlist,
     },
 };
 
-use crate::{error::unsupported, scalar, subquery::lateral, syntax::LABEL, types};
+use crate::{
+    error::unsupported, names::FUNCTIONS, scalar, subquery::lateral, syntax::LABEL, types,
+};
 
 /// The kind of number that a value is, or that an array holds. An operator gives the greatest kind among its operands.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +36,8 @@ enum Kind {
     Decimal,
     /// A double here, and a `NUMERIC` in PostgreSQL.
     NumericAsDouble,
+    /// The same, but rounded more than once, so that its last bits may be wrong.
+    Computed,
     Double,
 }
 
@@ -100,13 +107,31 @@ fn rounds(step: &LogicalPlan) -> Result<bool> {
     Ok(search? == TreeNodeRecursion::Stop)
 }
 
-/// Whether the node makes whole numbers of its first argument.
+/// Whether the node drops digits of its first argument.
 fn is_rounding(node: &Expr) -> bool {
     let Expr::ScalarFunction(call) = node else { return false };
     match (call.name(), &call.args[..]) {
-        ("round", [_]) => true,
+        ("round" | "trunc" | "floor" | "ceil", [_] | [_, _]) => true,
         ("cast", [_, Expr::Cast(to)]) => types::holds(to.field.data_type(), DataType::is_integer),
         _ => false,
+    }
+}
+
+/// The value, moved far enough to reach a boundary of this rounding that it misses only by its last
+/// bits. It never moves by more than a millionth of the last place that is kept.
+fn within_last_bits(value: Expr, rounding: &str, places: Expr) -> Expr {
+    let clamp = |value, bound: Expr| {
+        let lowest = scalar::call("*", vec![bound.clone(), lit(-1)]);
+        let below = FUNCTIONS.scalars["least"].call(vec![value, bound]);
+        FUNCTIONS.scalars["greatest"].call(vec![below, lowest])
+    };
+    let exponent = scalar::call("-", vec![lit(-6), clamp(places, lit(99))]);
+    let last_bits = scalar::call("*", vec![value.clone(), lit(4.0 * f64::EPSILON)]);
+    let outward = clamp(last_bits, scalar::call("power", vec![lit(10.0), exponent]));
+    match rounding {
+        "floor" => scalar::call("+", vec![value, scalar::call("abs", vec![outward])]),
+        "ceil" => scalar::call("-", vec![value, scalar::call("abs", vec![outward])]),
+        _ => scalar::call("+", vec![value, outward]),
     }
 }
 
@@ -136,21 +161,32 @@ impl<'a> Inputs<'a> {
     }
 
     fn rounded(&self, node: Expr) -> Result<Transformed<Expr>> {
-        let rounds = is_rounding(&node);
-        match node {
-            Expr::ScalarFunction(ScalarFunction { func, mut args })
-                if rounds && self.kind(&args[0]) == Kind::NumericAsDouble =>
-            {
-                if args[0].get_type(&self.schema).is_ok_and(|own| own.is_nested()) {
-                    return Err(unsupported(
-                        "these numbers must be rounded before they are put in an array",
-                    ));
-                }
-                args[0] = scalar::call("round", vec![args[0].clone(), lit(0)]);
-                Ok(Transformed::yes(func.call(args)))
-            }
-            _ => Ok(Transformed::no(node)),
+        let kind = match &node {
+            Expr::ScalarFunction(call) if is_rounding(&node) => self.kind(&call.args[0]),
+            _ => Kind::Other,
+        };
+        let (Expr::ScalarFunction(call), Kind::NumericAsDouble | Kind::Computed) = (&node, kind)
+        else {
+            return Ok(Transformed::no(node));
+        };
+        let mut value = call.args[0].clone();
+        if value.get_type(&self.schema).is_ok_and(|own| own.is_nested()) {
+            return Err(unsupported(
+                "these numbers must be rounded before they are put in an array",
+            ));
         }
+        let (rounding, places, integer) = match (call.name(), call.args.get(1).cloned()) {
+            ("cast", integer) => ("round", lit(0), integer),
+            (name, places) => (name, places.unwrap_or(lit(0)), None),
+        };
+        if kind == Kind::Computed {
+            value = within_last_bits(value, rounding, places.clone());
+        }
+        let rounded = scalar::call(rounding, vec![value, places]);
+        Ok(Transformed::yes(match integer {
+            Some(integer) => call.func.call(vec![rounded, integer]),
+            None => rounded,
+        }))
     }
 
     fn greatest<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Kind {
@@ -192,18 +228,22 @@ impl<'a> Inputs<'a> {
         let first = || self.greatest(arguments.first());
         // PostgreSQL takes integers for doubles in these functions.
         let unless_integers = |kind| if kind == Kind::Other { Kind::Double } else { kind };
+        let computed = |kind| if kind == Kind::NumericAsDouble { Kind::Computed } else { kind };
         Some(match (name, arguments.len()) {
-            ("avg" | "variance" | "var_samp" | "var_pop", _)
-            | ("stddev" | "stddev_samp" | "stddev_pop", _)
-            | ("log", 2) => self.greatest(arguments).max(Kind::NumericAsDouble),
+            ("avg" | "variance" | "var_samp" | "var_pop", _) => {
+                computed(self.greatest(arguments)).max(Kind::NumericAsDouble)
+            }
+            ("stddev" | "stddev_samp" | "stddev_pop", _) | ("log", 2) => {
+                self.greatest(arguments).max(Kind::Computed)
+            }
             ("sign" | "sqrt" | "power" | "exp" | "ln" | "log" | "log10", _) => {
-                unless_integers(self.greatest(arguments)).max(Kind::NumericAsDouble)
+                unless_integers(self.greatest(arguments)).max(Kind::Computed)
             }
             ("round" | "trunc" | "floor" | "ceil", 1) => unless_integers(first()),
-            ("round" | "trunc", 2) => first().max(Kind::Decimal),
-            ("+" | "-" | "*" | "/" | "%" | "abs", _)
-            | ("coalesce" | "nullif" | "greatest" | "least" | "make_array", _)
-            | ("sum" | "min" | "max" | "lag" | "lead", _)
+            ("round" | "trunc" | "floor" | "ceil", 2) => first().max(Kind::Decimal),
+            ("+" | "-" | "*" | "/" | "%" | "sum", _) => computed(self.greatest(arguments)),
+            ("coalesce" | "nullif" | "greatest" | "least" | "make_array", _)
+            | ("abs" | "min" | "max" | "lag" | "lead", _)
             | ("first_value" | "last_value" | "nth_value", _) => self.greatest(arguments),
             ("percentile_disc" | "mode" | "approx_quantile" | "approx_median", _)
             | ("arg_min" | "arg_max" | "min_by" | "max_by", _)

@@ -96,7 +96,11 @@ struct Sum {
 impl Sum {
     fn add_words(&mut self, mut rest: &str) -> Option<()> {
         loop {
-            let (number, after) = leading(rest, |sign| "+-.:0123456789".contains(sign));
+            // A sign may stand apart from its digits, as in `1 month - 1 day`.
+            let (mark, unmarked) = rest.split_at(usize::from(rest.starts_with(['+', '-'])));
+            let (figures, after) =
+                leading(unmarked.trim_ascii_start(), |sign| "+-.:0123456789".contains(sign));
+            let number = &format!("{mark}{figures}");
             let (unit, after) = leading(after.trim_start(), |sign| sign.is_ascii_alphabetic());
             rest = after.trim_start();
             let (sign, unsigned) = signed(number);
