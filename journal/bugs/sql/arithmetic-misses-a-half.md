@@ -11,7 +11,8 @@ about their last three bits, and never by more than a millionth of the last plac
 
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
-**Cost.** The rounded expression stands twice in the plan, so each such rounding inside another doubles its size. A materialized view that has one over its rows is backfilled again.
+**Cost.** The rounded expression stands twice in the plan, so each such rounding inside another doubles its size. Beyond 1,000 nodes, which is about six of them, the value is not moved.
+A materialized view that has one over its rows is backfilled again.
 
 **Left.** These are the listed differences of precision. A difference of nearly equal values may be off by more bits than that. And where PostgreSQL's own quotient falls short, as in
 `trunc(avg(n) * 30)` for a mean of 26/15, it gives 51 and the answer here is the true 52.

@@ -117,6 +117,17 @@ fn is_rounding(node: &Expr) -> bool {
     }
 }
 
+/// Whether the value is short enough to stand twice, also if each of many roundings repeats the last.
+fn may_be_repeated(value: &Expr) -> Result<bool> {
+    const MOST_NODES: usize = 1000;
+    let mut nodes = 0;
+    let is_long = value.exists(|_| {
+        nodes += 1;
+        Ok(nodes > MOST_NODES)
+    });
+    Ok(!is_long?)
+}
+
 /// The value, moved far enough to reach a boundary of this rounding that it misses only by its last
 /// bits. It never moves by more than a millionth of the last place that is kept.
 fn within_last_bits(value: Expr, rounding: &str, places: Expr) -> Expr {
@@ -179,7 +190,7 @@ impl<'a> Inputs<'a> {
             ("cast", integer) => ("round", lit(0), integer),
             (name, places) => (name, places.unwrap_or(lit(0)), None),
         };
-        if kind == Kind::Computed {
+        if kind == Kind::Computed && may_be_repeated(&value)? {
             value = within_last_bits(value, rounding, places.clone());
         }
         let rounded = scalar::call(rounding, vec![value, places]);
