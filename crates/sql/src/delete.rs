@@ -68,11 +68,12 @@ fn count_query(delete: &ast::Delete) -> Result<(&ast::ObjectName, String)> {
     }
     let ast::FromTable::WithFromKeyword(from) = from else { return Err(form()) };
     let [ast::TableWithJoins { relation, joins }] = &from[..] else { return Err(form()) };
-    let (ast::TableFactor::Table { name, args: None, with_hints, .. }, []) = (relation, &joins[..])
-    else {
+    let ast::TableFactor::Table { name, args: None, with_hints, alias, .. } = relation else {
         return Err(form());
     };
-    if !with_hints.is_empty() {
+    // A mistyped `WHERE (done)` would pass for an alias that names the columns.
+    let names_columns = alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
+    if names_columns || !joins.is_empty() || !with_hints.is_empty() {
         return Err(form());
     }
     let mut count = format!("SELECT count(*) FROM {}", sql_of(relation));

@@ -193,6 +193,7 @@ impl Planner {
         catalog: &Catalog,
         now_micros: i64,
     ) -> datafusion::error::Result<Query> {
+        syntax::check_units(&select)?;
         self.query(select, &Names::new(catalog, None, Some(now_micros)))
     }
 

@@ -10,3 +10,7 @@
 **Test.** `statements::no_part_of_a_statement_is_left_unread`, in the tests of `sql`.
 
 **Cost.** None.
+
+**Attack.** An independent check put a stray token or clause at each place of 17 statements, some 19,000 in all, and tried each of the parser's keywords as a name in 18 places, beside PostgreSQL. No more clauses were dropped.
+Two relatives were real, and are now refused by the same test's cases. `DELETE FROM t WHER (done)` took the condition for an alias with column names, which would empty a table of one column. And `U&'a'` with `'b'` on the next line gave `a`.
+A third has [its own entry](unit-or-name-after-an-interval.md). Trailing semicolons, comments and `BEGIN; …; END` are read as before. `SELECT 1 end`, which PostgreSQL takes, now needs its `AS`.

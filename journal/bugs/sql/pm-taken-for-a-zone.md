@@ -9,3 +9,6 @@
 **Test.** `answers::time`, in the tests of `sql`.
 
 **Cost.** A made-up name such as `foo+1` is refused there, also in an older view. `AT TIME ZONE` still takes it.
+
+**Attack.** An independent check compared some 150 spellings of zones, times, dates, intervals and numbers with PostgreSQL, and none was read as another value. `MSK-3` is among the names now refused: write `+03`.
+Times with `AM` or `PM` stay an error, like all that is not ISO 8601. A batch rounds half a microsecond to the later time, and SQL to the even one. That stays, since a replayed batch must give the same rows, and [the reference](../../../docs/http.md) now says so.

@@ -1,8 +1,12 @@
 //! Interval constants, which DataFusion would read with other rounding and fewer spellings.
 
+use std::ops::ControlFlow;
+
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{DateTimeField, Expr, Interval, Value},
+    sql::sqlparser::ast::{
+        DateTimeField, Expr, Interval, Query, Select, SelectItem, Value, Visit, Visitor,
+    },
 };
 
 use crate::{error::unsupported, scalar};
@@ -43,5 +47,40 @@ fn text_of(interval: &Interval) -> Option<String> {
             Some(text)
         }
         _ => None,
+    }
+}
+
+/// Refuses a column that ends as `INTERVAL '1' WEEK` does. To PostgreSQL that is a second, called `week`.
+pub(crate) fn check_units(query: &Query) -> Result<()> {
+    let ControlFlow::Break(unit) = query.visit(&mut LastUnits) else { return Ok(()) };
+    Err(unsupported(format!("\"{unit}\" must stand within the quotes, as in INTERVAL '1 week'")))
+}
+
+struct LastUnits;
+
+impl Visitor for LastUnits {
+    type Break = DateTimeField;
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<DateTimeField> {
+        use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+        for item in &select.projection {
+            let SelectItem::UnnamedExpr(whole) = item else { continue };
+            let mut last = whole;
+            while let Expr::BinaryOp { right: end, .. }
+            | Expr::UnaryOp { expr: end, .. }
+            | Expr::Between { high: end, .. }
+            | Expr::AtTimeZone { time_zone: end, .. }
+            | Expr::IsDistinctFrom(_, end)
+            | Expr::IsNotDistinctFrom(_, end) = last
+            {
+                last = end;
+            }
+            if let Expr::Interval(Interval { leading_field: Some(unit), .. }) = last
+                && !matches!(unit, Year | Month | Day | Hour | Minute | Second)
+            {
+                return ControlFlow::Break(unit.clone());
+            }
+        }
+        ControlFlow::Continue(())
     }
 }

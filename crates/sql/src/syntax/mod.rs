@@ -37,6 +37,7 @@ use datafusion::{
     },
 };
 pub(crate) use dialect::{call, number, spell_out};
+pub(crate) use intervals::check_units;
 pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};
 pub use print::sql_of;
@@ -86,7 +87,9 @@ fn check_constants(tokens: &[TokenWithSpan]) -> Result<()> {
             Token::SingleQuotedString(_) if follows_text => {
                 return Err(bad_sql("two texts stand side by side; join them with ||"));
             }
-            Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) => true,
+            Token::SingleQuotedString(_)
+            | Token::EscapedStringLiteral(_)
+            | Token::UnicodeStringLiteral(_) => true,
             Token::HexStringLiteral(_) | Token::SingleQuotedByteStringLiteral(_) => {
                 return Err(unsupported(
                     r"there are no bit strings; bytes are written '\x1f'::bytea",

@@ -142,9 +142,12 @@ fn no_part_of_a_statement_is_left_unread() {
         "SELECT count(*) FROM r END WHERE id = 1",
         "TRUNCATE r END",
         "INSERT INTO r (id) SELECT 0b11",
+        "SELECT U&'a'\n'b'",
     ] {
         assert_eq!(database.plan(sql).err().map(|it| it.code), Some(Code::BadSql), "{sql}");
     }
-    assert_eq!(database.plan("DELETE FROM r WITH (id = 1)").unwrap_err().code, Code::Unsupported);
+    for sql in ["DELETE FROM r WITH (id = 1)", "DELETE FROM r WHER (id)"] {
+        assert_eq!(database.plan(sql).err().map(|it| it.code), Some(Code::Unsupported), "{sql}");
+    }
     database.plan("DELETE FROM r WHERE CASE WHEN id > 1e0 THEN true END; -- end").unwrap();
 }

@@ -1,0 +1,11 @@
+# sql/unit-or-name-after-an-interval
+
+**Showed.** `SELECT interval '1' week` gave 7 days. PostgreSQL gives one second, in a column called `week`. So it was with `days`, `hours` and the like.
+
+**Cause.** The parser knows more fields of an interval than PostgreSQL's six. Anywhere but at the end of a column without `AS`, PostgreSQL has a syntax error.
+
+**Fix.** A query or an `INSERT` with such a column is refused.
+
+**Test.** `answers::time`, in the tests of `sql`.
+
+**Cost.** The unit must move into the quotes. A view still reads the word as a unit, since one that is stored or in a backup must keep its answers.
