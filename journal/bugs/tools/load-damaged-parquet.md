@@ -10,3 +10,5 @@ A footer whose total was 0 gave "no rows".
 **Test.** `load::parquet::tests::a_file_that_has_lost_rows_is_refused_before_any_is_read` and `load::cutter::tests::a_reader_that_panics_has_not_come_to_the_end`.
 
 **Cost.** A Parquet file is decoded twice. A flipped bit within a value still goes unnoticed, unless the file has checksums.
+
+**Attack.** An independent check loaded sound files from pyarrow and DuckDB: empty, with an empty row group, with `INT96`, of 200,000 rows, through a pipe, gzipped, and as standard input. Each gave all its rows.

@@ -76,7 +76,9 @@ impl<R: BufRead> Text<R> {
         if format == Format::Csv {
             text.read_record()?;
             // Either would be taken for a header, and leave no rows.
-            let is_array = serde_json::from_slice::<Vec<IgnoredAny>>(&text.body).is_ok();
+            let after_bracket = text.body.trim_ascii().strip_prefix(b"[").map(<[u8]>::trim_ascii);
+            let is_array = matches!(after_bracket, Some([] | [b'{', ..]))
+                || serde_json::from_slice::<Vec<IgnoredAny>>(&text.body).is_ok();
             ensure!(!is_array, "it is a JSON array; write each object on a line of its own");
             let has_bare_return =
                 text.body.trim_ascii_end().contains(&b'\r') && text.lines.end == 2;
@@ -197,6 +199,14 @@ mod tests {
         let file = Growing([&b"n\n25"[..], b"", b"00\n"].into_iter());
         let mut text = Text::new(std::io::BufReader::new(file), Format::Csv).unwrap();
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| text.advance().unwrap())), [2]);
+    }
+
+    #[test]
+    fn a_json_array_over_several_lines_is_no_csv() {
+        for array in ["[\n  {\"a\": 1}\n]\n", "[ {\r\n\"a\": 1\r\n} ]", "[{\"a\": 1}\n]"] {
+            assert!(Text::new(array.as_bytes(), Format::Csv).is_err(), "{array}");
+        }
+        assert_eq!(row_lengths("[a],[b]\n1,2\n"), [4]);
     }
 
     #[test]
