@@ -304,7 +304,7 @@ fn batch_path(table: &str, producer: &str, seq: u64) -> String {
 }
 
 /// A name as one step of a path.
-fn escaped(name: &str) -> String {
+pub fn escaped(name: &str) -> String {
     let escape = |byte: u8| match byte.is_ascii_alphanumeric() || b"-._~".contains(&byte) {
         true => char::from(byte).to_string(),
         false => format!("%{byte:02X}"),

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyfold_workload::client::Client;
+use tallyfold_workload::client::{Client, escaped};
 
 use crate::connect::{self, Connection};
 
@@ -60,7 +60,7 @@ struct Epoch {
 
 pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
     let connection = Connection::new(&connect);
-    let path = format!("/v1/tables/{table}/lost");
+    let path = format!("/v1/tables/{}/lost", escaped(&table));
     let listing = connection.request(async |it| it.with_timeout(TIMEOUT).get(&path).await).await?;
     let Listing { lost } = serde_json::from_slice(&listing)?;
     if lost.is_empty() {

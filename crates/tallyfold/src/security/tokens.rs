@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyfold_model::{Error, Right, Rights, Token};
-use tallyfold_workload::credentials::Credentials;
+use tallyfold_workload::{client::escaped, credentials::Credentials};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,7 +94,7 @@ pub async fn run(args: Args) -> Result<()> {
             }
         }
         Action::Revoke { name } => {
-            gateway.post(&format!("/v1/tokens/{name}/revoke"), &()).await?;
+            gateway.post(&format!("/v1/tokens/{}/revoke", escaped(&name)), &()).await?;
             println!("{name} is revoked");
         }
     }

@@ -62,6 +62,10 @@ async fn lost_batches_are_listed_and_given_up_only_when_their_number_is_confirme
         (output.status.success(), text(&output.stdout) + &text(&output.stderr))
     };
     assert_eq!(give_up(&[]), (true, "no batch of t is lost\n".into()));
+    for other in ["%74", "t/lost#"] {
+        let output = cluster.run(&["cluster", "give-up", "--table", other], b"");
+        assert!(!output.status.success(), "{other} was taken for t");
+    }
     eventually("its batches are sealed", || manifests(&cluster.node(0).data_dir) == 2);
     restart(&cluster, |data| fs::remove_dir_all(data.join("shards")).unwrap());
     cluster.put(0, 10, &csv(10)).await.unwrap();
