@@ -8,3 +8,5 @@
 A whole fix has the ledger keep a purged table while a backup holds it, which was not tried.
 
 **Test.** The case `tools/backup-outrun-by-purges` is expected to fail.
+
+**Attack.** An independent check found no race in the case: the relay purges the only table before it passes on each request for a part. It failed in each of 32 runs on a busy machine.
