@@ -3,9 +3,12 @@
 //! It leaves a note and stops. Its next start moves the data to a folder under `set-aside`, from which
 //! repair takes back the batches that the ledger still lists. Only an operator deletes that folder.
 
-use std::path::{Path, PathBuf};
+use std::{
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tallyfold_host::Host;
 use tallyfold_ledger::Outdated;
 
@@ -45,14 +48,42 @@ pub fn carry_out(host: &Host, data_dir: &Path) -> Result<Vec<PathBuf>> {
         host.remove(NOTE)?;
         host.sync_folder(ROOT)?;
     }
-    let folders = host.list(ROOT)?.into_iter().map(|name| data_dir.join(ROOT).join(name));
-    let has_files = |folder: &PathBuf| folder.read_dir().is_ok_and(|mut it| it.next().is_some());
-    let folders = Vec::from_iter(folders.filter(has_files));
-    for folder in &folders {
-        tracing::warn!(
-            "{} has data that was set aside, and that no erasure reaches",
-            folder.display()
-        );
+    let mut folders = Vec::new();
+    for path in host.list(ROOT)?.iter().map(|name| format!("{ROOT}/{name}")) {
+        let names = match host.list(&path) {
+            Err(error) if error.kind() == ErrorKind::NotADirectory => continue,
+            names => names.with_context(|| format!("listing {path}"))?,
+        };
+        if !names.is_empty() {
+            let folder = data_dir.join(path);
+            tracing::warn!(
+                "{} has data that was set aside, and that no erasure reaches",
+                folder.display()
+            );
+            folders.push(folder);
+        }
     }
     Ok(folders)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::LocalMachine;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_folder_that_cannot_be_listed_is_not_taken_for_empty() {
+        let dir = tempfile::tempdir().unwrap();
+        let host = Host::new(LocalMachine::new(dir.path(), 1, 1 << 20).unwrap());
+        host.replace("set-aside/full/delta-bases", b"rows").unwrap();
+        host.replace("set-aside/to-do.draft", b"").unwrap();
+        let root = dir.path().join(ROOT);
+        std::fs::create_dir(root.join("empty")).unwrap();
+        assert_eq!(carry_out(&host, dir.path()).unwrap(), [root.join("full")]);
+
+        // A link to itself fails as a folder on a failing disk does.
+        std::os::unix::fs::symlink("failing", root.join("failing")).unwrap();
+        assert!(carry_out(&host, dir.path()).is_err());
+    }
 }

@@ -9,3 +9,5 @@
 **Test.** `destination::tests::a_former_part_is_deleted_though_it_could_not_be_examined`, in the backup crate.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix. The search comes before the manifest is written, as the library's listing does, and takes no listed part and no name that is not a part's.

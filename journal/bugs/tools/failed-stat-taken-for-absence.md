@@ -9,3 +9,6 @@
 **Test.** `security::certs::tests::a_root_token_that_cannot_be_examined_is_not_replaced`. The others have none of their own.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix, and searched the crates for errors that are taken for absence. It found [unlisted-set-aside-taken-for-empty](unlisted-set-aside-taken-for-empty.md).
+The store's marker of its format still counts as none if it cannot be read, which matters only to a folder of a later version.
