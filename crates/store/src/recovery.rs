@@ -116,7 +116,7 @@ pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Recovered>, u64)> {
 /// Deletes from a shard's former folder what can be had again, and the folder if that is all it has.
 fn delete_if_spent(host: &Host, folder: &str) -> bool {
     let Ok(names) = host.list(folder) else { return false };
-    // Should any of this fail, the next start tries again.
+    // Summaries that stay go into the trash.
     let _ = host.remove(&format!("{folder}/{SUMMARIES}"));
     let has_rows = |name: &String| name.ends_with(log::SUFFIX) || name.contains(segment::SUFFIX);
     !names.iter().any(has_rows) && host.remove(folder).is_ok()
@@ -198,8 +198,10 @@ impl Folder {
         // A draft has never stood for the files that it was made from. A file that was being shipped
         // here is left for its transfer to go on with.
         let parities = BTreeSet::from_iter(paths.iter().filter_map(|it| parity::path_of(it.0)));
+        let former = Vec::from_iter(self.former_paths.iter().map(|it| format!("{it}/{SUMMARIES}")));
         let is_remnant = |path: &&String| {
             path.ends_with(&SegmentWriter::draft_path(segment::SUFFIX))
+                || former.contains(path)
                 || path.ends_with(parity::SUFFIX) && !parities.contains(*path)
         };
         holdings.trash.extend(others.iter().filter(is_remnant).cloned());

@@ -9,3 +9,6 @@
 **Test.** `erasure::a_draft_that_a_failing_disk_has_left_does_not_outlast_an_erasure`, in the store's suite.
 
 **Cost.** None.
+
+**Attack.** An independent check saw the test fail without the fix. The trash cannot take a later draft of the same name, since no span is chosen until it is empty. Parity and files that are being shipped are
+covered already. One relative was not: [former-summaries-outlast-erasure](former-summaries-outlast-erasure.md).

@@ -143,6 +143,26 @@ async fn a_draft_that_a_failing_disk_has_left_does_not_outlast_an_erasure() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_summaries_of_a_former_folder_do_not_outlast_an_erasure() {
+    let mut world = World::new(0).await;
+    world.save(4).await;
+    rest().await;
+    world.store.summaries(SHARD).unwrap().put("rollup", b"groups").unwrap();
+    let mut image = world.machine.image();
+    image.files.insert("shards/3-7-2/empty.log".into(), Vec::new());
+    let machine = world.machine.restart_from(image);
+    machine.fail_removals(Some("summaries"));
+    world.begin_life(machine).await;
+    assert_eq!(world.files("rollup").len(), 1);
+
+    world.machine.fail_removals(None);
+    Delete::carry_out(&mut world).await;
+    assert!(world.files("rollup").is_empty());
+    world.feed();
+    assert_eq!(answer(&world), Some(rows_left(&world)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_mark_that_is_rotten_gone_or_unreadable_costs_no_batch() {
     let mut world = World::new(0).await;
     world.save(11).await;
