@@ -400,6 +400,28 @@ async fn manifests_that_cannot_be_read_make_no_batch_lost_that_a_store_holds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_manifest_that_cannot_be_read_does_not_count_as_concealed() {
+    let mut story = Story::new(None).await;
+    story.save(0..20, |_| 0).await;
+    sleep(ms(5000)).await;
+    let holder = story.holders[0];
+    assert!(story.manifests(holder) > 0);
+    story.kill(holder);
+    let node = &story.cluster.nodes[&holder];
+    let (config, machine) = (node.config.clone(), node.machine.restart());
+    machine.fail_reads(Some("manifests/"));
+    story.cluster.try_start(holder, config, machine.clone()).await.unwrap();
+    story.follow(holder);
+    let follower = &story.cluster.nodes[&holder].follower;
+    sleep(ms(5000)).await;
+    assert!(!follower.are_manifests_concealed());
+
+    machine.fail_reads(None);
+    sleep(ms(5000)).await;
+    assert!(follower.are_manifests_concealed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn very_many_scattered_batches_are_given_up_in_parts() {
     let cluster = Cluster::new(1, 1, 1, |config| config.epoch_batches = 1 << 20).await;
     let ledger = cluster.ledger(0);

@@ -40,6 +40,7 @@ impl Archive {
                 && let Err(error) = self.on_disk(Self::tidy).await
             {
                 tracing::debug!(%error, "old manifests stay on the disk for now");
+                self.known.lock().is_untidy = true;
             }
             let shards = Vec::from_iter(self.known.lock().shelves.keys().copied());
             let gained = join_all(shards.into_iter().map(|shard| self.complete(shard))).await;
@@ -153,18 +154,25 @@ impl Archive {
     /// Writes those manifests anew that spell out `cluster_by` values, which no erasure would reach.
     fn conceal(&self) -> Result<()> {
         let host = &self.cluster.host;
+        let mut outcome = Ok(());
         for shard in host.list(ROOT)?.iter().filter_map(|name| parse_folder(name)) {
             for through in host.list(&folder(shard))?.iter().filter_map(|name| name.parse().ok()) {
                 let path = path(shard, Snapshot(through));
-                // One that cannot be read is lacking, and is written over once it has been fetched.
-                if let Ok(Some((digest, plain))) = frame::load::<(Digest, Bytes)>(host, &path)
+                // One that is damaged or unreadable is written over once it has been fetched. The
+                // latter may also come back as it is, so it must be looked at again.
+                let file = frame::read(host, &path).unwrap_or_else(|error| {
+                    self.note_lacking(shard, Snapshot(through));
+                    outcome = Err(error);
+                    Bytes::new()
+                });
+                if let Ok(Some((digest, plain))) = frame::first_value::<(Digest, Bytes)>(&file)
                     && let Some(manifest) = manifest::concealed(&plain)
                 {
                     host.replace(&path, &frame::seal(&(digest, manifest)))?;
                 }
             }
         }
-        Ok(())
+        outcome
     }
 
     /// Deletes the files of shards that are not held, and of epochs that need no manifest any more.
