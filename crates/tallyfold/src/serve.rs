@@ -66,10 +66,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     let host = Host::new(machine.with_context(|| format!("opening {}", folder.display()))?);
     lock(folder).await?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
-    // No erasure would reach the rows that a killed process has left there.
-    if !host.list(sandbox::SPILL_FOLDER)?.is_empty() {
-        host.remove(sandbox::SPILL_FOLDER).context("deleting the sorts of an earlier process")?;
-    }
+    delete_sorts(&host).await.context("deleting the sorts of an earlier process")?;
     let (peers, clients) =
         (listen(settings, &settings.peer).await?, listen(settings, &settings.http).await?);
     let pg_clients = listen_for_pg(settings, clients.local_addr()?).await?;
@@ -217,6 +214,15 @@ fn door(front: Front, guard: Guard, budget_bytes: usize) -> Door {
     Door { front, budget_bytes, tls, rights: Box::new(rights) }
 }
 
+/// No erasure would reach the rows that a killed process has spilled. Its sandboxes may still be at it.
+async fn delete_sorts(host: &Host) -> std::io::Result<()> {
+    let delete = async || match host.list(sandbox::SPILL_FOLDER)?.is_empty() {
+        true => Ok(()),
+        false => host.remove(sandbox::SPILL_FOLDER),
+    };
+    patiently(delete).await
+}
+
 /// Tries for a moment, since a process that was just killed may not have let go yet.
 async fn patiently<T, E>(attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
     let deadline = Instant::now() + Duration::from_secs(1);
@@ -233,4 +239,27 @@ async fn untethered(tether: Option<PathBuf>) {
     let Some(path) = tether else { return std::future::pending().await };
     tokio::task::spawn_blocking(move || File::open(path)?.lock_shared()).await.ok();
     tracing::info!("the process that this node was tethered to has ended");
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::MemoryMachine;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_sorts_that_stay_keep_a_node_from_starting() {
+        let machine = MemoryMachine::new(0);
+        let host = Host::new(machine.clone());
+        host.replace("sorts/1/run", b"rows").unwrap();
+        machine.fail_removals(Some("sorts"));
+        assert!(delete_sorts(&host).await.is_err());
+
+        let let_go = async {
+            sleep(Duration::from_millis(100)).await;
+            machine.fail_removals(None);
+        };
+        join(delete_sorts(&host), let_go).await.0.unwrap();
+        assert!(host.list("sorts").unwrap().is_empty());
+    }
 }

@@ -12,3 +12,7 @@ No erasure waits for a sandbox's folder, as none does for a query that is runnin
 **Test.** `garbage::no_erasure_is_done_while_a_former_replica_cannot_delete_its_shard`, in the ingest crate's `stories`, and `process::tests::a_folder_that_cannot_be_removed_is_tried_again`, in the sandbox crate.
 
 **Cost.** An erasure waits for such a worker's disk.
+
+**Attack.** An independent check saw both tests fail without the fix. A shard that comes back has a new folder, which the retries cannot reach, and nothing of the wait outlasts a restart.
+By reading, one try at the sorts could keep a sound node from starting: a sandbox of the killed process may still be making files there, or the folder may be a mount point. The start now tries for a second
+(`serve::tests::only_sorts_that_stay_keep_a_node_from_starting`). It also found [unreadable-manifest-taken-for-concealed](../ledger/unreadable-manifest-taken-for-concealed.md).
