@@ -42,7 +42,7 @@ pub use rules::{
     Offset, Offsets, Outcome, ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE, has_room_for,
     too_old,
 };
-pub use sealing::{Inventory, Lost, SetAside};
+pub use sealing::{Inventory, Lost, SetAside, TakeInventory};
 pub use storage::IdentitySet;
 pub use tails::Tail;
 pub use ticks::{TOKEN_RECHECK, unless_revoked};

@@ -5,7 +5,8 @@
 //! histories that have parted never meet again, so a tail that the ledger lists too vouches for all before it.
 //!
 //! Sealed batches are compared with the fingerprints in their timelines. An epoch from before those were
-//! kept needs its manifest, and the worker waits until it is found, or every holder has said that it has none.
+//! kept needs its manifest, or a holder's list with the same digest. The worker waits until one is found, or
+//! every holder has said that it has no manifest.
 
 #[cfg(test)]
 mod tests;
@@ -14,7 +15,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Entry, NodeId, Result, Shard, Snapshot, Span, Table};
+use tallyfold_model::{Entry, NodeId, Result, Shard, Snapshot, Span, Table, TableId, ViewId};
 
 use crate::{
     Epoch,
@@ -85,7 +86,14 @@ fn was_never_fed(state: &State, worker: NodeId, shard: Shard, entry: &Entry) -> 
         !partition.is_held_by(worker) && placed.is_some_and(|&at| at < entry.snapshot);
     let is_after_drop =
         state.table(shard.table).is_none() && state.catalog.version < entry.snapshot;
-    state.names_made <= shard.table.0 || is_after_release || is_after_drop
+    was_never_a_table(state, shard.table) || is_after_release || is_after_drop
+}
+
+/// Tables and views take their ids from one count.
+fn was_never_a_table(state: &State, TableId(id): TableId) -> bool {
+    state.names_made <= id
+        || state.catalog.views.contains_key(&ViewId(id))
+        || state.catalog.plain_views.values().any(|view| view.id == ViewId(id))
 }
 
 /// It fails, and the worker asks again, while a silent holder may have a manifest that would tell.

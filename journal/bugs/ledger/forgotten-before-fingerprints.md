@@ -9,6 +9,10 @@ The same holds if the only holders with the manifest are away and retiring.
 If nobody lists one of those, its term is unknown, and the sum agrees with any list. A sound worker with the last copies then shows just what this one shows, so no rule can feed the one and stop the other.
 To stop both was tried, and kept a sound cluster down for good.
 
-Where other holders have lost the manifest but still list the whole epoch, the worker could wait until it has been made again. That was not built: nothing says whether it [ever can be](old-manifest-unguessable.md).
-
 **Test.** `tails::tests::a_tail_is_found_out_though_every_manifest_is_lost`, in the ledger's own tests, is expected to fail.
+
+**Attack.** An independent check mended the part in which a holder has lost the manifest but still lists the whole epoch. The worker cannot wait until the manifest has been made again, since nothing says whether it
+[ever can be](old-manifest-unguessable.md), and it need not. A holder that lacks the manifest is asked for its list, within the same 5 s, and a list with the epoch's digest is as good as the manifest. Any other list, or none, changes nothing.
+That also ends the wait for a silent holder. When a manifest is made again, such a list now goes before all the holders' lists together, where one forgotten batch could spoil them.
+`a_list_with_the_digest_of_the_epoch_stands_in_for_its_manifest` and `a_list_with_the_first_digest_goes_before_one_with_a_forgotten_batch` fail without this. No message has changed.
+No list has the digest once one of its batches has expired or had its keys narrowed, or while it lacks the seqs, as those of format 3 do at first.

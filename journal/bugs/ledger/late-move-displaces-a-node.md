@@ -16,3 +16,6 @@ A late `Remove` does no such harm. Only the steward sends one, and only for a no
 
 **Open.** A node that goes back to its first address is a member as it stands, so its return leaves nothing in the log by which the late move could be refused. It must be started once more, with `has_moved`.
 To write each return into the log would end that, but no node could then start while the ledger takes no commands. `members::a_late_move_does_not_displace_a_node_that_has_gone_back` is expected to fail.
+
+**Attack.** An independent check only read this. A command that is sent again gets its first answer by its nonce. A second one for the same address changes nothing but the stamp, and a move that this refuses is asked for again, since only
+`AlreadyExists` ends a node's tries. The verdict rests on the stamps alone, which every format has kept. No counter closes the rest: the node that goes back writes nothing, and need not have `has_moved`, so the log is the same as if it had stayed at the second address.

@@ -1,6 +1,6 @@
 # ledger/only-witness-loses-its-file
 
-**Mended, but for [epochs without fingerprints whose manifests are all lost](forgotten-before-fingerprints.md).** What was left of [forgotten-rows-outlast-accept-loss](forgotten-rows-outlast-accept-loss.md). It can only follow [only-witnesses-share-an-absent-site](only-witnesses-share-an-absent-site.md).
+**Mended, but for [epochs without fingerprints whose manifests are all lost](forgotten-before-fingerprints.md), and [a table whose id was dropped](forgotten-table-passes-for-dropped.md).** What was left of [forgotten-rows-outlast-accept-loss](forgotten-rows-outlast-accept-loss.md). It can only follow [only-witnesses-share-an-absent-site](only-witnesses-share-an-absent-site.md).
 
 **Showed.** The ledger has forgotten batches unnoticed, and has given their snapshots out again. The only worker that saw them returns without its `witness`. The ledger did not stop, and fed that
 worker. In a story of whole workers its store then gave a reader for the newest snapshot, with twenty forgotten batches in place of the ledger's twenty.
@@ -36,7 +36,7 @@ Until then, too, the manifest is made again only from a list with the first dige
 
 **Fourth fix.** A worker deleted, uncompared, a shard that the ledger did not give it, though the ledger might have forgotten the table or the move. Now the tail of a partition that it does not hold is compared like any other.
 A tail also differs if it has a batch of a table or partition that the ledger has never made, or one that is later than the partition's last change or, if the table is gone, the catalog's. The worker then sets its rows aside.
-If the table's id has been given out again and dropped since, and the catalog has changed after the last batch, the shard looks just like that of a worker which was away during a `DROP`, and is deleted.
+If the table's id has been given out again and dropped since, and the catalog has changed after the last batch, the shard looks just like that of a worker which was away during a `DROP`, and [is deleted](forgotten-table-passes-for-dropped.md).
 
 **Test.** In the ledger's suite, `sealing::a_tail_without_a_manifest_is_found_out_though_its_snapshots_and_rows_fit`, which was the expected failure, and the three after it. For the older epochs, `tails::tests` in the ledger's own.
 
@@ -47,3 +47,8 @@ Its log names one. To start that one, if need be on an empty disk, or to retire 
 **Tried.** To hold back that one shard was built: it got no entries and so answered nobody, a file beside the witness had every shard compared again at the next start, and the ledger was asked every two seconds.
 But a sound cluster then does not come back if a manifest [cannot be made again](old-manifest-unguessable.md). The folder `golden-3/shuffled` without its manifests, with all its batches sealed, counted its 15 rows.
 After a restart without its witness it refused every query, and nothing but the lost manifest could have released it. That is worse than the bug, and was undone.
+
+**Attack.** An independent check of the third and fourth fixes found no false alarm. It had every worker show all its tails about three times a second, in the node's tests of the catalog, transactions, removals, erasure, losses and give-ups:
+none of 39,000 comparisons differed. `set_aside::a_sound_worker_is_fed_with_what_is_left_of_a_shard_that_was_released_or_dropped` brings a worker back with half-deleted shards. Six processes were upgraded from the last version without
+their witnesses and with one holder dead, with their manifests and without, and served within 4 s. The folders of format 3 still open. It narrowed [both](forgotten-before-fingerprints.md) [remainders](forgotten-table-passes-for-dropped.md).
+By reading, the wait can still stop a cluster that used to serve, if a holder is dead, the other two have lost an older manifest, and neither has a list with its digest. With three workers `retire` is refused, so the dead one must be started on an empty disk.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tallyfold_host::{Host, Reservation};
-use tallyfold_ledger::{Commit, Inventory};
+use tallyfold_ledger::{Commit, Inventory, TakeInventory};
 use tallyfold_model::{
     Attempt, BatchId, Code, Error, NodeId, Result, Shard, Snapshot, Span, Table, TableId,
 };
@@ -22,7 +22,7 @@ use super::{
     write::{Copier, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::{Format, Turn, budget, copies::Fetch, steward::losses::TakeInventory};
+use crate::{Format, Turn, budget, copies::Fetch};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);

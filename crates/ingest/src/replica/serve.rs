@@ -3,7 +3,7 @@
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tallyfold_codec::DeltaContext;
-use tallyfold_ledger::Inventory;
+use tallyfold_ledger::{Inventory, TakeInventory};
 use tallyfold_model::{
     Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
 };
@@ -15,7 +15,6 @@ use crate::{
     copies::{self, Expanded, Fetch, Fetched, Form, Keep, Kept, Reference},
     steward::{
         erasure::ProbeErasure,
-        losses::TakeInventory,
         survey::{Probe, Report},
     },
 };

@@ -10,12 +10,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Inventory, Lost};
-use tallyfold_model::{
-    Amount, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
-};
-use tallyfold_net::{Method, Purpose, Request};
+use tallyfold_ledger::{Inventory, Lost, TakeInventory};
+use tallyfold_model::{Amount, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Table};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -27,15 +23,6 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
 const PARTITIONS_AT_ONCE: usize = 8;
 /// What cannot be mended is tried again and again, so that may take only one part in so many of the time.
 const MENDING_ONE_PART_IN: u32 = 10;
-
-/// Asks a worker what it has of a shard in a span, and if the flag is set, for its entries too.
-#[derive(Serialize, Deserialize)]
-pub struct TakeInventory(pub Shard, pub Span, pub bool);
-
-impl Request for TakeInventory {
-    type Reply = Inventory;
-    const METHOD: Method = Method { id: 44, purpose: Purpose::Upkeep, cancellable: true };
-}
 
 impl Steward {
     /// The table, and what is lost of it in each partition that has lost anything. If the table with

@@ -575,6 +575,42 @@ async fn a_sound_worker_whose_newest_batches_are_sealed_is_fed_with_or_without_t
     }
 }
 
+/// A crash may bring back any of the files of a shard that was being deleted.
+#[tokio::test(start_paused = true)]
+async fn a_sound_worker_is_fed_with_what_is_left_of_a_shard_that_was_released_or_dropped() {
+    for is_dropped in [false, true] {
+        let mut cluster = past_with_negative_row().await;
+        retract(&cluster, BATCHES - 1).await;
+        erase_and_forget(&cluster, delete_negatives(&cluster).await).await;
+        let shard = cluster.store(3).shards()[0];
+        let disk = cluster.kill(3).image();
+        cluster.save(BATCHES + 1..2 * BATCHES).await;
+        let ledger = cluster.ledger(0).clone();
+        if is_dropped {
+            replace_table(&ledger, table_of("v")).await;
+        } else {
+            cluster.start(OUTSIDER, MemoryMachine::new(6)).await;
+            seconds(5).await;
+            let (partition, from, to) = (shard.partition, NodeId(3), NodeId(OUTSIDER));
+            let epoch = ledger.layout().partitions[&partition].epoch;
+            let epoch = ledger.replace_replica(partition, epoch, Some(from), Some(to)).await;
+            ledger.release(partition, epoch.unwrap(), from).await.unwrap();
+        }
+        let folder = format!("shards/{}-{}-", shard.table, shard.partition);
+        let files = Vec::from_iter(disk.files.keys().filter(|path| path.starts_with(&folder)));
+        assert!(files.len() > 1);
+        for gone in files.into_iter().map(Some).chain([None]) {
+            let mut disk = disk.clone();
+            disk.files.retain(|path, _| Some(path) != gone);
+            start_without_witness(&mut cluster, 3, disk).await;
+            seconds(5).await;
+            assert_eq!(cluster.outdated(3), None, "without {gone:?}");
+            assert!(!cluster.store(3).shards().contains(&shard), "without {gone:?}");
+            cluster.kill(3);
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_only_witness_is_found_out_though_no_manifest_is_within_reach() {
     let (mut cluster, disk) = forget_unnoticed(2).await;

@@ -3,11 +3,13 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream, stream::FuturesUnordered};
-use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId};
-use tokio::time::sleep;
+use tallyfold_model::{
+    BatchId, Entry, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
+};
+use tokio::time::{Instant, sleep};
 
 use super::{
-    AfterLoss,
+    AfterLoss, TakeInventory,
     losses::may_have_copies,
     manifest,
     messages::{Found, ManifestId, ReadManifest, Search, is_awaited},
@@ -227,7 +229,7 @@ impl Node {
         verdict
     }
 
-    /// A sealed epoch's entries, or none if its manifest is lost. It fails while a holder that may have
+    /// A sealed epoch's entries, or none if no holder can prove them. It fails while a holder that may have
     /// the manifest is silent.
     pub async fn entries_unless_lost(
         &self,
@@ -240,20 +242,14 @@ impl Node {
             return manifest::prove(&resealing.epoch, &resealing.manifest).map(Some);
         }
         let layout = &view.head.state.layout;
-        let read = |holder| async move {
-            (holder, self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), limit).await)
-        };
+        let read =
+            |holder| async move { (holder, self.entries_at(holder, shard, epoch, limit).await) };
         let mut replies =
             FuturesUnordered::from_iter(self.cluster.holders(layout, shard).into_iter().map(read));
         let mut verdict = Ok(None);
         while let Some((holder, reply)) = replies.next().await {
             match reply {
-                Ok(Some(bytes)) => {
-                    let prove = move || manifest::prove(&epoch, &bytes);
-                    if let Ok(entries) = self.host.compute(prove).await {
-                        return Ok(Some(entries));
-                    }
-                }
+                Ok(Some(_)) => return reply,
                 Err(error) if is_awaited(layout, holder) => {
                     verdict = Err(may_have_copies(holder, &error));
                 }
@@ -261,6 +257,26 @@ impl Node {
             }
         }
         verdict
+    }
+
+    /// An epoch's entries, if a holder's manifest or else its own list has the epoch's digest. It fails
+    /// only if the holder is silent about the manifest, since a list may never be readable.
+    async fn entries_at(
+        &self,
+        holder: NodeId,
+        shard: Shard,
+        epoch: Epoch,
+        limit: Duration,
+    ) -> Result<Option<Vec<Entry>>> {
+        let began = Instant::now();
+        let read = self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), limit);
+        if let Some(bytes) = read.await? {
+            return Ok(self.host.compute(move || manifest::prove(&epoch, &bytes)).await.ok());
+        }
+        let take = TakeInventory(shard, epoch.span, true);
+        let taken = self.cluster.net.call(holder, &take, limit.saturating_sub(began.elapsed()));
+        let Ok(inventory) = taken.await else { return Ok(None) };
+        Ok(self.host.compute(move || inventory.proven(&epoch)).await)
     }
 
     /// See [`crate::Ledger::entries`].

@@ -11,6 +11,7 @@ use tallyfold_model::{
     Amount, Attempt, Entry, Error, Extent, Loss, NodeId, Result, Shard, Snapshot, Span, Table,
     Tombstone,
 };
+use tallyfold_net::{Method, Purpose, Request};
 
 use super::{
     manifest,
@@ -26,6 +27,15 @@ use crate::{
 const MOST_SINGLES: usize = 50_000;
 /// A listing is held in memory.
 const MOST_LISTED: usize = 100_000;
+
+/// Asks a worker what it has of a shard in a span, and if the flag is set, for its entries too.
+#[derive(Serialize, Deserialize)]
+pub struct TakeInventory(pub Shard, pub Span, pub bool);
+
+impl Request for TakeInventory {
+    type Reply = Inventory;
+    const METHOD: Method = Method { id: 44, purpose: Purpose::Upkeep, cancellable: true };
+}
 
 /// What a worker has of a shard in some span.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,6 +53,18 @@ pub struct Inventory {
     pub files_set_aside: u64,
     /// What it has apart from all that, in stores that it set aside when a loss was accepted.
     pub set_aside: SetAside,
+}
+
+impl Inventory {
+    /// The entries of an epoch, if it lists them all as they were when the epoch got its digest.
+    pub(super) fn proven(&self, epoch: &Epoch) -> Option<Vec<Entry>> {
+        let mut listed = Vec::from_iter(self.entries.iter().filter(|(entry, _)| {
+            epoch.span.contains(entry.snapshot) && !epoch.floor.is_above(entry.extent.times)
+        }));
+        listed.sort_by_key(|(entry, has_seq)| (entry.snapshot, entry.attempt, !has_seq));
+        listed.dedup_by_key(|(entry, _)| (entry.snapshot, entry.attempt));
+        manifest::with_digest(listed.iter().map(|(entry, _)| entry.clone()).collect(), epoch.digest)
+    }
 }
 
 /// What some stores that were set aside have of a shard in a span. The ledger may have forgotten any of it.
@@ -99,6 +121,11 @@ impl Inventories {
 
     fn have_set_aside(&self, entry: &Entry) -> bool {
         self.heard.iter().any(|it| it.set_aside.attempts.contains(&entry.attempt))
+    }
+
+    /// The entries of an epoch, if some holder's list [proves](Inventory::proven) them by itself.
+    pub fn proven(&self, epoch: &Epoch) -> Option<Vec<Entry>> {
+        self.heard.iter().find_map(|it| it.proven(epoch))
     }
 
     /// Each batch that their stores which were set aside know of, in order.

@@ -28,7 +28,7 @@ mod sealer;
 
 pub(crate) use archive::{Archive, Epochs};
 pub(crate) use given_up::AfterLoss;
-pub use losses::{Inventory, Lost, SetAside};
+pub use losses::{Inventory, Lost, SetAside, TakeInventory};
 pub(crate) use sealer::start;
 #[cfg(test)]
 pub(crate) use {

@@ -81,8 +81,11 @@ impl Node {
                 listed.retain(|entry| timeline.fingerprints.is_empty() || timeline.may_have(entry));
                 let Timeline { marks, fingerprints, .. } = timeline;
                 entries = are_all(&listed, &marks, table, shard.partition, span).then_some(listed);
-                if fingerprints.is_empty() && !(have_all_answered && found.is_ok()) {
-                    entries = entries.and_then(|it| manifest::with_digest(it, epoch.digest));
+                if fingerprints.is_empty() {
+                    if !(have_all_answered && found.is_ok()) {
+                        entries = entries.and_then(|it| manifest::with_digest(it, epoch.digest));
+                    }
+                    entries = heard.proven(&epoch).or(entries);
                 }
                 let Seals { sealed, closed_batches, .. } = view.head.state.seals(shard);
                 if entries.is_none() && lacks_seqs && closed_batches <= guess::MOST_BATCHES {

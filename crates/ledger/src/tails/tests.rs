@@ -1,14 +1,17 @@
 //! Tails in an epoch that was closed before timelines had fingerprints.
 
+use std::future::ready;
+
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
-use tallyfold_net::MemoryNetwork;
+use tallyfold_net::{MemoryNetwork, Net};
 use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::{
-    Commit, Config, Cursor, Follower, Inventory, Ledger, Step, Storage, rules::Command,
-    sealing::closing,
+    Commit, Config, Cursor, Follower, Inventory, Ledger, Step, Storage, TakeInventory,
+    rules::Command,
+    sealing::{closing, prove},
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -23,8 +26,14 @@ fn member(id: u32) -> Member {
 struct Story {
     network: MemoryNetwork,
     ledger: Ledger,
-    workers: Vec<(MemoryMachine, Follower)>,
+    workers: Vec<(MemoryMachine, Follower, Net)>,
+    saved: Vec<Entry>,
     tail: Tail,
+}
+
+fn inventory(entries: &[Entry]) -> Inventory {
+    let entries = entries.iter().map(|entry| (entry.clone(), true)).collect();
+    Inventory { entries, ..Inventory::default() }
 }
 
 impl Story {
@@ -41,7 +50,7 @@ impl Story {
         let ledger = Ledger::start(config, host, net, Storage::Plain).await.unwrap();
         let mut workers = Vec::new();
         for (machine, config, host, net) in [1, 2, 3].map(node) {
-            workers.push((machine, Follower::start(config, host, net).await.unwrap()));
+            workers.push((machine, Follower::start(config, host, net.clone()).await.unwrap(), net));
         }
         ledger.init((0..4).map(member).collect()).await.unwrap();
         workers[1].1.next(&Cursor::new()).await.unwrap();
@@ -80,9 +89,10 @@ impl Story {
         workers[2].1.next(&Cursor::new()).await.unwrap();
         sleep(Duration::from_secs(2)).await;
         ledger.0.submit(vec![Command::Seal(shard, through)]).await.unwrap();
-        let entries = Vec::from_iter(records[..3].iter().map(|record| record.entry.clone()));
+        let saved = Vec::from_iter(records.into_iter().map(|record| record.entry));
+        let entries = saved[..3].to_vec();
         let tail = Tail { shard, span: Span::through(entries[2].snapshot), entries };
-        Self { network, ledger, workers, tail }
+        Self { network, ledger, workers, saved, tail }
     }
 
     fn forget_last_batch(&mut self) {
@@ -91,6 +101,10 @@ impl Story {
 
     fn lose_manifest(&self) {
         self.workers[2].0.fail_reads(Some("manifests/"));
+    }
+
+    fn let_n2_list(&self, entries: Vec<Entry>) {
+        self.workers[1].2.serve(move |_, _: TakeInventory| ready(Ok(inventory(&entries))));
     }
 
     /// Whether n1 is fed, or nothing if it waits.
@@ -143,14 +157,64 @@ async fn while_a_holder_is_silent_a_manifest_is_made_only_from_a_list_with_the_f
         }
         story.network.isolate(NodeId(3));
         let list = async |holder, _, _| {
-            let entries = story.tail.entries.iter().map(|entry| (entry.clone(), true)).collect();
-            let inventory = Inventory { entries, ..Inventory::default() };
+            let inventory = inventory(&story.tail.entries);
             (holder != NodeId(3)).then_some(inventory).ok_or(Error::unavailable("it is silent"))
         };
         story.ledger.reseal(shard, list).await.unwrap();
         story.ledger.newest().await.unwrap();
         let resealing = story.ledger.0.view().unwrap().resealing(shard, sealed).unwrap();
         assert_eq!(resealing.is_some(), is_sound);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_with_the_digest_of_the_epoch_stands_in_for_its_manifest() {
+    for (is_sound, is_n3_silent) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut story = Story::new().await;
+        if !is_sound {
+            story.forget_last_batch();
+        }
+        story.lose_manifest();
+        if is_n3_silent {
+            story.network.isolate(NodeId(3));
+        }
+        story.let_n2_list([&story.saved[2..], &story.saved].concat());
+        assert_eq!(story.is_fed().await, Some(is_sound));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_is_partial_wrong_or_slow_holds_no_sound_worker_back() {
+    for fault in ["partial", "wrong", "slow"] {
+        let story = Story::new().await;
+        story.lose_manifest();
+        let mut listed = story.saved.clone();
+        listed[0].digest.0[0] ^= 1;
+        match fault {
+            "partial" => story.let_n2_list(story.saved[1..].to_vec()),
+            "wrong" => story.let_n2_list(listed),
+            _ => story.workers[1].2.serve(|_, _: TakeInventory| std::future::pending()),
+        }
+        assert_eq!(story.is_fed().await, Some(true), "{fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_with_the_first_digest_goes_before_one_with_a_forgotten_batch() {
+    for forgetful in [1, 2, 3].map(NodeId) {
+        let story = Story::new().await;
+        story.lose_manifest();
+        let mut other = story.saved.clone();
+        other[2].digest.0[0] ^= 1;
+        let list = async |holder, _, _| {
+            Ok(inventory(if holder == forgetful { &other } else { &story.saved }))
+        };
+        let (ledger, shard) = (&story.ledger, story.tail.shard);
+        ledger.reseal(shard, list).await.unwrap();
+        ledger.newest().await.unwrap();
+        let made =
+            ledger.0.view().unwrap().resealing(shard, ledger.sealed(shard)).unwrap().unwrap();
+        assert_eq!(prove(&made.epoch, &made.manifest).unwrap(), story.saved);
     }
 }
 
