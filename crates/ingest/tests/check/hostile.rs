@@ -60,6 +60,17 @@ fn mutated_bodies_give_rows_or_a_refusal() {
     });
 }
 
+/// The open bug `safety/library-panics-are-logged`.
+#[test]
+#[should_panic(expected = "/arrow-")]
+fn no_mutated_body_makes_a_library_panic() {
+    let (table, bodies) = (every_type(), sample_bodies());
+    for_cases(2_000, usize::MAX, |mut mutator| {
+        let (format, body) = mutator.pick(&bodies);
+        read(&table, *format, mutator.bytes(body)).ok();
+    });
+}
+
 #[test]
 fn a_parquet_footer_cannot_hide_a_count_in_a_field_of_the_wrong_type() {
     // A version and an empty schema; then the row groups, marked as a double, whose eight bytes
