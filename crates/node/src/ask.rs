@@ -19,7 +19,9 @@ use tokio::time::{Instant, timeout_at};
 use crate::{Facts, Front, Writes, expiring::expiring, system, writes::RowsSoFar};
 
 /// Queries about the system that may run at once.
-pub(crate) const MOST_OF_SYSTEM: usize = 256;
+pub(crate) const MOST_OF_SYSTEM: usize = 288;
+/// A token's share of those. Drivers ask some as they connect, and a whole pool may do so at once.
+pub(crate) const SHARE_OF_SYSTEM: usize = 256;
 /// Few enough that writing one piece does not hold up other tasks.
 const ROWS_A_PIECE: usize = 1024;
 /// Only a single row can be larger, since a sandbox sends its rows in smaller pieces.
@@ -307,6 +309,6 @@ mod tests {
             node.front().unwrap().charge_text(&question).ok()
         };
         let greedy = Vec::from_iter(std::iter::from_fn(|| charge(1)));
-        assert!(!greedy.is_empty() && charge(2).is_some());
+        assert!(greedy.len() == 24 && charge(2).is_some());
     }
 }

@@ -179,8 +179,11 @@ impl Node {
                     sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
                     long_texts: Budget::new(long_texts_bytes),
-                    long_texts_of_tokens: Arc::new(Portions::new(long_texts_bytes / 2)),
-                    system_places: Arc::new(Places::new(ask::MOST_OF_SYSTEM)),
+                    long_texts_of_tokens: Arc::new(Portions::new(long_texts_bytes / 4 * 3)),
+                    system_places: Arc::new(Places::with_share(
+                        ask::MOST_OF_SYSTEM,
+                        ask::SHARE_OF_SYSTEM,
+                    )),
                 }
             });
             if let Some(Front { gateway, steward, .. }) = node.front.clone() {

@@ -9,3 +9,5 @@
 **Test.** `parameter::tests::every_type_has_examples`.
 
 **Cost.** None.
+
+**Attack.** An independent check read the fix, and did not break it. A value that is refused can now only fail its statement.

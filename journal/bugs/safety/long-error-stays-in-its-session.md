@@ -9,3 +9,5 @@
 **Test.** `report::tests::a_long_value_is_not_quoted_whole` and `link::tests::the_room_for_a_long_message_is_not_kept`.
 
 **Cost.** None.
+
+**Attack.** An independent check did not break it. Errors that quote 100 KB kept their codes, and their sessions went on.

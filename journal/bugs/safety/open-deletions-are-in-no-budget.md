@@ -9,3 +9,5 @@
 **Test.** `postgres::limits::the_deletions_of_an_open_transaction_count_against_the_budget` in `end_to_end`.
 
 **Cost.** The steps are measured once more after each change.
+
+**Attack.** An independent check did not break it. Every change to the steps forgets their measure, and a token had all its room again after transactions with long `DELETE`s and savepoints were rolled back.

@@ -9,3 +9,5 @@
 **Test.** `postgres::limits::a_statement_counts_as_long_as_its_values_and_types_make_it` in `end_to_end`, and `allowance::tests::a_text_without_room_costs_its_statement_and_holds_nothing`. On a running node the three kinds now leave it under 500 MiB. The threads and the made-up values were checked only there.
 
 **Cost.** Those messages take a change of threads.
+
+**Attack.** An independent check did not break it. With one token, 240 sessions ran `PREPARE`, `EXECUTE` and `DEALLOCATE` at once, and 60 an `INSERT` of 2,000 values, and none was refused. No charge outlives its message. Of 200 that each bound 100 KB at once on a gateway of 1 GiB, about 70 were refused, where 20 had been, some of them with 53200. That is the cost of the token's portion.

@@ -1,4 +1,4 @@
-//! The places of the statements that run at a gateway. No token but an admin's may hold more than half.
+//! The places of the statements that run at a gateway. No token but an admin's may hold more than its share.
 
 use std::{
     collections::BTreeMap,
@@ -25,13 +25,14 @@ pub struct Place {
 }
 
 impl Places {
-    /// All are free.
+    /// All are free, and a token's share is half.
     pub fn new(count: usize) -> Self {
-        Self {
-            all: Arc::new(Semaphore::new(count)),
-            share: count.div_ceil(2),
-            shares: Mutex::default(),
-        }
+        Self::with_share(count, count.div_ceil(2))
+    }
+
+    /// The same with another share.
+    pub fn with_share(count: usize, share: usize) -> Self {
+        Self { all: Arc::new(Semaphore::new(count)), share, shares: Mutex::default() }
     }
 
     /// Waits for one.

@@ -120,7 +120,7 @@ async fn one_token_cannot_take_all_places_for_queries_about_the_system() {
         }
         sessions.push(session);
     }
-    assert_eq!(sessions.len(), 8);
+    assert_eq!(sessions.len(), 16);
     assert_eq!(cluster.rows("SELECT count(*) FROM system.nodes").await, json!([[1]]));
 }
 
