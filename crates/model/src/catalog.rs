@@ -123,17 +123,23 @@ impl Table {
         rows
     }
 
-    /// Its columns as they were before each `RENAME COLUMN`, newest first, in declarations that
-    /// otherwise equal the present one.
-    pub fn specs_before_renames(&self) -> impl Iterator<Item = TableSpec> {
-        let renames = self.history.alterations.iter().filter(|it| !it.former_names.is_empty());
-        renames.rev().scan(self.spec.clone(), |spec, alteration| {
+    /// Its columns as they were before each alteration that may have given a name in a batch another
+    /// meaning, newest first and back to a snapshot, in declarations that otherwise equal the present one.
+    pub fn specs_before_renames(&self, since: Snapshot) -> Vec<TableSpec> {
+        let (mut spec, mut former) = (self.spec.clone(), Vec::new());
+        for alteration in self.history.alterations.iter().rev().filter(|it| it.snapshot >= since) {
+            // Until there is a column `Kwh`, that name means `kwh`.
+            let mut added = spec.columns.iter().skip(alteration.former_width);
+            let takes_a_name = added.any(|it| it.name != it.name.to_lowercase());
             spec.columns.truncate(alteration.former_width);
             for (at, name) in &alteration.former_names {
                 spec.columns[*at].name = name.clone();
             }
-            Some(spec.clone())
-        })
+            if takes_a_name || !alteration.former_names.is_empty() {
+                former.push(spec.clone());
+            }
+        }
+        former
     }
 
     /// Whether a name stood for another of its columns at a snapshot than it does now.

@@ -248,14 +248,20 @@ impl Intake {
             formats.push(Format::ParquetWithCutTimes);
         }
         let is_too_large = refusal.code == Code::TooLarge;
-        let mut specs = Vec::from_iter(table.specs_before_renames());
+        let mut specs = table.specs_before_renames(Snapshot::EMPTY);
         if specs.is_empty() && formats.len() == 1 && !is_too_large {
             return Err(refusal);
         }
         self.0.ledger.newest().await?;
-        let Some((_, saved)) = self.0.ledger.find(table.id, batch).await? else {
+        let Some((partition, saved)) = self.0.ledger.find(table.id, batch).await? else {
             return Err(refusal);
         };
+        // A body that fits the present names is not read by those that had gone before the batch came.
+        // But a restore saves batches of any age, and then renames their table.
+        let may_be_restored = table.last_rename().is_some_and(|at| at >= saved.snapshot);
+        if refusal.code == Code::Conflict && !may_be_restored {
+            specs = table.specs_before_renames(saved.snapshot);
+        }
         if is_too_large || formats.len() > 1 {
             specs.insert(0, table.spec.clone());
         }
@@ -269,6 +275,10 @@ impl Intake {
             for &format in &formats {
                 match self.0.packer.pack(&former, batch, format, body).await {
                     Ok((parcel, _)) if saved.digest.is_replayed_by(parcel.digest) => {
+                        if matches!(clause, Some(Clause::Replaces(_))) {
+                            let shard = Shard { table: table.id, partition };
+                            return self.0.replay(shard, parcel, clause).await;
+                        }
                         return Ok(Receipt::of_duplicate(&saved, &parcel));
                     }
                     Err(error) if error.code.is_retryable() => return Err(error),

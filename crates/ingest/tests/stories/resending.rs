@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use tallyfold_ingest::with_token;
-use tallyfold_ledger::{Advance, AlterTable, Ledger, Step, TOKEN_RECHECK};
-use tallyfold_model::{Code, Column, NodeId, Rights, Token};
+use tallyfold_ingest::{Format, with_token};
+use tallyfold_ledger::{Advance, AlterTable, Clause, Ledger, Step, TOKEN_RECHECK};
+use tallyfold_model::{Code, Column, NodeId, Rights, TableSpec, Token};
 use tallyfold_net::{Method, Weather};
 use tokio::time::timeout;
 
@@ -76,6 +76,101 @@ async fn a_replay_is_not_too_large_for_the_columns_that_were_added_since() {
     assert!(cluster.save_csv(3, 0, &csv).await.unwrap().duplicate);
     assert_eq!(cluster.save_csv(3, 0, &csv.repeat(2)).await.unwrap_err().code, Code::Conflict);
     assert_eq!(cluster.save_csv(3, 1, &csv).await.unwrap_err().code, Code::TooLarge);
+}
+
+/// Gives the table a name and these columns, all of one type.
+async fn alter(cluster: &Cluster, name: &str, columns: &[&str]) {
+    let catalog = cluster.ledger(0).catalog();
+    let table = catalog.visible_tables().next().unwrap();
+    let column = |&name: &&str| Column {
+        name: name.into(),
+        nullable: true,
+        ..table.spec.columns[0].clone()
+    };
+    let columns = columns.iter().map(column).collect();
+    let spec = TableSpec { name: name.into(), columns, ..table.spec.clone() };
+    let alterations = table.history.alterations.len();
+    let alter = AlterTable { id: table.id, alterations, spec, views: Vec::new() };
+    cluster.ledger(0).transact(Step::AlterTable(alter).into()).await.unwrap();
+    seconds(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_replaced_nothing_is_no_replacement_after_a_rename() {
+    for node in [0, 3] {
+        let cluster = Cluster::with_epochs_of(2, 3).await;
+        let replace = async |seq, old, csv: &'static str| {
+            let clause = Clause::Replaces(batch(old));
+            let intake = cluster.intake(node);
+            intake.save_with("t", batch(seq), Some(&clause), Format::Csv, csv.into()).await
+        };
+        alter(&cluster, "t", &["v", "w"]).await;
+        for (seq, csv) in (0..).zip(["v\n0\n", "v\n1\n", "w\n2\n", "v\n3\n"]) {
+            cluster.save_csv(node, seq, csv).await.unwrap();
+        }
+        let first = replace(4, 3, "w\n4\n").await.unwrap();
+        alter(&cluster, "t", &["v", "x"]).await;
+        // The records are open at first, and sealed later.
+        for later in [5..15, 15..16] {
+            assert_eq!(replace(1, 0, "v\n1\n").await.unwrap_err().code, Code::Conflict);
+            assert_eq!(replace(2, 0, "w\n2\n").await.unwrap_err().code, Code::Conflict);
+            assert_eq!(replace(4, 0, "w\n4\n").await.unwrap_err().code, Code::Conflict);
+            let again = replace(4, 3, "w\n4\n").await.unwrap();
+            assert_eq!((again.snapshot, again.duplicate), (first.snapshot, true));
+            cluster.save(later).await;
+            seconds(30).await;
+        }
+    }
+}
+
+/// The name `v` passes to a new column between the batches 0 and 1.
+async fn with_a_name_that_has_passed() -> Cluster {
+    let cluster = Cluster::of(3).await;
+    cluster.save_csv(3, 0, "v\n7\n").await.unwrap();
+    alter(&cluster, "t", &["old"]).await;
+    alter(&cluster, "t", &["old", "v"]).await;
+    cluster.save_csv(3, 1, "old\n7\n").await.unwrap();
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_rows_are_no_replay_by_names_from_before_the_batch() {
+    let cluster = with_a_name_that_has_passed().await;
+    for columns in [["old", "v", "w"], ["older", "v", "w"]] {
+        assert_eq!(cluster.save_csv(3, 1, "v\n7\n").await.unwrap_err().code, Code::Conflict);
+        alter(&cluster, "t", &columns).await;
+        assert!(cluster.save_csv(3, 0, "v\n7\n").await.unwrap().duplicate);
+        assert!(cluster.save_csv(3, 1, "old\n7\n").await.unwrap().duplicate);
+    }
+    assert_eq!(cluster.save_csv(3, 1, "v\n7\n").await.unwrap_err().code, Code::Conflict);
+}
+
+/// A restore alters the columns, then saves the batches, and then renames the table.
+#[tokio::test(start_paused = true)]
+async fn a_restored_batch_is_replayed_by_names_from_before_the_restore() {
+    let cluster = with_a_name_that_has_passed().await;
+    alter(&cluster, "u", &["old", "v"]).await;
+    let replay = cluster.intake(3).save("u", batch(1), Format::Csv, "v\n7\n".into()).await;
+    assert!(replay.unwrap().duplicate);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "other rows were called a duplicate")]
+async fn other_rows_are_no_replay_by_former_names_once_the_table_is_renamed() {
+    let cluster = with_a_name_that_has_passed().await;
+    alter(&cluster, "u", &["old", "v"]).await;
+    let rival = cluster.intake(3).save("u", batch(1), Format::Csv, "v\n7\n".into()).await;
+    rival.expect_err("other rows were called a duplicate");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_is_known_though_a_new_column_has_its_header_in_capitals() {
+    let cluster = Cluster::of(3).await;
+    cluster.save_csv(3, 0, "V\n7\n").await.unwrap();
+    alter(&cluster, "t", &["v", "V"]).await;
+    assert!(cluster.save_csv(3, 0, "V\n7\n").await.unwrap().duplicate);
+    cluster.save_csv(3, 1, "v\n7\n").await.unwrap();
+    assert_eq!(cluster.save_csv(3, 1, "V\n7\n").await.unwrap_err().code, Code::Conflict);
 }
 
 fn delay_all(cluster: &Cluster, millis: u64) {
