@@ -113,7 +113,8 @@ impl<'a> Constant<'a> {
             {
                 let digits = Self::of(expr).filter(|it| it.is_number)?.text?;
                 // A number is a decimal, which has no negative zero.
-                let is_zero = digits.trim_matches(['0', '.']).is_empty();
+                let rest = digits.trim_start_matches(['0', '.']);
+                let is_zero = rest.is_empty() || rest.starts_with(['e', 'E']);
                 Some(plain(Some(if is_zero { digits } else { format!("-{digits}").into() }), true))
             }
             Expr::Nested(inner) => Self::of(inner),

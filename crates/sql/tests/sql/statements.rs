@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
 use tallyfold_model::{Code, Placement, View, ViewId};
-use tallyfold_sql::{Statement, Subject, System, quoted};
+use tallyfold_sql::{InsertSource, Statement, Subject, System, quoted};
 
 use crate::harness::Database;
 
@@ -118,6 +118,14 @@ fn drop_and_explain() {
         panic!("not explained")
     };
     assert_eq!(query.steps(), ["limit", "sort", "filter"]);
+}
+
+#[test]
+fn an_inserted_number_is_no_negative_zero() {
+    let sql = "INSERT INTO r (volts) VALUES (-0.0), (-0e0), (-0.0E+5), (-10e-1), ('-0')";
+    let Ok(Statement::Insert(insert)) = Database::new().plan(sql) else { panic!("no INSERT") };
+    let Ok(InsertSource::Constants(rows)) = insert.source() else { panic!("no constants") };
+    assert_eq!(**rows.column(0), Float64Array::from(vec![0.0, 0.0, 0.0, -1.0, -0.0]));
 }
 
 #[test]
