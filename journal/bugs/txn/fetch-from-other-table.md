@@ -9,3 +9,5 @@
 **Test.** `catalog::a_fetch_or_a_listing_refuses_a_name_that_has_passed`, in the suite `queries` of `node`.
 
 **Cost.** After such a swap, a reader that follows a listing must begin again without `after`.
+
+**Attack.** An independent check ran the story on real processes, then `load` twice, `verify` and `backup` after a swap, after a table was made anew, and after an `UNDROP` that took the name back. All gave the right rows, and only the fetches and listings above were refused. No other route takes both a name and a snapshot, and a backup goes by ids. The Kafka consumer lists without a snapshot or `after`, and the console neither lists nor fetches, so they were only read. No upgraded folder was tried.

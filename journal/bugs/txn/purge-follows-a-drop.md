@@ -4,8 +4,10 @@
 
 **Cause.** The commit held a purge to what its statement saw only if the table was visible by then, and did not ask whether it had been visible before.
 
-**Fix.** A purged table must be unchanged since the statement, whether it is hidden or not, which a later `DROP` also fails. If it was hidden then and is visible now, the commit fails with 40001 too. The gateway learns the newest catalog before it judges that. An `UNDROP` that is still under way when the `COMMIT` begins may come first, as it may before a lone purge; a batch that it lets in still fails the commit.
+**Fix.** A purged table must be unchanged since the statement, whether it is hidden or not, which a later `DROP` also fails. If it was hidden then and is visible now, the commit fails with 40001 too. The ledger judges that at the commit itself, by steps that it already had. An `UNDROP` needs the table's name and those of its views, so if one of them is in use, it must not have been given up since. If all are free, the commit first brings the table back and drops it again, which fails unless it is still dropped.
 
-**Test.** `removals::a_purge_takes_no_table_that_was_dropped_or_brought_back_since`, in the suite `queries` of `node`.
+**Test.** `removals::a_purge_takes_no_table_that_was_dropped_or_brought_back_since` and `removals::a_purge_that_is_held_up_takes_no_table_that_is_back`, in the suite `queries` of `node`.
 
-**Cost.** One read of the ledger at the commit of a transaction that purges a table.
+**Cost.** Up to three small steps in the commit for each purged table. It also fails with 40001 if another has meanwhile taken, given up or renamed a column under one of those names.
+
+**Attack.** An independent check ran these stories on real processes, with `TRUNCATE`, `DELETE`, renames and a replaced table against the same rivals, and lost no batch. But the first fix had only the gateway ask whether the table was back. So a `COMMIT` that was held up by its rows still destroyed a table whose `UNDROP` had been confirmed meanwhile, and any `COMMIT` destroyed one that had been dropped and brought back. Both are mended as above. A change of leader was not tried: the checks are now part of the commit's own command. It also mended [commit-meets-a-purge](commit-meets-a-purge.md).

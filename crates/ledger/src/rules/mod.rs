@@ -64,7 +64,7 @@ pub use removals::{ErasureStep, has_room_for};
 pub(crate) use seats::{Health, are_settled, choose_voters};
 pub use staged::Staged;
 pub(crate) use staged::taken;
-pub use transaction::{CountedRows, Step, Transaction};
+pub use transaction::{CountedRows, Step, Transaction, conflict};
 
 use crate::IdentitySet;
 

@@ -280,6 +280,13 @@ impl Transaction {
         Ok(())
     }
 
+    /// Puts the checks of its own steps before them, as the last thing before its commit. They do not
+    /// count against its size.
+    pub fn put_first(&mut self, mut checks: Vec<Step>) {
+        checks.extend_from_slice(&self.steps);
+        *self = Self { steps: Arc::new(checks), ..Self::default() };
+    }
+
     /// Lets it commit only if the rows of a table are still those of a snapshot.
     pub fn require_unchanged(&mut self, table: &Table, since: Snapshot) -> Result<()> {
         if !Self::is_pending(table.id) {
@@ -589,7 +596,8 @@ impl State {
     }
 }
 
-pub(super) fn conflict(what: String) -> Error {
+/// The error of a transaction that has lost to a rival, which has done `what`.
+pub fn conflict(what: String) -> Error {
     let message = format!("another transaction has {what} meanwhile, so this one changes nothing");
     Error::new(Code::SerializationFailure, message)
 }

@@ -1,10 +1,10 @@
 //! `COMMIT`: the one moment at which a transaction can take effect.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tallyfold_ledger::{Staged, Step};
-use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Table};
+use tallyfold_ledger::{Staged, Step, conflict};
+use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
 use tallyfold_query::{Question, authorize_step, check_renames};
 
 use super::{PendingRows, Writes};
@@ -14,14 +14,10 @@ impl Front {
     /// Commits a transaction, with a question's rights and timeout. After `InDoubt` it may yet take
     /// effect, as a whole. After any other error it never will.
     pub async fn commit(&self, mut writes: Writes, question: &Question) -> Result<Snapshot> {
-        let deadline = question.deadline();
-        // Another gateway may just have brought back the table that is to be purged.
-        if writes.steps.steps().iter().any(|step| matches!(step, Step::DropTable { .. })) {
-            before(deadline, self.ledger.newest()).await?;
-        }
         writes.guard_later_batches(self.ledger.catalog())?;
         let steps = writes.steps.steps();
         steps.iter().try_for_each(|step| authorize_step(&question.rights, step))?;
+        let deadline = question.deadline();
         before(deadline, self.stage_all(&mut writes)).await?;
         loop {
             check_renames(&self.ledger, writes.steps.steps())?;
@@ -45,7 +41,12 @@ impl Front {
     /// Leaves every row in a staged batch that the ledger would take, and says if that took any work.
     async fn stage_all(&self, writes: &mut Writes) -> Result<bool> {
         let staging = writes.rows.values_mut().map(|rows| rows.stage_all(self));
-        Ok(try_join_all(Vec::from_iter(staging)).await?.contains(&true))
+        match try_join_all(Vec::from_iter(staging)).await {
+            Err(error) if error.code == Code::UnknownTable => {
+                Err(conflict("purged a table that this one writes to".into()))
+            }
+            staged => Ok(staged?.contains(&true)),
+        }
     }
 }
 
@@ -70,22 +71,23 @@ impl Writes {
             return Ok(());
         }
         let after = self.steps.applied_to(committed.clone())?;
-        for (id, &since) in &self.claimed {
-            let Some(table) = committed.tables.get(id) else { continue };
+        let mut guards = Vec::new();
+        for (&id, &since) in &self.claimed {
+            let Some(table) = committed.tables.get(&id) else { continue };
             let name = &table.spec.name;
             let is_replaced = |it: &Arc<Table>| !it.is_visible() && after.table(name).is_ok();
-            if !after.tables.get(id).is_none_or(is_replaced) {
+            if !after.tables.get(&id).is_none_or(is_replaced) {
                 continue;
             }
             if table.is_visible() && !table.was_visible_at(since) {
-                let message = format!(
-                    "another transaction has brought back the table {name:?} meanwhile, so this one \
-                     changes nothing"
-                );
-                return Err(Error::new(Code::SerializationFailure, message));
+                return Err(conflict(format!("brought back the table {name:?}")));
             }
-            self.steps.require_unchanged(table, since)?;
+            guards.push(Step::Unchanged { id, name: name.clone(), since });
+            if !after.tables.contains_key(&id) {
+                guards.extend(not_brought_back(table, since, &committed));
+            }
         }
+        self.steps.put_first(guards);
         Ok(())
     }
 
@@ -96,5 +98,20 @@ impl Writes {
             reserved: ids.filter(|(known_as, id)| known_as != id).collect(),
             commits: batches.map(|batch| batch.commit.clone()).collect(),
         }
+    }
+}
+
+/// Steps that fail if a table, which is about to be purged, is brought back before the ledger takes them.
+fn not_brought_back(table: &Table, since: Snapshot, committed: &Catalog) -> Vec<Step> {
+    let (id, name) = (table.id, &table.spec.name);
+    let views = table.dropped_views().unwrap_or_default().iter().map(|view| &view.name);
+    match [name].into_iter().chain(views).find(|it| committed.has_name(it)) {
+        // Whoever has a name that an `UNDROP` needs would have to give it up first, be that the table itself.
+        Some(taken) => vec![Step::SameNames { names: [taken.clone()].into(), since }],
+        // Only a table that is still dropped can be brought back and dropped again.
+        None => vec![
+            Step::UndropTable { id, name: name.clone() },
+            Step::SoftDropTable { id, name: name.clone(), grace: Duration::ZERO },
+        ],
     }
 }

@@ -1,7 +1,9 @@
 //! A removal takes the rows that its statement saw, and no others.
 
+use std::pin::pin;
+
 use anyhow::{Context, Result, ensure};
-use futures::{FutureExt, future::join_all};
+use futures::{FutureExt, future::join_all, poll};
 use serde_json::{Value, json};
 use tallyfold_model::{BatchId, Code, Snapshot};
 use tallyfold_net::Weather;
@@ -22,6 +24,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_delete_is_never_counted_in_part", || partial().boxed_local()),
     ("a_truncation_takes_no_batch_that_came_after_its_answer", || truncation().boxed_local()),
     ("a_purge_takes_no_table_that_was_dropped_or_brought_back_since", || purge().boxed_local()),
+    ("a_purge_that_is_held_up_takes_no_table_that_is_back", || held_up_purge().boxed_local()),
+    ("an_insert_meets_a_purge_as_a_rival", || purged_insert().boxed_local()),
     ("reloads_that_share_a_tick_leave_one_load", || reloads().boxed_local()),
     ("a_write_does_not_follow_a_rename", || renamed().boxed_local()),
     ("an_insert_takes_no_identity_that_is_taken", || identities().boxed_local()),
@@ -238,6 +242,55 @@ async fn purge() -> Result<()> {
     rival("DROP TABLE t").await?;
     Open::with(&cluster, &purge).await?.commit().await?;
     ensure!(rival("UNDROP TABLE t").await.is_err_and(|error| error.code == Code::UnknownTable));
+    Ok(())
+}
+
+async fn held_up_purge() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    let run = async |statements: &[&str]| {
+        for sql in statements {
+            cluster.put_at(1, Question::new(*sql)).await?;
+        }
+        anyhow::Ok(())
+    };
+    let (drop, undrop) = ("DROP TABLE t", "UNDROP TABLE t");
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t";
+    let (take_name, free_name) = ("CREATE TABLE v (n INT)", "DROP TABLE v PURGE");
+    let ways: [(&[&str], &[&str]); 3] = [
+        (&[drop], &[undrop]),
+        (&[], &[drop, undrop]),
+        (&[view, drop, take_name], &[free_name, undrop]),
+    ];
+    for (before, meanwhile) in ways {
+        run(before).await?;
+        let statements =
+            ["DROP TABLE t PURGE", "CREATE TABLE u (n INT)", "INSERT INTO u VALUES (1)"];
+        let mut committing = pin!(Open::with(&cluster, &statements).await?.meets_a_rival());
+        // The commit is left alone once it has reserved a table for its rows.
+        let tables = || cluster.ledger.catalog().tables.len();
+        let unreserved = tables();
+        while tables() == unreserved {
+            ensure!(poll!(&mut committing).is_pending());
+            sleep(Duration::from_millis(1)).await;
+        }
+        run(meanwhile).await?;
+        ensure!(committing.await, "{meanwhile:?}");
+        expect(&cluster, json!([1])).await?;
+    }
+
+    // Without a rival it commits, whoever has the names by now.
+    run(&[drop, take_name, "CREATE TABLE t (n INT)", drop]).await?;
+    Open::with(&cluster, &["DROP TABLE t PURGE"; 2]).await?.commit().await?;
+    ensure!(run(&[undrop]).await.is_err());
+    Ok(())
+}
+
+async fn purged_insert() -> Result<()> {
+    let cluster = with_rows("1,1").await?;
+    let open = Open::with(&cluster, &["INSERT INTO t VALUES (1, 2)"]).await?;
+    cluster.put_at(1, Question::new("DROP TABLE t PURGE")).await?;
+    let outcome = open.commit().await.map_err(|error| error.code);
+    ensure!(outcome == Err(Code::SerializationFailure), "{outcome:?}");
     Ok(())
 }
 
