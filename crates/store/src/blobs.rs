@@ -7,10 +7,11 @@
 //! The checksum leaves the folder out, so a blob that is copied to another node is still valid
 //! there. Every call blocks.
 
-use std::io::ErrorKind;
+use std::{io::ErrorKind, sync::Arc};
 
 use bytes::Bytes;
 use crc32c::{crc32c, crc32c_append};
+use parking_lot::RwLock;
 use tallyfold_host::Host;
 use tallyfold_model::{Error, Result};
 use tokio_util::sync::CancellationToken;
@@ -25,6 +26,8 @@ pub struct Blobs {
     folder: String,
     /// Cancelled when the shard that holds the folder is removed, or discards these blobs.
     removed: CancellationToken,
+    /// Shared through each write. Whoever has cancelled `removed` waits for it before deleting.
+    writing: Arc<RwLock<()>>,
 }
 
 impl Blobs {
@@ -33,11 +36,16 @@ impl Blobs {
 
     /// The blobs in a folder that belongs to no shard.
     pub fn new(host: Host, folder: String) -> Self {
-        Self { host, folder, removed: CancellationToken::new() }
+        Self { host, folder, removed: CancellationToken::new(), writing: Arc::default() }
     }
 
-    pub(crate) fn of_shard(host: Host, shard_folder: &str, removed: CancellationToken) -> Self {
-        Self { host, folder: format!("{shard_folder}/{SUMMARIES}"), removed }
+    pub(crate) fn of_shard(
+        host: Host,
+        shard_folder: &str,
+        removed: CancellationToken,
+        writing: Arc<RwLock<()>>,
+    ) -> Self {
+        Self { host, folder: format!("{shard_folder}/{SUMMARIES}"), removed, writing }
     }
 
     /// Whether the shard has been removed, or has discarded these blobs. It may have others since.
@@ -48,13 +56,16 @@ impl Blobs {
     /// Writes a blob durably. A crash leaves either the old contents or the new.
     pub fn put(&self, name: &str, contents: &[u8]) -> Result<()> {
         let file = [contents, &checksum(name, contents)].concat();
-        let written = self.host.replace(&self.path(name), &file);
+        let _writing = self.writing.read();
         if self.is_removed() {
-            // The write may have made the folder again after the store deleted it.
-            let _ = self.host.remove(&self.folder);
             return Err(Error::unavailable(format!("{} has been removed", self.folder)));
         }
-        Ok(written?)
+        Ok(self.host.replace(&self.path(name), &file)?)
+    }
+
+    /// Waits for the writes that began before the blobs were [removed](Self::is_removed).
+    pub(crate) fn await_writes(&self) {
+        drop(self.writing.write());
     }
 
     /// Reads a blob, or gives `None` if it is missing, unreadable or damaged.
@@ -123,7 +134,8 @@ mod tests {
     async fn a_write_leaves_nothing_in_a_shard_that_has_been_removed() {
         let machine = MemoryMachine::new(0);
         let removed = CancellationToken::new();
-        let blobs = Blobs::of_shard(Host::new(machine.clone()), "shard", removed.clone());
+        let blobs =
+            Blobs::of_shard(Host::new(machine.clone()), "shard", removed.clone(), Arc::default());
         removed.cancel();
         assert!(blobs.put("a", b"states").is_err());
         assert_eq!(machine.used_bytes(), 0);

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
 use tallyfold_model::{Attempt, Entry, Error, Floor, Result, Shard, Snapshot, Span};
 use tokio::sync::Notify;
@@ -76,6 +76,7 @@ pub struct Folder {
     pub removed: CancellationToken,
     /// Cancelled when the shard is removed, or its summaries are discarded.
     summaries_removed: Mutex<CancellationToken>,
+    writing_summaries: Arc<RwLock<()>>,
 }
 
 /// Where the batches of a selection lie.
@@ -106,12 +107,19 @@ impl Folder {
             advanced: Notify::new(),
             may_need_upkeep: Notify::new(),
             summaries_removed: Mutex::new(removed.child_token()),
+            writing_summaries: Arc::default(),
             removed,
         }
     }
 
     pub fn summaries(&self) -> Blobs {
-        Blobs::of_shard(self.around.host.clone(), &self.path, self.summaries_removed.lock().clone())
+        let removed = self.summaries_removed.lock().clone();
+        Blobs::of_shard(
+            self.around.host.clone(),
+            &self.path,
+            removed,
+            self.writing_summaries.clone(),
+        )
     }
 
     /// Has all that was worked out from the shard's rows begin again from nothing, here and, once
@@ -121,6 +129,7 @@ impl Folder {
         self.around.damage_found.notify_one();
         // The old ones can write no more, and new ones are cancelled too until the old files are gone.
         self.summaries_removed.lock().cancel();
+        self.summaries().await_writes();
         let cleared = self.summaries().retain(|_| false);
         *self.summaries_removed.lock() = self.removed.child_token();
         cleared

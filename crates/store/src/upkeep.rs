@@ -49,6 +49,7 @@ pub async fn serve(folder: Arc<Folder>, puts: mpsc::UnboundedReceiver<Put>) {
     let delete = || {
         let job = folder.clone();
         folder.around.host.io(move || {
+            job.summaries().await_writes();
             job.paths().try_for_each(|path| job.delete(path).map_err(|error| error.at(path)))?;
             unless_gone(job.around.host.sync_folder(crate::recovery::ROOT))
         })

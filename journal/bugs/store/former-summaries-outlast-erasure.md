@@ -9,3 +9,6 @@
 **Test.** `erasure::the_summaries_of_a_former_folder_do_not_outlast_an_erasure`, in the store's suite.
 
 **Cost.** None.
+
+**Attack.** An independent check found by reading no way to make an erasure wait on a sound disk: summaries that are gone by then count as deleted.
+While the disk refuses, the shard also flushes nothing, as with any trash. One relative: [late-summary-outlasts-erasure](late-summary-outlasts-erasure.md).

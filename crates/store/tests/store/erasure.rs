@@ -163,6 +163,20 @@ async fn the_summaries_of_a_former_folder_do_not_outlast_an_erasure() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_summary_that_comes_after_its_shard_is_deleted_is_not_written() {
+    let mut world = World::new(0).await;
+    world.save(4).await;
+    let summaries = world.store.summaries(SHARD).unwrap();
+    world.store.remove(SHARD);
+    rest().await;
+    assert!(world.store.undeleted_shards().is_empty());
+
+    world.machine.fail_removals(Some("summaries"));
+    assert!(summaries.put("rollup", b"groups").is_err());
+    assert!(world.files("rollup").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_mark_that_is_rotten_gone_or_unreadable_costs_no_batch() {
     let mut world = World::new(0).await;
     world.save(11).await;
