@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Attack.** An independent check saw the test fail without the fix, and searched the crates for errors that are taken for absence. It found [unlisted-set-aside-taken-for-empty](unlisted-set-aside-taken-for-empty.md).
-The store's marker of its format still counts as none if it cannot be read, which matters only to a folder of a later version.
+The store's marker of its format counts as none if it cannot be read, which is [made harmless](../store/unreadable-marker-hides-later-format.md).

@@ -185,3 +185,15 @@ async fn a_new_folder_is_refused_by_old_code_and_a_later_one_by_this() {
     let refused = Store::open(Host::new(machine.restart_from(image)), StoreConfig::default()).await;
     assert_eq!(refused.err().map(|error| error.code), Some(Code::Unsupported));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_later_folder_is_refused_though_its_marker_cannot_be_read() {
+    let machine = MemoryMachine::new(0);
+    open(&machine, 8).await.unwrap();
+    let mut image = machine.image();
+    image.files.insert("shards/4294967295-0-0/format-5".into(), Vec::new());
+    let machine = machine.restart_from(image);
+    machine.fail_reads(Some("format.log"));
+    let refused = Store::open(Host::new(machine), StoreConfig::default()).await;
+    assert_eq!(refused.err().map(|error| error.code), Some(Code::Unsupported));
+}
