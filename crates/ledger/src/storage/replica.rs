@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeSet,
+    io::ErrorKind,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -164,7 +165,11 @@ impl Replica {
         tracing::info!("converting a ledger of version 0.1");
         // Each try has the same name, so that failed ones do not pile up.
         let converted = !generation;
-        let _ = self.host.remove(&self.index_path(converted));
+        match self.host.remove(&self.index_path(converted)) {
+            // Half an index would pass for damage to the old one.
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+            _ => {}
+        }
         let mut view = self.open_view((converted, head))?;
         legacy::import(&root.join(self.index_path(generation)), &*view.index)?;
         legacy::enrol_unlimited_tables(&mut view).map(|()| view)
@@ -258,5 +263,24 @@ impl Replica {
 
     fn head_path(&self) -> String {
         format!("{}/head", self.folder)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::MemoryMachine;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_conversion_begins_on_what_is_left_of_an_earlier_one() {
+        let (root, machine) = (tempfile::tempdir().unwrap(), MemoryMachine::new(0));
+        let storage = Storage::Lsm(root.path().into());
+        let replica = Replica::new(Host::new(machine.clone()), storage, "ledger".into());
+        let remnant = root.path().join(replica.index_path(!7));
+        std::fs::create_dir_all(remnant.join("tables")).unwrap();
+        machine.fail_removals(Some("index-"));
+        let failure = replica.convert((7, Head::default())).err();
+        assert_eq!(failure.map(|error| error.code), Some(Code::Disk));
     }
 }
