@@ -9,3 +9,7 @@
 **Test.** `sealing::a_manifest_that_cannot_be_read_does_not_count_as_concealed`, in the ledger's suite `cluster`.
 
 **Cost.** Every erasure waits for a worker that has been unable to read a manifest since its start, until that is read, fetched anew or deleted.
+
+**Attack.** An independent check found by reading that a manifest that is rotten, even on every holder, does not hold up this pass, since it can be read; nor does one that is missing or of an earlier format.
+But a disk that took writes and failed all reads had its manifests fetched and written again without a pause, since each pass noted them as lacking anew. Passes are now two seconds apart. The test above also counts
+the changes to the disk: over 300 in five seconds without the pause, and at most 50 with it.

@@ -413,8 +413,10 @@ async fn a_manifest_that_cannot_be_read_does_not_count_as_concealed() {
     story.cluster.try_start(holder, config, machine.clone()).await.unwrap();
     story.follow(holder);
     let follower = &story.cluster.nodes[&holder].follower;
+    machine.halt_after(200);
     sleep(ms(5000)).await;
     assert!(!follower.are_manifests_concealed());
+    assert!(!machine.has_halted(), "the manifests are written again and again");
 
     machine.fail_reads(None);
     sleep(ms(5000)).await;

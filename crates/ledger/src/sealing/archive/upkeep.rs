@@ -31,10 +31,13 @@ const SCRUB_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
 impl Archive {
     pub(super) async fn keep_complete(self: Arc<Self>) {
         let mut pause = FIRST_PAUSE;
+        let mut next_pass = Instant::now();
         loop {
-            if !self.is_concealed() {
+            // A pass has all that it cannot read fetched again, so the next must not follow at once.
+            if !self.is_concealed() && next_pass <= Instant::now() {
                 let concealed = self.on_disk(Self::conceal).await;
                 self.known.lock().is_concealed = concealed.is_ok();
+                next_pass = Instant::now() + LONGEST_PAUSE;
             }
             if std::mem::take(&mut self.known.lock().is_untidy)
                 && let Err(error) = self.on_disk(Self::tidy).await
