@@ -29,6 +29,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [exceptions.md](exceptions.md): What became of the exceptions to the promises
 - [fault-tests.md](fault-tests.md): Testing the promises
 - [filters.md](filters.md): Who applies a filter
+- [full-disks.md](full-disks.md): Real disks that fill up
 - [full-scale.md](full-scale.md): The full scale
 - [homes.md](homes.md): A batch enters at its replica
 - [independent-check.md](independent-check.md): An independent check

@@ -8,13 +8,13 @@ Every place in `store` and in a worker's part of `ingest` that removes, cuts or 
 
 | what goes | where | on what evidence |
 | --- | --- | --- |
-| a shard's folders | `upkeep::serve` | The ledger has purged the table, or released this node from the partition, which it does once the new replica is whole. |
-| a shard's former folder | `recovery::delete_if_spent` | It has no log and no segment. Its summaries go at once, since they can be recomputed. **Mended:** it went unread, for its lower generation. |
+| a shard's folders | `upkeep::serve` | The ledger has purged the table, or released this node from the partition, which it does once the new replica is whole. It is [tried until they are gone](bugs/store/undeleted-shard-outlasts-erasure.md), and erasures wait. |
+| a shard's former folder | `recovery::delete_if_spent` | It has no log and no segment. Its summaries go at once, since they can be recomputed, or else [through the trash](bugs/store/former-summaries-outlast-erasure.md). **Mended:** it went unread, for its lower generation. |
 | a segment that was merged, rewritten or covered by a shipped one | `Holdings::settle`, then `empty_trash`; or the rename over it | Its successor has every batch of its span that counts, and is synced, name and all. Its rows have been [proven](bugs/store/wrong-value-before-audit.md) against their digests. |
 | a segment that has expired, or whose batches are all given up | `drop_expired_segments` | The ledger's floor, or its record of the loss. |
 | a segment that is unreadable, damaged, overlapped or older than an erasure | `review` | Every batch of its span is held in files that have just been read, or no longer counts. **Mended:** it went on the doubt alone. |
 | a new segment whose writing failed | `abandon` | The files that it was made from are still in use. A file of that name that is set aside stays. |
-| a draft | `abandon`, `recover` | It never had its name, so nothing has been deleted for it. |
+| a draft | `abandon`, `recover` | It never had its name, so nothing has been deleted for it. One that stays goes [into the trash](bugs/store/draft-outlasts-erasure.md). |
 | a segment of version 0.1 | `move_to_log` | All its batches are durable in the log. **Mended:** it also went if some could not be read. |
 | a page of a segment | `mend_from_parity` | The page fails its checksum, and the bytes that replace it pass. The parity names this very segment, or if the outline is unreadable, has its size. |
 | parity | with its segment, or written anew | It can be recomputed. |
@@ -30,11 +30,11 @@ Every place in `store` and in a worker's part of `ingest` that removes, cuts or 
 | the end of a file of the log | `Log::append` | That very write has failed, and was not acknowledged. |
 | an older mark | `mark_erased` | Both twins of the newer one are durable. A mark's list is only added to. |
 | a file that is being shipped | `shipping`, `mark_erased` | It does not count yet, and its holder has it. |
-| the format's marker | `format::mark` | It is written at each start, and has no row. |
-| summaries, bases of deltas, the trial of a disk | `Blobs`, `discard_summaries`, `bases`, `replica` | They can be recomputed. |
+| the format's marker | `format::mark` | It is written at each start, and has no row. A [later format](bugs/store/unreadable-marker-hides-later-format.md) is refused first. |
+| summaries, bases of deltas, the trial of a disk | `Blobs`, `discard_summaries`, `bases`, `replica` | They can be recomputed. A summary that is [being written](bugs/store/late-summary-outlasts-erasure.md) is waited for. |
 
 A gateway's key directories can be recomputed too. It [deletes the files](bugs/store/old-folder-keeps-directory-keys.md) of every table that has had an erasure, also at its start.
-
+A sandbox's sorts are deleted when it has ended, and those of a killed node at its next start.
 
 The suspicions that were tried:
 

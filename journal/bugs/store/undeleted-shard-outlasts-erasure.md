@@ -16,3 +16,6 @@ No erasure waits for a sandbox's folder, as none does for a query that is runnin
 **Attack.** An independent check saw both tests fail without the fix. A shard that comes back has a new folder, which the retries cannot reach, and nothing of the wait outlasts a restart.
 By reading, one try at the sorts could keep a sound node from starting: a sandbox of the killed process may still be making files there, or the folder may be a mount point. The start now tries for a second
 (`serve::tests::only_sorts_that_stay_keep_a_node_from_starting`). It also found [unreadable-manifest-taken-for-concealed](../ledger/unreadable-manifest-taken-for-concealed.md).
+
+**Attack.** A second check read the start's patience. An empty mount point passes on the second try, and with no sorts there is no wait. Only an entry that can never be deleted, such as another user's
+`lost+found` in a file system that is mounted on `sorts`, keeps the node from starting. No document offers such a mount.

@@ -10,3 +10,6 @@ and the manifests that are kept for it could be deleted.
 **Test.** `set_aside::tests::a_folder_that_cannot_be_listed_is_not_taken_for_empty`, in the binary's crate.
 
 **Cost.** None on a sound disk.
+
+**Attack.** An independent check read it for ways to stop a sound node, and found none. A missing `set-aside`, an empty folder, a plain file and a dangling link there all pass. A folder that an operator has
+put there and that the node may not read does stop the start, which names it.
