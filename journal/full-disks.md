@@ -13,4 +13,4 @@ Nothing confirmed was lost, no answer was wrong, and no node panicked. `problems
 - Sorts that did not fit were refused, for want of memory or of disk.
 - An erasure needs room to write the remaining rows anew, so `DELETE` frees no full disk. It waited, named the nodes, and ended once the disks were enlarged or the other program's file was gone.
 - A program that takes the ledger's reserve too stops that gateway, as the guarantees say.
-- `tallyfold cluster status` does not print `problems`, and calls a node with a full disk ready.
+- `tallyfold cluster status` [did not print `problems`](bugs/tools/status-hides-problems.md), which has been mended.

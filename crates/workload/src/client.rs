@@ -649,6 +649,9 @@ pub struct Status {
     pub ledger_leader: Option<String>,
     /// Every partition.
     pub partitions: Vec<Partition>,
+    /// Why it is not healthy.
+    #[serde(default)]
+    pub problems: Vec<String>,
 }
 
 /// One partition, over all tables.

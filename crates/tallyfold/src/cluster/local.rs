@@ -178,6 +178,7 @@ pub async fn status(dir: &Path) -> Result<()> {
         println!(
             "ledger leader {leader}; {rows} rows in {partitions} partitions, {short} short of copies"
         );
+        status.problems.iter().for_each(|problem| println!("problem: {problem}"));
         break;
     }
     Ok(())

@@ -106,6 +106,14 @@ async fn a_cluster_keeps_its_data_through_a_wipe_growth_retirement_and_a_stop() 
 }
 
 #[test]
+fn the_status_says_what_is_amiss() {
+    let cluster = Cluster::start(3);
+    signal(cluster.node(2).pid, Signal::SIGKILL);
+    let says_why = || cluster.printed_by("status").contains("problem: there is no answer from n2");
+    eventually("the dead node is named as a problem", says_why);
+}
+
+#[test]
 fn a_stale_pid_is_never_signalled_and_a_taken_port_is_named() {
     let cluster = Cluster::start(1);
     let node = cluster.node(0);
