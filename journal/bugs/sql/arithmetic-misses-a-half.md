@@ -11,8 +11,16 @@ about their last three bits, and never by more than a millionth of the last plac
 
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
-**Cost.** The rounded expression stands twice in the plan, so each such rounding inside another doubles its size. Beyond 1,000 nodes, which is about six of them, the value is not moved.
+**Cost.** The rounded expression stands twice in the plan, so each such rounding inside another doubles its size. Beyond 200 nodes, which is about three of them, or 20 for the places, the value is not moved.
 A materialized view that has one over its rows is backfilled again.
 
 **Left.** These are the listed differences of precision. A difference of nearly equal values may be off by more bits than that. And where PostgreSQL's own quotient falls short, as in
 `trunc(avg(n) * 30)` for a mean of 26/15, it gives 51 and the answer here is the true 52.
+
+**Attack.** An independent check asked 58 roundings of 1,500 groups each, and some 50 statements at the edges, of PostgreSQL, the release before and this one. It found three new bugs, which are mended and in `cases.txt`.
+A value that had been moved passed for a true double, so a rounding around its rounding took halves to the even side: `round(round(avg(x) * 2, 1))` was 2 for 2.5, and one row in 14 was off. Kinds are now found before anything is moved.
+Only then did nested roundings really double a plan, and twenty columns of six each timed out in a debug build, so the limit fell from 1,000 nodes to 200.
+The last bits of a value under 1e-308 underflowed, so `round(exp(-730.0), 2)` was an error; such a value is no longer moved. And `floor(log(99999999999999.0))` became 14; a logarithm or `exp` of an exact value is no longer moved.
+Bills from `sum`, and all true doubles, were rounded as before. About 670 rows came to agree with PostgreSQL, and 35 ceased to. In those that were looked at, its own mean is cut short and the answer here is the true one.
+A value that misses a boundary only past its 15th digit, such as `avg(x) * 1` of 0.004999999999999999, is now taken for the boundary; sql.md says so.
+A folder of the release before kept the rows that its waiting `DELETE` had left, its materialized views gave the new roundings, and `verify` agreed.

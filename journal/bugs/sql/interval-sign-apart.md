@@ -9,3 +9,5 @@
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
 **Cost.** None.
+
+**Attack.** An independent check found no interval that is read otherwise than in PostgreSQL. `'- .5 hours'` and `'1 day- 1 hour'`, which it refuses, are read as they would be without the space.

@@ -11,3 +11,7 @@
 **Test.** `dialect/cases.txt` in the `queries` suite of `tallyfold-node`, which PostgreSQL is held to as well.
 
 **Cost.** None.
+
+**Attack.** An independent check asked some 80 statements of PostgreSQL, the release before and this one: texts that look like dates or booleans, `INSERT`, parameters, older views and the limits of depth.
+It found one new bug: `SELECT s = 'a' … GROUP BY s = ('a')` was refused, since a constant in brackets was not hidden and the two no longer matched. That is mended, and in `cases.txt`.
+`SELECT 1 UNION SELECT '1'::text` is now accepted, as `1 = '1'::text` already was. sql.md lists that, and what still wants a cast.

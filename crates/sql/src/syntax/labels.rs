@@ -98,6 +98,12 @@ fn hide_in_values(body: &mut SetExpr) {
 /// Among values that share a type, labels the quoted constants with NULL, which gives them none.
 /// They stay texts if nothing else has a type either.
 fn hide_quoted(values: Vec<&mut Expr>) {
+    let values = Vec::from_iter(values.into_iter().map(|mut value| {
+        while let Expr::Nested(inner) = value {
+            value = inner;
+        }
+        value
+    }));
     let has_type = |value: &Expr| match value {
         Expr::Value(it) => matches!(it.value, Value::Number(..) | Value::Boolean(_)),
         _ => true,

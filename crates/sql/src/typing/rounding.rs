@@ -80,7 +80,7 @@ fn rounded_within(step: LogicalPlan, outer: &Outer) -> Result<LogicalPlan> {
     let keeps_names = !matches!(step, LogicalPlan::Sort(_) | LogicalPlan::Values(_));
     let rewrite = |expr: Expr| {
         let name = keeps_names.then(|| names.save(&expr));
-        let rewritten = expr.transform_up(|node| inputs.rounded(node)).data()?;
+        let rewritten = inputs.rounded(expr)?;
         Ok(Transformed::yes(if let Some(name) = name {
             name.restore(rewritten)
         } else {
@@ -118,12 +118,11 @@ fn is_rounding(node: &Expr) -> bool {
 }
 
 /// Whether the value is short enough to stand twice, also if each of many roundings repeats the last.
-fn may_be_repeated(value: &Expr) -> Result<bool> {
-    const MOST_NODES: usize = 1000;
+fn may_be_repeated(value: &Expr, most_nodes: usize) -> Result<bool> {
     let mut nodes = 0;
     let is_long = value.exists(|_| {
         nodes += 1;
-        Ok(nodes > MOST_NODES)
+        Ok(nodes > most_nodes)
     });
     Ok(!is_long?)
 }
@@ -137,7 +136,9 @@ fn within_last_bits(value: Expr, rounding: &str, places: Expr) -> Expr {
         FUNCTIONS.scalars["greatest"].call(vec![below, lowest])
     };
     let exponent = scalar::call("-", vec![lit(-6), clamp(places, lit(99))]);
-    let last_bits = scalar::call("*", vec![value.clone(), lit(4.0 * f64::EPSILON)]);
+    // The last bits of a smaller value would underflow, which is an error.
+    let unless_tiny = scalar::call("trunc", vec![value.clone(), lit(290)]);
+    let last_bits = scalar::call("*", vec![unless_tiny, lit(4.0 * f64::EPSILON)]);
     let outward = clamp(last_bits, scalar::call("power", vec![lit(10.0), exponent]));
     match rounding {
         "floor" => scalar::call("+", vec![value, scalar::call("abs", vec![outward])]),
@@ -171,14 +172,17 @@ impl<'a> Inputs<'a> {
         own.chain(self.outer.iter().cloned()).collect()
     }
 
-    fn rounded(&self, node: Expr) -> Result<Transformed<Expr>> {
+    #[recursive::recursive]
+    fn rounded(&self, node: Expr) -> Result<Expr> {
+        // This comes first, since a value that has been moved looks like a true double.
         let kind = match &node {
             Expr::ScalarFunction(call) if is_rounding(&node) => self.kind(&call.args[0]),
             _ => Kind::Other,
         };
+        let node = node.map_children(|part| self.rounded(part).map(Transformed::yes)).data()?;
         let (Expr::ScalarFunction(call), Kind::NumericAsDouble | Kind::Computed) = (&node, kind)
         else {
-            return Ok(Transformed::no(node));
+            return Ok(node);
         };
         let mut value = call.args[0].clone();
         if value.get_type(&self.schema).is_ok_and(|own| own.is_nested()) {
@@ -190,14 +194,15 @@ impl<'a> Inputs<'a> {
             ("cast", integer) => ("round", lit(0), integer),
             (name, places) => (name, places.unwrap_or(lit(0)), None),
         };
-        if kind == Kind::Computed && may_be_repeated(&value)? {
+        if kind == Kind::Computed && may_be_repeated(&value, 200)? && may_be_repeated(&places, 20)?
+        {
             value = within_last_bits(value, rounding, places.clone());
         }
         let rounded = scalar::call(rounding, vec![value, places]);
-        Ok(Transformed::yes(match integer {
+        Ok(match integer {
             Some(integer) => call.func.call(vec![rounded, integer]),
             None => rounded,
-        }))
+        })
     }
 
     fn greatest<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Kind {
@@ -247,8 +252,10 @@ impl<'a> Inputs<'a> {
             ("stddev" | "stddev_samp" | "stddev_pop", _) | ("log", 2) => {
                 self.greatest(arguments).max(Kind::Computed)
             }
-            ("sign" | "sqrt" | "power" | "exp" | "ln" | "log" | "log10", _) => {
-                unless_integers(self.greatest(arguments)).max(Kind::Computed)
+            ("sqrt" | "power", _) => unless_integers(self.greatest(arguments)).max(Kind::Computed),
+            // Where the true value of these is a short decimal, they hit it.
+            ("sign" | "exp" | "ln" | "log" | "log10", _) => {
+                computed(unless_integers(first())).max(Kind::NumericAsDouble)
             }
             ("round" | "trunc" | "floor" | "ceil", 1) => unless_integers(first()),
             ("round" | "trunc" | "floor" | "ceil", 2) => first().max(Kind::Decimal),
