@@ -61,6 +61,16 @@ pub(crate) struct Picks {
     pub(crate) rows: Range<usize>,
 }
 
+impl Picks {
+    /// Whether it has columns, and none of them more than twice. A large value that is picked many
+    /// times would make a row for which no room was reserved.
+    fn is_modest(&self) -> bool {
+        let mut columns = self.columns.clone();
+        columns.sort_unstable();
+        !columns.is_empty() && columns.chunk_by(usize::eq).all(|same| same.len() <= 2)
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 enum Operator {
     Project,
@@ -87,7 +97,7 @@ impl Pipeline {
         let picks = picks_of(plan, fragments).and_then(|(columns, rows)| {
             Some(Picks { columns: columns.into_iter().collect::<Option<_>>()?, rows })
         });
-        let picks = picks.filter(|picks| !picks.columns.is_empty());
+        let picks = picks.filter(Picks::is_modest);
         let mut steps = Vec::new();
         let mut all_exprs = Vec::new();
         while !is_slot(plan) {
@@ -243,4 +253,29 @@ fn name(position: usize) -> String {
 fn schema_of(types: impl IntoIterator<Item = DataType>) -> SchemaRef {
     let field = |(at, data_type)| Field::new(name(at), data_type, true);
     Arc::new(Schema::new(Vec::from_iter(types.into_iter().enumerate().map(field))))
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_model::{Catalog, Snapshot, Table, TableId};
+
+    use crate::{Planner, Statement};
+
+    #[test]
+    fn only_a_sandbox_repeats_a_streamed_value_many_times() {
+        let planner = Planner::default();
+        let ddl = planner.plan("CREATE TABLE t (n INT, s TEXT)", &Catalog::default(), 0);
+        let Ok(Statement::CreateTable { spec, .. }) = ddl else { panic!("it is no table") };
+        let table = Table::new(TableId(1), Snapshot(1), spec);
+        let catalog = Catalog { tables: [(table.id, table.into())].into(), ..Catalog::default() };
+        for tail in ["", "LIMIT 1", "ORDER BY n LIMIT 1"] {
+            for (columns, is_picked) in [("s AS a, *", true), ("s AS a, *, s AS b", false)] {
+                let sql = format!("SELECT {columns} FROM t {tail}");
+                let Ok(Statement::Query(query)) = planner.plan(&sql, &catalog, 0) else {
+                    panic!("{sql}")
+                };
+                assert_eq!(query.pipeline().unwrap().picks.is_some(), is_picked, "{sql}");
+            }
+        }
+    }
 }

@@ -13,3 +13,6 @@ Unused sides are evicted before anything is borrowed, and a side with a loan is 
 On two nodes of 448 MiB, the same joins with a million customers were refused, and are now answered as `5e3f0b5` answers them, at a peak of 233 MiB.
 
 **Cost.** While a side has a loan, groups are shuffled sooner, and the side is read again for a query that comes over 10 s after the last. A side that finds the pool taken gets a 429.
+
+**Attack.** An independent check joined a side of 27 MB on a node of 256 MiB. Within the time of each loan it asked for 800,000 groups, exact distinct counts and quantiles, a `LIMIT` of 60,000 joined rows, and another join.
+None got a 429, and none was refused that is answered without a loan. The node peaked at 232 MiB. By reading, a loan goes with its side, which workers and gateways both drop.

@@ -4,7 +4,7 @@
 
 **Cause.** A streamed answer counted as 2 MiB, whatever it had in hand.
 
-**Fix.** A row of over 1 MiB counts twice its size against the same budget, and against its token's half, until the next is asked for. No row counts as more than that half, so each can be read alone.
+**Fix.** A row of over 1 MiB counts twice its size against the same budget, and against its token's half, until [its answer ends](large-rows-unanswered.md). No row counts as more than that half, so each can be read alone.
 
 **Test.** `postgres::limits::an_unread_row_counts_with_its_whole_size` in `end_to_end`, and `replies::tests::the_largest_row_leaves_room_for_its_own_stream`. Eight of those clients are now let in, and the gateway holds 118 MiB.
 

@@ -30,5 +30,16 @@ A `LIMIT` gathered its rows in memory and finished them in a sandbox. And a valu
 A `LIMIT` that is streamed after all is scanned again, and sorted in full if it is ordered and over 64. Ordered rows are now decoded when they are asked for, and not one page ahead.
 
 **Left.** As the last line shows, a row far over 1/16 [takes what it needs](../../../docs/guarantees.md#limits), which is about six times its size. To save those two took 345 to 407 MiB.
-A query that computes with large rows, as by a window, a union or a function of the large value, does so in a sandbox, and is ended if the node's memory runs out.
-Several clients that read large rows at once over HTTP can still fill the budget of unread responses. One then gets a 429, or its answer breaks off.
+A query that computes with large rows, as by a window, a union, a second sort or a function of the large value, or in a transaction that has written to their table, does so in a sandbox, and is ended if the node's memory runs out.
+Several clients that read large rows at once over HTTP can still fill the budget of unread responses. One then gets a 429. Its answer breaks off, visibly, only at a row that is larger than all before it.
+
+**Attack.** An independent check found no wrong answer. On six nodes of 256 MiB it compared rows of 5 bytes to 4 MB, with long common beginnings, under `ORDER BY`, `LIMIT`, `OFFSET`, `DISTINCT ON` and a join,
+and killed or paused a replica in the middle. A full spill disk gave an error or a labelled partial answer. A wait for room ended at its timeout, room came back when clients hung up, and no spill file stayed open. It mended three things:
+
+- A replica that took over skipped up to 16 large rows in one step, and held them all. It now skips one: `a_replica_that_takes_over_skips_one_large_row_at_a_time`.
+- Of three clients that read rows of 4 MB, one was broken off in three tries of four, since each let go of its room in the budget of responses between rows. A stream now keeps the room of its largest row,
+  and the third client gets a 429 before its first: `a_stream_that_has_sent_a_large_row_keeps_its_room_for_the_next`. That room stays taken while smaller rows follow.
+- [A repeated column](repeated-column-swells-a-row.md) was in no budget.
+
+It also judged the change to the harness of `tallyfold-sql`, which now sorts a streamed `LIMIT`'s rows as a gateway does, to be as strict as before. The one test that streams still compares them with
+an answer that is sorted from unsorted rows, no case or assertion was removed, and four were added. That a gateway does sort them is tested in `tallyfold-node`.

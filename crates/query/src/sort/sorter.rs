@@ -36,7 +36,7 @@ impl Sorter {
         Self::with_run_bytes(&tree.host, &tree.memory, format, run_bytes)
     }
 
-    pub(super) fn with_run_bytes(
+    pub(crate) fn with_run_bytes(
         host: &Host,
         memory: &Arc<Memory>,
         format: Arc<RowFormat>,

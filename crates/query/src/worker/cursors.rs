@@ -216,8 +216,9 @@ impl Cursor {
             let skipped = rows.num_rows().min(offset.saturating_sub(self.position) as usize);
             self.position += rows.num_rows() as u64;
             bytes += batch_bytes(batches.push_mut(rows.slice(skipped, rows.num_rows() - skipped)));
-            // Rows take less as columns, and one full page should be enough.
-            if 4 * bytes >= self.page_bytes || self.is_finished() {
+            // Rows take less as columns, and one full page should be enough. A large row is in hand
+            // even if it is skipped.
+            if 4 * bytes >= self.page_bytes || page.has_large_row() || self.is_finished() {
                 break;
             }
         }
@@ -304,5 +305,45 @@ impl Fold for SortFold {
             Sink::Sorter(sorter) => sorter.heap_bytes(),
             Sink::Cutoffs(cutoffs) => cutoffs.heap_bytes(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::StringArray;
+    use tallyfold_codec::Reader;
+    use tallyfold_host::{Host, MemoryMachine};
+
+    use super::*;
+    use crate::{QueryConfig, tuning::sort::LARGE_ROW_BYTES};
+
+    #[tokio::test]
+    async fn a_replica_that_takes_over_skips_one_large_row_at_a_time() {
+        let text = |at| format!("{}{at}", "x".repeat(LARGE_ROW_BYTES));
+        let texts = Arc::new(StringArray::from_iter_values((0..4).map(text)));
+        let all = RecordBatch::try_from_iter([("s", texts as _)]).unwrap();
+        let format = Arc::new(RowFormat::new(all.schema(), &[], None).unwrap());
+        let host = Host::new(MemoryMachine::new(0));
+        let memory = Memory::new(&QueryConfig::default());
+        let mut sorter = Sorter::with_run_bytes(&host, &memory, format.clone(), 1).unwrap();
+        sorter.add(&all).unwrap();
+        let mut cursor = Cursor {
+            rows: sorter.finish(|| ()).await.unwrap(),
+            format,
+            ranker: None,
+            position: 0,
+            page_bytes: PAGE_BYTES,
+            large: None,
+            was_last_empty: false,
+            limit: None,
+        };
+        let mut sent = Vec::new();
+        while !cursor.is_finished() {
+            let before = cursor.position;
+            let page = cursor.read(2).unwrap();
+            assert!(cursor.position <= before + 1, "it had several in hand");
+            sent.push(Reader::new(&page.rows).rows(&all.schema(), None).unwrap());
+        }
+        assert!(concat_batches(&all.schema(), &sent).unwrap() == all.slice(2, 2));
     }
 }

@@ -82,7 +82,7 @@ pub async fn ask(
     Ok(response)
 }
 
-/// Counts each large row against the budget of responses until the next is asked for.
+/// Counts the largest row so far against the budget of responses, until the rows end.
 fn within_budget(
     rows: BoxStream<'static, Result<RecordBatch, Error>>,
     app: Arc<App>,
@@ -90,9 +90,8 @@ fn within_budget(
 ) -> BoxStream<'static, Result<RecordBatch, Error>> {
     let charged =
         stream::try_unfold((rows, app, None), move |(mut rows, app, last_charge)| async move {
-            drop(last_charge);
             let Some(batch) = rows.try_next().await? else { return Ok(None) };
-            let charge = app.replies.claim_rows(batch_bytes(&batch), token)?;
+            let charge = app.replies.claim_rows(last_charge, batch_bytes(&batch), token)?;
             Ok(Some((batch, (rows, app, charge))))
         });
     charged.boxed()

@@ -78,10 +78,21 @@ impl Replies {
 
     /// What a stream holds besides [`STREAM_BYTES`] while it has a batch of this size in hand: the rows
     /// and their copy. It leaves room for the stream itself, so that any row can be read alone.
-    pub fn claim_rows(&self, bytes: usize, token: Option<u64>) -> Result<Option<Charge>> {
+    ///
+    /// It keeps what it `held` if that is enough, or a rival could take that and break its answer off.
+    pub fn claim_rows(
+        &self,
+        held: Option<Charge>,
+        bytes: usize,
+        token: Option<u64>,
+    ) -> Result<Option<Charge>> {
         let most_bytes = self.budget.total_bytes() / 2 - STREAM_BYTES;
         let bytes = (2 * bytes).saturating_sub(STREAM_BYTES).min(most_bytes);
-        (bytes > 0).then(|| self.claim(bytes, token)).transpose()
+        if bytes <= held.as_ref().map_or(0, |(_, whole)| whole.bytes()) {
+            return Ok(held);
+        }
+        drop(held);
+        self.claim(bytes, token).map(Some)
     }
 
     fn claim_of(&self, token: u64, bytes: usize) -> Result<Reservation> {
@@ -205,9 +216,21 @@ mod tests {
     #[test]
     fn the_largest_row_leaves_room_for_its_own_stream() {
         let replies = Replies::within(256 << 20);
-        let _row = replies.claim_rows(1 << 30, Some(1)).unwrap();
+        let _row = replies.claim_rows(None, 1 << 30, Some(1)).unwrap();
         let _stream = replies.claim(STREAM_BYTES, Some(1)).unwrap();
-        assert!(replies.claim_rows(2 << 20, Some(1)).is_err());
-        assert!(replies.claim_rows(1 << 20, Some(1)).is_ok());
+        assert!(replies.claim_rows(None, 2 << 20, Some(1)).is_err());
+        assert!(replies.claim_rows(None, 1 << 20, Some(1)).is_ok());
+    }
+
+    #[test]
+    fn a_stream_that_has_sent_a_large_row_keeps_its_room_for_the_next() {
+        let replies = Replies::within(256 << 20);
+        let mut held = replies.claim_rows(None, 2 << 20, Some(1)).unwrap();
+        for row_bytes in [4 << 20, 1, 4 << 20] {
+            held = replies.claim_rows(held, row_bytes, Some(1)).unwrap();
+            assert!(replies.claim_rows(None, 4 << 20, Some(1)).is_err());
+        }
+        drop(held);
+        assert_eq!(replies.budget.reserved_bytes(), 0);
     }
 }
