@@ -128,6 +128,9 @@ pub(crate) fn column(definition: &ast::ColumnDef) -> Result<Column> {
             }
         }
     }
+    if !nullable && definition.options.iter().any(|it| it.option == ColumnOption::Null) {
+        return Err(bad_sql(format!("the column \"{name}\" cannot be both NULL and NOT NULL")));
+    }
     Ok(Column { name, column_type, nullable })
 }
 

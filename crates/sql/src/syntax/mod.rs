@@ -22,7 +22,7 @@ mod sources;
 mod tokens;
 mod windows;
 
-use std::ops::ControlFlow;
+use std::{collections::BTreeMap, ops::ControlFlow};
 
 pub(crate) use clauses::analyzes;
 pub(crate) use columns::{name_columns, shown_name};
@@ -119,14 +119,44 @@ pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
 
 /// The one statement in `sql`.
 pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
-    parsed(sql, |parser| {
+    let statement = parsed(sql, |parser| {
         let mut statements = parser.parse_statements().map_err(syntax_error)?;
         let statement = statements.pop().ok_or_else(|| bad_sql("there is no statement"))?;
         if !statements.is_empty() {
             return Err(unsupported("send one statement at a time"));
         }
         Ok(statement)
-    })
+    })?;
+    match &statement {
+        // These are refused with better words.
+        ast::Statement::CreateTable(it) if it.temporary || it.query.is_some() => {}
+        ast::Statement::CreateTable(_) | ast::Statement::AlterTable(_) => {
+            check_keywords_kept(sql, &sql_of(&statement))?;
+        }
+        _ => {}
+    }
+    Ok(statement)
+}
+
+/// In the declaration of a table, the parser skips some words of other dialects, such as `AUTO_INCREMENT`.
+fn check_keywords_kept(sql: &str, understood: &str) -> Result<()> {
+    let keywords = |text| {
+        let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize();
+        let tokens = tokens.map_err(|error| syntax_error(error.into()))?;
+        Ok::<_, DataFusionError>(tokens.into_iter().filter_map(|token| match token {
+            Token::Word(word) if word.keyword != Keyword::NoKeyword => Some(word),
+            _ => None,
+        }))
+    };
+    let mut kept = BTreeMap::<Keyword, usize>::new();
+    keywords(understood)?.for_each(|word| *kept.entry(word.keyword).or_default() += 1);
+    for word in keywords(sql)? {
+        match kept.get_mut(&word.keyword) {
+            Some(left @ 1..) => *left -= 1,
+            _ => return Err(unsupported(format!("a table cannot be declared with \"{word}\""))),
+        }
+    }
+    Ok(())
 }
 
 /// The table that `sql` names, if it begins with `UNDROP`, a word that the parser does not know.

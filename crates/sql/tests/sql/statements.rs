@@ -139,3 +139,55 @@ fn an_insert_takes_no_rows_of_other_types_than_it_was_checked_for() {
     assert_eq!(assign(Arc::new(Int64Array::from(vec![2]))), Ok(1));
     assert_eq!(assign(Arc::new(Float64Array::from(vec![2.5]))), Err(Code::SerializationFailure));
 }
+
+#[test]
+fn no_option_of_a_table_or_a_column_is_ignored() {
+    let database = Database::new();
+    let options = "AUTO_INCREMENT; AUTOINCREMENT; ASC; DESC; ON UPDATE; GENERATED; AS; SRID; IDENTITY; \
+        GENERATED ALWAYS AS; GENERATED ALWAYS AS IDENTITY; GENERATED ALWAYS AS (1) STORED; INVISIBLE; \
+        NULL NOT NULL; NOT NULL NULL; NULL AUTO_INCREMENT; DESC AS; DEFAULT 1; UNIQUE; PRIMARY KEY; KEY; \
+        CHECK (a > 0); REFERENCES r; COLLATE \"C\"; CHARACTER SET utf8; COMMENT 'x'; UNSIGNED";
+    for option in options.split("; ") {
+        for sql in [
+            format!("CREATE TABLE fresh (a INT {option}, identity INT)"),
+            format!("ALTER TABLE r ADD COLUMN a INT {option}"),
+        ] {
+            assert!(database.plan(&sql).is_err(), "{sql}");
+        }
+    }
+    let endings = "WITHOUT ROWID; STRICT; ON COMMIT DROP; INHERITS (r); PARTITION BY a; ORDER BY a; \
+        ENGINE = x; TABLESPACE x; COMMENT 'x'; LOCATION 'x'; STORED AS PARQUET; ROW FORMAT DELIMITED; \
+        PARTITIONED BY (b INT); BACKUP NO; DISTSTYLE ALL; DISTKEY (a); SORTKEY (a); AS SELECT 1; \
+        WITH SERDEPROPERTIES (a = 'b'); WITH (placement = 'packed') TBLPROPERTIES (a = 'b')";
+    for ending in endings.split("; ") {
+        assert!(
+            database.plan(&format!("CREATE TABLE fresh (a INT) {ending}")).is_err(),
+            "{ending}"
+        );
+    }
+    let kinds = "OR ALTER; OR REPLACE; TEMP; LOCAL; GLOBAL; TRANSIENT; EXTERNAL; UNLOGGED; \
+        ALGORITHM = MERGE; SQL SECURITY INVOKER; DEFINER = me";
+    for kind in kinds.split("; ") {
+        assert!(database.plan(&format!("CREATE {kind} TABLE fresh (a INT)")).is_err(), "{kind}");
+    }
+    assert!(database.plan("CREATE TABLE fresh CLONE (a INT)").is_err());
+
+    let types = "BOOLEAN; bool; INT; integer; INT4; SMALLINT; INT2; BIGINT; INT8; DECIMAL(9,2); numeric(9); \
+        DEC(9,2); DOUBLE PRECISION; DOUBLE; FLOAT8; FLOAT4; FLOAT; REAL; TEXT; VARCHAR; VARCHAR(9); DATE; \
+        CHARACTER VARYING(9); TIMESTAMP; TIMESTAMPTZ; TIMESTAMP WITH TIME ZONE; \
+        timestamp(6) without time zone; INT NULL";
+    for name in types.split("; ") {
+        for sql in [
+            format!(
+                "create table if not exists public.fresh (identity {name}, \"desc\" {name}, \
+                 date DATE CONSTRAINT c NOT NULL) /* AS */ WITH (time_column = date, retention = '1 day');"
+            ),
+            format!(
+                "ALTER TABLE IF EXISTS ONLY r ADD value {name}, ADD COLUMN IF NOT EXISTS key {name}, \
+                 RENAME value TO name, RENAME TO data, SET (retention = 'forever')"
+            ),
+        ] {
+            assert!(database.plan(&sql).is_ok(), "{sql}");
+        }
+    }
+}
