@@ -202,7 +202,13 @@ impl<'a> Load<'a> {
             }
             None => None,
         };
-        let tried = self.loader.put(&batch, replaced.as_ref(), &values).await?;
+        let mut tried = self.loader.put(&batch, replaced.as_ref(), &values).await?;
+        // It is known by the names that it was saved under only without the columns that came later.
+        if matches!(&tried.outcome, Err(Failure::Refused(it)) if it.code == Code::Conflict.name())
+            && let Some(narrower) = without_unused_columns(&values)
+        {
+            tried = self.loader.put(&batch, replaced.as_ref(), &narrower).await?;
+        }
         let tally = match tried.outcome {
             Ok(Receipt { snapshot, duplicate, .. }) => {
                 self.snapshot.update(|newest| newest.max(snapshot));
@@ -267,6 +273,13 @@ impl<'a> Load<'a> {
         }
         summary
     }
+}
+
+/// The rows without the columns that are all NULL, if only some are.
+fn without_unused_columns(rows: &RecordBatch) -> Option<RecordBatch> {
+    let is_used = |&at: &usize| rows.column(at).null_count() < rows.num_rows();
+    let used = Vec::from_iter((0..rows.num_columns()).filter(is_used));
+    (1..rows.num_columns()).contains(&used.len()).then(|| rows.project(&used).ok())?
 }
 
 impl Loader {

@@ -497,6 +497,20 @@ async fn two_runs_that_know_a_table_at_different_widths_save_no_row_twice() {
     holds_once_each(&cluster, BATCH + 10).await;
 }
 
+#[tokio::test]
+async fn a_file_is_unchanged_though_its_names_have_passed_to_other_columns() {
+    let cluster = Cluster::start(1);
+    let file = b"a,b\n1,2\n";
+    load(&cluster, "a.csv", file, &[]).unwrap();
+    for change in
+        ["RENAME a TO x, RENAME b TO a, RENAME x TO b, ADD c INT", "RENAME a TO old, ADD a INT"]
+    {
+        cluster.ask(&format!("ALTER TABLE t {change}")).await;
+        says(load(&cluster, "a.csv", file, &[]).unwrap(), "0 rows added");
+    }
+    assert_eq!(cluster.rows("SELECT * FROM t").await, json!([[1, 2, null, null]]));
+}
+
 /// Saves a file of one column as 516628f did, with no claim and no mark.
 async fn load_as_before(cluster: &Cluster, name: &str, label: &str, csv: &str) {
     let first_row = csv.lines().nth(1).unwrap().as_bytes();
