@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Snapshot, TableId};
+use crate::{Catalog, RESTORING, Snapshot, Table, TableId};
 
 /// So many names are remembered after they have gone out of use.
 const MOST_UNUSED: usize = 1024;
@@ -46,7 +46,7 @@ impl NameHistory {
                 dropped_names
                     .extend(views.iter().map(|view| &*view.name).chain([&*table.spec.name]));
             }
-            if table.last_rename().is_some() {
+            if table.renames().next().is_some() {
                 known.remove(&table.id.0);
             }
         }
@@ -55,7 +55,7 @@ impl NameHistory {
         let tenure = |(name, holder): (&str, u32)| {
             // Ids are given out in order, and a view has its name from the start.
             let (passed, later_ids) = match catalog.tables.range(TableId(holder)..).next() {
-                Some((id, table)) if id.0 == holder => (table.last_rename()?, ids),
+                Some((id, table)) if id.0 == holder => (table.renames().next()?, ids),
                 next => (next.map_or(catalog.version, |(_, table)| table.created), holder),
             };
             let has_rival = unknown.iter().any(|&id| id != holder && id < later_ids);
@@ -73,6 +73,16 @@ impl NameHistory {
     /// Whether a name may have been given up since a snapshot.
     pub fn was_released_since(&self, name: &str, at: Snapshot) -> bool {
         self.tenures.get(name).map_or(self.forgotten, |tenure| tenure.released) > at
+    }
+
+    /// Whether a batch that a table got at a snapshot may have come from a backup. A restore fills a
+    /// table under a name of its own, and then gives it its first `RENAME TO`.
+    pub fn may_have_restored(&self, table: &Table, saved: Snapshot) -> bool {
+        let Some(first) = table.renames().last().filter(|&at| at >= saved) else { return false };
+        // A name that the table took at that snapshot, and did not give up, has also passed at it.
+        let was_given_up =
+            |it: &Tenure| it.holder == table.id.0 && it.released == first && it.passed < first;
+        !self.tenures.iter().any(|(name, it)| was_given_up(it) && !name.starts_with(RESTORING))
     }
 
     /// The history after one catalog has become another.

@@ -9,3 +9,5 @@
 **Test.** `statements::an_inserted_number_is_no_negative_zero` in the SQL crate.
 
 **Cost.** None.
+
+**Attack.** An independent check inserted `-0.0E+5`, `-.0e1`, `-0.e0`, `-00e-3`, `-(0e0)` and `-(-0e0)`, which all saved 0, and `-0.01e0`, which kept its sign.

@@ -9,3 +9,5 @@
 **Test.** `resending::a_batch_that_replaced_nothing_is_no_replacement_after_a_rename` in the ingest crate's `stories`.
 
 **Cost.** None.
+
+**Attack.** An independent check read the path and ran its test, and found no fault: the replay makes no copy, and its attempt can never be committed.

@@ -12,7 +12,13 @@
 
 **Cost.** None.
 
-**Open.** If the table was restored or renamed after the batch was saved, all former names are still tried.
-A restore makes all the alterations first, then saves the batches, and then renames the table, and a backup does not say under which names a batch came.
-So the ledger then has the same record of a batch that came as `a` before the rename, whose replay must be a duplicate, and of one that came as `old` after it. Nor does it tell a restore from a `RENAME TO`.
-To refuse both would give a true replay a 409. `resending::other_rows_are_no_replay_by_former_names_once_the_table_is_renamed` shows it, and is expected to fail.
+**Attack.** An independent check ran random sequences of swaps, renames, added columns, `RENAME TO`, `UNDROP` and restores on three nodes, with batches in flight across the swaps. No true replay was refused, but `load` was: see `tools/load-refuses-unchanged-file`.
+Rivals were still duplicates after any `RENAME TO`. Now only a table's first one can be a restore's, and not even that if the history of names shows that the table gave up an ordinary name then.
+`resending::other_rows_are_no_replay_by_former_names_once_the_table_is_renamed` passes.
+
+**Open.** All former names are still tried for a batch that was restored.
+A restore makes all the alterations first, and a backup does not say under which names a batch came.
+Take two clusters: in one, `a` = 7 is saved and then `a` becomes `old` and a new `a` is added; in the other, `old` = 7 is saved after that. Their backups have the same declarations, identities and rows.
+The body `a` = 7 must be a duplicate after a restore of the first, and a 409 after one of the second. So no rule is right for both, with any backup that exists. Later backups could say more, but the ledger's record of a batch would then need a new field too, and that was not tried.
+They are also tried for a batch from before a table's first `RENAME TO`, if the name that it gave up has been used by another since, or given up again, or forgotten, or if that was before the upgrade. The ledger then has no record that tells it from a restore.
+To refuse on that doubt would give a true replay a 409. `resending::other_rows_are_no_replay_by_former_names_once_the_table_is_restored` shows it, and is expected to fail.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join;
 use tallyfold_ingest::{Format, with_token};
 use tallyfold_ledger::{Advance, AlterTable, Clause, Ledger, Step, TOKEN_RECHECK};
-use tallyfold_model::{Code, Column, NodeId, Rights, TableSpec, Token};
+use tallyfold_model::{Code, Column, NodeId, RESTORING, Rights, TableSpec, Token};
 use tallyfold_net::{Method, Weather};
 use tokio::time::timeout;
 
@@ -78,10 +78,10 @@ async fn a_replay_is_not_too_large_for_the_columns_that_were_added_since() {
     assert_eq!(cluster.save_csv(3, 1, &csv).await.unwrap_err().code, Code::TooLarge);
 }
 
-/// Gives the table a name and these columns, all of one type.
+/// Gives the newest table a name and these columns, all of one type.
 async fn alter(cluster: &Cluster, name: &str, columns: &[&str]) {
     let catalog = cluster.ledger(0).catalog();
-    let table = catalog.visible_tables().next().unwrap();
+    let table = catalog.visible_tables().last().unwrap();
     let column = |&name: &&str| Column {
         name: name.into(),
         nullable: true,
@@ -146,19 +146,51 @@ async fn other_rows_are_no_replay_by_names_from_before_the_batch() {
 }
 
 /// A restore alters the columns, then saves the batches, and then renames the table.
+async fn restored_as_u() -> Cluster {
+    let cluster = Cluster::of(3).await;
+    let temporary = format!("{RESTORING}7_0");
+    let spec = cluster.ledger(0).catalog().table("t").unwrap().spec.clone();
+    let create = Step::CreateTable(TableSpec { name: temporary.clone(), ..spec });
+    cluster.ledger(0).transact(create.into()).await.unwrap();
+    seconds(1).await;
+    alter(&cluster, &temporary, &["old"]).await;
+    alter(&cluster, &temporary, &["old", "v"]).await;
+    cluster.intake(3).save(&temporary, batch(1), Format::Csv, "old\n7\n".into()).await.unwrap();
+    alter(&cluster, "u", &["old", "v"]).await;
+    cluster
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_restored_batch_is_replayed_by_names_from_before_the_restore() {
+    let cluster = restored_as_u().await;
+    let save = async |table, seq, csv: &'static str| {
+        cluster.intake(3).save(table, batch(seq), Format::Csv, csv.into()).await
+    };
+    assert!(save("u", 1, "v\n7\n").await.unwrap().duplicate);
+    save("u", 2, "old\n7\n").await.unwrap();
+    alter(&cluster, "w", &["old", "v"]).await;
+    assert!(save("w", 1, "v\n7\n").await.unwrap().duplicate);
+    assert_eq!(save("w", 2, "v\n7\n").await.unwrap_err().code, Code::Conflict);
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_rows_are_no_replay_by_former_names_once_the_table_is_renamed() {
     let cluster = with_a_name_that_has_passed().await;
-    alter(&cluster, "u", &["old", "v"]).await;
-    let replay = cluster.intake(3).save("u", batch(1), Format::Csv, "v\n7\n".into()).await;
-    assert!(replay.unwrap().duplicate);
+    for name in ["u", "w", "t"] {
+        alter(&cluster, name, &["old", "v"]).await;
+        for node in [0, 3] {
+            let intake = cluster.intake(node);
+            let save = |seq| intake.save(name, batch(seq), Format::Csv, "v\n7\n".into());
+            assert!(save(0).await.unwrap().duplicate);
+            assert_eq!(save(1).await.unwrap_err().code, Code::Conflict);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "other rows were called a duplicate")]
-async fn other_rows_are_no_replay_by_former_names_once_the_table_is_renamed() {
-    let cluster = with_a_name_that_has_passed().await;
-    alter(&cluster, "u", &["old", "v"]).await;
+async fn other_rows_are_no_replay_by_former_names_once_the_table_is_restored() {
+    let cluster = restored_as_u().await;
     let rival = cluster.intake(3).save("u", batch(1), Format::Csv, "v\n7\n".into()).await;
     rival.expect_err("other rows were called a duplicate");
 }
