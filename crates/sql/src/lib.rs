@@ -50,6 +50,7 @@ mod lists;
 mod lookup;
 mod names;
 mod parameters;
+mod peers;
 mod pipeline;
 mod plain_view;
 mod planner;

@@ -21,6 +21,7 @@ use datafusion::{
         execution_plan::{Boundedness, EmissionType},
         sorts::sort::SortExec,
         stream::RecordBatchStreamAdapter,
+        windows::BoundedWindowAggExec,
     },
 };
 use futures::{
@@ -28,7 +29,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 
-use crate::session::BATCH_ROWS;
+use crate::{peers, session::BATCH_ROWS};
 
 type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -37,18 +38,28 @@ type Batches = BoxStream<'static, Result<RecordBatch>>;
 pub(crate) struct Seal {
     step: Arc<dyn ExecutionPlan>,
     properties: Arc<PlanProperties>,
+    /// If there are any, neighbours that agree on these come in one batch.
+    peer_keys: Vec<Arc<dyn PhysicalExpr>>,
 }
 
 impl Seal {
     pub(crate) fn new(step: Arc<dyn ExecutionPlan>) -> Self {
         let properties = one_stream(EquivalenceProperties::new(step.schema()));
-        Self { step, properties }
+        Self { step, properties, peer_keys: Vec::new() }
     }
 
     /// The rows of a sort that was put in for the next step, which is told their order.
     pub(crate) fn sorted(sort: SortExec) -> Self {
         let known = EquivalenceProperties::new_with_orderings(sort.schema(), [sort.expr().clone()]);
-        Self { step: Arc::new(sort), properties: one_stream(known) }
+        Self { step: Arc::new(sort), properties: one_stream(known), peer_keys: Vec::new() }
+    }
+
+    /// The same rows, in batches that suit the step that reads them.
+    pub(crate) fn batched_for(self, next: &Arc<dyn ExecutionPlan>) -> Self {
+        match next.downcast_ref::<BoundedWindowAggExec>() {
+            Some(window) => Self { peer_keys: peers::keys_for(window.window_expr()), ..self },
+            None => self,
+        }
     }
 }
 
@@ -84,8 +95,8 @@ impl ExecutionPlan for Seal {
         // Only a `UNION` has several.
         let parts = stream::iter(0..step.output_partitioning().partition_count());
         let batches = parts.map(move |part| step.execute(part, context.clone())).try_flatten();
-        let mut batches =
-            batches.map_ok(|batch| stream::iter(in_batches(batch))).try_flatten().boxed();
+        let batches = batches.map_ok(|batch| stream::iter(in_batches(batch))).try_flatten();
+        let mut batches = peers::kept_together(batches.boxed(), self.peer_keys.clone());
         let batches = stream::poll_fn(move |task| poll_deeply(&mut batches, task));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }

@@ -100,7 +100,7 @@ fn sealed(step: Step) -> Result<Seal> {
         }
         None => rows,
     });
-    let inputs = inputs.collect();
+    let inputs = inputs.map(|rows| rows.batched_for(&step)).collect();
     Ok(Seal::new(with(step, inputs)?))
 }
 

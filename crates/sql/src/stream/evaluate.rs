@@ -33,6 +33,7 @@ use super::{SortKey, WindowPass, column_name, frames::FrameAggregate};
 use crate::{
     aggregate, batch_bytes,
     error::carry,
+    peers,
     session::{self, Session},
     typing::PROPERTIES,
 };
@@ -120,7 +121,8 @@ impl Functions {
     async fn advance(self, mut pending: Pending) -> Result<(Batches, Option<Pending>)> {
         let once = |rows: RecordBatch| stream::iter([Ok(rows)]).boxed();
         while let Some(batch) = pending.rest.try_next().await? {
-            if let Some(start) = self.last_start(pending.held.last(), &batch)? {
+            let keys_of = |rows: &RecordBatch| Ok(self.partition_keys(rows));
+            if let Some(start) = peers::last_start(keys_of, pending.held.last(), &batch)? {
                 pending.held.push(batch.slice(0, start));
                 let ended = self.evaluate(std::mem::take(&mut pending.held))?;
                 pending.held.push(batch.slice(start, batch.num_rows() - start));
@@ -148,25 +150,6 @@ impl Functions {
 
     fn first_sort_keys(&self, rows: &RecordBatch, count: usize) -> Vec<ArrayRef> {
         self.order[..count].iter().map(|&(at, _)| rows.column(at).clone()).collect()
-    }
-
-    /// The last row of a batch at which one partition ends and another begins.
-    fn last_start(
-        &self,
-        before: Option<&RecordBatch>,
-        rows: &RecordBatch,
-    ) -> Result<Option<usize>> {
-        let keys = self.partition_keys(rows);
-        if keys.is_empty() || rows.num_rows() == 0 {
-            return Ok(None);
-        }
-        let start = partition(&keys)?.ranges().last().map_or(0, |last| last.start);
-        let Some(before) = before.filter(|_| start == 0) else {
-            return Ok((start > 0).then_some(start));
-        };
-        let ends = [before.slice(before.num_rows() - 1, 1), rows.slice(0, 1)];
-        let ends = self.partition_keys(&concat_batches(&self.input, &ends)?);
-        Ok((partition(&ends)?.len() > 1).then_some(0))
     }
 
     /// Takes whole partitions, of at least one row in all.
@@ -198,6 +181,7 @@ impl Functions {
             PhysicalSortExpr::new(Arc::new(Column::new(&column_name(at), at)), options)
         };
         let order = LexOrdering::new(self.order.iter().map(key));
+        let sorted = peers::kept_together(sorted, peers::keys_for(&self.calls));
         let sorted = Box::pin(RecordBatchStreamAdapter::new(self.input.clone(), sorted));
         let source = vec![session::read_once(self.input.clone(), sorted)];
         let source = StreamingTableExec::try_new(self.input, source, None, order, false, None)?;

@@ -116,6 +116,12 @@ impl Typer<'_> {
                 }
                 DataType::Date32 | DataType::Timestamp(..) => {
                     *offset = scalar::plain_interval(offset)?;
+                    // `'1 month -29 days' PRECEDING` may reach ahead, to rows that have not come yet.
+                    if offset.contains('-') {
+                        return Err(unsupported(
+                            "no part of a \"RANGE\"'s interval can be negative",
+                        ));
+                    }
                     self.convert(key.expr.clone(), &TIMESTAMP)?
                 }
                 // An integer and its offset might overflow, which would reach to the NULLs.
