@@ -14,3 +14,4 @@
 **Attack.** An independent check put a stray token or clause at each place of 17 statements, some 19,000 in all, and tried each of the parser's keywords as a name in 18 places, beside PostgreSQL. No more clauses were dropped.
 Two relatives were real, and are now refused by the same test's cases. `DELETE FROM t WHER (done)` took the condition for an alias with column names, which would empty a table of one column. And `U&'a'` with `'b'` on the next line gave `a`.
 A third has [its own entry](unit-or-name-after-an-interval.md). Trailing semicolons, comments and `BEGIN; …; END` are read as before. `SELECT 1 end`, which PostgreSQL takes, now needs its `AS`.
+Another check ran `DELETE`s with an alias, a schema and a condition in brackets, and `U&` texts in a list. None is newly refused.

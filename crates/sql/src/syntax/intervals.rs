@@ -75,8 +75,9 @@ impl Visitor for LastUnits {
             {
                 last = end;
             }
-            if let Expr::Interval(Interval { leading_field: Some(unit), .. }) = last
+            if let Expr::Interval(Interval { value, leading_field: Some(unit), .. }) = last
                 && !matches!(unit, Year | Month | Day | Hour | Minute | Second)
+                && !matches!(&**value, Expr::Value(it) if matches!(it.value, Value::Number(..)))
             {
                 return ControlFlow::Break(unit.clone());
             }
