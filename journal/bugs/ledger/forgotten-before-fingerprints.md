@@ -16,3 +16,4 @@ To stop both was tried, and kept a sound cluster down for good.
 That also ends the wait for a silent holder. When a manifest is made again, such a list now goes before all the holders' lists together, where one forgotten batch could spoil them.
 `a_list_with_the_digest_of_the_epoch_stands_in_for_its_manifest` and `a_list_with_the_first_digest_goes_before_one_with_a_forgotten_batch` fail without this. No message has changed.
 No list has the digest once one of its batches has expired or had its keys narrowed, or while it lacks the seqs, as those of format 3 do at first.
+Another check only read this, and found nothing. The digest covers every field of every entry, so a list that has it is the manifest, but for the concealing of keys, which is not compared. The manifest made from it keeps the epoch's digest.

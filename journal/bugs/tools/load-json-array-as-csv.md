@@ -9,3 +9,5 @@
 **Test.** `load::text::tests::a_json_array_over_several_lines_is_no_csv`.
 
 **Cost.** A CSV whose first column has such a name must quote it.
+
+**Attack.** An independent check only read it. Headers such as `[a],[b]` and `[,x` are still CSV, and a byte order mark is skipped first.

@@ -9,3 +9,5 @@
 **Test.** `sealing::lost_batches_are_listed_and_given_up_only_when_their_number_is_confirmed`, in `end_to_end`.
 
 **Cost.** None.
+
+**Attack.** An independent check only read it. The gateway decodes the name once, so one such as `a@b.c` arrives as it was.

@@ -9,3 +9,5 @@
 **Test.** `removals::an_insert_meets_a_purge_as_a_rival`, in the suite `queries` of `node`.
 
 **Cost.** None.
+
+**Attack.** An independent check only read it: the error comes before the commit is sent, or after the ledger has refused it, so to try again is safe.

@@ -285,10 +285,13 @@ impl Transaction {
     }
 
     /// Puts the checks of its own steps before them, as the last thing before its commit. They do not
-    /// count against its size.
-    pub fn put_first(&mut self, mut checks: Vec<Step>) {
-        checks.extend_from_slice(&self.steps);
-        *self = Self { steps: Arc::new(checks), ..Self::default() };
+    /// count against its size. Its earlier checks stay in front, since these may drop a table anew.
+    pub fn put_first(&mut self, checks: Vec<Step>) {
+        use Step::{SameDependencies, SameNames, Unchanged};
+        let is_check =
+            |it: &&Step| matches!(it, Unchanged { .. } | SameNames { .. } | SameDependencies(_));
+        let (earlier, own) = self.steps.split_at(self.steps.iter().take_while(is_check).count());
+        *self = Self { steps: Arc::new([earlier, &checks, own].concat()), ..Self::default() };
     }
 
     /// Lets it commit only if the rows of a table are still those of a snapshot.

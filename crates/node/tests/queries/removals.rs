@@ -282,6 +282,15 @@ async fn held_up_purge() -> Result<()> {
     run(&[drop, take_name, "CREATE TABLE t (n INT)", drop]).await?;
     Open::with(&cluster, &["DROP TABLE t PURGE"; 2]).await?.commit().await?;
     ensure!(run(&[undrop]).await.is_err());
+
+    // Nor does it fail a transaction that has brought the table back and read it.
+    run(&["CREATE TABLE t (n INT)", "INSERT INTO t VALUES (1)", drop]).await?;
+    let mut open = Open::with(&cluster, &[undrop, "DROP TABLE t PURGE"]).await?;
+    let catalog = cluster.ledger.catalog();
+    let table = catalog.dropped_table("t").context("it is dropped")?;
+    open.1.require_unchanged(table, cluster.ledger.newest().await?)?;
+    open.commit().await?;
+    ensure!(run(&[undrop]).await.is_err());
     Ok(())
 }
 
