@@ -131,7 +131,8 @@ impl Folder {
         self.summaries_removed.lock().cancel();
         self.summaries().await_writes();
         let cleared = self.summaries().retain(|_| false);
-        *self.summaries_removed.lock() = self.removed.child_token();
+        // Another discard may have ended meanwhile, and no later one could reach what it has begun.
+        std::mem::replace(&mut *self.summaries_removed.lock(), self.removed.child_token()).cancel();
         cleared
     }
 
@@ -419,5 +420,36 @@ impl Folder {
 
     pub fn damaged(&self) -> Error {
         Error::corrupt(format!("this node's copy of {} is damaged and awaits repair", self.shard))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::MemoryMachine;
+    use tallyfold_model::{Digest, PartitionId, TableId, WriterId};
+
+    use super::*;
+    use crate::Store;
+
+    #[tokio::test]
+    async fn summaries_that_begin_between_the_ends_of_two_discards_can_be_discarded() {
+        let host = Host::new(MemoryMachine::new(0));
+        let store = Store::open(host, StoreConfig::default()).await.unwrap();
+        let shard = Shard { table: TableId(0), partition: PartitionId(0) };
+        let attempt = Attempt { writer: WriterId(1), serial: 0 };
+        store.put(shard, attempt, Digest([0; 16]), vec![0].into()).await.unwrap();
+        let folder = store.folder(shard).unwrap();
+        let between = std::thread::scope(|scope| {
+            let (old, _writing) = (folder.summaries(), folder.writing_summaries.read());
+            scope.spawn(|| folder.discard_summaries().unwrap());
+            while !old.is_removed() {
+                std::thread::yield_now();
+            }
+            // So ends another discard, while that one waits for the write.
+            *folder.summaries_removed.lock() = folder.removed.child_token();
+            folder.summaries()
+        });
+        folder.discard_summaries().unwrap();
+        assert!(between.is_removed() && !folder.summaries().is_removed());
     }
 }

@@ -10,3 +10,5 @@ which makes a replica go on as if it had no checkpoint, though the old one is so
 **Test.** `storage::replica::tests::no_conversion_begins_on_what_is_left_of_an_earlier_one`, in the ledger crate.
 
 **Cost.** None on a sound disk.
+
+**Attack.** An independent check found no fault by reading. A first try has nothing to delete, which is no error, and a failed deletion is never taken for damage.

@@ -13,3 +13,4 @@
 **Attack.** An independent check found by reading that a manifest that is rotten, even on every holder, does not hold up this pass, since it can be read; nor does one that is missing or of an earlier format.
 But a disk that took writes and failed all reads had its manifests fetched and written again without a pause, since each pass noted them as lacking anew. Passes are now two seconds apart. The test above also counts
 the changes to the disk: over 300 in five seconds without the pause, and at most 50 with it.
+A second check found by reading that the pause loses no pass: until one has succeeded, the loop never waits without a timeout.

@@ -43,3 +43,5 @@ and killed or paused a replica in the middle. A full spill disk gave an error or
 
 It also judged the change to the harness of `tallyfold-sql`, which now sorts a streamed `LIMIT`'s rows as a gateway does, to be as strict as before. The one test that streams still compares them with
 an answer that is sorted from unsorted rows, no case or assertion was removed, and four were added. That a gateway does sort them is tested in `tallyfold-node`.
+
+A second check read these three changes, and found no fault. A stream never waits for room while it holds some, and gives it back when it ends or is dropped.

@@ -9,3 +9,5 @@
 **Test.** `only_a_sandbox_repeats_a_streamed_value_many_times` in `tallyfold-sql`.
 
 **Cost.** Such a query keeps a sandbox while its rows are read.
+
+**Attack.** An independent check found no fault by reading.

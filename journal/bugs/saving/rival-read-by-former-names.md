@@ -15,6 +15,7 @@
 **Attack.** An independent check ran random sequences of swaps, renames, added columns, `RENAME TO`, `UNDROP` and restores on three nodes, with batches in flight across the swaps. No true replay was refused, but `load` was: see `tools/load-refuses-unchanged-file`.
 Rivals were still duplicates after any `RENAME TO`. Now only a table's first one can be a restore's, and not even that if the history of names shows that the table gave up an ordinary name then.
 `resending::other_rows_are_no_replay_by_former_names_once_the_table_is_renamed` passes.
+A second check found that a restored batch is still replayed after further renames and an `UNDROP`, and by reading that no step of a restore before the last looks like a `RENAME TO`.
 
 **Open.** All former names are still tried for a batch that was restored.
 A restore makes all the alterations first, and a backup does not say under which names a batch came.

@@ -9,3 +9,6 @@
 **Test.** `statements::no_option_of_a_table_or_a_column_is_ignored` in the SQL crate.
 
 **Cost.** None.
+
+**Attack.** An independent check sent some 9,000 declarations to a node with the fix and to one without: each keyword as a bare name of a column, table, constraint or option, as a type and as a value, and the spellings of types and of `ALTER TABLE`.
+Besides the skipped words, only an empty `WITH ()` is newly refused, as PostgreSQL refuses it. A `CHECK` with `NOTNULL` and a `DEFAULT` with `trim(BOTH FROM …)` are still refused, but the error now names that word.

@@ -9,3 +9,6 @@
 **Test.** `erasure::a_summary_that_comes_after_its_shard_is_deleted_is_not_written`, in the store's suite. The wait itself has no test, since it takes two threads.
 
 **Cost.** Such a deletion waits for the summaries that are being written.
+
+**Attack.** An independent check found by reading no deadlock: a write takes no other lock and discards nothing, and no waiter holds a lock. A hung write holds up the deletions and discards of its own shard, but those summaries are out of use by then.
+One relative: [summaries-escape-a-discard](summaries-escape-a-discard.md).

@@ -10,3 +10,5 @@ To refuse every unreadable marker was weighed: it would stop a node for a file t
 **Test.** `upgrade::a_later_folder_is_refused_though_its_marker_cannot_be_read`, in the store's suite.
 
 **Cost.** One listing at each start. Nothing new is written.
+
+**Attack.** An independent check found no fault by reading. A missing folder lists as empty, so a new store and one of 0.1 open as before.

@@ -9,3 +9,5 @@
 **Test.** `commands::the_status_says_what_is_amiss` in `end_to_end`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** An independent check ran the test 30 times, three at once on a loaded machine, and it always passed.
