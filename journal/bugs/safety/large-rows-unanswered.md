@@ -1,5 +1,7 @@
 # safety/large-rows-unanswered
 
+**Open in part:** see the end.
+
 **Showed.** A node of 256 MiB confirmed a row of 8 MB, and then gave `SELECT *` a 413. So did one of 4 GiB with a row of 66 MB.
 Once such a row could go alone, a query was still refused if it had several in hand, from two partitions or from the runs of one sort, or a single one under a `LIMIT`.
 
@@ -43,3 +45,9 @@ and killed or paused a replica in the middle. A full spill disk gave an error or
 
 It also judged the change to the harness of `tallyfold-sql`, which now sorts a streamed `LIMIT`'s rows as a gateway does, to be as strict as before. The one test that streams still compares them with
 an answer that is sorted from unsorted rows, no case or assertion was removed, and four were added. That a gateway does sort them is tested in `tallyfold-node`.
+
+**Open.** On a node of 256 MiB, a row of 16 MB still gets a 413 under a second sort, or in a transaction that has written to its table. The sandbox that finishes the query runs out of memory,
+or its sort cannot split the row. The fixes above are what was tried: they keep large rows out of sandboxes, and these queries need one. No answer is wrong.
+`postgres::limits::large_rows_are_sorted_twice` and `large_rows_are_read_in_a_transaction_that_has_written_to_their_table`, in `end_to_end`, are expected to fail.
+
+By reading, and not reproduced: a query that holds room for a large row from a `LIMIT` subquery could wait for a sandbox whose holder waits for that room, until its timeout.

@@ -22,5 +22,7 @@ A value that had been moved passed for a true double, so a rounding around its r
 Only then did nested roundings really double a plan, and twenty columns of six each timed out in a debug build, so the limit fell from 1,000 nodes to 200.
 The last bits of a value under 1e-308 underflowed, so `round(exp(-730.0), 2)` was an error; such a value is no longer moved. And `floor(log(99999999999999.0))` became 14; a logarithm or `exp` of an exact value is no longer moved.
 Bills from `sum`, and all true doubles, were rounded as before. About 670 rows came to agree with PostgreSQL, and 35 ceased to. In those that were looked at, its own mean is cut short and the answer here is the true one.
-A value that misses a boundary only past its 15th digit, such as `avg(x) * 1` of 0.004999999999999999, is now taken for the boundary; sql.md says so.
+A value that misses a boundary only past its 15th digit, such as `avg(x) * 1` of 0.004999999999999999, is now taken for the boundary. That is [a bug of its own](near-miss-taken-for-a-boundary.md).
 A folder of the release before kept the rows that its waiting `DELETE` had left, its materialized views gave the new roundings, and `verify` agreed.
+
+A second, short check read those mends, and asked some 20 roundings of NULLs, zeros, negative values, 1.7e308 and 2^53 − 1, with places that are negative, NULL, huge or from a column. It found only one more near miss, of `sqrt`.

@@ -371,3 +371,29 @@ fn a_small_node_keeps_only_so_many_connections_that_never_finish_their_headers()
     oldest.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
     assert_eq!(oldest.read(&mut [0]).expect("the node hangs up"), 0);
 }
+
+/// `safety/large-rows-unanswered`. Each of these rows can be selected, ordered and limited.
+async fn reads_large_rows(first: &str, query: &str) {
+    let cluster = Cluster::with_settings(1, &["memory_bytes=268435456", "cores=2"]);
+    cluster.ask("CREATE TABLE t (id BIGINT, s TEXT)").await;
+    let mut client = Client::ready(&cluster);
+    assert!(client.ask(&format!("SET statement_timeout = 0; BEGIN; {first}")).ends_with("C ZT"));
+    for id in 0..2 {
+        cluster.put(0, id, &format!("id,s\n{id},{}\n", "x".repeat(16_000_000))).await.unwrap();
+    }
+    let heard = client.ask(query);
+    assert!(heard.ends_with("C ZT"), "the rows are refused: {heard:.40}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rows are refused")]
+async fn large_rows_are_sorted_twice() {
+    let query = "SELECT * FROM (SELECT * FROM t ORDER BY id LIMIT 5) f ORDER BY s";
+    reads_large_rows("", query).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rows are refused")]
+async fn large_rows_are_read_in_a_transaction_that_has_written_to_their_table() {
+    reads_large_rows("INSERT INTO t VALUES (9, 'a')", "SELECT * FROM t ORDER BY id").await;
+}
