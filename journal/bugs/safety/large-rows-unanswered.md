@@ -47,6 +47,7 @@ It also judged the change to the harness of `tallyfold-sql`, which now sorts a s
 an answer that is sorted from unsorted rows, no case or assertion was removed, and four were added. That a gateway does sort them is tested in `tallyfold-node`.
 
 A second check read these three changes, and found no fault. A stream never waits for room while it holds some, and gives it back when it ends or is dropped.
+
 **Open.** On a node of 256 MiB, a row of 16 MB still gets a 413 under a second sort, or in a transaction that has written to its table. The sandbox that finishes the query runs out of memory,
 or its sort cannot split the row. The fixes above are what was tried: they keep large rows out of sandboxes, and these queries need one. No answer is wrong.
 `postgres::limits::large_rows_are_sorted_twice` and `large_rows_are_read_in_a_transaction_that_has_written_to_their_table`, in `end_to_end`, are expected to fail.
