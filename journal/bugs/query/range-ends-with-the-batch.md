@@ -15,3 +15,8 @@ An interval with a negative part is refused as the offset of a `RANGE`.
 
 **Cost.** For such a frame, rows are copied once more, and all peers of a row must fit in memory, as they already must for a frame that ends at
 `CURRENT ROW`. `'1 day -1 hour'` must be written `'23 hours'`.
+
+**Attack.** An independent check asked some 160 windows, most over 20,000 rows, at the gateway and on workers, and compared them with PostgreSQL:
+running sums, `lag`, `rank`, several windows at once, `DESC`, `NULLS FIRST`, `GROUPS`, `FOLLOWING`, NaNs and both zeros. The fix held, and 100,000
+wide peers took no more memory at the peak than as many distinct rows. Both tests fail with `peers.rs` switched off, and the first also without the refusal.
+It found one relative, [range-starts-after-its-end](range-starts-after-its-end.md).

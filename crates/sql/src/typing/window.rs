@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::{compute::kernels::cast_utils::parse_interval_month_day_nano, datatypes::DataType};
 use datafusion::{
     common::ScalarValue,
     error::Result,
     logical_expr::{
-        Expr, LogicalPlan, Window, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+        Expr, LogicalPlan, Window, WindowFrame, WindowFrameBound, WindowFrameUnits,
+        WindowFunctionDefinition,
         expr::{AggregateFunction, WindowFunction, WindowFunctionParams},
         lit,
     },
@@ -132,6 +133,30 @@ impl Typer<'_> {
                 _ => continue,
             };
         }
-        Ok(())
+        match self.type_of(&key.expr)? {
+            DataType::Timestamp(..) => check_intervals(frame),
+            _ => Ok(()),
+        }
     }
+}
+
+/// DataFusion fails on a frame that starts after its end, and takes `'1 day'` to exceed `'36 hours'`.
+fn check_intervals(frame: &WindowFrame) -> Result<()> {
+    use ScalarValue::Utf8;
+    use WindowFrameBound::{Following, Preceding};
+    const DAY_NANOS: i128 = 86_400_000_000_000;
+    let ((Preceding(Utf8(Some(far))), Preceding(Utf8(Some(near))))
+    | (Following(Utf8(Some(near))), Following(Utf8(Some(far))))) =
+        (&frame.start_bound, &frame.end_bound)
+    else {
+        return Ok(());
+    };
+    let (far, near) = (parse_interval_month_day_nano(far)?, parse_interval_month_day_nano(near)?);
+    let months = i128::from(far.months - near.months);
+    // No run of so many months has fewer days.
+    let days = months / 12 * 365 + (months % 12 * 30 - 2).max(0) + i128::from(far.days - near.days);
+    if months < 0 || days * DAY_NANOS + i128::from(far.nanoseconds - near.nanoseconds) < 0 {
+        return Err(unsupported("this \"RANGE\" might start after its end"));
+    }
+    Ok(())
 }
