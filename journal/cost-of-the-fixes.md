@@ -66,7 +66,7 @@ The machine ran nothing else, but its host was busy, as the last row shows, and 
 
 ## At `910ab17`
 
-Since `635fd7d`, among other fixes, [the shares of memory were cut](bugs/safety/budgets-add-up-to-more.md). `516628f` and `910ab17` ran as above, on a fresh machine of the same kind. Nothing after `910ab17` was measured.
+Since `635fd7d`, among other fixes, [the shares of memory were cut](bugs/safety/budgets-add-up-to-more.md). `516628f` and `910ab17` ran as above, on a fresh machine of the same kind.
 These are all the runs, in order, with each median in bold. All of them count, with no failed request and no wrong answer.
 
 | | `516628f` | `910ab17` |
@@ -88,3 +88,29 @@ In each of these, every run of `910ab17` lies above every run of `516628f`. None
 
 The host was busy during the first run of `910ab17`. Pair by pair, the nodes' CPU rose by 42%, 26% and 22%.
 `635fd7d` did not run beside them, and its host was busier, so the step from 39% to 26% is no proof of a gain.
+
+## At `1f79756`
+
+`516628f` and `1f79756` ran as above, on a fresh machine of the same kind. Nothing after `1f79756` was measured.
+These are all the runs, in order, with each median in bold. All of them count, with no failed request and no wrong answer.
+
+| | `516628f` | `1f79756` |
+| --- | --- | --- |
+| all bytes between nodes, KB/s | **203.7**, 204.3, 202.6 | 208.4, 206.4, **207.0** |
+| cores in use by the nodes | 1.94, 1.82, **1.86** | 2.47, 2.37, **2.44** |
+| CPU seconds of the whole run, with its loading and checking | 170, 165, **166** | **200**, 193, 208 |
+| p99 of writes, ms | 51.9, **50.2**, 49.3 | **52.3**, 53.5, 49.7 |
+| p99 of the slowest dashboard (Q1 to Q4), ms | 55.3, **54.2**, 53.3 | **56.9**, 58.0, 56.6 |
+| p99 of Q5, ms | **89.7**, 84.6, 92.4 | 89.7, 113.5, **93.2** |
+| the longest write or dashboard query, ms | **65**, 63, 86 | **86**, 109, 69 |
+| bytes of disk for a stored row | 1.85, **1.85**, 1.85 | 1.86, **1.86**, 1.86 |
+| memory of the mean node, MB | 118.1, 119.4, **118.2** | 133.8, **132.6**, 132.3 |
+| memory of the largest node, MB | 210, **192**, 190 | 209, **205**, 201 |
+| seconds that the machine's cores waited for their host, summed | 0.8, **0.9**, 2.0 | **1.2**, 0.6, 17.0 |
+
+By the medians, the nodes use 31% more CPU and 12% more memory, and the whole run takes 21% more CPU. The bytes between nodes are 1.6% more, a row takes 0.01 B more disk, and the slowest dashboard's p99 is 3 ms longer.
+In each of these, every run of `1f79756` lies above every run of `516628f`. None of that was traced. For the p99s of writes and Q5, the longest write or dashboard query and the largest node, the ranges overlap.
+The bytes rose by 3.3 KB/s. The medians of their parts rose by 1.6 for queries, 0.8 for the ledger and 0.4 for the feed.
+
+The host was quiet but for the last run of `1f79756`. Pair by pair, the nodes' CPU rose by 27%, 30% and 31%.
+`910ab17` did not run beside them, so these runs do not show how much of the step from 26% to 31% is due to the fixes after it.
