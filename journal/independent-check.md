@@ -968,6 +968,31 @@ Side by side, the faults took 253 s without the additions and 252 s with them. T
 
 Still not among the faults and requests: slow links, rows that are wrong under true checksums, folders from before the upgrade, a batch that expires during a backup, Kafka, odd headers of a body, the end mark of `COPY`, and the statements behind the bugs of SQL.
 
+## The eighteenth check
+
+On 2 January 2027 an independent check ran the history check on a release build of `1f79756`, against the same [list of promises](../docs/promises.md). The seeds were fresh, no fault or request was left out, and no seed was run twice.
+Up to five ran at a time beside other work, on 32 cores. The cases were not run, and the nodes' logs were not searched for warnings.
+
+| seed | voters | secure | load: mean, peak | seconds of faults | faults | writes | answers | breaks |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 27013001 | 3 | no | 122, 163 | 335 | 33 | 7,166 | 11,151 | none; P32 not judged |
+| 27013002 | 6 | no | 122, 163 | 310 | 33 | 6,788 | 10,952 | none |
+| 27013003 | 3 | yes | 118, 163 | 469 | 35 | 6,837 | 12,396 | none |
+| 27013004 | 6 | yes | 115, 163 | 551 | 35 | 8,390 | 14,478 | none |
+| 27013006 | 6 | yes | 122, 163 | 439 | 35 | 6,518 | 11,819 | none |
+| 27013007 | 3 | yes | 146, 218 | 503 | 35 | 7,202 | 12,822 | none |
+| 27013008 | 6 | no | 147, 218 | 309 | 33 | 7,444 | 11,727 | none; P32 not judged |
+| 27013009 | 3 | no | 159, 218 | 346 | 33 | 6,476 | 10,057 | none |
+| 27013010 | 6 | yes | 152, 218 | 595 | 35 | 6,533 | 10,708 | none |
+| 27013011 | 3 | no | 164, 218 | 398 | 33 | 6,304 | 8,965 | none |
+
+That is 340 faults, 69,658 confirmed writes and 115,075 recomputed answers. **No promise was broken.** In each run, from 17 to 166 more answers could not be judged.
+Where P32 was not judged, the seed had drawn an `erase_within_ms` of a day. All 63 planted errors were caught in the record of 27013003.
+
+Seed 27013005 cut the power, with `--voters 3 --faults power,power:all,failing-disk --seconds 120`, at a mean load of 92. Nothing broke, over 11 faults, 2,057 writes and 3,091 answers; P32, P43 and P47 to P50 were not judged.
+
+The check has not changed since the seventeenth's additions, and still lacks what is listed there. So it says little of the latest fixes of SQL, windows and large rows.
+
 ## Generated statements and shapes, on fresh seeds
 
 On 2 January 2027, [differ.py](../tests/promises/differ.py) and [shapes.py](../tests/promises/shapes.py) ran on release builds, with nothing left out. Each seed of the first ran for 120 s.
