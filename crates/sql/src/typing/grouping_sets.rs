@@ -69,9 +69,10 @@ impl Typer<'_> {
                 {
                     null
                 }
-                // A cast has its type as a NULL. To take a few other calls for NULL only refuses more.
+                // A conversion has its type as a NULL. To take a few other calls for NULL only refuses more.
                 Expr::ScalarFunction(call)
-                    if call.args.iter().any(is_null) && call.name() != "cast" =>
+                    if call.args.iter().any(is_null)
+                        && !matches!(call.name(), "cast" | "relabel") =>
                 {
                     null
                 }
