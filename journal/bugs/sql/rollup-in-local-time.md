@@ -10,3 +10,5 @@ Seed 27013215 of `shapes.py` found it.
 **Test.** `script::meaning` in the node's `queries` suite, which fails without it.
 
 **Cost.** None.
+
+**Attack.** An independent check compared 62 statements with PostgreSQL. Fifteen that had been refused were right, and it found [rollup-of-a-wall-clock-twin](rollup-of-a-wall-clock-twin.md).

@@ -13,7 +13,7 @@ use datafusion::{
     logical_expr::{BinaryExpr, Expr, GroupingSet, Operator, expr_rewriter::NamePreserver, lit},
 };
 
-use super::{Typer, fold};
+use super::{Typer, fold, time::erased_node};
 use crate::error::unsupported;
 
 impl Typer<'_> {
@@ -25,6 +25,8 @@ impl Typer<'_> {
         let mut seen = Vec::new();
         for written in all.distinct_expr().into_iter().filter(|key| key.any_column_refs()) {
             let key = self.simplified(self.typed(written.clone())?)?;
+            // Keys that differ only in being wall-clock times will become one.
+            let key = key.transform_up(erased_node).data()?;
             let is_constant = key.as_literal().is_some_and(|it| !it.is_null());
             if is_constant && !sets.iter().all(|set| set.contains(written)) || seen.contains(&key) {
                 return Err(unsupported(

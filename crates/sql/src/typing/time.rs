@@ -167,7 +167,7 @@ fn has_wall_clock(constant: &ScalarValue) -> bool {
     holds(&constant.data_type(), is_wall_clock)
 }
 
-fn erased_node(node: Expr) -> Result<Transformed<Expr>> {
+pub(super) fn erased_node(node: Expr) -> Result<Transformed<Expr>> {
     Ok(Transformed::yes(match node {
         Expr::ScalarFunction(mut call) if call.name() == "relabel" => call.args.swap_remove(0),
         Expr::Literal(constant, _) if has_wall_clock(&constant) => {
