@@ -1064,6 +1064,9 @@ Runs that were stopped count only as far as they had reported.
 | `fb37035` | 970000, likewise | 1,530 in all | none |
 | `7c05487` | 980000, likewise | 10,180 in all | none |
 | `1502e5b` | 800000 and 810000, likewise | 5,920 in all | none |
+| `1502e5b` | 700000, likewise | 1,990 in all | none |
+| `573b8af` | 600000, likewise | 1,290 in all | none |
+| `1f79756` | 500000, likewise | 2,170 in all | none |
 
 1. **A distinct count was one too high**, when [an erasure overtook a look back](bugs/query/look-back-trusts-later-census.md).
 2. [A refusal was called uncertain](bugs/ledger/refusal-doubted-beside-resends.md) because of another request.
@@ -1112,6 +1115,13 @@ Power was cut on loop-mounted ext4 images, which were shut down without a flush:
 | `1502e5b` | `bench --faults --seconds 22 --seed 940007` | every promise kept, over 28 faults, 63,507 batches and 39,355 answers |
 | `1502e5b` | `bench --differential 600 --seed 940008` | every promise kept, over 75 faults and 141,946 answers |
 | `9f05976` | `.ci/run` | passed on two machines |
+| `2b26b7b` | `.ci/run` | all passed |
+| `7bf3473` | all the cases | 320 of 325 hold, and the others are in `open-bugs.txt` |
+| `1f79756` | `.ci/run` | all passed, at a load of up to 218 |
+| `1f79756` | `bench --faults --seconds 22 --seed 950007` | every promise kept, over 28 faults, 63,976 batches and 41,123 answers |
+| `1f79756` | `bench --differential 600 --seed 950008` | every promise kept, over 75 faults and 146,554 answers |
+| `1f79756` | `differ.py`, seeds 27013101 to 27013132 | 116,254 statements agree, 32,630 are refused, and none differs |
+| `1f79756` | `shapes.py`, seeds 27013201 to 27013224 | 23 pass. **27013215 failed** on [a refused `ROLLUP`](bugs/sql/rollup-in-local-time.md), which has since been mended. Three more were stopped unfinished |
 
 `bench --greedy 200 --seed 2296757753` had failed twice on timing, at a load of 50 to 300. It was run once more, on `5e3f0b5`, at a raised priority, and **passed**.
 The machine of 32 cores was quiet only at its start: the load was 5 then, and between 19 and 95 afterwards, with a median of 67.
@@ -1124,3 +1134,4 @@ With [the smaller shares](bugs/safety/budgets-add-up-to-more.md), whose file has
 | `c432ae1` | about 30, beside `.ci/run` | **failed** for 4 of 259 statements: a batch waited 259 ms of 250, and three times the nodes used 0.8 to 0.9 cores afterwards, where 0.8 are allowed and the bystanders alone take about 0.5 |
 | `910ab17` | 5 to 8 | **passed**: at most 1,043 ms for a statement, 113 ms for an acknowledgement, 139 ms for a dashboard, 548 MiB and 0.7 cores |
 | `7c05487`, with the former shares, beside that run | the same | **failed** for one statement, after which the nodes used 1.5 cores. That was not traced |
+| `53097fe` | about 3 to 10, beside a build on six cores | **failed** for 2 of 259 statements, after which the nodes used just over the 0.8 cores that are allowed. That was not traced, and the run was not repeated. Otherwise at most 1,054 ms for a statement, 83 ms for an acknowledgement, 140 ms for a dashboard and 544 MiB |
