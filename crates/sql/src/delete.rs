@@ -14,6 +14,7 @@ use crate::{
     ddl::relation_name,
     error::{carry, unsupported},
     syntax::{self, sql_of},
+    walk::walk_expressions,
 };
 
 /// A statement that removes rows.
@@ -78,7 +79,7 @@ fn count_query(delete: &ast::Delete) -> Result<(&ast::ObjectName, String)> {
     }
     let mut count = format!("SELECT count(*) FROM {}", sql_of(relation));
     if let Some(predicate) = selection {
-        if ast::visit_expressions(predicate, find_subquery).is_break() {
+        if walk_expressions(predicate, find_subquery).is_break() {
             return Err(unsupported(
                 "the WHERE of a \"DELETE\" cannot have a subquery: run that first, and list its values",
             ));

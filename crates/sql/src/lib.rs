@@ -76,6 +76,7 @@ mod text;
 mod ties;
 mod types;
 mod typing;
+mod walk;
 mod weight;
 mod wire;
 
@@ -115,4 +116,5 @@ pub use text::{
     quoted_name, repeated_parameters, statements, token_places, with_statement_time, words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
+pub use walk::{WalkMut, walk_expressions_mut};
 pub use weight::Weight;

@@ -15,10 +15,10 @@ use datafusion::{
     common::{ScalarValue, metadata::FieldMetadata},
     error::Result,
     logical_expr,
-    sql::sqlparser::ast::{self, Expr, VisitMut, VisitorMut},
+    sql::sqlparser::ast::{self, Expr, VisitorMut},
 };
 
-use crate::{names::Names, text::parameter_at, types, typing};
+use crate::{names::Names, text::parameter_at, types, typing, walk::WalkMut};
 
 /// Some places want a constant of a certain form: a unit of time, a quantile, a zone.
 const EXAMPLES: [&str; 3] = ["day", "1", "UTC"];
@@ -46,7 +46,7 @@ pub(crate) fn infer(
 ) -> Result<()> {
     let mut first_uses = FirstUses::default();
     let mut used_once = query.clone();
-    let _ = used_once.visit(&mut first_uses);
+    let _ = used_once.walk_mut(&mut first_uses);
     let is_typed = learn_from(query, &names, types)?;
     let mut firsts = vec![None; types.len()];
     if !is_stored
@@ -70,7 +70,7 @@ fn learn_from(
     types: &mut [Option<DataType>],
 ) -> Result<bool> {
     let mut found = Found { types, lists: BTreeSet::new() };
-    let _ = query.visit(&mut found);
+    let _ = query.walk_mut(&mut found);
     let plan = names.plan(query)?;
     let mut as_texts = Vec::new();
     let is_typed = EXAMPLES.into_iter().any(|example| {
@@ -103,7 +103,7 @@ impl VisitorMut for FirstUses {
     type Break = ();
 
     fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
-        select.from.visit(self)?;
+        select.from.walk_mut(self)?;
         self.froms.push(std::mem::take(&mut select.from));
         ControlFlow::Continue(())
     }

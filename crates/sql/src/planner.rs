@@ -29,7 +29,9 @@ use crate::{
     session::{self, Session},
     syntax,
     types::{holds, is_wall_clock},
-    typing, wire,
+    typing,
+    walk::walk_relations,
+    wire,
 };
 
 /// What some SQL asks for.
@@ -364,7 +366,7 @@ impl Planner {
                     }
                     _ => ControlFlow::Continue(()),
                 };
-                if ast::visit_relations(&query, names_view).is_break() {
+                if walk_relations(&query, names_view).is_break() {
                     return Err(unsupported(
                         "a materialized view must read a table, not another view",
                     ));

@@ -19,11 +19,18 @@ use std::{
 use datafusion::{
     error::Result,
     logical_expr::Expr,
-    sql::sqlparser::ast::{self, Visit, VisitMut, Visitor, VisitorMut},
+    sql::sqlparser::ast::{self, Visitor, VisitorMut},
 };
 use tallyfold_model::{Catalog, Table};
 
-use crate::{Planner, Query, clock::Validity, error::carry, planner::guarded, syntax};
+use crate::{
+    Planner, Query,
+    clock::Validity,
+    error::carry,
+    planner::guarded,
+    syntax,
+    walk::{Walk, WalkMut},
+};
 
 const MOST_TEMPLATES: usize = 256;
 /// With the number of templates, this bounds their memory.
@@ -109,7 +116,7 @@ pub(crate) fn condition_name(expr: &Expr) -> Option<&str> {
 /// filter.
 fn take_conditions(statement: &mut ast::Query, catalog: &Catalog) -> Vec<ast::Query> {
     let mut taker = Taker { catalog, with_queries: Vec::new(), conditions: Vec::new() };
-    let _ = VisitMut::visit(statement, &mut taker);
+    let _ = statement.walk_mut(&mut taker);
     taker.conditions
 }
 
@@ -147,7 +154,7 @@ impl VisitorMut for Taker<'_> {
             LazyLock::new(|| syntax::parse_query("SELECT true AS t LIMIT 1").expect("it is valid"));
         if let Some(condition) = &mut select.selection
             && self.is_one_table(&select.from)
-            && Visit::visit(condition, &mut FindSubquery).is_continue()
+            && condition.walk(&mut FindSubquery).is_continue()
         {
             let name = ast::Value::Placeholder(placeholder(self.conditions.len()));
             let mut query = (**FIRST_ROW).clone();

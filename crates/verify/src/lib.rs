@@ -29,7 +29,7 @@ use anyhow::{Context, Result, ensure};
 use chrono::Utc;
 use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
 use tallyfold_model::Catalog;
-use tallyfold_sql::{Planner, Statement};
+use tallyfold_sql::{Planner, Statement, WalkMut, walk_expressions_mut};
 use tallyfold_workload::{
     client::{Client, OnUnreachable, Question},
     credentials::Credentials,
@@ -130,9 +130,9 @@ async fn verify_by(
 fn with_the_clock_stopped(sql: &str) -> Result<String> {
     let now = Utc::now();
     let mut statement = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?.parse_statement()?;
-    let _ = ast::VisitMut::visit(&mut statement, &mut ClockHeadings);
+    let _ = statement.walk_mut(&mut ClockHeadings);
     let mut reads_clock = false;
-    let _ = ast::visit_expressions_mut(&mut statement, |expr| {
+    let _ = walk_expressions_mut(&mut statement, |expr| {
         if let Some((_, data_type)) = clock(expr) {
             let value = ast::Value::SingleQuotedString(now.format("%F %T%.6f").to_string()).into();
             *expr = ast::Expr::TypedString(ast::TypedString {

@@ -13,7 +13,7 @@ use datafusion::{
     sql::sqlparser::ast::{
         Distinct, Expr, GroupByExpr, JoinConstraint, JoinOperator, OrderByKind, Query, Select,
         SelectItem, SelectItemQualifiedWildcardKind::ObjectName, SetExpr, TableFactor,
-        TableWithJoins, VisitMut, VisitorMut,
+        TableWithJoins, VisitorMut,
     },
 };
 
@@ -24,7 +24,7 @@ use super::{
     scope::{Column, Scope, table_called},
     shown_name,
 };
-use crate::error::bad_sql;
+use crate::{error::bad_sql, walk::WalkMut};
 
 pub(super) fn ambiguous(name: &str) -> DataFusionError {
     bad_sql(format!("the column \"{name}\" could mean more than one thing"))
@@ -236,7 +236,7 @@ impl<'a> Search<'a> {
         self
     }
 
-    fn through(&mut self, tree: &mut impl VisitMut) -> Result<()> {
+    fn through(&mut self, tree: &mut impl WalkMut) -> Result<()> {
         self.levels = vec![Level::Own];
         self.visit(tree)
     }
@@ -246,11 +246,11 @@ impl<'a> Search<'a> {
         self.visit(select)
     }
 
-    fn visit(&mut self, tree: &mut impl VisitMut) -> Result<()> {
+    fn visit(&mut self, tree: &mut impl WalkMut) -> Result<()> {
         if self.twins.is_empty() && self.joined.is_empty() {
             return Ok(());
         }
-        tree.visit(self).break_value().map_or(Ok(()), Err)
+        tree.walk_mut(self).break_value().map_or(Ok(()), Err)
     }
 
     /// A key of `ORDER BY` or `DISTINCT ON` that is a bare name means an output column if one has it.

@@ -8,8 +8,7 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         Expr, Function, FunctionArguments, JoinConstraint, NullTreatment, OrderByKind, Query,
-        Select, SetExpr, SetOperator, SetQuantifier, TableFactor, UtilityOption, Value, Visit,
-        Visitor,
+        Select, SetExpr, SetOperator, SetQuantifier, TableFactor, UtilityOption, Value, Visitor,
     },
 };
 
@@ -17,10 +16,11 @@ use super::{flow, joins::constraint, parts_of};
 use crate::{
     error::{bad_sql, unsupported},
     names::FUNCTIONS,
+    walk::Walk,
 };
 
 pub(super) fn check(query: &Query) -> Result<()> {
-    query.visit(&mut Clauses).break_value().map_or(Ok(()), Err)
+    query.walk(&mut Clauses).break_value().map_or(Ok(()), Err)
 }
 
 /// Whether the options of an `EXPLAIN` have its query run. Those that only add detail are passed over.

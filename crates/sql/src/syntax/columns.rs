@@ -6,7 +6,7 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         self, ExactNumberInfo::Precision, Expr, Ident, OrderByKind, Query, SelectItem, SetExpr,
-        VisitMut, VisitorMut,
+        VisitorMut,
     },
 };
 
@@ -16,6 +16,7 @@ use super::{
     name_of, parts_of,
     scope::{Column, Scope},
 };
+use crate::walk::WalkMut;
 
 /// DataFusion wants the columns of a result to have different names. A repeated name gets this
 /// mark and a number, which [`shown_name`] takes off.
@@ -185,7 +186,7 @@ pub(super) fn qualify_sort_keys(query: &mut Query, scope: &Scope) -> Result<()> 
         depth: 0,
     };
     let mut computed = keys.iter_mut().filter(|key| !matches!(key.expr, Expr::Identifier(_)));
-    computed.try_for_each(|key| key.expr.visit(&mut qualifier)).break_value().map_or(Ok(()), Err)
+    computed.try_for_each(|key| key.expr.walk_mut(&mut qualifier)).break_value().map_or(Ok(()), Err)
 }
 
 /// Puts the table before each name that is both an output column's and an input's.

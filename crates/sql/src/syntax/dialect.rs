@@ -9,7 +9,7 @@ use datafusion::{
     sql::sqlparser::ast::{
         self, ArrayElemTypeDef::SquareBracket, BinaryOperator, CastKind, ExactNumberInfo, Expr,
         FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query, Select, SetExpr,
-        TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+        TableFactor, UnaryOperator, Value, VisitorMut,
     },
 };
 
@@ -25,6 +25,7 @@ use crate::{
     error::{bad_sql, carry, suggestion, unsupported},
     names::FUNCTIONS,
     types::{self, MOST_DIGITS},
+    walk::WalkMut,
 };
 
 const UNMERGEABLE: &str = "bit_and bit_or bit_xor json_agg jsonb_agg any_value first last";
@@ -38,7 +39,7 @@ pub(crate) fn spell_out(query: &mut Query, tables: Tables) -> Result<Lookalikes>
         unnamed: 0,
         lookalikes: Lookalikes::default(),
     };
-    query.visit(&mut dialect).break_value().map_or(Ok(()), Err)?;
+    query.walk_mut(&mut dialect).break_value().map_or(Ok(()), Err)?;
     super::hiding::check(query, tables)?;
     super::labels::add(query);
     Ok(dialect.lookalikes)

@@ -13,7 +13,7 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         Distinct, Expr, GroupByExpr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor,
-        VisitMut, VisitorMut,
+        VisitorMut,
     },
 };
 
@@ -23,11 +23,11 @@ use super::{
     scope::{Column, Scope, Tables},
     shown_name,
 };
-use crate::error::bad_sql;
+use crate::{error::bad_sql, walk::WalkMut};
 
 pub(super) fn check(query: &mut Query, tables: Tables) -> Result<()> {
     let mut search = Search { scope: Scope::new(tables), levels: Vec::new() };
-    query.visit(&mut search).break_value().map_or(Ok(()), Err)
+    query.walk_mut(&mut search).break_value().map_or(Ok(()), Err)
 }
 
 struct Search<'a> {

@@ -5,11 +5,11 @@ use std::ops::ControlFlow;
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        DateTimeField, Expr, Interval, Query, Select, SelectItem, Value, Visit, Visitor,
+        DateTimeField, Expr, Interval, Query, Select, SelectItem, Value, Visitor,
     },
 };
 
-use crate::{error::unsupported, scalar};
+use crate::{error::unsupported, scalar, walk::Walk};
 
 /// The same constant in a spelling that leaves DataFusion nothing to interpret. It stays an
 /// interval in the syntax tree, because the bound of a window's frame has to be one.
@@ -52,7 +52,7 @@ fn text_of(interval: &Interval) -> Option<String> {
 
 /// Refuses a column that ends as `INTERVAL '1' WEEK` does. To PostgreSQL that is a second, called `week`.
 pub(crate) fn check_units(query: &Query) -> Result<()> {
-    let ControlFlow::Break(unit) = query.visit(&mut LastUnits) else { return Ok(()) };
+    let ControlFlow::Break(unit) = query.walk(&mut LastUnits) else { return Ok(()) };
     Err(unsupported(format!("\"{unit}\" must stand within the quotes, as in INTERVAL '1 week'")))
 }
 

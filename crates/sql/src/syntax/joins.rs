@@ -8,13 +8,13 @@ use std::{collections::BTreeSet, ops::ControlFlow};
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
-        Join, JoinConstraint, JoinOperator, Select, SelectItem, TableFactor, TableWithJoins, Visit,
+        Join, JoinConstraint, JoinOperator, Select, SelectItem, TableFactor, TableWithJoins,
         Visitor,
     },
 };
 
 use super::scope::Scope;
-use crate::error::unsupported;
+use crate::{error::unsupported, walk::Walk};
 
 /// Writes `*` out if any join shares columns, and refuses the joins for which a bare name would
 /// be wrong.
@@ -53,8 +53,8 @@ fn has_sharing_subquery(select: &Select) -> bool {
     let joins = || select.from.iter().flat_map(|item| &item.joins);
     let is_joined = select.from.len() + joins().count() > 1;
     is_joined
-        && (select.selection.visit(&mut Search).is_break()
-            || joins().any(|join| join.join_operator.visit(&mut Search).is_break()))
+        && (select.selection.walk(&mut Search).is_break()
+            || joins().any(|join| join.join_operator.walk(&mut Search).is_break()))
 }
 
 /// How an inner or a left join matches rows.

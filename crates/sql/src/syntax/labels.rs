@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr,
-    UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions_mut,
+    UnaryOperator, Value, VisitorMut,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -19,13 +19,14 @@ use super::{
     dialect::{call, is_text, number},
     parts_of,
 };
+use crate::walk::{WalkMut, walk_expressions_mut};
 
 /// The name of that call, whose value is its first argument. A query that writes it has been refused before.
 pub(crate) const LABEL: &str = "labelled";
 
 pub(super) fn add(query: &mut Query) {
     let mut numbers = BTreeMap::new();
-    let ControlFlow::<Infallible>::Continue(()) = visit_expressions_mut(query, |expr| {
+    let ControlFlow::<Infallible>::Continue(()) = walk_expressions_mut(query, |expr| {
         if let Some((own, operands)) = operator(expr) {
             for operand in operands {
                 // This goes by the tree, so that needless brackets change nothing.
@@ -41,7 +42,7 @@ pub(super) fn add(query: &mut Query) {
         }
         ControlFlow::Continue(())
     });
-    let ControlFlow::Continue(()) = query.visit(&mut QuotedConstants);
+    let ControlFlow::Continue(()) = query.walk_mut(&mut QuotedConstants);
 }
 
 struct QuotedConstants;

@@ -7,12 +7,15 @@ use std::ops::ControlFlow;
 
 use datafusion::{
     error::{DataFusionError, Result},
-    sql::sqlparser::ast::{Expr, GroupByExpr, Select, Visit, Visitor},
+    sql::sqlparser::ast::{Expr, GroupByExpr, Select, Visitor},
 };
 use tallyfold_model::{Code, Error};
 
 use super::flow;
-use crate::error::{carry, unsupported};
+use crate::{
+    error::{carry, unsupported},
+    walk::Walk,
+};
 
 const MOST_BYTES: usize = 1 << 20;
 const DEEPEST_EXPRESSION: usize = 200;
@@ -51,8 +54,8 @@ pub(super) fn check_set_count(count: usize) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn check_tree(statement: &impl Visit) -> Result<()> {
-    statement.visit(&mut Size::default()).break_value().map_or(Ok(()), Err)
+pub(crate) fn check_tree(statement: &impl Walk) -> Result<()> {
+    statement.walk(&mut Size::default()).break_value().map_or(Ok(()), Err)
 }
 
 fn check_select(select: &Select) -> Result<()> {

@@ -10,7 +10,7 @@ use datafusion::{
     common::tree_node::TreeNodeRecursion,
     error::Result,
     logical_expr::{Distinct, Expr, LogicalPlan, ident},
-    sql::sqlparser::ast::{self, OrderByKind, Query, Select, SetExpr, visit_expressions},
+    sql::sqlparser::ast::{self, OrderByKind, Query, Select, SetExpr},
 };
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
     scope::output_name,
     sorting::{is_computed, looks_computed},
 };
-use crate::error::unsupported;
+use crate::{error::unsupported, walk::walk_expressions};
 
 /// The names that are more than a word, each with whether its query has a computed sort key.
 #[derive(Default)]
@@ -97,7 +97,7 @@ impl Lookalikes {
 
 /// Whether an output of a `SELECT` has an `unnest`.
 fn unnests(select: &Select) -> bool {
-    let search = visit_expressions(&select.projection, |node| match node {
+    let search = walk_expressions(&select.projection, |node| match node {
         ast::Expr::Function(call)
             if parts_of(&call.name).last().is_some_and(|it| it == "unnest") =>
         {

@@ -44,7 +44,10 @@ pub use print::sql_of;
 pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
 
-use crate::error::{bad_sql, unsupported};
+use crate::{
+    error::{bad_sql, unsupported},
+    walk::{Walk, WalkMut},
+};
 
 pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     check_text(sql)?;
@@ -53,10 +56,7 @@ pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
 }
 
 /// What `read` makes of the tokens, unless [`sql_of`] could not write that out again.
-fn parsed<T: ast::Visit + ast::VisitMut>(
-    sql: &str,
-    read: impl FnOnce(&mut Parser) -> Result<T>,
-) -> Result<T> {
+fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
     let tokens = tokenize(sql)?;
     check_constants(&tokens)?;
     let tokens = tokens::with_signs_apart(with_null_tests(tokens));

@@ -7,7 +7,9 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator, Value, VisitMut};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator, Value};
+
+use crate::walk::{WalkMut, walk_expressions_mut};
 
 /// How tightly an operator binds, from the loosest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +39,8 @@ fn precedence(op: &BinaryOperator) -> Precedence {
     }
 }
 
-pub(super) fn mend(tree: &mut impl VisitMut) {
-    let _ = ast::visit_expressions_mut(tree, |expr| {
+pub(super) fn mend(tree: &mut impl WalkMut) {
+    let _ = walk_expressions_mut(tree, |expr| {
         lift_not(expr);
         rotate(expr);
         ControlFlow::<()>::Continue(())

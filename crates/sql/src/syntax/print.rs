@@ -10,17 +10,21 @@ use std::{fmt::Display, mem, ops::ControlFlow};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::{
-        ast::{Expr, UnaryOperator, Value, ValueWithSpan, Visit, VisitMut, Visitor, VisitorMut},
+        ast::{Expr, UnaryOperator, Value, ValueWithSpan, Visitor, VisitorMut},
         tokenizer::{Token, TokenWithSpan},
     },
 };
 
-use crate::{error::unsupported, quoted};
+use crate::{
+    error::unsupported,
+    quoted,
+    walk::{Walk, WalkMut},
+};
 
 /// The text that parses to this part of a syntax tree, or to one that means the same.
-pub fn sql_of(tree: &(impl VisitMut + Clone + Display)) -> String {
+pub fn sql_of(tree: &(impl WalkMut + Clone + Display)) -> String {
     let mut tree = tree.clone();
-    let _ = tree.visit(&mut Mender);
+    let _ = tree.walk_mut(&mut Mender);
     tree.to_string()
 }
 
@@ -51,7 +55,7 @@ impl VisitorMut for Mender {
 }
 
 /// Refuses a tree that [`sql_of`] would misprint. It was parsed from `tokens`.
-pub(super) fn check(tokens: &[TokenWithSpan], tree: &impl Visit) -> Result<()> {
+pub(super) fn check(tokens: &[TokenWithSpan], tree: &impl Walk) -> Result<()> {
     let mut tricky_texts = 0;
     for token in tokens {
         match &token.token {
@@ -63,7 +67,7 @@ pub(super) fn check(tokens: &[TokenWithSpan], tree: &impl Visit) -> Result<()> {
     // After `AS` and in `EXTRACT`, the parser takes a text for a name.
     let mut tricky_constants = TrickyConstants(0);
     if tricky_texts > 0 {
-        let _ = tree.visit(&mut tricky_constants);
+        let _ = tree.walk(&mut tricky_constants);
     }
     if tricky_constants.0 < tricky_texts { Err(tricky_name()) } else { Ok(()) }
 }

@@ -7,12 +7,11 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
         Expr, Ident, OrderByExpr, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor,
-        visit_expressions,
     },
 };
 
 use super::{LABEL, columns::marked_name, name_of, parse_query, parts_of, scope::output_name};
-use crate::names::FUNCTIONS;
+use crate::{names::FUNCTIONS, walk::walk_expressions};
 
 /// Gives those output columns other names, and their own again in a query around this one. The inputs
 /// must have been [qualified](super::columns::qualify_sort_keys).
@@ -76,10 +75,10 @@ fn bare_names(select: &Select, keys: &[OrderByExpr]) -> BTreeSet<String> {
         }
         ControlFlow::<()>::Continue(())
     };
-    let _ = visit_expressions(&select.group_by, &mut note);
-    let _ = visit_expressions(&select.having, &mut note);
+    let _ = walk_expressions(&select.group_by, &mut note);
+    let _ = walk_expressions(&select.having, &mut note);
     for key in keys.iter().filter(|key| is_computed(key)) {
-        let _ = visit_expressions(key, &mut note);
+        let _ = walk_expressions(key, &mut note);
     }
     names
 }
@@ -97,7 +96,7 @@ pub(super) fn looks_computed(name: &str) -> bool {
 /// or a subquery is computed further down, where the names do not meet.
 fn inputs_read(key: &Expr) -> Vec<String> {
     let mut names = Vec::new();
-    let search = visit_expressions(key, |node| {
+    let search = walk_expressions(key, |node| {
         match node {
             Expr::CompoundIdentifier(parts) => names.extend(parts.last().map(name_of)),
             Expr::Function(call)

@@ -2,13 +2,14 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Query, TableFactor, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{Query, TableFactor, VisitorMut};
 
 use super::{name_of, parts_of};
+use crate::walk::WalkMut;
 
 /// Visits each item, inner ones first, with the name of the table or view that it stands for, if any.
 pub(crate) fn visit_sources(query: &mut Query, visit: impl FnMut(&mut TableFactor, Option<&str>)) {
-    let _ = query.visit(&mut Sources { scopes: Vec::new(), visit });
+    let _ = query.walk_mut(&mut Sources { scopes: Vec::new(), visit });
 }
 
 struct Sources<F> {

@@ -7,7 +7,7 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{
         Expr, Function, GroupByExpr, Ident, NamedWindowDefinition, NamedWindowExpr, OrderBy,
-        Select, Visit, WindowSpec, WindowType, visit_expressions, visit_expressions_mut,
+        Select, WindowSpec, WindowType,
     },
 };
 
@@ -15,6 +15,7 @@ use super::{flow, name_of, parts_of};
 use crate::{
     error::{bad_sql, unsupported},
     names::FUNCTIONS,
+    walk::{Walk, walk_expressions, walk_expressions_mut},
 };
 
 /// Copies into each call what it takes from a named window. Subqueries must have had their turn.
@@ -39,8 +40,8 @@ pub(super) fn write_out(select: &mut Select, order: &mut Option<OrderBy>) -> Res
         }),
         _ => ControlFlow::Continue(()),
     };
-    let failure = visit_expressions_mut(select, &mut visit).break_value();
-    let failure = failure.or_else(|| visit_expressions_mut(order, &mut visit).break_value());
+    let failure = walk_expressions_mut(select, &mut visit).break_value();
+    let failure = failure.or_else(|| walk_expressions_mut(order, &mut visit).break_value());
     failure.map_or(Ok(()), Err)?;
     // Even in a window that is never used, an aggregate makes one group of the rows.
     let is_ungrouped =
@@ -57,8 +58,8 @@ pub(super) fn write_out(select: &mut Select, order: &mut Option<OrderBy>) -> Res
     Ok(())
 }
 
-fn has_aggregate(tree: &impl Visit) -> bool {
-    let search = visit_expressions(tree, |expr| match expr {
+fn has_aggregate(tree: &impl Walk) -> bool {
+    let search = walk_expressions(tree, |expr| match expr {
         Expr::Function(call @ Function { over: None, .. })
             if FUNCTIONS.aggregates.contains_key(&parts_of(&call.name).join(".")) =>
         {

@@ -8,10 +8,13 @@ use std::{collections::BTreeSet, ops::ControlFlow};
 
 use datafusion::sql::sqlparser::ast::{
     self, Expr, FunctionArguments, GroupByExpr, Ident, JoinOperator, Query, Select, SelectItem,
-    SetExpr, TableFactor, Value, VisitMut, VisitorMut,
+    SetExpr, TableFactor, Value, VisitorMut,
 };
 
-use crate::syntax::{called, name_columns, name_of, number, parts_of};
+use crate::{
+    syntax::{called, name_columns, name_of, number, parts_of},
+    walk::{WalkMut, walk_expressions_mut},
+};
 
 const EMPTY: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_collation \
     pg_constraint pg_db_role_setting pg_depend pg_description pg_enum pg_event_trigger pg_extension \
@@ -35,7 +38,7 @@ pub(super) fn is_listed(name: &str) -> bool {
 }
 
 pub(super) fn prune(query: &mut Query) {
-    let _ = query.visit(&mut Pruner);
+    let _ = query.walk_mut(&mut Pruner);
 }
 
 fn null() -> Expr {
@@ -93,7 +96,7 @@ fn has_no_rows(from: &ast::TableWithJoins) -> bool {
 /// Gives each aggregate its value over no rows, and says whether there was one.
 pub(super) fn aggregate_nothing(items: &mut Vec<SelectItem>) -> bool {
     let mut found = false;
-    let _ = ast::visit_expressions_mut(items, |expr| {
+    let _ = walk_expressions_mut(items, |expr| {
         if let Expr::Function(call) = expr
             && let (Some(name), None) = (parts_of(&call.name).pop(), &call.over)
             && AGGREGATES.split(' ').any(|listed| listed == name)
@@ -137,8 +140,8 @@ fn drop_empty_joins(select: &mut Select) -> BTreeSet<String> {
     dropped
 }
 
-fn null_columns_of(tables: &BTreeSet<String>, within: &mut impl VisitMut) {
-    let _ = ast::visit_expressions_mut(within, |expr| {
+fn null_columns_of(tables: &BTreeSet<String>, within: &mut impl WalkMut) {
+    let _ = walk_expressions_mut(within, |expr| {
         if let Expr::CompoundIdentifier(parts) = expr
             && let [.., table, _] = &parts[..]
             && tables.contains(&name_of(table))
@@ -214,13 +217,13 @@ fn drop_empty_with_queries(query: &mut Query) {
     let Some(mut with) = query.with.take_if(|with| !with.recursive) else { return };
     let mut dropped = ReadAsEmpty(BTreeSet::new());
     with.cte_tables.retain_mut(|named| {
-        let _ = named.query.visit(&mut dropped);
+        let _ = named.query.walk_mut(&mut dropped);
         prune(&mut named.query);
         let is_empty = is_pruned(&named.query.body);
         dropped.0.extend(is_empty.then(|| name_of(&named.alias.name)));
         !is_empty
     });
-    let _ = query.visit(&mut dropped);
+    let _ = query.walk_mut(&mut dropped);
     query.with = Some(with).filter(|with| !with.cte_tables.is_empty());
 }
 

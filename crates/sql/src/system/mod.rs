@@ -17,12 +17,15 @@ use std::{collections::BTreeSet, ops::ControlFlow};
 use arrow::array::RecordBatch;
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Visit, Visitor},
+    sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Visitor},
 };
 use serde::{Deserialize, Serialize};
 pub(crate) use tables::source;
 
-use crate::syntax::{self, name_of, parts_of};
+use crate::{
+    syntax::{self, name_of, parts_of},
+    walk::{Walk, walk_relations},
+};
 
 /// What a gateway knows, beside its catalog, that a query may ask about.
 #[derive(Clone, Debug, Default)]
@@ -90,7 +93,7 @@ impl Subject {
             return Ok(Self::Data { sql: sql.into(), facts: Vec::new() });
         };
         let mut named = Named::default();
-        let _ = query.visit(&mut named);
+        let _ = query.walk(&mut named);
         if named.others.is_subset(&named.with_queries) {
             return Ok(Self::System(named.of_system));
         }
@@ -135,7 +138,7 @@ impl Visitor for Named {
                 parts if parts == [name_of(&named.alias.name)] => ControlFlow::Break(()),
                 _ => ControlFlow::Continue(()),
             };
-            ast::visit_relations(&named.query, found).is_break()
+            walk_relations(&named.query, found).is_break()
         };
         let named = named.filter(|named| !reads_namesake(named));
         self.with_queries.extend(named.map(|named| name_of(&named.alias.name)));

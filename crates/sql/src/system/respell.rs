@@ -5,7 +5,7 @@ use std::{collections::HashMap, ops::ControlFlow, sync::LazyLock};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        self, BinaryOperator, DataType, Expr, FunctionArguments, Query, Value, VisitMut, VisitorMut,
+        self, BinaryOperator, DataType, Expr, FunctionArguments, Query, Value, VisitorMut,
     },
 };
 use tallyfold_model::Catalog;
@@ -16,6 +16,7 @@ use crate::{
     error::carry,
     quoted,
     syntax::{self, name_of, number, parts_of, sql_of},
+    walk::WalkMut,
 };
 
 /// What each function stands for.
@@ -32,7 +33,7 @@ pub(super) fn is_function(name: &str) -> bool {
 
 pub(super) fn respell(query: &mut Query, catalog: &Catalog, system: &System) -> Result<()> {
     let mut respeller = Respeller { catalog, system };
-    query.visit(&mut respeller).break_value().map_or(Ok(()), Err)
+    query.walk_mut(&mut respeller).break_value().map_or(Ok(()), Err)
 }
 
 struct Respeller<'a> {
@@ -188,7 +189,7 @@ impl Respeller<'_> {
     fn written(&mut self, template: &str, arguments: &[String]) -> Result<Expr> {
         let text = bind(template, arguments).map_err(carry)?;
         let mut expr = syntax::parse_expr(&text)?;
-        expr.visit(self).break_value().map_or(Ok(expr), Err)
+        expr.walk_mut(self).break_value().map_or(Ok(expr), Err)
     }
 
     /// An object's id is a plain number here, whichever of PostgreSQL's types it is said to have.
