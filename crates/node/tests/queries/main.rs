@@ -26,7 +26,8 @@
 //! - `open_bugs::*` are expected to fail, each in one way.
 //! - `dialect` holds a list of expressions to the values that PostgreSQL gave for them.
 //! - `postgres::*` holds the random results to PostgreSQL's too, and that list, a grid of edge
-//!   values, and random nestings of joins, subqueries and windows. It needs the feature `postgres`.
+//!   values, and random nestings of joins, subqueries and windows. It needs PostgreSQL, and runs
+//!   only if `TALLYFOLD_TOOLS` is set.
 //!
 //! `SEEDS=100..200` runs other seeds than the usual ones.
 
@@ -116,7 +117,8 @@ fn main() {
     trials.push(trial("busy".into(), frozen::busy));
     trials.push(trial("declined".into(), frozen::declined));
     trials.push(trial("dialect".into(), dialect::cases::hold_here));
-    if cfg!(feature = "postgres") {
+    let has_postgres = std::env::var_os("TALLYFOLD_TOOLS").is_some();
+    if has_postgres {
         trials.push(trial("postgres::dialect".into(), dialect::cases::hold_in_postgres));
         for part in 0..dialect::grid::PARTS {
             let test = async move || dialect::grid::run(part).await;
@@ -130,17 +132,17 @@ fn main() {
         let test = async move || random::run_streams(seed, None).await;
         trials.push(trial(format!("same_bits::streams_{seed}"), test));
     }
-    for seed in seeds(0..4).filter(|_| cfg!(feature = "postgres")) {
+    for seed in seeds(0..4).filter(|_| has_postgres) {
         let test = async move || random::aggregates::run(seed, Postgres::start()?).await;
         trials.push(trial(format!("postgres::aggregates_{seed}"), test));
     }
-    for seed in seeds(4..20).filter(|_| cfg!(feature = "postgres")) {
+    for seed in seeds(4..20).filter(|_| has_postgres) {
         let test = async move || random::run(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::seed_{seed}"), test));
         let test = async move || random::nested::run(seed, Postgres::start()?).await;
         trials.push(trial(format!("postgres::nested_{seed}"), test));
     }
-    for seed in seeds(4..10).filter(|_| cfg!(feature = "postgres")) {
+    for seed in seeds(4..10).filter(|_| has_postgres) {
         let test = async move || random::run_streams(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::streams_{seed}"), test));
     }
@@ -148,7 +150,7 @@ fn main() {
         let test = async move || random::joins::run(seed, None).await;
         trials.push(trial(format!("same_bits::joins_{seed}"), test));
     }
-    for seed in seeds(4..8).filter(|_| cfg!(feature = "postgres")) {
+    for seed in seeds(4..8).filter(|_| has_postgres) {
         let test = async move || random::joins::run(seed, Some(Postgres::start()?)).await;
         trials.push(trial(format!("postgres::joins_{seed}"), test));
     }
