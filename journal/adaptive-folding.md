@@ -21,7 +21,7 @@ the whole tail of single rows is folded.
 It folds every row, and keeps the needed columns of a group's rows beside its states, up to a limit of rows for each group. Each time the
 kept rows have doubled, it encodes about 4,000 of them both ways, from the largest groups downwards by halves, and lowers the limit to
 where rows win. When rows never win it stops keeping them. At the end the whole reply is encoded with and without rows, and the smaller
-is sent. The receiver folds the rows with the same compiled expressions. See [`passing.rs`](../crates/query/src/worker/passing.rs) and
+is sent. The receiver folds the rows with the same compiled expressions. See [`passing.rs`](../crates/query/src/worker/aggregation_bypass.rs) and
 [`tail.rs`](../crates/query/src/fold/tail.rs).
 
 The first design found hot keys with a frequency sketch. But every key has a place in the table of groups anyway, or in a run on disk, so

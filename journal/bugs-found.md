@@ -215,7 +215,7 @@ committed the change and two batches. One of them then lost its disk, and the ot
 six voters were enough, and together they elected a leader without those batches. The two majorities had overlapped only in the voter that forgot.
 
 Voters now [always change through a joint membership](../crates/ledger/src/consensus/voters.rs), so that a majority of the old ones knows of a change before the new ones count alone.
-[A test](../crates/ledger/tests/cluster/reseating.rs) and the model each lose a commit without that.
+[A test](../crates/ledger/tests/cluster/reconfiguration.rs) and the model each lose a commit without that.
 
 So rare a seed meant that the storms hardly tried this, and the simulation got [a story that does](fault-tests.md#changes-of-voters). That and a second reading found
 [three more mistakes](returning-voter.md#when-the-voters-change) in how a voter returns, of which two stopped the ledger for good and one lost batches, and this:

@@ -52,7 +52,7 @@ answer excuses it: 21,667 are checked, at least 7 in each seed, and all are righ
 ## Changes of voters
 
 A change of voters is over in half a second, and one storm in ten thousand met it with the right faults. So seeds from 1,000,000 on tell
-[another story](../crates/simulation/src/reseating.rs), and the lower ones stay what they were. Three times over, a voter retires, dies or is joined by others; half the replicas
+[another story](../crates/simulation/src/reconfiguration.rs), and the lower ones stay what they were. Three times over, a voter retires, dies or is joined by others; half the replicas
 are cut off; and one of the rest is wiped or restored to the first day, while most others on its side lose power. With the joint membership taken out again, 8 of 300 such seeds fail.
 
 Of the first 4,000, two failed, and [both were bugs](bugs-found.md#by-one-seed-in-ten-thousand). After the last fix those two passed, as did seeds 1,004,000 to 1,006,999.

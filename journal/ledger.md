@@ -38,7 +38,7 @@ clients had 76 queries a second between them at 25 ms. Five percent of the bytes
 ### One beat for all
 
 A request used to wait twice: for its gateway's tick, and then for the leader's, whose phase had nothing to do with it. Now the leader says how long
-a tick waited, and the gateway moves its own [beat](../crates/ledger/src/metronome.rs) to an eighth of a tick before the leader's. That pays for a tick of 35 ms:
+a tick waited, and the gateway moves its own [beat](../crates/ledger/src/group_commit.rs) to an eighth of a tick before the leader's. That pays for a tick of 35 ms:
 in the first table's test, p50 / p99 are 26 / 47 ms with no delay and 80 / 109 ms with 30 ms round trips, no worse than with two waits of 25.
 A tick that a busy machine delays by more than that eighth waits a whole beat more.
 

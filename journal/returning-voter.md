@@ -66,7 +66,7 @@ entry committed under a lower ballot, and so does whoever could win a further el
 † Also with that setting. ‡ Once, by hand, and for some choices only.
 
 A second loss, a second change, more than two campaigns, and the transfer of a whole state are outside the model, and it says nothing of whether service returns.
-For those there are [stories](../crates/ledger/tests/cluster/reseating.rs) and [the simulation](fault-tests.md#changes-of-voters).
+For those there are [stories](../crates/ledger/tests/cluster/reconfiguration.rs) and [the simulation](fault-tests.md#changes-of-voters).
 
 ## When several forget together
 

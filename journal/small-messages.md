@@ -34,7 +34,7 @@ in vain, so that 192 of the 217 replies to copies that drew a bare ACK drew it a
 
 ## Echoes
 
-Each connection [codes a small message against the last ones of its kind](../crates/net/src/tcp/echo.rs), a byte at a time. Replayed on the capture:
+Each connection [codes a small message against the last ones of its kind](../crates/net/src/tcp/header_compression.rs), a byte at a time. Replayed on the capture:
 
 | bytes in | an append | a tick | a poll | a page | a fold | its reply | a copy |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
 use tallyfold_ledger::{IdentitySet, Ledger, Step};
 use tallyfold_model::{
-    Code, Entry, Error, Floor, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
-    TableId,
+    Code, Entry, Error, Loss, NodeId, PartitionId, Result, RetentionWatermark, Shard, Snapshot,
+    Span, Table, TableId,
 };
 use tallyfold_net::Net;
 
@@ -25,14 +25,14 @@ const PART_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What there is to back up.
 #[derive(Serialize, Deserialize)]
-pub struct Outline {
+pub struct Inventory {
     /// The manifest of the newest snapshot, as yet without parts.
     pub manifest: Manifest,
     /// The shards that have batches, in the order in which they should be written.
     pub shards: Vec<ShardSize>,
 }
 
-/// One shard of an [`Outline`].
+/// One shard of an [`Inventory`].
 #[derive(Serialize, Deserialize)]
 pub struct ShardSize {
     /// Which it is.
@@ -47,9 +47,9 @@ pub struct ShardSize {
 pub struct PartRequest {
     /// Where the backup goes.
     pub location: Location,
-    /// The snapshot of the [`Outline`].
+    /// The snapshot of the [`Inventory`].
     pub snapshot: Snapshot,
-    /// The table's name in that outline.
+    /// The table's name in that inventory.
     pub table_name: String,
     /// The shard.
     pub shard: Shard,
@@ -88,10 +88,10 @@ impl Backups {
     }
 
     /// Describes a snapshot that holds all that was acknowledged before the call.
-    pub async fn outline(&self) -> Result<Outline> {
+    pub async fn inventory(&self) -> Result<Inventory> {
         let mut newest = self.ledger.newest().await?;
         loop {
-            match self.outline_of_head().await {
+            match self.inventory_of_head().await {
                 // A table has been purged meanwhile, say, so a later snapshot must do.
                 Err(error) if matches!(error.code, Code::UnknownTable | Code::Expired) => {
                     let before = std::mem::replace(&mut newest, self.ledger.newest().await?);
@@ -104,7 +104,7 @@ impl Backups {
         }
     }
 
-    async fn outline_of_head(&self) -> Result<Outline> {
+    async fn inventory_of_head(&self) -> Result<Inventory> {
         let head = self.ledger.head();
         self.ledger.reached(head.snapshot).await;
         let catalog = head.catalog();
@@ -113,22 +113,22 @@ impl Backups {
         // The youngest tables are the likeliest to be purged soon, so they go first.
         for table in Vec::from_iter(catalog.visible_tables()).into_iter().rev() {
             let lost = |loss: &Arc<Loss>| LostRows {
-                cohorts: head.lost_until(table.id, loss),
-                extent: loss.extent.clone(),
+                ttl_buckets: head.lost_until(table.id, loss),
+                zone_map: loss.zone_map.clone(),
             };
             let offsets = head.offsets(table.id);
             let kept_taken = self.ledger.identities_kept_taken(table.id).await?;
             let statuses = self.ledger.shards(table.id, head.snapshot)?;
-            let mut floor = table.floor;
+            let mut watermark = table.watermark;
             if statuses.is_empty() {
                 // All may have expired just now, and no part will tell.
-                floor = floor.max(self.table_at(table.id, head.snapshot)?.1);
+                watermark = watermark.max(self.table_at(table.id, head.snapshot)?.1);
             }
             tables.push(TableManifest {
                 id: table.id,
                 spec: table.spec.clone(),
                 former_columns: former_columns(table),
-                floor,
+                watermark,
                 losses: table.real_losses().map(lost).collect(),
                 kept_taken,
                 offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
@@ -156,15 +156,15 @@ impl Backups {
                 .collect(),
             plain_views: plain_views.iter().map(|(name, it)| view(name, &it.select)).collect(),
         };
-        Ok(Outline { manifest, shards })
+        Ok(Inventory { manifest, shards })
     }
 
     /// Keeps the batches that had expired out of a table that is being restored. It is safe to repeat.
-    pub async fn restore_floor(&self, name: &str, floor: Floor) -> Result<()> {
+    pub async fn restore_watermark(&self, name: &str, watermark: RetentionWatermark) -> Result<()> {
         self.ledger.newest().await?;
         let table = self.ledger.catalog().table(name)?.clone();
-        if table.floor < floor {
-            let step = Step::InheritFloor { id: table.id, name: name.into(), floor };
+        if table.watermark < watermark {
+            let step = Step::InheritWatermark { id: table.id, name: name.into(), watermark };
             self.ledger.transact(step.into()).await?;
         }
         Ok(())
@@ -177,10 +177,10 @@ impl Backups {
         if losses.is_empty() || table.losses_in(Loss::BEFORE_RESTORE).next().is_some() {
             return Ok(());
         }
-        let loss = |LostRows { cohorts, extent }| Loss {
+        let loss = |LostRows { ttl_buckets, zone_map }| Loss {
             partition: Loss::BEFORE_RESTORE,
-            cohorts,
-            extent,
+            ttl_buckets,
+            zone_map,
             ..Loss::default()
         };
         self.ledger.give_up(&table, losses.into_iter().map(loss).collect()).await.map(drop)
@@ -207,18 +207,22 @@ impl Backups {
 
     /// Has a worker write a part. `Expired` if the snapshot can no longer be backed up.
     ///
-    /// Batches that have expired since the snapshot are left out, so it also gives a floor above them.
-    pub async fn write_part(&self, request: PartRequest) -> Result<(PartReply, Floor)> {
+    /// Batches that have expired since the snapshot are left out, so it also gives a watermark
+    /// above them.
+    pub async fn write_part(
+        &self,
+        request: PartRequest,
+    ) -> Result<(PartReply, RetentionWatermark)> {
         let PartRequest { snapshot, shard, .. } = request;
         if self.ledger.applied() < snapshot && self.ledger.newest().await? < snapshot {
             return Err(Error::new(Code::BadRequest, format!("there is no snapshot {snapshot}")));
         }
         let entries = self.entries_of(&request).await?;
-        let (table, floor) = self.table_at(shard.table, snapshot)?;
+        let (table, watermark) = self.table_at(shard.table, snapshot)?;
         let statuses = self.ledger.shards(shard.table, snapshot)?;
         let status = statuses.into_iter().find(|status| status.partition == shard.partition);
         let (Some(first), Some(status)) = (entries.first(), status) else {
-            return Ok((PartReply::NoBatches, floor));
+            return Ok((PartReply::NoBatches, watermark));
         };
         let removals = self.ledger.removals(shard.table);
         let since_first = Span { after: Snapshot(first.snapshot.0 - 1), through: snapshot };
@@ -237,7 +241,7 @@ impl Backups {
         let mut failure = Error::unavailable("it has no holder");
         for holder in self.holders(shard.partition) {
             match ask_holder(&self.net, holder, &task, PART_TIMEOUT).await {
-                Ok(reply) => return Ok((reply, floor)),
+                Ok(reply) => return Ok((reply, watermark)),
                 Err(error) if error.code == Code::BadRequest => return Err(error.at(holder)),
                 Err(error) => failure = Error::unavailable(format!("{holder}: {}", error.message)),
             }
@@ -246,8 +250,8 @@ impl Backups {
     }
 
     /// The table, unless it lacks batches that a restore of the snapshot would have to bring back.
-    /// With it comes a floor above those that have expired since.
-    fn table_at(&self, id: TableId, snapshot: Snapshot) -> Result<(Table, Floor)> {
+    /// With it comes a watermark above those that have expired since.
+    fn table_at(&self, id: TableId, snapshot: Snapshot) -> Result<(Table, RetentionWatermark)> {
         let catalog = self.ledger.catalog();
         let dropped = || Error::new(Code::Expired, "a table has been dropped since the snapshot");
         let table = catalog.tables.get(&id).ok_or_else(dropped)?;
@@ -262,8 +266,12 @@ impl Backups {
         {
             return Err(overtaken(table, "another retention"));
         }
-        let floor = if has_other_retention(table, snapshot) { Floor::NONE } else { table.floor };
-        Ok((Table::clone(table), floor))
+        let watermark = if has_other_retention(table, snapshot) {
+            RetentionWatermark::NONE
+        } else {
+            table.watermark
+        };
+        Ok((Table::clone(table), watermark))
     }
 
     /// The batches that the part may have, in the order of their positions.

@@ -5,9 +5,10 @@
 //! tables/readings/p3-812.2.77-….parquet  a part: the rows of consecutive batches of one shard
 //! ```
 //!
-//! The command `tallyfold backup` leads, and the cluster keeps no state about it. The command asks a
-//! gateway for an [`Outline`], and then for one [`Part`] of each shard after another. The gateway lists
-//! the part's batches, and a worker that holds them writes the file. The manifest is written last.
+//! The command `tallyfold backup` leads, and the cluster keeps no state about it. The command asks
+//! a gateway for an [`Inventory`], and then for one [`Part`] of each shard after another. The
+//! gateway lists the part's batches, and a worker that holds them writes the file. The manifest is
+//! written last.
 //!
 //! A part's name has a fingerprint of what it holds. A worker that finds the same fingerprint in the name
 //! of an existing file, and finds that file sound, writes nothing. That one rule makes a backup both
@@ -31,7 +32,7 @@ mod part_file;
 mod worker;
 
 pub use destination::{Destination, StoredFile, StoredManifest};
-pub use gateway::{Backups, Outline, PartReply, PartRequest, ShardSize};
+pub use gateway::{Backups, Inventory, PartReply, PartRequest, ShardSize};
 pub use location::Location;
 pub use manifest::{LostRows, Manifest, TableManifest, ViewManifest};
 pub use part::{Part, PartName, Position};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{
-    Amount, Code, Error, Extent, Floor, Result, Snapshot, Table, TableId, TableSpec,
+    Amount, Code, Error, Result, RetentionWatermark, Snapshot, Table, TableId, TableSpec, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,7 +44,8 @@ pub struct TableManifest {
     /// changes, because a producer may replay a batch that was written for earlier columns.
     pub former_columns: Vec<Vec<String>>,
     /// How far its retention had come when its last part was listed.
-    pub floor: Floor,
+    #[serde(rename = "floor")]
+    pub watermark: RetentionWatermark,
     /// The batches that had been given up.
     #[serde(default)]
     pub losses: Vec<LostRows>,
@@ -61,9 +62,11 @@ pub struct TableManifest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LostRows {
     /// How much was lost, by [when it would have expired](tallyfold_model::Loss::restored_key).
-    pub cohorts: BTreeMap<Floor, Amount>,
+    #[serde(rename = "cohorts")]
+    pub ttl_buckets: BTreeMap<RetentionWatermark, Amount>,
     /// The times and `cluster_by` values that it lay within.
-    pub extent: Extent,
+    #[serde(rename = "extent")]
+    pub zone_map: ZoneMap,
 }
 
 /// One view of a backup.

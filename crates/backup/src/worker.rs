@@ -50,7 +50,7 @@ pub(crate) struct ListedBatch {
 
 impl Request for WritePart {
     type Reply = PartReply;
-    const METHOD: Method = Method { id: 97, purpose: Purpose::Upkeep, cancellable: true };
+    const METHOD: Method = Method { id: 97, purpose: Purpose::Maintenance, cancellable: true };
 }
 
 /// Writes parts for the gateways.
@@ -59,7 +59,7 @@ pub struct PartWorker {
     store: Store,
     follower: Follower,
     compiler: PredicateCompiler,
-    turns: Semaphore,
+    permits: Semaphore,
 }
 
 impl PartWorker {
@@ -71,14 +71,15 @@ impl PartWorker {
         follower: Follower,
         compiler: PredicateCompiler,
     ) {
-        let worker = Self { host, store, follower, compiler, turns: Semaphore::new(PARTS_AT_ONCE) };
+        let worker =
+            Self { host, store, follower, compiler, permits: Semaphore::new(PARTS_AT_ONCE) };
         net.serve_with(Arc::new(worker), |worker, _, task: WritePart| async move {
             worker.write(Arc::new(task)).await
         });
     }
 
     async fn write(&self, task: Arc<WritePart>) -> Result<PartReply> {
-        let _turn = self.turns.acquire().await;
+        let _permit = self.permits.acquire().await;
         let WritePart { request, status, .. } = &*task;
         self.follower.expect(status.changed);
         let reader =

@@ -21,7 +21,7 @@ use crate::{
     corrupt,
     lazy::Ints,
     packing::{self, Packed},
-    survey::{self, Outline},
+    survey::{self, Profile},
 };
 
 /// Tags up to this one mean bit packing, in that many bits.
@@ -133,7 +133,7 @@ impl Writer {
             [only] => return self.signed(*only),
             [first, ..] => *first,
         };
-        let Outline { min, max, changes } = survey::outline(values);
+        let Profile { min, max, changes } = survey::profile(values);
         let literal = Literal::choose(values, min, max, self.for_scans);
         if depth == 0 || min == max {
             return literal.write(values, self);

@@ -31,7 +31,7 @@ mod uniform;
 mod unpacked;
 
 pub use block::{
-    BatchOutline, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
+    BatchMetadata, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
     Totals, hash_of_integer, hash_of_text,
 };
 pub use delta::{DeltaContext, Labels};

@@ -6,7 +6,7 @@ use std::{array, hint::black_box};
 
 use multiversion::multiversion;
 
-/// Eight values of up to 32 bits, and room to load a whole word at the last of them.
+/// Eight values of up to 32 bits, and space to load a whole word at the last of them.
 pub const WINDOW_BYTES: usize = 40;
 /// Values are unpacked so many at a time.
 const LANES: usize = 8;
@@ -90,7 +90,7 @@ pub fn pack_each(numbers: impl ExactSizeIterator<Item = (u64, u8)>, widest: u8, 
     out.truncate(start + at + pending_bits.div_ceil(8));
 }
 
-/// What was packed, with room to load words beyond its end.
+/// What was packed, with space to load words beyond its end.
 pub struct Bits(Vec<u8>);
 
 impl Bits {

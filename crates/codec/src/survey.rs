@@ -3,7 +3,7 @@
 
 use multiversion::multiversion;
 
-pub struct Outline {
+pub struct Profile {
     pub min: i64,
     pub max: i64,
     /// How many values differ from the one before.
@@ -11,17 +11,17 @@ pub struct Outline {
 }
 
 #[multiversion(targets = "simd")]
-pub fn outline(values: &[i64]) -> Outline {
-    let mut outline = Outline { min: values[0], max: values[0], changes: 0 };
+pub fn profile(values: &[i64]) -> Profile {
+    let mut profile = Profile { min: values[0], max: values[0], changes: 0 };
     if values[1..] == values[..values.len() - 1] {
-        return outline;
+        return profile;
     }
     for (&before, &value) in values.iter().zip(&values[1..]) {
-        outline.min = outline.min.min(value);
-        outline.max = outline.max.max(value);
-        outline.changes += usize::from(before != value);
+        profile.min = profile.min.min(value);
+        profile.max = profile.max.max(value);
+        profile.changes += usize::from(before != value);
     }
-    outline
+    profile
 }
 
 /// The value and the length of each run of equal values. There are `count` runs.

@@ -14,7 +14,7 @@ use tokio::{
 /// So many tasks may be [`aside`] at once. Each takes a thread, and perhaps much memory.
 pub const MOST_ASIDE: usize = 2;
 
-static TURNS: Semaphore = Semaphore::const_new(MOST_ASIDE);
+static PERMITS: Semaphore = Semaphore::const_new(MOST_ASIDE);
 
 thread_local! {
     static IS_ASIDE: Cell<bool> = const { Cell::new(false) };
@@ -29,7 +29,7 @@ pub async fn aside<T>(is_heavy: bool, work: impl Future<Output = T>) -> T {
     }
     loop {
         // Within another `aside`, to wait for a second turn could deadlock.
-        let turn = if IS_ASIDE.get() { None } else { TURNS.acquire().await.ok() };
+        let permit = if IS_ASIDE.get() { None } else { PERMITS.acquire().await.ok() };
         let polled = poll_fn(|task| {
             let _restore = Restore(IS_ASIDE.replace(true));
             Poll::Ready(block_in_place(|| work.as_mut().poll(task)))
@@ -37,7 +37,7 @@ pub async fn aside<T>(is_heavy: bool, work: impl Future<Output = T>) -> T {
         if let Poll::Ready(done) = polled.await {
             return done;
         }
-        drop(turn);
+        drop(permit);
         futures::pending!();
     }
 }

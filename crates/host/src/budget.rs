@@ -5,7 +5,7 @@
 //! goes alone, so that whatever has been confirmed can be read. Those who wait come first, in order of
 //! arrival. And a [`Reservation`] never waits to grow, so that two cannot block each other.
 //!
-//! Whoever frees room hands it to those who wait, whose own tasks may be busy with something else.
+//! Whoever frees space hands it to those who wait, whose own tasks may be busy with something else.
 
 use std::{
     collections::BTreeMap,
@@ -72,13 +72,13 @@ impl Budget {
         Reservation { budget: self.clone(), bytes: 0 }
     }
 
-    /// Refuses at once if there is no room. What is larger than the budget is given all of it.
+    /// Refuses at once if there is no space. What is larger than the budget is given all of it.
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
         let mut reservation = self.empty_reservation();
         reservation.try_resize(bytes.min(self.total_bytes()), 0).then_some(reservation)
     }
 
-    /// The same, but waits for room. The caller must hold nothing of this budget meanwhile.
+    /// The same, but waits for space. The caller must hold nothing of this budget meanwhile.
     pub async fn reserve(&self, bytes: usize) -> Reservation {
         if let Some(reservation) = self.try_reserve(bytes) {
             return reservation;
@@ -95,7 +95,7 @@ impl Budget {
         Reservation { budget: self.clone(), bytes: std::mem::take(&mut waiting.bytes) }
     }
 
-    /// Changes the books, and then serves the line as far as there is room.
+    /// Changes the books, and then serves the line as far as there is space.
     fn amend<T>(&self, change: impl FnOnce(&mut Books) -> T) -> T {
         let mut books = self.0.books.lock();
         let outcome = change(&mut books);
@@ -131,11 +131,11 @@ impl Portions {
 
 impl Books {
     fn take(&mut self, bytes: usize, limit_bytes: usize) -> bool {
-        let has_room = bytes <= limit_bytes.saturating_sub(self.reserved_bytes);
-        if has_room {
+        let has_capacity = bytes <= limit_bytes.saturating_sub(self.reserved_bytes);
+        if has_capacity {
             self.reserved_bytes += bytes;
         }
-        has_room
+        has_capacity
     }
 }
 

@@ -26,8 +26,9 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_folder(&self, folder: &str) -> Result<()>;
     /// About how much more can be written, apart from the reserve.
     fn free_bytes(&self) -> Result<u64>;
-    /// Keeps room for some files: to all others the disk is full when only that is left. Other programs
-    /// do not heed this, so it should be called from time to time, and after a write has failed.
+    /// Keeps space for some files: to all others the disk is full when only that is left. Other
+    /// programs do not heed this, so it should be called from time to time, and after a write has
+    /// failed.
     fn reserve(&self, reserve: Reserve);
 
     /// All of a file.

@@ -12,8 +12,8 @@ pub mod job;
 mod local;
 mod memory;
 mod reserve;
-mod room;
 mod share;
+mod space;
 
 use std::{
     panic::AssertUnwindSafe,
@@ -46,13 +46,13 @@ pub enum Lane {
     Disk,
     /// Keeps a core busy. Only so many run at once, in order of arrival.
     Compute,
-    /// The same for coding and checking batches. It has a queue of its own, or each of a question's
+    /// The same for coding and checking batches. It has a queue of its own, or each of a query's
     /// several short steps would wait behind all the batches of a burst.
     Bulk,
     /// The same for a small batch, which takes a fraction of a millisecond. Waking another thread
     /// would add half to that, so the caller's own thread runs it, unless too many are waiting.
     Brief,
-    /// Keeps a core busy for a long question. It has a queue of its own, half as many cores, and a
+    /// Keeps a core busy for a long query. It has a queue of its own, half as many cores, and a
     /// low priority.
     Background,
     /// Keeps a core busy for long. It has a low priority and no queue.

@@ -24,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Disk, File, Job, Lane, Machine, Reserve, Uptime,
     job::{MOST_WAITING, Running},
-    room::Room,
+    space::DiskSpace,
 };
 
 /// About a thirtieth of another thread's share of a core.
@@ -45,14 +45,14 @@ static BOOT: LazyLock<String> = LazyLock::new(|| {
 /// A real folder, real threads and the real clock.
 pub struct LocalMachine {
     root: PathBuf,
-    room: Arc<Room>,
+    space: Arc<DiskSpace>,
     /// The folders to which the whole way from the root is known to be durable. It is held while a
     /// folder is made, so that none is taken for an earlier one of the same name.
     anchored: Mutex<BTreeSet<PathBuf>>,
     cores: Arc<Semaphore>,
     bulk_cores: Arc<Semaphore>,
     /// Only one async thread at a time runs a brief job, so that the others stay free for messages.
-    brief_turn: Arc<Semaphore>,
+    brief_permit: Arc<Semaphore>,
     background_cores: Arc<Semaphore>,
     background_width: usize,
     waiting: Arc<Semaphore>,
@@ -76,12 +76,12 @@ impl LocalMachine {
             .build()?;
         let anchored = Mutex::default();
         Ok(Self {
-            room: Arc::new(Room::new(root.clone())),
+            space: Arc::new(DiskSpace::new(root.clone())),
             root,
             anchored,
             cores,
             bulk_cores,
-            brief_turn: Semaphore::new(1).into(),
+            brief_permit: Semaphore::new(1).into(),
             background_cores,
             background_width,
             waiting: Arc::new(Semaphore::new(MOST_WAITING)),
@@ -90,7 +90,7 @@ impl LocalMachine {
     }
 
     fn handle(&self, path: &str, file: fs::File) -> Arc<dyn File> {
-        Arc::new(LocalFile { file, path: path.into(), room: self.room.clone() })
+        Arc::new(LocalFile { file, path: path.into(), space: self.space.clone() })
     }
 
     /// Syncs a folder. The first time, it syncs those above it too: whoever made them has not, or may
@@ -153,10 +153,10 @@ impl Machine for LocalMachine {
             waiting: self.waiting.clone(),
             spare_cores: self.background_cores.clone(),
         };
-        let brief_turn = (lane == Lane::Brief).then(|| self.brief_turn.clone());
+        let brief_permit = (lane == Lane::Brief).then(|| self.brief_permit.clone());
         Box::pin(async move {
-            if let Some(turn) = brief_turn
-                && let Ok(_turn) = timeout(BRIEF_WAIT, turn.acquire()).await
+            if let Some(permit) = brief_permit
+                && let Ok(_permit) = timeout(BRIEF_WAIT, permit.acquire()).await
             {
                 return job();
             }
@@ -246,11 +246,11 @@ impl Disk for LocalMachine {
     }
 
     fn free_bytes(&self) -> Result<u64> {
-        self.room.free_bytes()
+        self.space.free_bytes()
     }
 
     fn reserve(&self, reserve: Reserve) {
-        self.room.keep(reserve);
+        self.space.keep(reserve);
     }
 }
 
@@ -258,7 +258,7 @@ struct LocalFile {
     file: fs::File,
     /// The one that it was opened by.
     path: String,
-    room: Arc<Room>,
+    space: Arc<DiskSpace>,
 }
 
 impl File for LocalFile {
@@ -273,7 +273,7 @@ impl File for LocalFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.room.admit(&self.path, &self.file, offset + bytes.len() as u64)?;
+        self.space.admit(&self.path, &self.file, offset + bytes.len() as u64)?;
         self.file.write_all_at(bytes, offset)
     }
 
@@ -349,7 +349,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn batches_and_questions_do_not_wait_in_one_queue() {
+    async fn batches_and_queries_do_not_wait_in_one_queue() {
         let host = Host::new(LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap());
         let (send, receive) = std::sync::mpsc::channel();
         let batch = host.bulk(move || receive.recv_timeout(Duration::from_secs(30)));
@@ -374,12 +374,12 @@ mod tests {
     #[tokio::test]
     async fn a_brief_job_runs_on_its_callers_thread_unless_its_turn_does_not_come() {
         let machine = LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap();
-        let turn = machine.brief_turn.clone();
+        let permit = machine.brief_permit.clone();
         let host = Host::new(machine);
         let thread = || std::thread::current().id();
         assert_eq!(host.bulk_of(1000, thread).await, thread());
         assert_ne!(host.bulk_of(1 << 20, thread).await, thread());
-        let _taken = turn.acquire().await;
+        let _taken = permit.acquire().await;
         assert_ne!(host.bulk_of(1000, thread).await, thread());
     }
 

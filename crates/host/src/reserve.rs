@@ -1,4 +1,4 @@
-//! Room on a disk that only some folders may use.
+//! Space on a disk that only some folders may use.
 
 /// See [`crate::Disk::reserve`].
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,7 +1,7 @@
 //! What each use of memory gets of a node's `memory_bytes`.
 //!
-//! Together they fit into the whole, so no use ever waits for the room of another. `journal/memory.md`
-//! says which are kept by a [`Budget`](crate::Budget).
+//! Together they fit into the whole, so no use ever waits for the space of another.
+//! `journal/memory.md` says which are kept by a [`Budget`](crate::Budget).
 
 /// A use of memory.
 #[derive(Clone, Copy, Debug)]
@@ -11,7 +11,7 @@ pub enum Share {
     /// The rows of the batches that are being unpacked. One may take all of it.
     Unpacking,
     /// Bodies of requests other than batches.
-    Questions,
+    Queries,
     /// The texts of long statements that are in hand.
     LongTexts,
     /// What PostgreSQL's sessions hold.
@@ -54,11 +54,11 @@ impl Share {
         match self {
             Self::DeltaContexts => part / 2,
             Self::Forks | Self::Cache => part,
-            Self::Questions => (2 * part).min(64 << 20),
+            Self::Queries => (2 * part).min(64 << 20),
             Self::LongTexts => (2 * part).min(32 << 20),
             Self::Compaction | Self::Dictionaries | Self::Catalog => 2 * part,
             Self::Rollups => 3 * part,
-            // Each of these has room for the largest batch.
+            // Each of these has space for the largest batch.
             Self::Uploads | Self::Unpacking | Self::Fetches | Self::Tiles => 4 * part,
             Self::Sessions | Self::Replies | Self::JoinSides => 4 * part,
             Self::Groups => 12 * part,
@@ -75,7 +75,7 @@ mod tests {
         match share {
             // Bodies, their reserve, last copies, transactions' rows, and a worker's copies.
             Uploads => 8 + 1 + 2 + 2 + 8,
-            Questions => 8 + 1,
+            Queries => 8 + 1,
             // The gateway's and the worker's, which also has delta bases.
             Cache => 8 + 8,
             DeltaContexts => 8 + 8 + 4,
@@ -86,10 +86,10 @@ mod tests {
     #[test]
     fn the_shares_fit_into_the_whole() {
         let of_batches = [Uploads, Unpacking, Fetches];
-        let of_clients = [Questions, LongTexts, Sessions, Replies];
+        let of_clients = [Queries, LongTexts, Sessions, Replies];
         let of_queries = [Tiles, Groups, Forks, JoinSides];
-        let of_upkeep = [Compaction, Rollups, Dictionaries, Cache, DeltaContexts, Catalog];
-        let all = [&of_batches[..], &of_clients, &of_queries, &of_upkeep].concat();
+        let of_maintenance = [Compaction, Rollups, Dictionaries, Cache, DeltaContexts, Catalog];
+        let all = [&of_batches[..], &of_clients, &of_queries, &of_maintenance].concat();
         for whole in [256 << 20, 300_000_000, 1 << 30, 4 << 30, 1 << 40] {
             let sum: usize = all.iter().map(|&share| share.of(whole) / 8 * eighths(share)).sum();
             assert!(sum <= whole, "the shares add up to {sum} bytes of {whole}");

@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRa
 use rand_distr::LogNormal;
 use tallyfold_codec::{DeltaContext, Labels, Reader, Writer, digest};
 use tallyfold_ingest::{Format, check};
-use tallyfold_model::{Column, ColumnType, Extent, TableSpec};
+use tallyfold_model::{Column, ColumnType, TableSpec, ZoneMap};
 
 const BATCHES: usize = 200;
 const ROUNDS: usize = 7;
@@ -63,7 +63,7 @@ fn measure(batches: &[RecordBatch], wanted: &str, rounds: usize) -> Outcome<()> 
             time(&name, &|at| used(check(&table, format, &bodies[at], usize::MAX)?))?;
         }
     }
-    time("extent", &|at| used(Extent::of(&table, &batches[at])))?;
+    time("extent", &|at| used(ZoneMap::of(&table, &batches[at])))?;
     time("digest", &|at| used(digest(&batches[at])))?;
 
     let copies = batches.iter().map(whole_copy).collect::<Outcome<Vec<_>>>()?;

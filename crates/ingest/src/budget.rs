@@ -13,7 +13,7 @@ pub fn admit(budget: &Budget, bytes: usize) -> Result<Reservation> {
     })
 }
 
-/// Waits for room, for a batch whose client cannot send it again.
+/// Waits for space, for a batch whose client cannot send it again.
 pub async fn wait_for(budget: &Budget, bytes: usize) -> Reservation {
     budget.reserve(bytes + OVERHEAD_BYTES).await
 }

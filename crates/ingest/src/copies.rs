@@ -19,9 +19,9 @@ use tallyfold_store::{Erasure, Wanted};
 
 use crate::{
     bases::ProducerHash,
-    proof::{self, Standing},
-    steward::survey::Probe,
-    turns::Turn,
+    controller::survey::Probe,
+    permits::Permit,
+    verification::{self, Standing},
 };
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
@@ -43,7 +43,7 @@ pub fn read(table: &TableSpec, mut copy: Reader) -> Result<RecordBatch> {
 /// The rows of a copy, if they are the ones that `digest` names.
 pub fn decode(table: &Table, copy: &[u8], digest: Digest) -> Result<RecordBatch> {
     let rows = read(&table.spec, Reader::new(copy))?;
-    if !digest.is_proven_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))) {
+    if !digest.is_verified_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))) {
         return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
     }
     Ok(rows)
@@ -172,8 +172,8 @@ pub struct Fetched {
     /// An item for each of the first so many batches, at least one and as many as fit a page: its copy,
     /// or `None` if the holder has no good one.
     pub copies: Vec<Option<Bytes>>,
-    /// See [`tallyfold_store::Store::is_hearsay`].
-    pub is_hearsay: bool,
+    /// See [`tallyfold_store::Store::is_unattested`].
+    pub is_unattested: bool,
 }
 
 impl Fetch {
@@ -192,7 +192,7 @@ impl Fetch {
     }
 
     /// The rows of the first batch, which was saved with so many, from a copy that is
-    /// [proven or stands](proof) beside those of the other holders.
+    /// [verified or stands](verification) beside those of the other holders.
     pub async fn rows(
         &self,
         host: &Host,
@@ -200,7 +200,7 @@ impl Fetch {
         layout: &Layout,
         table: &Arc<Table>,
         saved_rows: u32,
-        turn: &mut Turn<'_>,
+        permit: &mut Permit<'_>,
     ) -> Option<RecordBatch> {
         let batch = *self.wanted.first()?;
         let erasure = self.erasure;
@@ -211,11 +211,11 @@ impl Fetch {
             let mut have_given = BTreeSet::new();
             while let Some(holder) = to_ask.pop_front() {
                 if decoded.is_empty() {
-                    turn.give_back();
+                    permit.give_back();
                 }
                 let share = tokio::select! {
                     biased;
-                    share = turn.take(holder) => share,
+                    share = permit.take(holder) => share,
                     () = until(|| net.is_suspect(holder)) => continue,
                     () = tokio::time::sleep(timeout) => {
                         has_asked_all = false;
@@ -224,14 +224,14 @@ impl Fetch {
                 };
                 let reply = self.ask(net, holder, timeout).await;
                 drop(share);
-                let Ok(Fetched { mut copies, is_hearsay }) = reply else { continue };
+                let Ok(Fetched { mut copies, is_unattested }) = reply else { continue };
                 let Some(copy) = copies.pop().flatten() else { continue };
                 let table = table.clone();
                 let examine =
-                    move || proof::examine(&table, &copy, &batch, Some(saved_rows), erasure);
+                    move || verification::examine(&table, &copy, &batch, Some(saved_rows), erasure);
                 let Ok((rows, mut own)) = host.compute(examine).await else { continue };
                 let is_first = have_given.insert(holder);
-                own.has_vote = is_first && !is_hearsay;
+                own.has_vote = is_first && !is_unattested;
                 if own.standing(&evidence) == Standing::Right {
                     return Some(rows);
                 }

@@ -11,7 +11,7 @@ use tallyfold_model::{
 use tallyfold_net::Net;
 use tallyfold_store::{CompilePredicate, Erasure, undeleted};
 
-use crate::{PredicateCompiler, Turn, compiler_for, copies::Fetch, proof};
+use crate::{Permit, PredicateCompiler, compiler_for, copies::Fetch, verification};
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
 #[derive(Clone)]
@@ -28,14 +28,15 @@ impl Fetcher {
         Self { host, net, ledger, compiler }
     }
 
-    /// The rows of a saved batch that a snapshot has, which by default is the newest. They are proven
-    /// against the ledger's digest, or compared between holders if an erasure has taken some.
+    /// The rows of a saved batch that a snapshot has, which by default is the newest. They are
+    /// verified against the ledger's digest, or compared between holders if an erasure has taken
+    /// some.
     pub async fn fetch(
         &self,
         table: &str,
         batch: &BatchId,
         at: Option<Snapshot>,
-        turn: &mut Turn<'_>,
+        permit: &mut Permit<'_>,
     ) -> Result<RecordBatch> {
         let Self { host, net, ledger, compiler } = self;
         ledger.newest().await?;
@@ -72,7 +73,7 @@ impl Fetcher {
         let shard = Shard { table: table.id, partition };
         let decoder = CopyDecoder::new(table.clone(), state, at, compiler);
         let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
-        let rows = fetch.rows(host, net, &ledger.layout(), &table, entry.rows, turn).await;
+        let rows = fetch.rows(host, net, &ledger.layout(), &table, entry.rows, permit).await;
         let rows = rows.ok_or_else(|| {
             Error::unavailable(format!("no good copy of batch {batch} is within reach"))
         })?;
@@ -106,8 +107,13 @@ impl CopyDecoder {
 
     /// The rows of a batch that has been neither retracted nor truncated.
     pub fn rows(&self, batch: &Entry, copy: &[u8]) -> Result<RecordBatch> {
-        let (rows, _) =
-            proof::examine(&self.table, copy, &batch.into(), Some(batch.rows), self.erasure())?;
+        let (rows, _) = verification::examine(
+            &self.table,
+            copy,
+            &batch.into(),
+            Some(batch.rows),
+            self.erasure(),
+        )?;
         self.undeleted(batch, rows)
     }
 

@@ -1,4 +1,4 @@
-//! The way of a batch (check, place, copy, commit) and the upkeep of its copies ever after.
+//! The way of a batch (check, place, copy, commit) and the maintenance of its copies ever after.
 //!
 //! - [`check`] turns a client's bytes into a table's rows.
 //! - The [`Intake`], on each gateway and worker, copies them to a partition's workers and has the
@@ -6,23 +6,23 @@
 //! - The [`Replica`], on each worker, takes the copies, learns from the ledger which of them count,
 //!   and fetches those that it lacks.
 //! - The [`Fetcher`], on each gateway, gives a saved batch's rows back.
-//! - The [`Steward`], on the ledger's leader, decides which workers keep which partition, and
-//!   when they erase removed rows.
+//! - The [`PlacementController`], on the ledger's leader, decides which workers keep which
+//!   partition, and when they erase removed rows.
 //!
 //! This crate must not know about HTTP or SQL, nor how a disk is laid out.
 
 mod bases;
 mod budget;
+mod cache;
 mod check;
+mod controller;
 mod copies;
 mod fetcher;
 mod intake;
-mod proof;
+mod permits;
 mod relay;
 mod replica;
-mod shelf;
-mod steward;
-mod turns;
+mod verification;
 
 use std::{sync::Arc, time::Duration};
 
@@ -32,15 +32,16 @@ use tallyfold_store::CompilePredicate;
 
 pub use bases::DeltaBases;
 pub use check::{Format, check, conform, require_one_parquet_file};
+pub use controller::{
+    ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, PlacementController,
+    erasure::ProbeKeyErasure,
+};
 pub use copies::ask_holder;
 pub use fetcher::{CopyDecoder, Fetcher};
 pub use intake::{Intake, Original, Receipt, StagedBatch, with_token};
+pub use permits::{Permit, Permits};
 pub use relay::Relay;
 pub use replica::Replica;
-pub use steward::{
-    ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, Steward, erasure::ProbeKeyErasure,
-};
-pub use turns::{Turn, Turns};
 
 /// Turns the predicate of a `DELETE` into its conjuncts, which takes knowing SQL.
 pub type PredicateCompiler =
@@ -72,8 +73,8 @@ pub struct Config {
     /// A shard that lacks this many batches learns of no more until it has fetched some. Each takes
     /// about 300 bytes of memory. A segment with more batches than this cannot be shipped.
     pub most_lacking_batches: usize,
-    /// Whether the node has set data aside when a loss of the ledger was accepted.
-    pub has_set_aside: bool,
+    /// Whether the node has quarantined data when a loss of the ledger was accepted.
+    pub has_quarantined: bool,
 }
 
 impl Config {
@@ -94,7 +95,7 @@ impl Default for Config {
             scrub_bytes_per_second: 1 << 20,
             repair_bytes_per_second: 64 << 20,
             most_lacking_batches: 160_000,
-            has_set_aside: false,
+            has_quarantined: false,
         }
     }
 }

@@ -12,7 +12,7 @@ use tallyfold_model::{Code, Error, NodeId, Result};
 use tallyfold_net::{Net, Request};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::steward::survey::ProbeLedger;
+use crate::controller::survey::ProbeLedger;
 
 /// How long one gateway is waited for before the next is asked as well. It doubles each time.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);

@@ -28,13 +28,13 @@ use tokio::{
 
 use crate::{
     Config, Outdated,
-    rules::Landmark,
-    witness::{Witness, given_up},
+    high_water_mark::{HighWaterMark, given_up},
+    rules::LogPosition,
 };
 
 const FOLDER: &str = "ledger";
 /// What a node remembers of its cluster apart from the ledger itself.
-pub(crate) const WITNESS_FOLDER: &str = "witness";
+pub(crate) const HIGH_WATER_MARK_FOLDER: &str = "witness";
 const HELLO_TIMEOUT: Duration = Duration::from_millis(500);
 const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that is not yet a member has measured no link, and so doubles those up to this many times.
@@ -53,7 +53,7 @@ impl ClusterId {
 
     /// The cluster that a node's folder belongs to. Blocks.
     fn load(host: &Host) -> Result<Option<Self>> {
-        let names = [host.list(FOLDER)?, host.list(WITNESS_FOLDER)?].concat();
+        let names = [host.list(FOLDER)?, host.list(HIGH_WATER_MARK_FOLDER)?].concat();
         let id_in = |name: &String| u32::from_str_radix(name.strip_suffix(".member")?, 16).ok();
         let ids = Vec::from_iter(names.iter().filter_map(id_in));
         if let [one, .., other] = Vec::from_iter(BTreeSet::from_iter(&ids))[..] {
@@ -68,7 +68,7 @@ impl ClusterId {
     }
 
     fn save(self, host: &Host) -> Result<()> {
-        for folder in [WITNESS_FOLDER, FOLDER] {
+        for folder in [HIGH_WATER_MARK_FOLDER, FOLDER] {
             host.create(&format!("{folder}/{:08x}.member", self.0))?;
             host.sync_folder(folder)?;
         }
@@ -142,7 +142,7 @@ pub(crate) struct Hello(pub Option<Card>);
 
 impl Request for Hello {
     type Reply = Option<Card>;
-    const METHOD: Method = Method { id: 1, purpose: Purpose::Upkeep, cancellable: false };
+    const METHOD: Method = Method { id: 1, purpose: Purpose::Maintenance, cancellable: false };
     const SPANS_LOSSES: bool = true;
 }
 
@@ -150,16 +150,16 @@ impl Request for Hello {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Join {
     pub member: Member,
-    pub seen: Landmark,
+    pub seen: LogPosition,
     /// Whether it has started on a folder of this cluster's, and been told that it has a new address.
     pub has_moved: bool,
 }
-message!(Join => (), 7, Upkeep, cancellable: true);
+message!(Join => (), 7, Maintenance, cancellable: true);
 
 /// Tells a worker where the replicas are now.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Introduce(pub Vec<Member>);
-message!(Introduce => (), 38, Upkeep, cancellable: true);
+message!(Introduce => (), 38, Maintenance, cancellable: true);
 
 pub(crate) struct Cluster {
     pub host: Host,
@@ -167,7 +167,7 @@ pub(crate) struct Cluster {
     pub me: Member,
     /// Without this node's own address.
     pub seeds: Vec<String>,
-    pub witness: Witness,
+    pub high_water_mark: HighWaterMark,
     pub has_rows: bool,
     /// See [`Join::has_moved`].
     has_moved: bool,
@@ -201,7 +201,7 @@ impl Cluster {
         seeds.retain(|seed| *seed != me.peer);
         let own = me.roles.keeps_ledger().then(|| (me.id, me.clone()));
         Ok(Arc::new(Self {
-            witness: Witness::open(&host, net.clone(), part).await?,
+            high_water_mark: HighWaterMark::open(&host, net.clone(), part).await?,
             host,
             net,
             me,
@@ -386,8 +386,11 @@ impl Cluster {
 
     /// The replica asks the leader in turn, for which slow links need some `slack`.
     pub async fn join_through(&self, replica: NodeId, slack: Duration) -> Result<()> {
-        let join =
-            Join { member: self.me.clone(), seen: self.witness.seen(), has_moved: self.has_moved };
+        let join = Join {
+            member: self.me.clone(),
+            seen: self.high_water_mark.seen(),
+            has_moved: self.has_moved,
+        };
         let joined = self.call(replica, join, self.stretched(JOIN_TIMEOUT) + slack).await;
         if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
             self.refuse(error.clone());
@@ -398,7 +401,7 @@ impl Cluster {
 
     /// Stops this node, since it has seen entries whose loss has been accepted.
     pub fn stop_as(&self, outdated: Outdated) {
-        let _ = self.witness.outdated.set(outdated);
+        let _ = self.high_water_mark.outdated.set(outdated);
         self.refuse(given_up(self.me.id));
     }
 
@@ -424,7 +427,7 @@ impl Cluster {
         self.replicas.lock().keys().copied().filter(|&replica| replica != self.me.id).collect()
     }
 
-    /// Notes replicas that were unknown. Hearsay may be stale, so it overrules nothing.
+    /// Notes replicas that were unknown. What peers report may be stale, so it overrules nothing.
     pub fn hear_of(&self, replicas: &[Member]) {
         let mut known = self.replicas.lock();
         for replica in replicas {

@@ -13,8 +13,9 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// Whether the folder has rows of some cluster. Another would take them for garbage.
     pub has_rows: bool,
-    /// Whether it has set rows aside after an accepted loss, and an operator has not yet deleted them.
-    pub has_set_aside: bool,
+    /// Whether it has quarantined rows after an accepted loss, and an operator has not yet deleted
+    /// them.
+    pub has_quarantined: bool,
     /// Whether an operator has given it a new address. Otherwise its folder may be only a copy.
     pub has_moved: bool,
     /// How long requests gather before they are sent, while there are many. A longer tick means
@@ -23,15 +24,15 @@ pub struct Config {
     /// How often an idle leader shows that it is alive. The others ping it when a heartbeat is late,
     /// and elect another after two and a half beats of silence, or more if it has lately been slow.
     pub heartbeat: Duration,
-    /// How long a voter is silent before its seat goes to another replica, if there is one.
+    /// How long a voter is silent before its vote goes to another replica, if there is one.
     pub replace_voter_after: Duration,
     /// How many log entries lie between two checkpoints of the state. Twice as many are kept for
     /// replicas that lag; one that lags by more is sent the whole state.
     pub checkpoint_entries: u64,
     /// Fewer entries are kept if they take more than this, and more than the whole state does.
     pub kept_log_bytes: u64,
-    /// The room on the disk that is kept for the replica, besides twice the size of its index. With none,
-    /// nothing is kept.
+    /// The space on the disk that is kept for the replica, besides twice the size of its index.
+    /// With none, nothing is kept.
     pub reserved_bytes: Option<u64>,
     /// About how many batches an epoch has. Between a half and one and a half times as many of each
     /// shard's newest batches keep their records in the ledger.
@@ -62,7 +63,7 @@ impl Config {
             me,
             seeds,
             has_rows: false,
-            has_set_aside: false,
+            has_quarantined: false,
             has_moved: false,
             tick: Self::USUAL_TICK,
             heartbeat: Duration::from_millis(100),

@@ -3,7 +3,7 @@
 //! The poll says how far the worker has come, so the replica remembers nothing and any other can
 //! answer the next one.
 //!
-//! News of a batch matters only once a question needs it, and that question most often comes from
+//! News of a batch matters only once a query needs it, and that query most often comes from
 //! the very gateway that is polled. So a page lingers until something else goes to the worker, and
 //! the next poll leaves with the worker's answer: the feed then sends no packets of its own.
 
@@ -28,18 +28,18 @@ use tokio::{
 use crate::{
     Cursor, Fences,
     cluster::message,
+    high_water_mark::{given_up, rows_are_ahead},
     node::Node,
-    rules::{Amendment, Eras, Finding, Landmark},
+    rules::{Amendment, Finding, LogPosition, TimelineHistory},
     sealing::Epochs,
     storage::{View, encode},
-    witness::{given_up, rows_are_ahead},
 };
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
 pub(crate) const HOLD: Duration = Duration::from_secs(2);
 /// How long a poll waits for this replica to get as far as the worker has.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(300);
-/// The longest that a question waits for pages to be made, so as to leave in one packet with them.
+/// The longest that a query waits for pages to be made, so as to leave in one packet with them.
 const PAGE_WAIT: Duration = Duration::from_millis(5);
 /// The entries of a page, which must arrive within a second even over a slow link. Each partition has
 /// an equal share, and exceeds it only to finish a snapshot.
@@ -55,10 +55,10 @@ const LINGER: Linger =
 pub(crate) struct Follow {
     /// The snapshot of the last page, or none since the worker started.
     pub seen: Option<Snapshot>,
-    /// The newest that the worker has seen, in any life.
-    pub landmark: Landmark,
+    /// The newest that the worker has seen, in any incarnation.
+    pub log_position: LogPosition,
     pub cursor: Cursor,
-    /// Until its first page, how far it had followed any shard in earlier lives.
+    /// Until its first page, how far it had followed any shard in earlier incarnations.
     pub followed: Snapshot,
     /// How far the worker knows the epochs of each shard.
     pub listed: BTreeMap<Shard, Snapshot>,
@@ -83,9 +83,9 @@ message!(Follow => Page, 8, Feed, cancellable: true, {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
     pub through: Snapshot,
-    pub landmark: Landmark,
+    pub log_position: LogPosition,
     /// They come with any catalog or removals, and so reach all that those name.
-    pub eras: Option<Eras>,
+    pub timeline_ids: Option<TimelineHistory>,
     pub catalog: Option<Arc<Catalog>>,
     pub layout: Option<Amendment>,
     pub fences: Option<Arc<Fences>>,
@@ -172,17 +172,18 @@ pub(crate) fn held(
 
 pub(crate) fn serve(node: &Arc<Node>) {
     node.serve(|node, worker, follow: Follow| async move {
-        node.note_witness(worker, follow.landmark);
+        node.note_observer(worker, follow.log_position);
         let deadline = Instant::now() + if follow.hold { HOLD } else { Duration::ZERO };
-        // A worker must never be told an older layout than it has acted on, even in its last life.
+        // A worker must never be told an older layout than it has acted on, even in its last
+        // incarnation.
         let seen = match follow.seen {
             Some(seen) => seen,
             None => node.submit(Vec::new()).await?.0,
         };
         let needed = follow.cursor.values().copied().fold(seen.max(follow.followed), Snapshot::max);
         let _ = timeout(CATCH_UP_WAIT, node.reached(needed)).await;
-        if node.state(|state| state.eras.find(follow.landmark)) != Finding::Held {
-            node.hear_witness(worker, follow.landmark).await?;
+        if node.state(|state| state.timeline_ids.find(follow.log_position)) != Finding::Held {
+            node.hear_observer(worker, follow.log_position).await?;
         }
         if follow.seen.is_none() && needed > seen {
             return Err(rows_are_ahead());
@@ -192,13 +193,17 @@ pub(crate) fn serve(node: &Arc<Node>) {
         loop {
             node.check_memory()?;
             let view = node.view()?;
-            let has_seen_more = view.head.state.eras.find(follow.landmark) != Finding::Held;
-            if view.head.snapshot() < needed || has_seen_more || !node.life()?.is_in_touch() {
+            let has_seen_more =
+                view.head.state.timeline_ids.find(follow.log_position) != Finding::Held;
+            if view.head.snapshot() < needed || has_seen_more || !node.incarnation()?.is_in_touch()
+            {
                 return Err(Error::unavailable("this replica of the ledger is behind"));
             }
-            // No era shows whether rows beyond its witness are of the history that was given up.
-            let has_missed_a_loss = follow.landmark.losses < view.head.state.eras.newest().losses;
-            if has_missed_a_loss && follow.landmark.snapshot < follow.followed {
+            // No timeline shows whether rows beyond its high-water mark are of the history that was
+            // given up.
+            let has_missed_a_loss =
+                follow.log_position.losses < view.head.state.timeline_ids.newest().losses;
+            if has_missed_a_loss && follow.log_position.snapshot < follow.followed {
                 return Err(given_up(worker));
             }
             if has_news(&view, worker, &follow) || Instant::now() >= deadline {
@@ -253,11 +258,11 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     }
     let is_new = |version| Some(version) > follow.seen;
     let removals = state.removals.iter().filter(|(_, removals)| is_new(removals.version));
-    let needs_eras = is_new(state.catalog.version) || removals.clone().next().is_some();
+    let needs_timeline_ids = is_new(state.catalog.version) || removals.clone().next().is_some();
     Ok(Page {
         through,
-        landmark: state.eras.newest(),
-        eras: needs_eras.then(|| state.eras.clone()),
+        log_position: state.timeline_ids.newest(),
+        timeline_ids: needs_timeline_ids.then(|| state.timeline_ids.clone()),
         removals: removals.map(|(&table, removals)| (table, removals.clone())).collect(),
         catalog: is_new(state.catalog.version).then(|| state.catalog.clone()),
         layout: is_new(state.layout.version)
@@ -301,7 +306,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_question_waits_only_for_the_pages_that_are_being_made() {
+    async fn a_query_waits_only_for_the_pages_that_are_being_made() {
         let bells = Bells::default();
         let _idle = bells.hang(NodeId(1));
         let woken = bells.hang(NodeId(2));

@@ -4,7 +4,7 @@
 //! replica that fails a poll is asked last for a while.
 //!
 //! News lingers on its way, and is hurried when someone waits for it. That takes a round trip, so a
-//! worker has it sent at once if the gateway is in another site, or if its questions keep coming from
+//! worker has it sent at once if the gateway is in another site, or if its queries keep coming from
 //! elsewhere, as they do in a deep merge tree.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -26,10 +26,10 @@ use crate::{
     Config, Fences, Outdated,
     cluster::{Cluster, Hello, Introduce},
     feed::{Follow, HOLD, Page, held},
-    rules::{Eras, Finding},
+    high_water_mark::{AskWorker, LossAccepted, given_up, rows_are_ahead},
+    rules::{Finding, TimelineHistory},
     sealing::Archive,
     tails::{Compare, MANIFEST_WAIT, Tail},
-    witness::{AskWorker, LossAccepted, given_up, rows_are_ahead},
 };
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -121,14 +121,16 @@ struct Known {
     layout: Arc<Layout>,
     fences: Arc<Fences>,
     removals: BTreeMap<TableId, Arc<Removals>>,
-    eras: Eras,
+    timeline_ids: TimelineHistory,
 }
 
 impl Follower {
     /// Returns at once. A node that also keeps a [`crate::Ledger`] starts that first.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
         let cluster = Cluster::open(&config, "worker", host, net).await?;
-        cluster.serve(&cluster, |cluster, _, AskWorker| async move { Ok(cluster.witness.seen()) });
+        cluster.serve(&cluster, |cluster, _, AskWorker| async move {
+            Ok(cluster.high_water_mark.seen())
+        });
         cluster.serve(&cluster, |cluster, _, Introduce(replicas)| async move {
             cluster.learn_of(&replicas);
             Ok(())
@@ -137,7 +139,7 @@ impl Follower {
             cluster.serve_hello();
         }
         let inner = Arc::new(Inner {
-            archive: Archive::start(cluster.clone(), config.has_set_aside),
+            archive: Archive::start(cluster.clone(), config.has_quarantined),
             cluster,
             known: Mutex::default(),
             changed: Notify::new(),
@@ -145,12 +147,12 @@ impl Follower {
             shunned: Mutex::default(),
             hurries: Mutex::default(),
         });
-        inner.cluster.serve(&inner, |inner, _, LossAccepted(eras)| async move {
+        inner.cluster.serve(&inner, |inner, _, LossAccepted(timeline_ids)| async move {
             let Inner { cluster, known, .. } = &*inner;
-            // Its rows may be ahead of its witness, which only its first poll shows.
+            // Its rows may be ahead of its high-water mark, which only its first poll shows.
             let is_in_doubt = cluster.has_rows && known.lock().seen.is_none();
-            match eras.find(cluster.witness.seen()) {
-                Finding::Held if !is_in_doubt => cluster.witness.see(eras.newest()),
+            match timeline_ids.find(cluster.high_water_mark.seen()) {
+                Finding::Held if !is_in_doubt => cluster.high_water_mark.see(timeline_ids.newest()),
                 Finding::Held | Finding::Lacking => {}
                 Finding::GivenUp => cluster.stop_as(Outdated::Rows),
             }
@@ -165,9 +167,10 @@ impl Follower {
         self.0.known.lock().followed = snapshot;
     }
 
-    /// The snapshot through which the witness says which history the rows on the disk are of.
+    /// The snapshot through which the high-water mark says which history the rows on the disk are
+    /// of.
     pub fn vouched(&self) -> Snapshot {
-        self.0.cluster.witness.seen().vouched()
+        self.0.cluster.high_water_mark.seen().vouched()
     }
 
     /// Shows before the first poll how a shard ends that is beyond [`Self::vouched`]. If the ledger lists
@@ -184,20 +187,21 @@ impl Follower {
         cursor.values().copied().fold(followed, Snapshot::max)
     }
 
-    /// How far each era had come at a removal. A ledger that goes back gives snapshots out again, but not eras.
-    pub fn eras_leading_to(&self, removal: Snapshot) -> BTreeMap<u32, Snapshot> {
-        self.0.known.lock().eras.leading_to(removal)
+    /// How far each timeline had come at a removal. A ledger that goes back gives snapshots out
+    /// again, but not timelines.
+    pub fn timeline_ids_leading_to(&self, removal: Snapshot) -> BTreeMap<u32, Snapshot> {
+        self.0.known.lock().timeline_ids.leading_to(removal)
     }
 
     /// How far the ledger surely has the same removals from a table as one whose
-    /// [eras](Self::eras_leading_to) had come so far.
+    /// [timelines](Self::timeline_ids_leading_to) had come so far.
     pub fn shared_with(&self, table: TableId, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
-        let Known { eras, removals, .. } = &*self.0.known.lock();
+        let Known { timeline_ids, removals, .. } = &*self.0.known.lock();
         let listed = removals.get(&table).into_iter().flat_map(|removals| {
             let deleted = removals.deletions.iter().map(|it| it.snapshot);
             deleted.chain([removals.erased, removals.erasing])
         });
-        eras.shared_with(reached, listed)
+        timeline_ids.shared_with(reached, listed)
     }
 
     /// The number that tells this cluster from others, once this node belongs to one.
@@ -249,8 +253,8 @@ impl Follower {
     }
 
     /// Whether this worker has made sure that none of its manifests spells out a `cluster_by` value.
-    pub fn are_manifests_concealed(&self) -> bool {
-        self.0.archive.is_concealed()
+    pub fn are_manifests_redacted(&self) -> bool {
+        self.0.archive.is_redacted()
     }
 
     /// The snapshot through which this worker has every manifest of a shard.
@@ -265,7 +269,7 @@ impl Follower {
 
     /// See [`crate::Ledger::outdated`].
     pub fn outdated(&self) -> Option<Outdated> {
-        self.0.cluster.witness.outdated.get().copied()
+        self.0.cluster.high_water_mark.outdated.get().copied()
     }
 
     /// Says that someone is waiting for a snapshot. It is hurried, and if it still does not come soon,
@@ -304,7 +308,9 @@ impl Follower {
                     }
                     Err(error) if error == rows_are_ahead() => {
                         let followed = self.followed(cursor);
-                        cluster.witness.see(cluster.witness.seen().extended_to(followed));
+                        cluster
+                            .high_water_mark
+                            .see(cluster.high_water_mark.seen().extended_to(followed));
                     }
                     Err(error) => {
                         timeouts += u32::from(error.code == Code::Timeout);
@@ -368,10 +374,17 @@ impl Follower {
         let is_level = cursor.values().all(|&followed| Some(followed) >= seen);
         let may_linger = hold && is_level && self.can_wait(source, seen);
         let listed = self.0.archive.listed();
-        let landmark = cluster.witness.seen();
+        let log_position = cluster.high_water_mark.seen();
         let followed = self.followed(cursor);
-        let follow =
-            Follow { seen, landmark, cursor: cursor.clone(), followed, listed, hold, may_linger };
+        let follow = Follow {
+            seen,
+            log_position,
+            cursor: cursor.clone(),
+            followed,
+            listed,
+            hold,
+            may_linger,
+        };
         let mut was_hurried = false;
         // The first poll waits for a read of the newest snapshot.
         let limit =
@@ -393,7 +406,7 @@ impl Follower {
         if may_linger {
             self.0.hurries.lock().note(was_hurried);
         }
-        // The page moves the witness on, which then vouches for all rows.
+        // The page moves the high-water mark on, which then vouches for all rows.
         self.compare_tails(source, page.through, slack).await?;
         let was_away = seen.is_some() && self.is_adrift();
         let update = self.take(page, cursor);
@@ -416,7 +429,7 @@ impl Follower {
                      start it again, and it sets its data aside and takes back what still counts"
                 );
                 let refusal = Error::new(Code::Expired, message).at(cluster.me.id);
-                let _ = cluster.witness.outdated.set(Outdated::Rows);
+                let _ = cluster.high_water_mark.outdated.set(Outdated::Rows);
                 cluster.refuse(refusal.clone());
                 return Err(refusal);
             }
@@ -448,9 +461,18 @@ impl Follower {
     }
 
     fn take(&self, page: Page, cursor: &Cursor) -> Update {
-        let Page { through, landmark, eras, catalog, layout, fences, mut news, epochs, removals } =
-            page;
-        self.0.cluster.witness.see(landmark);
+        let Page {
+            through,
+            log_position,
+            timeline_ids,
+            catalog,
+            layout,
+            fences,
+            mut news,
+            epochs,
+            removals,
+        } = page;
+        self.0.cluster.high_water_mark.see(log_position);
         let changed = catalog.is_some() || layout.is_some();
         let mut known = self.0.known.lock();
         if let Some(amendment) = layout {
@@ -459,7 +481,7 @@ impl Follower {
         }
         known.catalog = catalog.unwrap_or_else(|| known.catalog.clone());
         known.fences = fences.unwrap_or_else(|| known.fences.clone());
-        known.eras = eras.unwrap_or_else(|| known.eras.clone());
+        known.timeline_ids = timeline_ids.unwrap_or_else(|| known.timeline_ids.clone());
         known.seen = Some(through);
         known.heard = Some(Instant::now());
         let Known { catalog, removals: all_removals, .. } = &mut *known;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_model::{Amount, Catalog, Floor, Loss, Shard, Snapshot, TableId};
+use tallyfold_model::{Amount, Catalog, Loss, RetentionWatermark, Shard, Snapshot, TableId};
 
 use crate::{Offsets, rules::State};
 
@@ -24,18 +24,21 @@ impl LedgerHead {
         self.state.offsets.get(&table).cloned().unwrap_or_default()
     }
 
-    /// What answers lack for a loss, by the highest floor that any of it may have outlasted. Where no
-    /// floor waits for the loss's cohorts, it is then never named too briefly.
-    pub fn lost_until(&self, table: TableId, loss: &Loss) -> BTreeMap<Floor, Amount> {
+    /// What answers lack for a loss, by the highest watermark that any of it may have outlasted.
+    /// Where no watermark waits for the loss's TTL buckets, it is then never named too briefly.
+    pub fn lost_until(&self, table: TableId, loss: &Loss) -> BTreeMap<RetentionWatermark, Amount> {
         if loss.partition == Loss::BEFORE_RESTORE {
-            return loss.cohorts.clone();
+            return loss.ttl_buckets.clone();
         }
         let status = self.state.status(Shard { table, partition: loss.partition });
-        let last = loss.extent.times.map_or(Floor::NONE, |times| Floor(times.last));
+        let last = loss
+            .zone_map
+            .times
+            .map_or(RetentionWatermark::NONE, |times| RetentionWatermark(times.last));
         let mut lost = BTreeMap::<_, Amount>::new();
-        for (cohort, amount) in loss.counted_cohorts() {
-            let end = status.and_then(|it| it.end_of_cohort(cohort)).unwrap_or(cohort);
-            *lost.entry(Loss::restored_key(end.min(last).max(cohort))).or_default() += amount;
+        for (ttl_bucket, amount) in loss.counted_ttl_buckets() {
+            let end = status.and_then(|it| it.end_of_ttl_bucket(ttl_bucket)).unwrap_or(ttl_bucket);
+            *lost.entry(Loss::restored_key(end.min(last).max(ttl_bucket))).or_default() += amount;
         }
         lost
     }

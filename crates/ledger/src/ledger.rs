@@ -10,9 +10,9 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, Extent, Layout, Loss, Member, NodeId,
-    PartitionId, RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token,
-    TokenHash, WriterId,
+    Attempt, BatchId, Catalog, Code, Entry, Error, Layout, Loss, Member, NodeId, PartitionId,
+    RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token, TokenHash,
+    WriterId, ZoneMap,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
@@ -22,6 +22,7 @@ use crate::{
     Outcome, Outdated, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Introduce, Join},
     consensus, feed,
+    high_water_mark::given_up,
     node::Node,
     retention,
     rules::{
@@ -31,7 +32,6 @@ use crate::{
     sealing, tails,
     ticks::{self, Lane, Ticks},
     time,
-    witness::given_up,
 };
 
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,11 +65,11 @@ impl Ledger {
         retention::start(&node);
         sealing::start(&node);
         node.serve(|node, _, Join { member, seen, has_moved }| async move {
-            node.note_witness(member.id, seen);
+            node.note_observer(member.id, seen);
             if has_moved {
-                node.hear_moved_witness(member.id, seen);
+                node.hear_moved_observer(member.id, seen);
             }
-            node.hear_witness(member.id, seen).await?;
+            node.hear_observer(member.id, seen).await?;
             Self(node).admit(member, has_moved).await
         });
         host.spawn(consensus::live(node.clone()));
@@ -130,7 +130,8 @@ impl Ledger {
         self.0.cluster.id.initialized()
     }
 
-    /// Whether this replica is between two lives, or has yet to apply again what the last one had.
+    /// Whether this replica is between two incarnations, or has yet to apply again what the last
+    /// one had.
     pub fn is_restarting(&self) -> bool {
         let furthest = self.0.furthest();
         !self.0.view().is_ok_and(|view| view.head.snapshot() >= furthest)
@@ -139,10 +140,9 @@ impl Ledger {
     /// Whether this replica has made up for all that it may have forgotten, hears from a leader, and
     /// has a sound disk.
     pub fn is_caught_up(&self) -> bool {
-        self.0
-            .life()
-            .is_ok_and(|life| life.is_sound() && life.is_in_touch() && life.has_sound_disk())
-            && self.0.check_memory().is_ok()
+        self.0.incarnation().is_ok_and(|incarnation| {
+            incarnation.is_sound() && incarnation.is_in_touch() && incarnation.has_sound_disk()
+        }) && self.0.check_memory().is_ok()
     }
 
     /// Why the ledger answers nothing, if it has forgotten entries or cannot tell whether it has.
@@ -152,7 +152,7 @@ impl Ledger {
 
     /// Why this replica does not run just now, if it does not. It starts again by itself.
     pub fn why_failed(&self) -> Option<Error> {
-        self.0.life().err()
+        self.0.incarnation().err()
     }
 
     /// Returns only if this node can never take part, with the reason.
@@ -160,15 +160,16 @@ impl Ledger {
         self.0.cluster.refusal.wait().await.clone()
     }
 
-    /// What must be set aside before the next start, if that is why this node was [refused](Self::refused).
+    /// What must be quarantined before the next start, if that is why this node was
+    /// [refused](Self::refused).
     pub fn outdated(&self) -> Option<Outdated> {
-        self.0.cluster.witness.outdated.get().copied()
+        self.0.cluster.high_water_mark.outdated.get().copied()
     }
 
-    /// Has a ledger go on that has stopped because it has forgotten entries. They are then lost for good,
-    /// and each node that saw any of them is [refused](Self::refused) until its data has been set aside.
-    /// A ledger that only waits for members goes on without their word.
-    /// On a replica whose log has a hole that nobody can fill, it only gives up the rest of that log.
+    /// Has a ledger go on that has stopped because it has forgotten entries. They are then lost for
+    /// good, and each node that saw any of them is [refused](Self::refused) until its data has been
+    /// quarantined. A ledger that only waits for members goes on without their word. On a replica
+    /// whose log has a hole that nobody can fill, it only gives up the rest of that log.
     pub async fn accept_loss(&self) -> Result<()> {
         self.0.accept_loss().await
     }
@@ -185,7 +186,7 @@ impl Ledger {
     }
 
     /// Returns once the workers that follow this replica have been sent what it has applied, or soon
-    /// anyhow. A question that overtook that news would make each of them ask for it.
+    /// anyhow. A query that overtook that news would make each of them ask for it.
     pub async fn news_sent(&self) {
         self.0.bells.answered().await;
     }
@@ -240,9 +241,9 @@ impl Ledger {
         self.0.state(|state| {
             let newest = state.newest_time(table);
             if is_noted {
-                return newest.or(Some(table.floor.0));
+                return newest.or(Some(table.watermark.0));
             }
-            newest.filter(|_| state.eras.is_before_all(table.created))
+            newest.filter(|_| state.timeline_ids.is_before_all(table.created))
         })
     }
 
@@ -264,26 +265,29 @@ impl Ledger {
     /// The leader, unless this replica has not heard from one lately.
     pub fn leader(&self) -> Option<NodeId> {
         let leader = *self.0.leader.borrow();
-        leader.filter(|_| self.0.life().is_ok_and(|life| life.is_in_touch()))
+        leader.filter(|_| self.0.incarnation().is_ok_and(|incarnation| incarnation.is_in_touch()))
     }
 
     /// How many elections the cluster has held, as far as this replica knows. This is Raft's term, so
     /// it includes hand-overs and elections that nobody won.
     pub fn elections(&self) -> u64 {
-        let term = self.0.life().map(|life| life.raft.metrics().borrow_watched().current_term);
+        let term = self
+            .0
+            .incarnation()
+            .map(|incarnation| incarnation.raft.metrics().borrow_watched().current_term);
         term.unwrap_or(0) % (1 << consensus::ELECTION_BITS)
     }
 
     /// If this node leads, has another take over, so that no request is lost and sent again when this
     /// one stops.
     pub async fn step_down(&self) -> Result<()> {
-        consensus::step_down(&self.0, &*self.0.life()?).await
+        consensus::step_down(&self.0, &*self.0.incarnation()?).await
     }
 
     /// The replicas that vote.
     pub fn voters(&self) -> Vec<NodeId> {
-        let Ok(life) = self.0.life() else { return Vec::new() };
-        life.raft.metrics().borrow_watched().membership_config.voter_ids().collect()
+        let Ok(incarnation) = self.0.incarnation() else { return Vec::new() };
+        incarnation.raft.metrics().borrow_watched().membership_config.voter_ids().collect()
     }
 
     /// Whether a node has a vote, or has lost it by a change that may yet be undone.
@@ -292,8 +296,8 @@ impl Ledger {
         self.voters().contains(&node) || committed.is_none_or(|it| it.concat().contains(&node))
     }
 
-    /// Whether no seat has yet to be filled or moved, given which replicas are up.
-    pub fn are_seats_settled(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
+    /// Whether no vote has yet to be filled or moved, given which replicas are up.
+    pub fn are_voters_settled(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
         let voters = self.voters();
         self.committed_voters().is_some_and(|committed| committed == [voters.clone()])
             && are_settled(&self.layout(), &voters.into_iter().collect(), is_up)
@@ -308,8 +312,8 @@ impl Ledger {
 
     /// On the leader, how many entries of the log each replica lacks. Elsewhere, nothing.
     pub fn lags(&self) -> Vec<(NodeId, u64)> {
-        let Ok(life) = self.0.life() else { return Vec::new() };
-        let metrics = life.raft.metrics().borrow_watched().clone();
+        let Ok(incarnation) = self.0.incarnation() else { return Vec::new() };
+        let metrics = incarnation.raft.metrics().borrow_watched().clone();
         let lag = |(replica, has): (NodeId, Option<consensus::LogId>)| {
             let last = metrics.last_log_index.unwrap_or(0);
             (replica, last.saturating_sub(has.map_or(0, |id| id.index)))
@@ -323,23 +327,24 @@ impl Ledger {
         self.0.read_view(at.max(self.catalog().version), |view| view.shards(table, at))
     }
 
-    /// Outlines of the batches in a span that counted at its end, and have expired, been given up or been erased
-    /// since. If there are none, all that was read of that span before this call was whole.
-    pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<Extent>> {
+    /// Zone maps of the batches in a span that counted at its end, and have expired, been given up
+    /// or been erased since. If there are none, all that was read of that span before this call was
+    /// whole.
+    pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<ZoneMap>> {
         self.0.state(|state| {
             let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
             let erased = state.removals(table).filter(|removals| span.through < removals.erasing);
-            let erased = erased.map(|_| Extent::EVERYTHING);
+            let erased = erased.map(|_| ZoneMap::EVERYTHING);
             Ok(expired.chain(state.given_up_since(table, span)).chain(erased).collect())
         })
     }
 
-    /// Outlines of a span's batches, oldest first and at most `limit`: one for each batch, or for each
-    /// sealed epoch that has some. Given-up batches may be among them.
-    pub fn extents(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Extent>> {
+    /// Zone maps of a span's batches, oldest first and at most `limit`: one for each batch, or for
+    /// each sealed epoch that has some. Given-up batches may be among them.
+    pub fn zone_maps(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<ZoneMap>> {
         self.0.read_view(span.through.max(self.catalog().version), |view| {
             view.head.state.statuses(shard.table).map(drop)?;
-            view.extents(shard, span, limit)
+            view.zone_maps(shard, span, limit)
         })
     }
 
@@ -368,9 +373,9 @@ impl Ledger {
 
     /// A snapshot through which this replica's disk has no entry of the log any more.
     pub fn log_erased_through(&self) -> Snapshot {
-        match (self.0.life(), self.0.view()) {
-            (Ok(life), Ok(view)) if !life.replica.may_hold_erased_keys(&view) => {
-                life.log_erased_through()
+        match (self.0.incarnation(), self.0.view()) {
+            (Ok(incarnation), Ok(view)) if !incarnation.replica.may_hold_erased_keys(&view) => {
+                incarnation.log_erased_through()
             }
             _ => Snapshot::EMPTY,
         }
@@ -403,8 +408,9 @@ impl Ledger {
         self.0.state(State::open_batches)
     }
 
-    /// The batches of a shard of which no holder has a copy, and no worker has set one aside. Fails if a
-    /// node that gives no inventory might have one. `take_inventory` is told whether entries are wanted.
+    /// The batches of a shard of which no holder has a copy, and no worker has quarantined one.
+    /// Fails if a node that gives no inventory might have one. `take_inventory` is told whether
+    /// entries are wanted.
     pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
         &self,
         table: &Table,
@@ -457,10 +463,10 @@ impl Ledger {
         &self,
         table: TableId,
         batch: &BatchId,
-        extent: &Extent,
+        zone_map: &ZoneMap,
         rows: u32,
     ) -> Result<Option<PartitionId>> {
-        let (stream, seq) = (Stream::of(&batch.producer, extent), batch.seq);
+        let (stream, seq) = (Stream::of(&batch.producer, zone_map), batch.seq);
         if let Some(home) = self.0.state(|state| state.homes.get(&table)?.find(stream, seq)) {
             return Ok(Some(home));
         }
@@ -584,7 +590,7 @@ impl Ledger {
         }
     }
 
-    /// A restore needs more room than its tables had, for a view and for renaming each.
+    /// A restore needs more space than its tables had, for a view and for renaming each.
     fn catalog_bytes(&self) -> Option<u64> {
         let (bytes, catalog) = (self.0.config.catalog_bytes?, self.catalog());
         let is_restoring = catalog.tables.values().any(|it| it.spec.name.starts_with(RESTORING))
@@ -762,7 +768,10 @@ async fn stay_a_member(node: Arc<Node>) {
     node.cluster.find().await;
     let mut joined = false;
     while !node.cluster.refusal.initialized() {
-        if !joined || node.has_dissented() || node.life().is_ok_and(|life| !life.is_in_touch()) {
+        if !joined
+            || node.has_dissented()
+            || node.incarnation().is_ok_and(|incarnation| !incarnation.is_in_touch())
+        {
             let outcome = node.cluster.join(node.stretched(Duration::ZERO)).await;
             joined = outcome.is_ok();
             if joined
@@ -774,8 +783,8 @@ async fn stay_a_member(node: Arc<Node>) {
                 );
             }
             if outcome == Err(given_up(node.config.me.id)) {
-                let seen = node.cluster.witness.seen();
-                node.cluster.stop_as(match node.state(|state| state.eras.find(seen)) {
+                let seen = node.cluster.high_water_mark.seen();
+                node.cluster.stop_as(match node.state(|state| state.timeline_ids.find(seen)) {
                     Finding::Held => Outdated::RowsAndLedger,
                     Finding::Lacking | Finding::GivenUp => Outdated::Rows,
                 });

@@ -6,10 +6,10 @@
 //!
 //! From the inside out: `rules` says what each command does, as plain functions; `storage` keeps
 //! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
-//! when a restarted voter may be believed; `ticks` gathers requests so that they share messages,
-//! at the pace of a `metronome`; `feed` answers the followers; `sealing` moves old records to the workers;
-//! `retention` has old batches expire; `removals` retracts and replaces them; and every node is a `witness`
-//! of what the ledger has said.
+//! when a restarted voter may be believed; `ticks` gathers requests so that they share messages, at
+//! the pace of a `group_commit`; `feed` answers the followers; `sealing` moves old records to the
+//! workers; `retention` has old batches expire; `removals` retracts and replaces them; and every
+//! node is a `high_water_mark` of what the ledger has said.
 //!
 //! This crate must not know about rows.
 
@@ -18,9 +18,10 @@ mod config;
 mod consensus;
 mod feed;
 mod follower;
+mod group_commit;
 mod head;
+mod high_water_mark;
 mod ledger;
-mod metronome;
 mod node;
 mod removals;
 mod retention;
@@ -30,20 +31,19 @@ mod storage;
 mod tails;
 mod ticks;
 mod time;
-mod witness;
 
 pub use config::{Config, Storage};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use head::LedgerHead;
+pub use high_water_mark::Outdated;
 pub use ledger::Ledger;
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep, Fences,
     Offset, Offsets, Outcome, ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE, conflict,
-    has_room_for, too_old,
+    has_capacity_for, too_old,
 };
-pub use sealing::{Inventory, Lost, SetAside, TakeInventory};
+pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};
 pub use storage::IdentitySet;
 pub use tails::Tail;
 pub use ticks::{TOKEN_RECHECK, unless_revoked};
-pub use witness::Outdated;

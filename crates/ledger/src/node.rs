@@ -1,4 +1,4 @@
-//! What the parts of one replica share, across its lives.
+//! What the parts of one replica share, across its incarnations.
 
 use std::{
     collections::BTreeSet,
@@ -17,7 +17,7 @@ use tokio::sync::{SetOnce, watch};
 use crate::{
     Config, LedgerHead, Outdated, Storage,
     cluster::{Cluster, Message},
-    consensus::{Hearsay, Life, LogId, Rivals, lease},
+    consensus::{Incarnation, LogId, PeerReports, Rivals, lease},
     feed::Bells,
     rules::{Finding, State},
     storage::{Salvage, View},
@@ -32,35 +32,36 @@ pub(crate) struct Node {
     pub ticks: Ticks,
     pub bells: Bells,
     pub rivals: Rivals,
-    pub hearsay: Hearsay,
-    /// That of the running life, or of the next.
+    pub peer_reports: PeerReports,
+    /// That of the running incarnation, or of the next.
     pub lease: Mutex<Duration>,
     /// The lease that its links call for, if it does without that since it only follows.
     pub spared_lease: Mutex<Duration>,
     pub leader: watch::Sender<Option<NodeId>>,
-    /// Goes back when a new life starts from a checkpoint.
+    /// Goes back when a new incarnation starts from a checkpoint.
     pub applied: watch::Sender<Snapshot>,
-    /// The running life and its newest view, or why there is none.
-    current: Mutex<Result<(Arc<Life>, Arc<View>)>>,
-    /// The newest state that any life has reached, so that the catalog and layout never go back.
+    /// The running incarnation and its newest view, or why there is none.
+    current: Mutex<Result<(Arc<Incarnation>, Arc<View>)>>,
+    /// The newest state that any incarnation has reached, so that the catalog and layout never go
+    /// back.
     furthest: Mutex<(Snapshot, State)>,
     /// When that state gained its last revocations of tokens.
     pub revocations: Mutex<Option<Revocations>>,
     /// Whether this process has founded the cluster and has yet to see a leader, so that nobody knows more.
     pub has_just_founded: AtomicBool,
-    /// Where the log ended in the last life, if that had forgotten nothing.
+    /// Where the log ended in the last incarnation, if that had forgotten nothing.
     pub left_off: Mutex<Option<LogId>>,
     /// Why this replica follows no leader.
     dissent: SetOnce<Error>,
-    /// Why the running life must end.
+    /// Why the running incarnation must end.
     interruption: watch::Sender<Option<Error>>,
-    /// What is left of a log with holes, while that keeps a life from beginning.
+    /// What is left of a log with holes, while that keeps an incarnation from beginning.
     pub damaged_log: Mutex<Option<Arc<Salvage>>>,
     /// Whether an operator has given up what lies beyond those holes.
     pub is_damage_accepted: AtomicBool,
 }
 
-/// Lets go of a life when dropped, and so of its files.
+/// Lets go of an incarnation when dropped, and so of its files.
 pub(crate) struct Living<'a>(&'a Node);
 
 impl Drop for Living<'_> {
@@ -83,7 +84,7 @@ impl Node {
             ticks,
             bells: Bells::default(),
             rivals: Rivals::default(),
-            hearsay: Hearsay::default(),
+            peer_reports: PeerReports::default(),
             left_off: Mutex::default(),
             leader: watch::Sender::default(),
             applied: watch::Sender::default(),
@@ -106,16 +107,16 @@ impl Node {
         self.cluster.serve(self, handler);
     }
 
-    pub fn begin(&self, life: Arc<Life>, view: Arc<View>) -> Living<'_> {
+    pub fn begin(&self, incarnation: Arc<Incarnation>, view: Arc<View>) -> Living<'_> {
         self.interruption.send_replace(None);
         *self.damaged_log.lock() = None;
         self.is_damage_accepted.store(false, Relaxed);
-        *self.current.lock() = Ok((life, view.clone()));
+        *self.current.lock() = Ok((incarnation, view.clone()));
         self.publish(view, None);
         Living(self)
     }
 
-    /// Notes why the last life ended, or the next could not begin.
+    /// Notes why the last incarnation ended, or the next could not begin.
     pub fn fail(&self, error: Error) {
         let before = std::mem::replace(&mut *self.current.lock(), Err(error.clone()));
         if before.err().as_ref() != Some(&error) {
@@ -129,8 +130,12 @@ impl Node {
         timeout + lease.saturating_sub(lease::least(&self.config))
     }
 
-    pub fn life(&self) -> Result<Arc<Life>> {
-        self.current.lock().as_ref().map(|(life, _)| life.clone()).map_err(Error::clone)
+    pub fn incarnation(&self) -> Result<Arc<Incarnation>> {
+        self.current
+            .lock()
+            .as_ref()
+            .map(|(incarnation, _)| incarnation.clone())
+            .map_err(Error::clone)
     }
 
     pub fn view(&self) -> Result<Arc<View>> {
@@ -169,9 +174,9 @@ impl Node {
     /// have `grown`, or everyone if that is not known.
     pub fn publish(&self, view: Arc<View>, grown: Option<BTreeSet<PartitionId>>) {
         let (snapshot, state) = (view.head.snapshot(), &view.head.state);
-        let witness = &self.cluster.witness;
-        match state.eras.find(witness.seen()) {
-            Finding::Held => witness.see(state.eras.newest()),
+        let high_water_mark = &self.cluster.high_water_mark;
+        match state.timeline_ids.find(high_water_mark.seen()) {
+            Finding::Held => high_water_mark.see(state.timeline_ids.newest()),
             Finding::Lacking => {}
             Finding::GivenUp => self.cluster.stop_as(Outdated::Rows),
         }
@@ -228,12 +233,12 @@ impl Node {
     /// Fails if this replica knows that the ledger must not answer.
     pub fn check_memory(&self) -> Result<()> {
         self.dissent.get().cloned().map_or(Ok(()), Err)?;
-        self.state(|state| state.eras.check())?;
+        self.state(|state| state.timeline_ids.check())?;
         self.check_inquiries()
     }
 
-    /// Keeps room on the disk for the ledger, without which nothing could free any.
-    pub async fn reserve_room(&self) {
+    /// Keeps space on the disk for the ledger, without which nothing could free any.
+    pub async fn reserve_space(&self) {
         let Some(least_bytes) = self.config.reserved_bytes else { return };
         let bytes = least_bytes + 2 * self.view().map_or(0, |view| view.index.size_bytes());
         let disk = self.host.clone();
@@ -246,8 +251,8 @@ impl Node {
         let _ = self.applied.subscribe().wait_for(|applied| *applied >= snapshot).await;
     }
 
-    /// Passes on the result of using the index. If that shows damage, this life ends, and the next
-    /// does without the index.
+    /// Passes on the result of using the index. If that shows damage, this incarnation ends, and
+    /// the next does without the index.
     pub fn suspect_index<T>(&self, result: Result<T>) -> Result<T> {
         if let Err(error @ Error { code: Code::Corrupt, .. }) = &result {
             self.interruption.send_replace(Some(error.clone()));
@@ -260,7 +265,7 @@ impl Node {
         self.interruption.send_replace(None).is_some_and(|error| error.code == Code::Corrupt)
     }
 
-    /// Ends the running life. The next begins from what the disk holds.
+    /// Ends the running incarnation. The next begins from what the disk holds.
     pub fn interrupt(&self, why: Error) {
         self.interruption.send_modify(|first| _ = first.get_or_insert(why));
     }

@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
-    Amount, Attempt, BatchId, Code, Entry, Error, Extent, Floor, Loss, PartitionId, Removals,
-    Result, Shard, Snapshot, Span, TableId, Tombstone,
+    Amount, Attempt, BatchId, Code, Entry, Error, Loss, PartitionId, Removals, Result,
+    RetentionWatermark, Shard, Snapshot, Span, TableId, Tombstone, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -182,9 +182,14 @@ impl TableRemovals {
         Ok(removed)
     }
 
-    /// Outlines of the rows that the removals in a span may have taken from a partition. If there are
-    /// more than about `limit`, one outline stands for them all.
-    pub fn extents(&self, partition: PartitionId, span: Span, limit: usize) -> Result<Vec<Extent>> {
+    /// Zone maps of the rows that the removals in a span may have taken from a partition. If there
+    /// are more than about `limit`, one zone map stands for them all.
+    pub fn zone_maps(
+        &self,
+        partition: PartitionId,
+        span: Span,
+        limit: usize,
+    ) -> Result<Vec<ZoneMap>> {
         if span.is_empty() || self.last() <= span.after {
             return Ok(Vec::new());
         }
@@ -193,12 +198,12 @@ impl TableRemovals {
                 return Ok(Vec::new());
             };
             let shard = Shard { table: self.table.tombstones(), partition };
-            let mut extents = view.extents(shard, span, limit)?;
-            if span.after < removals.erased || extents.len() >= limit {
-                return Ok(vec![Extent::EVERYTHING]);
+            let mut zone_maps = view.zone_maps(shard, span, limit)?;
+            if span.after < removals.erased || zone_maps.len() >= limit {
+                return Ok(vec![ZoneMap::EVERYTHING]);
             }
-            extents.extend(removals.deletions_in(span).map(|deletion| deletion.extent()));
-            Ok(extents)
+            zone_maps.extend(removals.deletions_in(span).map(|deletion| deletion.zone_map()));
+            Ok(zone_maps)
         })
     }
 
@@ -219,8 +224,8 @@ impl TableRemovals {
             for loss in table.losses_in(partition).filter(|loss| loss.snapshot <= at) {
                 // The truncation may have come between the listing of the loss and its record.
                 let both = match loss.touches(Span { after: truncated.previous(), through: at }) {
-                    true => loss.removed_amount(table.floor),
-                    false => loss.amount(table.floor),
+                    true => loss.removed_amount(table.watermark),
+                    false => loss.amount(table.watermark),
                 };
                 amount.batches = amount.batches.saturating_sub(both.batches);
                 amount.rows = amount.rows.saturating_sub(both.rows);
@@ -280,7 +285,8 @@ impl TableRemovals {
     fn may_have_forgotten(&self) -> bool {
         let table = self.node.state(|state| state.table(self.table).cloned());
         table.is_some_and(|table| {
-            table.floor != Floor::NONE || table.real_losses().any(|it| !it.is_of_unknown_size())
+            table.watermark != RetentionWatermark::NONE
+                || table.real_losses().any(|it| !it.is_of_unknown_size())
         })
     }
 

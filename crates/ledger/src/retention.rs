@@ -1,11 +1,11 @@
-//! The chores of retention: to raise floors as time passes, to purge dropped tables, and to sweep
-//! away what is left of both.
+//! The chores of retention: to raise watermarks as time passes, to purge dropped tables, and to
+//! sweep away what is left of both.
 //!
 //! Both go by the ledger's own [time](crate::time), so no wall clock can hurry them.
 
 use std::{sync::Arc, time::Duration};
 
-use tallyfold_model::{Floor, Result, Snapshot, TableId};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -17,13 +17,13 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A sweep begins with a checkpoint, which takes a few fsyncs.
 const SWEEP_PAUSE: Duration = Duration::from_secs(2);
-/// Cohorts that cannot be split are tried again and again, so that may take only one part in so many
-/// of the time.
+/// TTL buckets that cannot be split are tried again and again, so that may take only one part in so
+/// many of the time.
 const SPLITTING_ONE_PART_IN: u32 = 10;
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.host.spawn(expire_and_purge(node.clone()));
-    node.host.spawn(split_cohorts(node.clone()));
+    node.host.spawn(split_ttl_buckets(node.clone()));
     node.host.spawn(sweep(node.clone()));
 }
 
@@ -52,7 +52,7 @@ fn due_at(state: &State, Time { steady_micros, retention_micros }: Time) -> Vec<
     due
 }
 
-async fn split_cohorts(node: Arc<Node>) {
+async fn split_ttl_buckets(node: Arc<Node>) {
     let mut took = Duration::ZERO;
     loop {
         sleep(LOOK_EVERY.max(took * SPLITTING_ONE_PART_IN)).await;
@@ -71,10 +71,13 @@ async fn split_cohorts(node: Arc<Node>) {
     }
 }
 
-/// The tables whose limits wait in front of a cohort that is only partly due.
+/// The tables whose limits wait in front of a TTL bucket that is only partly due.
 fn held_back(state: &State, now: i64) -> Vec<TableId> {
     let held = state.catalog.tables.values().filter(|table| {
-        let due = table.spec.retention.map_or(Floor::NONE, |kept| Floor::at(now, kept));
+        let due = table
+            .spec
+            .retention
+            .map_or(RetentionWatermark::NONE, |kept| RetentionWatermark::at(now, kept));
         state.raised_limit(table, now).unwrap_or(table.limit) < due
     });
     held.map(|table| table.id).collect()
@@ -99,14 +102,14 @@ async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
 async fn sweep(node: Arc<Node>) {
     loop {
         sleep(SWEEP_PAUSE).await;
-        let (Ok(life), Ok(view)) = (node.life(), node.view()) else { continue };
-        node.reserve_room().await;
-        life.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
+        let (Ok(incarnation), Ok(view)) = (node.incarnation(), node.view()) else { continue };
+        node.reserve_space().await;
+        incarnation.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
         if let Some(through) = view.head.state.log_erasing() {
-            life.erase_log(through).await;
+            incarnation.erase_log(through).await;
         }
-        let replica = life.replica.clone();
-        drop(life);
+        let replica = incarnation.replica.clone();
+        drop(incarnation);
         if replica.needs_sweep(&view) {
             let swept = node.host.io(move || replica.sweep(&view)).await;
             if let Err(error) = node.suspect_index(swept) {

@@ -1,8 +1,10 @@
-//! Which history a worker's rows are of, where its [witness](crate::witness) does not say.
+//! Which history a worker's rows are of, where its [high-water mark](crate::high_water_mark) does
+//! not say.
 //!
-//! A worker is beyond its witness after the upgrade, after a power loss, and if the file is lost. So before
-//! it takes its first page it shows the ledger the *tail* of each such shard: its newest batches. Two
-//! histories that have parted never meet again, so a tail that the ledger lists too vouches for all before it.
+//! A worker is beyond its high-water mark after the upgrade, after a power loss, and if the file is
+//! lost. So before it takes its first page it shows the ledger the *tail* of each such shard: its
+//! newest batches. Two histories that have parted never meet again, so a tail that the ledger lists
+//! too vouches for all before it.
 //!
 //! Sealed batches are compared with the fingerprints in their timelines. An epoch from before those were
 //! kept needs its manifest, or a holder's list with the same digest. The worker waits until one is found, or
@@ -22,7 +24,7 @@ use crate::{
     cluster::message,
     node::Node,
     rules::State,
-    storage::{Timeline, View, fingerprint},
+    storage::{EpochTimeline, View, fingerprint},
 };
 
 /// How long a holder has to give the manifest of an epoch that has no fingerprints.
@@ -46,7 +48,7 @@ pub(crate) struct Compare {
     /// That of the worker's first page, which has all that was committed before its start.
     pub newest: Snapshot,
 }
-message!(Compare => bool, 19, Upkeep, cancellable: true);
+message!(Compare => bool, 19, Maintenance, cancellable: true);
 
 pub(crate) fn serve(node: &Arc<Node>) {
     node.serve(
@@ -147,7 +149,7 @@ fn by_timelines(view: &View, tail: &Tail) -> Result<Verdict> {
 }
 
 /// Whether a tail lacks a batch that has a fingerprint, and has surely neither expired nor been given up.
-fn lacks_any(tail: &Tail, table: &Table, timeline: &Timeline) -> bool {
+fn lacks_any(tail: &Tail, table: &Table, timeline: &EpochTimeline) -> bool {
     let name = |entry: &Entry| (entry.snapshot, fingerprint(entry));
     let listed = BTreeSet::from_iter(tail.entries.iter().map(name));
     let losses = || table.losses_in(tail.shard.partition);
@@ -155,7 +157,7 @@ fn lacks_any(tail: &Tail, table: &Table, timeline: &Timeline) -> bool {
     timeline.marks.iter().zip(&timeline.fingerprints).any(|(mark, &fingerprint)| {
         tail.span.contains(mark.snapshot)
             && !listed.contains(&(mark.snapshot, fingerprint))
-            && table.floor <= mark.outlasts
+            && table.watermark <= mark.outlasts
             && !singles.contains(&mark.snapshot)
             && !losses().any(|loss| loss.has_all_of(mark.snapshot))
     })

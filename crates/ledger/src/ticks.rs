@@ -6,8 +6,8 @@
 //! with nothing to write needs a round of heartbeats to prove that the leader still leads. No clock
 //! is trusted either way. Those need no disk, so the reads of a tick that is late go on by themselves.
 //!
-//! When a tick leaves is for the [`Metronome`] to say. Reads that cannot wait for that have a second
-//! queue, the *express* lane, whose ticks follow each other as fast as they are answered.
+//! When a tick leaves is for the [`GroupCommit`] to say. Reads that cannot wait for that have a
+//! second queue, the *express* lane, whose ticks follow each other as fast as they are answered.
 
 use std::{
     cell::Cell,
@@ -32,10 +32,10 @@ use tokio::{
 
 use crate::{
     cluster::message,
-    consensus::{Answers, Commands, Life, unavailable},
-    metronome::Metronome,
+    consensus::{Answers, Commands, Incarnation, unavailable},
+    group_commit::GroupCommit,
     node::Node,
-    rules::{Command, Finding, Landmark},
+    rules::{Command, Finding, LogPosition},
     storage::encoded_bytes,
 };
 
@@ -70,15 +70,15 @@ struct Submit {
     last_revocation: Snapshot,
     commands: Vec<Command>,
     /// To a replica with another history, the leader's snapshots and ids would mean something else.
-    seen: Landmark,
+    seen: LogPosition,
 }
 message!(Submit => Submitted, 6, Ledger);
 
 #[derive(Serialize, Deserialize)]
 enum Urgency {
     OnTheBeat,
-    /// The sender is in haste for its own clients' sake.
-    Hasty,
+    /// The sender is bypassing for its own clients' sake.
+    Bypassing,
     Express,
 }
 
@@ -94,8 +94,8 @@ pub(crate) enum Lane {
 struct Submitted {
     /// How long it waited for the leader's beat, if there was one.
     waited_ms: Option<u32>,
-    /// Whether the leader is in haste, for whoever's sake.
-    is_hasty: bool,
+    /// Whether the leader is bypassing, for whoever's sake.
+    is_bypassing: bool,
     reply: Reply,
 }
 
@@ -111,7 +111,7 @@ pub(crate) struct Ticks {
     express: mpsc::Sender<Job>,
     waiting: Semaphore,
     pace: Mutex<Pace>,
-    metronome: Mutex<Metronome>,
+    group_commit: Mutex<GroupCommit>,
     /// Ends the wait for a beat.
     cut_short: Notify,
     /// How often commands have gone unanswered, and so may have been sent more than once.
@@ -176,7 +176,7 @@ impl Ticks {
             express,
             waiting: Semaphore::new(MOST_WAITING),
             pace: Mutex::default(),
-            metronome: Metronome::new(tick, Instant::now()).into(),
+            group_commit: GroupCommit::new(tick, Instant::now()).into(),
             cut_short: Notify::new(),
             awaited: Mutex::default(),
             resends: AtomicU64::new(0),
@@ -191,7 +191,7 @@ impl Ticks {
 
     /// Lets ticks leave without waiting for the beat, for a moment.
     pub fn join_in(&self) {
-        self.metronome.lock().join_in(Instant::now());
+        self.group_commit.lock().join_in(Instant::now());
         self.cut_short.notify_waiters();
     }
 
@@ -229,7 +229,7 @@ impl Ticks {
             mpsc::error::TrySendError::Closed(_) => unavailable("stopped"),
         })?;
         if lane == Lane::Regular {
-            self.metronome.lock().note_request(Instant::now());
+            self.group_commit.lock().note_request(Instant::now());
         }
         replied.await.map_err(unavailable)?
     }
@@ -338,19 +338,19 @@ pub(crate) fn serve(node: &Arc<Node>) {
                 return Err(unavailable("not the leader"));
             }
             let _ = timeout(READ_PATIENCE, node.reached(seen.snapshot)).await;
-            if node.state(|state| state.eras.find(seen)) != Finding::Held {
-                node.hear_witness(sender, seen).await.map_err(unavailable)?;
+            if node.state(|state| state.timeline_ids.find(seen)) != Finding::Held {
+                node.hear_observer(sender, seen).await.map_err(unavailable)?;
             }
             // The log would turn these away too, but with the whole tick of others that they join.
             if !commands.is_empty() && last_revocation < node.state(|state| state.last_revocation) {
                 return Err(overtaken_by_revocation());
             }
-            if let Urgency::Hasty = urgency {
+            if let Urgency::Bypassing = urgency {
                 node.ticks.join_in();
             }
             let (lane, wait) = match urgency {
                 Urgency::Express if commands.is_empty() => (Lane::Express, None),
-                _ => (Lane::Regular, node.ticks.metronome.lock().wait(Instant::now())),
+                _ => (Lane::Regular, node.ticks.group_commit.lock().wait(Instant::now())),
             };
             let reply = match nonce {
                 Some(nonce) => {
@@ -363,9 +363,13 @@ pub(crate) fn serve(node: &Arc<Node>) {
                 Code::Overloaded => error,
                 _ => unavailable(error),
             })?;
-            let (metronome, now) = (node.ticks.metronome.lock(), Instant::now());
-            let is_hasty = metronome.is_hasty(now) || metronome.has_joined_in(now);
-            Ok(Submitted { waited_ms: wait.map(|wait| wait.as_millis() as u32), is_hasty, reply })
+            let (group_commit, now) = (node.ticks.group_commit.lock(), Instant::now());
+            let is_bypassing = group_commit.is_bypassing(now) || group_commit.has_joined_in(now);
+            Ok(Submitted {
+                waited_ms: wait.map(|wait| wait.as_millis() as u32),
+                is_bypassing,
+                reply,
+            })
         },
     );
 }
@@ -396,9 +400,9 @@ async fn run_express(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
 
 async fn run_regular(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
     let in_flight = Arc::new(Semaphore::new(MOST_TICKS_IN_FLIGHT));
-    let (Ticks { metronome, cut_short, .. }, mut was_full) = (&node.ticks, false);
+    let (Ticks { group_commit, cut_short, .. }, mut was_full) = (&node.ticks, false);
     while let Some(first) = queue.recv().await {
-        let wait = metronome.lock().wait(Instant::now());
+        let wait = group_commit.lock().wait(Instant::now());
         if let Some(wait) = wait.filter(|_| !was_full) {
             let _ = timeout(wait, cut_short.notified()).await;
         }
@@ -410,7 +414,7 @@ async fn run_regular(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
         // A cluster of one sends no bytes, and has none to save.
         let is_crowded =
             (overlaps || jobs.len() > 1) && node.state(|state| state.layout.members.len()) > 1;
-        metronome.lock().note_tick(Instant::now(), jobs.len(), is_crowded);
+        group_commit.lock().note_tick(Instant::now(), jobs.len(), is_crowded);
         let sender = node.clone();
         node.host.spawn(async move {
             carry_out(&sender, jobs).await;
@@ -453,7 +457,7 @@ async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
             whole.await
         }
     };
-    node.ticks.metronome.lock().note_answer(Instant::now());
+    node.ticks.group_commit.lock().note_answer(Instant::now());
     answer(jobs, reply);
 }
 
@@ -463,7 +467,7 @@ async fn send(
     last_revocation: Snapshot,
     commands: &[Command],
 ) -> Result<Reply> {
-    let life = node.life()?;
+    let incarnation = node.incarnation()?;
     let mut leaders = node.leader.subscribe();
     let leader = leaders.borrow_and_update().ok_or_else(|| unavailable("there is no leader"))?;
     let is_remote = leader != node.config.me.id;
@@ -472,20 +476,20 @@ async fn send(
         if is_remote {
             return hand_in(node, leader, lane, nonce, last_revocation, commands.to_vec()).await;
         }
-        drop(life.service.read().await);
+        drop(incarnation.service.read().await);
         node.check_memory()?;
         if commands.is_empty() {
-            let read = life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+            let read = incarnation.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
             node.check_memory()?;
             Ok((Snapshot(read.map_err(unavailable)?.index()), Vec::new()))
         } else {
             // Raft refuses writes until a quorum has answered a new leader, just as they all come back.
-            life.get_in_touch().await;
-            let mut preamble = preamble(node, &life);
+            incarnation.get_in_touch().await;
+            let mut preamble = preamble(node, &incarnation);
             // The leader cannot tell by itself, since its log may have a revocation that it has yet to apply.
             preamble.push(Command::UnlessRevokedSince(last_revocation));
             let entry = Commands::of(&[&preamble, commands].concat());
-            let mut written = life.raft.client_write(entry).await.map_err(unavailable)?;
+            let mut written = incarnation.raft.client_write(entry).await.map_err(unavailable)?;
             match written.data.split_off(preamble.len()) {
                 answers if answers.is_empty() => Err(overtaken_by_revocation()),
                 answers => Ok((Snapshot(written.log_id.index), answers)),
@@ -527,10 +531,11 @@ fn overtaken_by_revocation() -> Error {
 }
 
 /// What the leader puts before the commands of an entry, until it has seen that take effect.
-fn preamble(node: &Node, life: &Life) -> Vec<Command> {
+fn preamble(node: &Node, incarnation: &Incarnation) -> Vec<Command> {
     node.state(|state| {
-        let era = (!state.eras.is_in(life.era)).then_some(Command::Era(life.era));
-        era.into_iter().chain((!state.is_upgraded).then_some(Command::Upgrade)).collect()
+        let timeline_id = (!state.timeline_ids.is_in(incarnation.timeline_id))
+            .then_some(Command::TimelineId(incarnation.timeline_id));
+        timeline_id.into_iter().chain((!state.is_upgraded).then_some(Command::Upgrade)).collect()
     })
 }
 
@@ -542,21 +547,26 @@ async fn hand_in(
     last_revocation: Snapshot,
     commands: Vec<Command>,
 ) -> Result<Reply> {
-    let (metronome, sent) = (&node.ticks.metronome, Instant::now());
+    let (group_commit, sent) = (&node.ticks.group_commit, Instant::now());
     let urgency = match lane {
         Lane::Express => Urgency::Express,
-        Lane::Regular if metronome.lock().is_hasty(sent) => Urgency::Hasty,
+        Lane::Regular if group_commit.lock().is_bypassing(sent) => Urgency::Bypassing,
         Lane::Regular => Urgency::OnTheBeat,
     };
-    let submit =
-        Submit { urgency, nonce, last_revocation, commands, seen: node.cluster.witness.seen() };
-    let Submitted { waited_ms, is_hasty, reply } =
+    let submit = Submit {
+        urgency,
+        nonce,
+        last_revocation,
+        commands,
+        seen: node.cluster.high_water_mark.seen(),
+    };
+    let Submitted { waited_ms, is_bypassing, reply } =
         node.cluster.call(leader, submit, MOST_PATIENCE).await?;
-    if is_hasty {
+    if is_bypassing {
         node.ticks.join_in();
     }
     if let Some(waited_ms) = waited_ms {
-        metronome.lock().align(sent, Duration::from_millis(waited_ms.into()));
+        group_commit.lock().align(sent, Duration::from_millis(waited_ms.into()));
     }
     Ok(reply)
 }

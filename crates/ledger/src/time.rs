@@ -25,7 +25,7 @@ const ANCHOR_EVERY_MICROS: i64 = 60_000_000;
 
 #[derive(Serialize, Deserialize)]
 struct AskClock;
-message!(AskClock => Clocks, 9, Upkeep, cancellable: true);
+message!(AskClock => Clocks, 9, Maintenance, cancellable: true);
 
 #[derive(Serialize, Deserialize)]
 struct Clocks {
@@ -58,7 +58,8 @@ async fn keep_anchored(node: Arc<Node>) {
         let is_due = match (node.state(|state| state.clock.clone()), own_time(&node)) {
             (Some(clock), Some(now)) => is_leader && is_stale(&node, &clock, now).await,
             (Some(_), None) => {
-                node.life().is_ok_and(|life| life.is_sound() && life.is_in_touch())
+                node.incarnation()
+                    .is_ok_and(|incarnation| incarnation.is_sound() && incarnation.is_in_touch())
                     && voters(&node).is_ok_and(|voters| voters.contains(&me))
             }
             (None, _) => is_leader,
@@ -123,7 +124,7 @@ async fn try_anchor(node: &Node) -> Result<Time> {
 }
 
 fn voters(node: &Node) -> Result<Vec<NodeId>> {
-    Ok(node.life()?.raft.metrics().borrow_watched().membership_config.voter_ids().collect())
+    Ok(node.incarnation()?.raft.metrics().borrow_watched().membership_config.voter_ids().collect())
 }
 
 async fn poll(node: &Node) -> Result<(Anchor, Time)> {

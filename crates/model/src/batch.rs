@@ -1,4 +1,4 @@
-//! A batch as the ledger sees it: a name, a hash and an outline, but no rows.
+//! A batch as the ledger sees it: a name, a hash and a zone map, but no rows.
 
 use std::{collections::BTreeSet, fmt};
 
@@ -31,9 +31,9 @@ impl fmt::Display for BatchId {
 /// tries at the same batch can never be mistaken for each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Attempt {
-    /// The life of the gateway that named it.
+    /// The incarnation of the gateway that named it.
     pub writer: WriterId,
-    /// Counts up within that life.
+    /// Counts up within that incarnation.
     pub serial: u64,
 }
 
@@ -51,28 +51,28 @@ pub struct Entry {
     /// How many rows it has.
     pub rows: u32,
     /// What the rows span.
-    pub extent: Extent,
+    pub zone_map: ZoneMap,
 }
 
 impl Entry {
-    /// The same with [concealed](ClusterKey::Concealed) keys.
-    pub fn concealed(mut self) -> Self {
-        self.extent.keys = self.extent.keys.concealed();
+    /// The same with [redacted](ClusterKey::Redacted) keys.
+    pub fn redacted(mut self) -> Self {
+        self.zone_map.keys = self.zone_map.keys.redacted();
         self
     }
 }
 
-/// An outline of some rows: enough to know that a question does not concern them.
+/// A zone map of some rows: enough to know that a query does not concern them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
+pub struct ZoneMap {
     /// The times in the table's time column, if it has one and they are not all NULL.
     pub times: Option<TimeSpan>,
     /// The values in the table's `cluster_by` column; empty if it has none.
     pub keys: KeySet,
 }
 
-impl Extent {
-    /// The outline of `rows`, which have the table's schema.
+impl ZoneMap {
+    /// The zone map of `rows`, which have the table's schema.
     pub fn of(table: &TableSpec, rows: &RecordBatch) -> Self {
         Self {
             times: table.time_column.and_then(|at| TimeSpan::of(rows.column(at))),
@@ -80,7 +80,7 @@ impl Extent {
         }
     }
 
-    /// Widens this outline to take in another.
+    /// Widens this zone map to take in another.
     pub fn include(&mut self, other: &Self) {
         self.times = match (self.times, other.times) {
             (Some(ours), Some(theirs)) => Some(ours.hull(theirs)),
@@ -159,7 +159,8 @@ pub enum ClusterKey {
     /// Text.
     Text(String),
     /// Any value with this hash. A batch's record outlasts the erasure of its rows, so it has only these.
-    Concealed([u8; 4]),
+    #[serde(rename = "Concealed")]
+    Redacted([u8; 4]),
 }
 
 impl ClusterKey {
@@ -169,13 +170,13 @@ impl ClusterKey {
     }
 
     /// Ledgers and stores keep this hash, so it must never change.
-    fn concealed(&self) -> Self {
+    fn redacted(&self) -> Self {
         let hash = match self {
-            Self::Null | Self::Concealed(_) => return self.clone(),
+            Self::Null | Self::Redacted(_) => return self.clone(),
             Self::Number(number) => xxh3_64(&number.to_le_bytes()),
             Self::Text(text) => xxh3_64(text.as_bytes()),
         };
-        Self::Concealed(((hash >> u32::BITS) as u32).to_le_bytes())
+        Self::Redacted(((hash >> u32::BITS) as u32).to_le_bytes())
     }
 
     /// The value in one row of a column, or `None` if the column's type cannot be clustered by.
@@ -214,7 +215,7 @@ impl Default for KeySet {
 }
 
 impl KeySet {
-    /// A batch's outline is a ledger record, and those must stay small.
+    /// A batch's zone map is a ledger record, and those must stay small.
     const MOST_IN_A_BATCH: usize = 16;
     const LONGEST_TEXT_BYTES: usize = 128;
     const MOST_IN_A_UNION: usize = 1024;
@@ -263,9 +264,7 @@ impl KeySet {
     pub fn overlaps(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Only(ours), Self::Only(theirs)) => {
-                !ours.is_disjoint(theirs)
-                    || conceals_any(ours, theirs)
-                    || conceals_any(theirs, ours)
+                !ours.is_disjoint(theirs) || redacts_any(ours, theirs) || redacts_any(theirs, ours)
             }
             _ => true,
         }
@@ -277,53 +276,53 @@ impl KeySet {
     }
 
     /// A set that takes in the same values, and spells out none.
-    pub fn concealed(&self) -> Self {
-        self.concealing(&Self::Any)
+    pub fn redacted(&self) -> Self {
+        self.redacting(&Self::Any)
     }
 
     /// A set that takes in the same values, and spells out none that may lie in another.
-    pub fn concealing(&self, secret: &Self) -> Self {
+    pub fn redacting(&self, secret: &Self) -> Self {
         let Self::Only(keys) = self else { return Self::Any };
         let hashes = match secret {
             Self::Only(secret) => {
-                Some(BTreeSet::from_iter(secret.iter().map(ClusterKey::concealed)))
+                Some(BTreeSet::from_iter(secret.iter().map(ClusterKey::redacted)))
             }
             Self::Any => None,
         };
-        let conceal = |key: &ClusterKey| match key.concealed() {
+        let redact = |key: &ClusterKey| match key.redacted() {
             hash if hashes.as_ref().is_none_or(|hashes| hashes.contains(&hash)) => hash,
             _ => key.clone(),
         };
-        Self::Only(keys.iter().map(conceal).collect())
+        Self::Only(keys.iter().map(redact).collect())
     }
 
-    /// Spells out its concealed values by a set that takes them all in. A hash that the other set has
+    /// Spells out its redacted values by a set that takes them all in. A hash that the other set has
     /// too stays, since it may stand for a value that neither spells out.
     pub fn reveal_by(&mut self, all: &Self) {
         let (Self::Only(ours), Self::Only(all)) = (self, all) else { return };
-        let is_named = |key: &&ClusterKey| ours.contains(&key.concealed());
-        for key in Vec::from_iter(all.range(..FIRST_CONCEALED).filter(is_named)) {
-            if !all.contains(&key.concealed()) {
-                ours.remove(&key.concealed());
+        let is_named = |key: &&ClusterKey| ours.contains(&key.redacted());
+        for key in Vec::from_iter(all.range(..FIRST_REDACTED).filter(is_named)) {
+            if !all.contains(&key.redacted()) {
+                ours.remove(&key.redacted());
             }
             ours.insert(key.clone());
         }
     }
 
-    /// Its values, unless they are too many or it conceals any. A value that it spells out does not
+    /// Its values, unless they are too many or it redacts any. A value that it spells out does not
     /// account for a hash, which another value may share.
     pub fn values(&self) -> Option<Vec<&ClusterKey>> {
         let Self::Only(keys) = self else { return None };
-        keys.range(FIRST_CONCEALED..).next().is_none().then(|| keys.iter().collect())
+        keys.range(FIRST_REDACTED..).next().is_none().then(|| keys.iter().collect())
     }
 }
 
-const FIRST_CONCEALED: ClusterKey = ClusterKey::Concealed([0; 4]);
+const FIRST_REDACTED: ClusterKey = ClusterKey::Redacted([0; 4]);
 
 /// Whether one set has the hash of a value that another spells out.
-fn conceals_any(hashes: &BTreeSet<ClusterKey>, values: &BTreeSet<ClusterKey>) -> bool {
-    hashes.last().is_some_and(|last| *last >= FIRST_CONCEALED)
-        && values.range(..FIRST_CONCEALED).any(|key| hashes.contains(&key.concealed()))
+fn redacts_any(hashes: &BTreeSet<ClusterKey>, values: &BTreeSet<ClusterKey>) -> bool {
+    hashes.last().is_some_and(|last| *last >= FIRST_REDACTED)
+        && values.range(..FIRST_REDACTED).any(|key| hashes.contains(&key.redacted()))
 }
 
 #[cfg(test)]
@@ -335,11 +334,11 @@ mod tests {
     }
 
     #[test]
-    fn a_concealed_value_overlaps_itself_and_is_named_only_once_it_is_spelled_out_again() {
-        let mut keys = set(&["ann", "bob"]).concealing(&set(&["ann"]).concealed());
-        assert!(keys.has_plain() && !keys.concealed().has_plain());
+    fn a_redacted_value_overlaps_itself_and_is_named_only_once_it_is_spelled_out_again() {
+        let mut keys = set(&["ann", "bob"]).redacting(&set(&["ann"]).redacted());
+        assert!(keys.has_plain() && !keys.redacted().has_plain());
         for (name, overlaps) in [("ann", true), ("bob", true), ("cy", false)] {
-            for other in [set(&[name]), set(&[name]).concealed()] {
+            for other in [set(&[name]), set(&[name]).redacted()] {
                 assert_eq!((keys.overlaps(&other), other.overlaps(&keys)), (overlaps, overlaps));
             }
         }
@@ -352,7 +351,7 @@ mod tests {
     fn twins() -> [KeySet; 2] {
         let mut seen = std::collections::BTreeMap::new();
         let mut keys = (0..).map(ClusterKey::Number);
-        let twins = keys.find_map(|key| Some([seen.insert(key.concealed(), key.clone())?, key]));
+        let twins = keys.find_map(|key| Some([seen.insert(key.redacted(), key.clone())?, key]));
         twins.unwrap().map(|key| KeySet::Only([key].into()))
     }
 
@@ -361,9 +360,9 @@ mod tests {
         let [one, other] = twins();
         let mut both = one.clone();
         both.include(&other);
-        let mut keys = both.concealing(&one);
+        let mut keys = both.redacting(&one);
         keys.include(&one);
-        for wanted in [one.concealed(), one, other] {
+        for wanted in [one.redacted(), one, other] {
             assert!(keys.overlaps(&wanted) && wanted.overlaps(&keys));
         }
     }
@@ -371,11 +370,11 @@ mod tests {
     #[test]
     fn a_value_that_is_spelled_out_does_not_stand_for_another_with_its_hash() {
         let [one, other] = twins();
-        let mut keys = other.concealed();
+        let mut keys = other.redacted();
         keys.include(&one);
         assert_eq!(keys.values(), None, "a value is left out");
 
-        let mut lost = other.concealed();
+        let mut lost = other.redacted();
         lost.reveal_by(&keys);
         assert_eq!(lost.values(), None, "a loss names the wrong value");
     }
@@ -384,7 +383,7 @@ mod tests {
     fn a_hash_is_revealed_as_all_the_values_that_have_it() {
         let [one, mut both] = twins();
         both.include(&one);
-        let mut lost = one.concealed();
+        let mut lost = one.redacted();
         lost.reveal_by(&both);
         assert_eq!(lost, both);
     }
@@ -392,7 +391,7 @@ mod tests {
     #[test]
     fn the_hashes_are_those_that_ledgers_have() {
         let hashes =
-            [ClusterKey::Number(7), ClusterKey::Text("ann".into())].map(|it| it.concealed());
-        assert_eq!(hashes, [[153, 17, 211, 71], [72, 137, 44, 72]].map(ClusterKey::Concealed));
+            [ClusterKey::Number(7), ClusterKey::Text("ann".into())].map(|it| it.redacted());
+        assert_eq!(hashes, [[153, 17, 211, 71], [72, 137, 44, 72]].map(ClusterKey::Redacted));
     }
 }

@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Code, Entry, Error, Floor, HiddenReason, History, Loss, NameHistory, PartitionId,
-    Result, Snapshot, TableId, TableSpec, ViewId,
+    Attempt, Code, Entry, Error, HiddenReason, History, Loss, NameHistory, PartitionId, Result,
+    RetentionWatermark, Snapshot, TableId, TableSpec, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -20,10 +20,11 @@ pub struct Table {
     /// What was declared.
     pub spec: TableSpec,
     /// The batches below this have expired. It lies just past the last that did.
-    pub floor: Floor,
-    /// How far its retention has come: it has no batch below this, and takes none. A longer retention
-    /// lowers it, but never below the floor, since the identities of expired batches are forgotten.
-    pub limit: Floor,
+    pub watermark: RetentionWatermark,
+    /// How far its retention has come: it has no batch below this, and takes none. A longer
+    /// retention lowers it, but never below the watermark, since the identities of expired batches
+    /// are forgotten.
+    pub limit: RetentionWatermark,
     /// The batches that have been given up, oldest loss first. The list only grows.
     pub losses: Vec<Arc<Loss>>,
     /// How it has been altered, dropped and brought back.
@@ -31,14 +32,14 @@ pub struct Table {
 }
 
 impl Table {
-    /// A table as it is just after `CREATE TABLE`, with no floor.
+    /// A table as it is just after `CREATE TABLE`, with no watermark.
     pub fn new(id: TableId, created: Snapshot, spec: TableSpec) -> Self {
         Self {
             id,
             created,
             spec,
-            floor: Floor::NONE,
-            limit: Floor::NONE,
+            watermark: RetentionWatermark::NONE,
+            limit: RetentionWatermark::NONE,
             losses: Vec::new(),
             history: History::default(),
         }
@@ -181,7 +182,7 @@ impl Table {
 
     /// Whether a committed batch has neither expired nor been given up.
     pub fn counts(&self, partition: PartitionId, entry: &Entry) -> bool {
-        !self.floor.is_above(entry.extent.times)
+        !self.watermark.is_above(entry.zone_map.times)
             && !self.has_lost(partition, (entry.snapshot, entry.attempt))
     }
 
@@ -194,17 +195,17 @@ impl Table {
         self.losses_in(partition).any(|loss| loss.has(snapshot, attempt))
     }
 
-    /// The highest floor that this table can have without a batch expiring, by the steps of the
+    /// The highest watermark that this table can have without a batch expiring, by the steps of the
     /// retention that held when the batch was committed.
-    pub fn last_floor_of(&self, entry: &Entry) -> Floor {
-        let Some(times) = entry.extent.times else { return Floor(i64::MAX) };
+    pub fn last_watermark_of(&self, entry: &Entry) -> RetentionWatermark {
+        let Some(times) = entry.zone_map.times else { return RetentionWatermark(i64::MAX) };
         let alterations = &self.history.alterations;
         let (earlier, later) =
             alterations.split_at(alterations.partition_point(|it| it.snapshot < entry.snapshot));
         let retention = later.first().map_or(self.spec.retention, |next| next.former_retention);
-        // After a retention has grown, the floor may lie between two of its longer steps.
-        let least = earlier.last().map_or(Floor::NONE, |last| last.floor);
-        Floor::under(times.last, retention.unwrap_or(Duration::MAX)).max(least)
+        // After a retention has grown, the watermark may lie between two of its longer steps.
+        let least = earlier.last().map_or(RetentionWatermark::NONE, |last| last.watermark);
+        RetentionWatermark::under(times.last, retention.unwrap_or(Duration::MAX)).max(least)
     }
 }
 

@@ -32,7 +32,7 @@ impl Digest {
     }
 
     /// Whether rows with that hash are a good copy of this batch.
-    pub fn is_proven_by(self, copy: Self) -> bool {
+    pub fn is_verified_by(self, copy: Self) -> bool {
         self == copy || self == Self::of_remains(self.prefix(), copy)
     }
 
@@ -47,14 +47,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn remains_are_replayed_by_the_original_and_proven_by_themselves() {
+    fn remains_are_replayed_by_the_original_and_verified_by_themselves() {
         let [original, remains, fewer] = [1, 2, 3].map(|byte| Digest([byte; 16]));
         let restored = Digest::of_remains(original.prefix(), remains);
         assert!(restored.is_replayed_by(original) && !restored.is_replayed_by(remains));
-        assert!(restored.is_proven_by(remains) && !restored.is_proven_by(original));
+        assert!(restored.is_verified_by(remains) && !restored.is_verified_by(original));
 
         let again = Digest::of_remains(restored.prefix(), fewer);
-        assert!(again.is_replayed_by(original) && again.is_proven_by(fewer));
-        assert!(!original.is_replayed_by(restored) && !original.is_proven_by(remains));
+        assert!(again.is_replayed_by(original) && again.is_verified_by(fewer));
+        assert!(!original.is_replayed_by(restored) && !original.is_verified_by(remains));
     }
 }

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Floor, Snapshot, Span, TableSpec, View};
+use crate::{RetentionWatermark, Snapshot, Span, TableSpec, View};
 
 /// The changes to one table. It is empty for a table that is as it was created.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct Alteration {
     /// The first snapshot that has the change.
     pub snapshot: Snapshot,
     /// The table's retention watermark at that snapshot.
-    pub floor: Floor,
+    pub watermark: RetentionWatermark,
     /// How many columns the table had before.
     pub former_width: usize,
     /// The position and the former name of each column that was renamed.
@@ -64,13 +64,13 @@ impl Alteration {
         before: &TableSpec,
         after: &TableSpec,
         snapshot: Snapshot,
-        floor: Floor,
+        watermark: RetentionWatermark,
     ) -> Self {
         let pairs = before.columns.iter().zip(&after.columns).enumerate();
         let renamed = pairs.filter(|(_, (old, new))| old.name != new.name);
         Self {
             snapshot,
-            floor,
+            watermark,
             former_width: before.columns.len(),
             former_names: renamed.map(|(at, (old, _))| (at, old.name.clone())).collect(),
             former_retention: before.retention,

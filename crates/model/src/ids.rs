@@ -42,7 +42,7 @@ id! {
     ViewId(u32), ""
 }
 id! {
-    /// One life of one gateway, as the ledger knows it. Never reused.
+    /// One incarnation of one gateway, as the ledger knows it. Never reused.
     WriterId(u64), ""
 }
 

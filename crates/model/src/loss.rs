@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Extent, Floor, PartitionId, Snapshot, Span, WriterId};
+use crate::{Attempt, PartitionId, RetentionWatermark, Snapshot, Span, WriterId, ZoneMap};
 
 /// A number of batches, and of their rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,14 +64,16 @@ pub struct Loss {
     pub snapshot: Snapshot,
     /// Every batch that was first held by a snapshot in one of these spans is lost. They are sorted.
     pub spans: Vec<Span>,
-    /// So are these, each with its rows and the highest floor that it would have outlasted.
-    pub singles: BTreeMap<(Snapshot, Attempt), (u32, Floor)>,
-    /// All of them, by the highest floor that they would have outlasted. None is in an earlier loss.
-    pub cohorts: BTreeMap<Floor, Amount>,
+    /// So are these, each with its rows and the highest watermark that it would have outlasted.
+    pub singles: BTreeMap<(Snapshot, Attempt), (u32, RetentionWatermark)>,
+    /// All of them, by the highest watermark that they would have outlasted. None is in an earlier
+    /// loss.
+    pub ttl_buckets: BTreeMap<RetentionWatermark, Amount>,
     /// The times and `cluster_by` values that they lay within.
-    pub extent: Extent,
-    /// Those of the cohorts' batches that had been retracted or truncated before they were lost.
-    pub removed: BTreeMap<Floor, Amount>,
+    pub zone_map: ZoneMap,
+    /// Those of the TTL buckets' batches that had been retracted or truncated before they were
+    /// lost.
+    pub removed: BTreeMap<RetentionWatermark, Amount>,
     /// The epochs of tombstones whose manifests are lost too. All their batches are given up.
     pub tombstone_spans: Vec<Span>,
 }
@@ -84,14 +86,14 @@ impl Loss {
 
     /// Whether the ledger has forgotten entries, so that nobody knows what is lost, if anything.
     pub fn is_of_unknown_size(&self) -> bool {
-        self.cohorts.is_empty() && !self.is_correction()
+        self.ttl_buckets.is_empty() && !self.is_correction()
     }
 
     /// Whether it loses nothing, and only records that a replica had wrong rows. Like any loss, it voids
     /// all that was worked out from its shard.
     pub fn is_correction(&self) -> bool {
         self.partition < Self::FORGOTTEN
-            && self.cohorts.is_empty()
+            && self.ttl_buckets.is_empty()
             && self.spans.is_empty()
             && self.singles.is_empty()
             && self.tombstone_spans.is_empty()
@@ -99,7 +101,7 @@ impl Loss {
 
     /// Whether it has batches that some shard had.
     pub fn takes_from_a_shard(&self) -> bool {
-        self.partition < Self::FORGOTTEN && !self.cohorts.is_empty()
+        self.partition < Self::FORGOTTEN && !self.ttl_buckets.is_empty()
     }
 
     /// Whether it has the batch that this attempt committed at this snapshot.
@@ -127,46 +129,47 @@ impl Loss {
             || singles.next().is_some_and(|((snapshot, _), _)| *snapshot <= span.through)
     }
 
-    /// Those of its batches that would not have expired under a floor.
-    pub fn amount(&self, floor: Floor) -> Amount {
-        self.cohorts.range(floor..).map(|(_, amount)| *amount).sum()
+    /// Those of its batches that would not have expired under a watermark.
+    pub fn amount(&self, watermark: RetentionWatermark) -> Amount {
+        self.ttl_buckets.range(watermark..).map(|(_, amount)| *amount).sum()
     }
 
     /// The same, of those that had been removed already.
-    pub fn removed_amount(&self, floor: Floor) -> Amount {
-        self.removed.range(floor..).map(|(_, amount)| *amount).sum()
+    pub fn removed_amount(&self, watermark: RetentionWatermark) -> Amount {
+        self.removed.range(watermark..).map(|(_, amount)| *amount).sum()
     }
 
-    /// The cohorts without the batches that had been removed already.
-    pub fn counted_cohorts(&self) -> BTreeMap<Floor, Amount> {
-        let counted = |(&floor, all): (&Floor, &Amount)| {
-            (floor, all.less(self.removed.get(&floor).copied().unwrap_or_default()))
+    /// The TTL buckets without the batches that had been removed already.
+    pub fn counted_ttl_buckets(&self) -> BTreeMap<RetentionWatermark, Amount> {
+        let counted = |(&watermark, all): (&RetentionWatermark, &Amount)| {
+            (watermark, all.less(self.removed.get(&watermark).copied().unwrap_or_default()))
         };
-        self.cohorts.iter().map(counted).collect()
+        self.ttl_buckets.iter().map(counted).collect()
     }
 
     /// The amount of those that still counted. That is what answers lack.
-    pub fn counted_amount(&self, floor: Floor) -> Amount {
+    pub fn counted_amount(&self, watermark: RetentionWatermark) -> Amount {
         if self.partition != Self::BEFORE_RESTORE {
-            return self.amount(floor).less(self.removed_amount(floor));
+            return self.amount(watermark).less(self.removed_amount(watermark));
         }
-        let counted = self.cohorts.iter().filter(|&(&key, _)| floor <= self.restored_end(key));
+        let counted =
+            self.ttl_buckets.iter().filter(|&(&key, _)| watermark <= self.restored_end(key));
         counted.map(|(_, amount)| *amount).sum()
     }
 
-    /// The key of a restored cohort with this newest time. No floor waits for such a cohort, so it goes
-    /// by its end. Floors are whole seconds, so an odd key tells an end from the beginning that older
-    /// backups have, and is passed by the same floors as the time.
-    pub fn restored_key(newest: Floor) -> Floor {
-        Floor(newest.0 | 1)
+    /// The key of a restored TTL bucket with this newest time. No watermark waits for such a TTL
+    /// bucket, so it goes by its end. Watermarks are whole seconds, so an odd key tells an end from
+    /// the beginning that older backups have, and is passed by the same watermarks as the time.
+    pub fn restored_key(newest: RetentionWatermark) -> RetentionWatermark {
+        RetentionWatermark(newest.0 | 1)
     }
 
-    /// Of a cohort that is known only by its beginning, nothing outlasts that day.
-    fn restored_end(&self, key: Floor) -> Floor {
-        match self.extent.times {
-            Some(times) if key != Self::restored_key(key) => {
-                key.max(Floor(times.last.min(Floor::over(key.0, Duration::MAX).0 - 1)))
-            }
+    /// Of a TTL bucket that is known only by its beginning, nothing outlasts that day.
+    fn restored_end(&self, key: RetentionWatermark) -> RetentionWatermark {
+        match self.zone_map.times {
+            Some(times) if key != Self::restored_key(key) => key.max(RetentionWatermark(
+                times.last.min(RetentionWatermark::over(key.0, Duration::MAX).0 - 1),
+            )),
             _ => key,
         }
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Digest, Entry, Extent, KeySet, Snapshot, Span, TableId, TimeSpan};
+use crate::{Attempt, Digest, Entry, KeySet, Snapshot, Span, TableId, TimeSpan, ZoneMap};
 
 /// Above every id that the ledger gives to a table, and above those that transactions use meanwhile.
 const TOMBSTONES_BIT: u32 = 1 << 30;
@@ -40,7 +40,7 @@ impl TableId {
 
 /// The record that a batch has been retracted.
 ///
-/// It is an entry with the identity, attempt, rows and extent of that batch, so it is found under
+/// It is an entry with the identity, attempt, rows and zone map of that batch, so it is found under
 /// the same name and expires at the same time. It has a snapshot of its own, and in the place of the
 /// digest it keeps the batch's snapshot and the start of the digest of the replacement's identity.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,20 +86,20 @@ pub struct Predicate {
     /// An encoded fragment with this filter. It names columns by position and never reads the clock.
     pub fragment: Vec<u8>,
     /// No row outside it matches. A row without a time can match only if it has [`TimeSpan::ALL`].
-    pub extent: Extent,
+    pub zone_map: ZoneMap,
 }
 
 impl Predicate {
-    /// Whether some row within an outline may match.
-    pub fn may_match(&self, rows: &Extent) -> bool {
-        let times = self.extent.times.zip(rows.times);
+    /// Whether some row within a zone map may match.
+    pub fn may_match(&self, rows: &ZoneMap) -> bool {
+        let times = self.zone_map.times.zip(rows.times);
         times.is_none_or(|(ours, theirs)| ours.overlaps(theirs))
-            && self.extent.keys.overlaps(&rows.keys)
+            && self.zone_map.keys.overlaps(&rows.keys)
     }
 
     /// Whether some row may match both.
     pub fn may_overlap(&self, other: &Self) -> bool {
-        self.may_match(&other.extent)
+        self.may_match(&other.zone_map)
     }
 }
 
@@ -116,14 +116,14 @@ pub struct Deletion {
 }
 
 impl Deletion {
-    /// An outline of the rows that it may remove.
-    pub fn extent(&self) -> Extent {
-        self.predicate.as_ref().map_or(Extent::EVERYTHING, |predicate| predicate.extent.clone())
+    /// A zone map of the rows that it may remove.
+    pub fn zone_map(&self) -> ZoneMap {
+        self.predicate.as_ref().map_or(ZoneMap::EVERYTHING, |predicate| predicate.zone_map.clone())
     }
 }
 
-impl Extent {
-    /// The outline of rows of which nothing is known.
+impl ZoneMap {
+    /// The zone map of rows of which nothing is known.
     pub const EVERYTHING: Self = Self { times: Some(TimeSpan::ALL), keys: KeySet::Any };
 }
 
@@ -174,11 +174,11 @@ impl Removals {
         self.forgotten_at > Some(since.after) || self.deletions_in(since).next().is_some()
     }
 
-    /// Whether a `DELETE` may have taken rows from a batch with this snapshot and outline.
-    pub fn may_have_matched(&self, batch: Snapshot, extent: &Extent) -> bool {
+    /// Whether a `DELETE` may have taken rows from a batch with this snapshot and zone map.
+    pub fn may_have_matched(&self, batch: Snapshot, zone_map: &ZoneMap) -> bool {
         let mut later = self.deletions.iter().filter(|deletion| batch <= deletion.through);
         self.forgotten_at.is_some_and(|at| batch < at.min(self.erased))
-            || later.any(|it| it.predicate.as_ref().is_some_and(|it| it.may_match(extent)))
+            || later.any(|it| it.predicate.as_ref().is_some_and(|it| it.may_match(zone_map)))
     }
 
     /// The last `TRUNCATE` through a snapshot that is not before `erased`.

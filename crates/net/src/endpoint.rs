@@ -114,7 +114,7 @@ impl Endpoint {
         let Some((method, handler)) = self.handlers.read().get(&id).cloned() else {
             // A node listens before all of its roles have started, so this is worth a retry.
             let error = Error::unavailable(format!("{} does not serve method {id}", self.id));
-            let method = Method { id, purpose: Purpose::Upkeep, cancellable: true };
+            let method = Method { id, purpose: Purpose::Maintenance, cancellable: true };
             return (method, Box::pin(std::future::ready(refusal(error))));
         };
         (method, Box::pin(async move { handler(from, body).await }))

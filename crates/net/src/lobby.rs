@@ -16,15 +16,15 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::sync::CancellationToken;
 
-/// A listener with room for so many connections.
+/// A listener with space for so many connections.
 pub struct Lobby {
     listener: TcpListener,
     most: usize,
     most_strangers: usize,
-    places: Arc<Mutex<Places>>,
+    permits: Arc<Mutex<Permits>>,
 }
 
-struct Places {
+struct Permits {
     /// Counts up with each arrival and each use.
     clock: u64,
     strangers: Crowd<IpAddr>,
@@ -43,10 +43,10 @@ struct Crowd<Owner> {
 
 /// One connection's place, which is free once all its clones are dropped.
 #[derive(Clone)]
-pub struct Visitor(Arc<Place>);
+pub struct Visitor(Arc<Permit>);
 
-struct Place {
-    places: Arc<Mutex<Places>>,
+struct Permit {
+    permits: Arc<Mutex<Permits>>,
     from: SocketAddr,
     /// Where it is filed: as whom it is known, and when it was last used.
     entry: Mutex<(Client, u64)>,
@@ -56,8 +56,9 @@ struct Place {
 impl Lobby {
     /// `most` counts strangers and others alike, and must be more than `most_known`.
     pub fn new(listener: TcpListener, most: usize, most_known: usize) -> Self {
-        let places = Places { clock: 0, strangers: Crowd::new(), known: Crowd::new(), most_known };
-        Self { listener, most, most_strangers: most, places: Arc::new(places.into()) }
+        let permits =
+            Permits { clock: 0, strangers: Crowd::new(), known: Crowd::new(), most_known };
+        Self { listener, most, most_strangers: most, permits: Arc::new(permits.into()) }
     }
 
     /// Keeps strangers, whose greetings take memory, from filling the places that the others leave free.
@@ -70,26 +71,26 @@ impl Lobby {
         loop {
             let Ok((stream, from)) = self.listener.accept().await else {
                 // Most likely out of file descriptors.
-                self.places.lock().evict_from_largest();
+                self.permits.lock().evict_from_largest();
                 tokio::time::sleep(Duration::from_millis(10)).await;
                 continue;
             };
-            let mut places = self.places.lock();
-            let (known, strangers) = (places.known.count, places.strangers.count);
+            let mut permits = self.permits.lock();
+            let (known, strangers) = (permits.known.count, permits.strangers.count);
             if known + strangers >= self.most || strangers >= self.most_strangers {
-                places.strangers.evict();
+                permits.strangers.evict();
             }
-            places.clock += 1;
-            let (now, evicted) = (places.clock, CancellationToken::new());
-            places.strangers.insert(from.ip(), now, evicted.clone());
+            permits.clock += 1;
+            let (now, evicted) = (permits.clock, CancellationToken::new());
+            permits.strangers.insert(from.ip(), now, evicted.clone());
             let entry = Mutex::new((None, now));
-            let place = Place { places: self.places.clone(), from, entry, evicted };
-            return (stream, Visitor(Arc::new(place)));
+            let permit = Permit { permits: self.permits.clone(), from, entry, evicted };
+            return (stream, Visitor(Arc::new(permit)));
         }
     }
 }
 
-impl Places {
+impl Permits {
     fn evict_from_largest(&mut self) {
         if self.known.largest() > self.strangers.count {
             self.known.evict();
@@ -99,13 +100,13 @@ impl Places {
     }
 
     /// False if it has been evicted before.
-    fn note_known(&mut self, place: &Place, client: Client) -> bool {
-        if !self.remove(place) {
+    fn note_known(&mut self, permit: &Permit, client: Client) -> bool {
+        if !self.remove(permit) {
             return false;
         }
         self.clock += 1;
-        *place.entry.lock() = (client, self.clock);
-        self.known.insert(client, self.clock, place.evicted.clone());
+        *permit.entry.lock() = (client, self.clock);
+        self.known.insert(client, self.clock, permit.evicted.clone());
         if self.known.count > self.most_known {
             self.known.evict();
         }
@@ -113,9 +114,9 @@ impl Places {
     }
 
     /// False if it has been evicted.
-    fn remove(&mut self, place: &Place) -> bool {
-        let (client, used) = *place.entry.lock();
-        self.strangers.remove(place.from.ip(), used).or(self.known.remove(client, used)).is_some()
+    fn remove(&mut self, permit: &Permit) -> bool {
+        let (client, used) = *permit.entry.lock();
+        self.strangers.remove(permit.from.ip(), used).or(self.known.remove(client, used)).is_some()
     }
 }
 
@@ -166,16 +167,17 @@ impl Visitor {
 
     /// It has shown who it is, for the first time or again.
     pub fn note_known(&self, client: Client) {
-        self.0.places.lock().note_known(&self.0, client);
+        self.0.permits.lock().note_known(&self.0, client);
     }
 
     /// The same for a stranger, where a connection is dear to its client. It is refused if the place would
     /// be taken from the same client, or from one that has hardly more.
     pub fn try_note_known(&self, client: Client) -> bool {
-        let mut places = self.0.places.lock();
-        let own = places.known.groups.get(&client).map_or(0, BTreeMap::len);
-        let has_room = places.known.count < places.most_known || own + 1 < places.known.largest();
-        has_room && places.note_known(&self.0, client)
+        let mut permits = self.0.permits.lock();
+        let own = permits.known.groups.get(&client).map_or(0, BTreeMap::len);
+        let has_capacity =
+            permits.known.count < permits.most_known || own + 1 < permits.known.largest();
+        has_capacity && permits.note_known(&self.0, client)
     }
 
     /// Ends its [stay](Self::stay).
@@ -189,9 +191,9 @@ impl Visitor {
     }
 }
 
-impl Drop for Place {
+impl Drop for Permit {
     fn drop(&mut self) {
-        self.places.lock().remove(self);
+        self.permits.lock().remove(self);
     }
 }
 
@@ -223,7 +225,7 @@ mod tests {
         }
         assert_eq!(are_evicted(&visitors), [false, false, true, true, false, false]);
         visitors.clear();
-        let Places { known, strangers, .. } = &*lobby.places.lock();
+        let Permits { known, strangers, .. } = &*lobby.permits.lock();
         assert_eq!((known.count, strangers.count, strangers.groups.len()), (0, 0, 0));
     }
 
@@ -251,6 +253,6 @@ mod tests {
         assert!(!newcomer.try_note_known(Some(2)) && newcomer.try_note_known(Some(3)));
         assert_eq!(are_evicted(&visitors), [false, false, true, false, false]);
         visitors.clear();
-        assert!(lobby.places.lock().known.groups.is_empty());
+        assert!(lobby.permits.lock().known.groups.is_empty());
     }
 }

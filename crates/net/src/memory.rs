@@ -62,7 +62,7 @@ struct Wires {
     weather: Weather,
     distances: BTreeMap<NodeId, Duration>,
     meddler: Box<dyn FnMut(Method, Bytes) -> Bytes + Send>,
-    listeners: BTreeMap<Arc<str>, Life>,
+    listeners: BTreeMap<Arc<str>, Incarnation>,
     cuts: BTreeSet<(NodeId, NodeId)>,
     isolated: BTreeSet<NodeId>,
     /// Each token is cancelled when its node resumes.
@@ -77,12 +77,12 @@ struct Wires {
 
 /// A node from when it is attached until it is detached or its host stops.
 #[derive(Clone)]
-struct Life {
+struct Incarnation {
     endpoint: Arc<Endpoint>,
     detached: CancellationToken,
 }
 
-impl Life {
+impl Incarnation {
     async fn ended(&self) {
         self.detached.run_until_cancelled(self.endpoint.host.stopped()).await;
     }
@@ -111,25 +111,30 @@ impl MemoryNetwork {
         })))
     }
 
-    /// Plugs in a node at the address `me.peer`, in place of any earlier life of it. Stopping
-    /// `host` unplugs it, as a crash would.
+    /// Plugs in a node at the address `me.peer`, in place of any earlier incarnation of it.
+    /// Stopping `host` unplugs it, as a crash would.
     pub fn attach(&self, me: &Member, host: Host) -> Net {
         self.detach(me.id);
         self.take_address(me, host)
     }
 
-    /// The same, but an earlier life goes on and can still call the others.
+    /// The same, but an earlier incarnation goes on and can still call the others.
     pub fn take_address(&self, me: &Member, host: Host) -> Net {
-        let life = Life { endpoint: Endpoint::new(me, host), detached: CancellationToken::new() };
-        self.0.lock().listeners.insert(me.peer.as_str().into(), life.clone());
-        Net::new(life.endpoint.clone(), Arc::new(Plug { network: self.clone(), life }))
+        let incarnation =
+            Incarnation { endpoint: Endpoint::new(me, host), detached: CancellationToken::new() };
+        self.0.lock().listeners.insert(me.peer.as_str().into(), incarnation.clone());
+        Net::new(
+            incarnation.endpoint.clone(),
+            Arc::new(Plug { network: self.clone(), incarnation }),
+        )
     }
 
     /// Unplugs a node for good: calls to it and from it fail. Those it has sent may yet arrive.
     pub fn detach(&self, node: NodeId) {
         let mut wires = self.0.lock();
-        let lives = wires.listeners.extract_if(.., |_, life| life.endpoint.id == node);
-        lives.for_each(|(_, life)| life.detached.cancel());
+        let incarnations =
+            wires.listeners.extract_if(.., |_, incarnation| incarnation.endpoint.id == node);
+        incarnations.for_each(|(_, incarnation)| incarnation.detached.cancel());
     }
 
     /// Changes how messages fare from now on.
@@ -181,7 +186,7 @@ impl MemoryNetwork {
         }
     }
 
-    /// What all nodes together have sent, in all their lives.
+    /// What all nodes together have sent, in all their incarnations.
     pub fn traffic(&self) -> Traffic {
         self.0.lock().traffic.clone()
     }
@@ -259,10 +264,10 @@ impl Wires {
     }
 }
 
-/// One life's end of the network.
+/// One incarnation's end of the network.
 struct Plug {
     network: MemoryNetwork,
-    life: Life,
+    incarnation: Incarnation,
 }
 
 impl Transport for Plug {
@@ -279,11 +284,11 @@ impl Transport for Plug {
                 (wires.listeners.get(&to.address).cloned(), doubled)
             };
             let callee = callee
-                .filter(|life| to.node.is_none_or(|node| node == life.endpoint.id))
-                .filter(|_| !self.life.has_ended())
+                .filter(|incarnation| to.node.is_none_or(|node| node == incarnation.endpoint.id))
+                .filter(|_| !self.incarnation.has_ended())
                 .ok_or_else(|| Error::unavailable("connection refused"))?;
             if let Err(error) =
-                self.life.endpoint.check_cluster(callee.endpoint.cluster_id.get().copied())
+                self.incarnation.endpoint.check_cluster(callee.endpoint.cluster_id.get().copied())
             {
                 return Err(if to.node.is_some() {
                     Error::unavailable(error.message)
@@ -292,12 +297,12 @@ impl Transport for Plug {
                 });
             }
             self.network.count(
-                &self.life.endpoint,
+                &self.incarnation.endpoint,
                 &callee.endpoint,
                 method.purpose,
                 request.body.len(),
             );
-            let way = (self.life.endpoint.id, callee.endpoint.id);
+            let way = (self.incarnation.endpoint.id, callee.endpoint.id);
             let hurried = self.network.0.lock().hurries.entry(way).or_default().clone();
             self.network.depart(way, request.linger, hurried.cancelled()).await;
 
@@ -307,7 +312,7 @@ impl Transport for Plug {
             for _ in 0..=usize::from(doubled) {
                 let exchange = Exchange {
                     network: self.network.clone(),
-                    caller: self.life.clone(),
+                    caller: self.incarnation.clone(),
                     callee: callee.clone(),
                     abandoned: abandoned.clone(),
                     hurried: hurried.clone(),
@@ -321,35 +326,36 @@ impl Transport for Plug {
                 });
             }
             // `replies` is still held here, so a call whose messages are lost waits for ever.
-            let reply = self.life.detached.run_until_cancelled(first_reply.recv()).await;
+            let reply = self.incarnation.detached.run_until_cancelled(first_reply.recv()).await;
             reply.flatten().unwrap_or_else(|| Err(Error::unavailable("connection reset")))
         })
     }
 
     fn has_twin_at<'a>(&'a self, address: &'a str) -> BoxFuture<'a, bool> {
-        let ours = &self.life.endpoint;
-        let is_twin =
-            |there: &Life| there.endpoint.id == ours.id && !Arc::ptr_eq(&there.endpoint, ours);
+        let ours = &self.incarnation.endpoint;
+        let is_twin = |there: &Incarnation| {
+            there.endpoint.id == ours.id && !Arc::ptr_eq(&there.endpoint, ours)
+        };
         Box::pin(std::future::ready(
             self.network.0.lock().listeners.get(address).is_some_and(is_twin),
         ))
     }
 
     fn hurry(&self, node: NodeId) {
-        let hurried = self.network.0.lock().hurries.remove(&(self.life.endpoint.id, node));
+        let hurried = self.network.0.lock().hurries.remove(&(self.incarnation.endpoint.id, node));
         hurried.inspect(|hurried| hurried.cancel());
     }
 
     fn traffic(&self) -> Traffic {
-        self.life.endpoint.traffic.lock().clone()
+        self.incarnation.endpoint.traffic.lock().clone()
     }
 }
 
 /// One copy of a request, and what comes of it.
 struct Exchange {
     network: MemoryNetwork,
-    caller: Life,
-    callee: Life,
+    caller: Incarnation,
+    callee: Incarnation,
     abandoned: CancellationToken,
     hurried: CancellationToken,
 }

@@ -20,10 +20,10 @@ pub enum Purpose {
     Copy,
     /// Old batches on their way to replicas that lack them.
     Repair,
-    /// Questions and partials.
+    /// Queries and partials.
     Query,
     /// Greetings, probes and health.
-    Upkeep,
+    Maintenance,
 }
 
 impl Purpose {
@@ -35,7 +35,7 @@ impl Purpose {
             Self::Copy => "copy",
             Self::Repair => "repair",
             Self::Query => "query",
-            Self::Upkeep => "upkeep",
+            Self::Maintenance => "upkeep",
         }
     }
 }

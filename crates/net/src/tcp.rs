@@ -1,14 +1,14 @@
 //! Calls over TCP: many at once, in both directions, on one long-lived connection a pair of nodes.
 //!
-//! From the bottom: [`echo`] leaves out what earlier messages have said; [`frame`] is the bytes;
-//! [`outbox`] and [`inbox`] cut and join large messages; [`session`] matches replies to calls;
-//! [`connection`] runs a session over a stream; [`pool`] opens, chooses and replaces connections;
-//! [`tls`] keeps strangers out.
+//! From the bottom: [`header_compression`] leaves out what earlier messages have said; [`frame`] is
+//! the bytes; [`outbox`] and [`inbox`] cut and join large messages; [`session`] matches replies to
+//! calls; [`connection`] runs a session over a stream; [`pool`] opens, chooses and replaces
+//! connections; [`tls`] keeps strangers out.
 
 mod arithmetic;
 mod connection;
-mod echo;
 mod frame;
+mod header_compression;
 mod hello;
 mod inbox;
 mod outbox;

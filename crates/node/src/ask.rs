@@ -9,7 +9,7 @@ use futures::{
 };
 use tallyfold_host::{Reservation, aside};
 use tallyfold_model::{Code, Error, Result};
-use tallyfold_query::{Answer, CachedRows, EncodedRows, Question, Stats};
+use tallyfold_query::{Answer, CachedRows, EncodedRows, QueryRequest, Stats};
 use tallyfold_sql::{
     LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
     with_statement_time,
@@ -84,56 +84,56 @@ impl Front {
     /// batches, and so comes without facts.
     pub async fn ask(
         &self,
-        question: Question,
+        request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
-        self.answer(None, question, caller).await
+        self.answer(None, request, caller).await
     }
 
     /// The same within an open transaction, which is given what the statement changes.
     pub async fn ask_in(
         &self,
         writes: &mut Writes,
-        question: Question,
+        request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
         let so_far =
             || Arc::new(RowsSoFar { writes: writes.clone(), intake: self.intake.clone() }) as _;
         let own_rows = (!writes.is_empty()).then(so_far);
-        let mut question =
-            Question { transaction: Some(writes.steps().clone()), own_rows, ..question };
-        if let Some(began_micros) = question.began_micros.as_ref().and_then(|it| it.get()) {
+        let mut request =
+            QueryRequest { transaction: Some(writes.steps().clone()), own_rows, ..request };
+        if let Some(began_micros) = request.began_micros.as_ref().and_then(|it| it.get()) {
             let since_micros = self.host.wall_clock_micros().saturating_sub(*began_micros);
-            question.sql = with_statement_time(question.sql, since_micros.max(0))?;
+            request.sql = with_statement_time(request.sql, since_micros.max(0))?;
         }
-        self.answer(Some(writes), question, caller).await
+        self.answer(Some(writes), request, caller).await
     }
 
     /// The statement is listed in `system.queries` until its rows end or are dropped.
     async fn answer(
         &self,
         writes: Option<&mut Writes>,
-        question: Question,
+        request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
-        let _charge = self.charge_text(&question)?;
-        let late = question.too_late();
+        let _charge = self.charge_text(&request)?;
+        let late = request.too_late();
         let listed =
-            self.running.list(&question.sql, caller.protocol, self.host.wall_clock_micros());
-        let deadline = question.deadline();
-        let (mut answer, facts) = match before(deadline, self.subject(&question.sql)).await? {
+            self.running.list(&request.sql, caller.protocol, self.host.wall_clock_micros());
+        let deadline = request.deadline();
+        let (mut answer, facts) = match before(deadline, self.subject(&request.sql)).await? {
             Subject::Data { sql, facts: wanted } => {
-                let question = Question { sql, ..question };
-                let mut answer = self.gateway.ask(question.clone()).await?;
+                let request = QueryRequest { sql, ..request };
+                let mut answer = self.gateway.ask(request.clone()).await?;
                 if answer.insert.is_some() || answer.uncommitted.is_some() {
-                    Box::pin(self.carry_out(&mut answer, writes, &question, deadline)).await?;
+                    Box::pin(self.carry_out(&mut answer, writes, &request, deadline)).await?;
                 }
                 let facts = Facts::of(&answer);
                 facts.fill_in(&mut answer, &wanted)?;
                 (answer, Some(facts))
             }
             Subject::System(named) => {
-                let answering = self.of_system(question, caller, named, deadline);
+                let answering = self.of_system(request, caller, named, deadline);
                 (before(deadline, answering).await?, None)
             }
         };
@@ -151,53 +151,53 @@ impl Front {
     }
 
     /// Long statements wait for a sandbox before they have a place, so this is what bounds their queue.
-    fn charge_text(&self, question: &Question) -> Result<Vec<Reservation>> {
-        let bytes = question.sql.len() + question.session.as_ref().map_or(0, String::len);
+    fn charge_text(&self, request: &QueryRequest) -> Result<Vec<Reservation>> {
+        let bytes = request.sql.len() + request.session.as_ref().map_or(0, String::len);
         let full = || Error::new(Code::Overloaded, "this gateway holds too many long statements");
         if bytes <= LONG_TEXT_BYTES {
             return Ok(Vec::new());
         }
-        let portion = question.rationed_token().map(|token| self.long_texts_of_tokens.of(token));
+        let portion = request.rationed_token().map(|token| self.long_texts_of_tokens.of(token));
         let budgets = portion.iter().chain([&self.long_texts]);
         budgets.map(|budget| budget.try_reserve(bytes).ok_or_else(full)).collect()
     }
 
-    /// The columns that a question's answer would have.
+    /// The columns that a query's answer would have.
     pub async fn columns(
         &self,
-        question: Question,
+        request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<Vec<OutputColumn>> {
         let planning = async {
-            let sql = match self.subject(&question.sql).await? {
+            let sql = match self.subject(&request.sql).await? {
                 Subject::Data { sql, .. } => sql,
                 Subject::System(named) => {
-                    return Ok(self.plan_system(&question, caller, named).await?.columns);
+                    return Ok(self.plan_system(&request, caller, named).await?.columns);
                 }
             };
-            let catalog = question.catalog(self.catalog().await?)?;
+            let catalog = request.catalog(self.catalog().await?)?;
             let now_micros = self.host.wall_clock_micros();
-            Ok(match self.sandboxed.plan(&sql, &catalog, now_micros, question.cache).await? {
+            Ok(match self.sandboxed.plan(&sql, &catalog, now_micros, request.cache).await? {
                 Planned::Query(query) => query.columns,
                 Planned::Explain(..) => vec![OutputColumn::of_explain()],
                 Planned::Change(_) => Vec::new(),
             })
         };
-        before(question.deadline(), planning).await
+        before(request.deadline(), planning).await
     }
 
-    /// The type of each `$n`, where its place in the question shows one.
-    pub async fn parameter_types(&self, question: Question) -> Result<Vec<Option<DataType>>> {
-        let deadline = question.deadline();
-        let catalog = question.catalog(before(deadline, self.catalog()).await?)?;
+    /// The type of each `$n`, where its place in the query shows one.
+    pub async fn parameter_types(&self, request: QueryRequest) -> Result<Vec<Option<DataType>>> {
+        let deadline = request.deadline();
+        let catalog = request.catalog(before(deadline, self.catalog()).await?)?;
         let now_micros = self.host.wall_clock_micros();
-        before(deadline, self.sandboxed.parameter_types(&question.sql, &catalog, now_micros)).await
+        before(deadline, self.sandboxed.parameter_types(&request.sql, &catalog, now_micros)).await
     }
 
-    /// Fails if the question cannot be parsed.
-    pub async fn check_syntax(&self, question: Question) -> Result<()> {
-        let _charge = self.charge_text(&question)?;
-        before(question.deadline(), self.sandboxed.check_syntax(&question.sql)).await
+    /// Fails if the query cannot be parsed.
+    pub async fn check_syntax(&self, request: QueryRequest) -> Result<()> {
+        let _charge = self.charge_text(&request)?;
+        before(request.deadline(), self.sandboxed.check_syntax(&request.sql)).await
     }
 
     /// Runs a trivial query, so that the first client need not wait for a sandbox to start.
@@ -220,17 +220,17 @@ impl Front {
 
     async fn of_system(
         &self,
-        question: Question,
+        request: QueryRequest,
         caller: Caller<'_>,
         named: BTreeSet<String>,
         deadline: Instant,
     ) -> Result<Answer> {
         let full = || Error::new(Code::Overloaded, "too many queries about the system at once");
-        let place = self.system_places.try_take(&question).ok_or_else(full)?;
-        let query = self.plan_system(&question, caller, named).await?;
+        let permit = self.system_permits.try_take(&request).ok_or_else(full)?;
+        let query = self.plan_system(&request, caller, named).await?;
         let rows = query.finish(Vec::new()).await?;
-        let rows = stream::try_unfold((rows, place), move |(mut rows, place)| async move {
-            Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, place))))
+        let rows = stream::try_unfold((rows, permit), move |(mut rows, permit)| async move {
+            Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, permit))))
         });
         Ok(Answer {
             tables: Vec::new(),
@@ -241,7 +241,7 @@ impl Front {
             cached: None,
             snapshot: self.ledger.applied(),
             missing: Vec::new(),
-            session: question.session.unwrap_or_default(),
+            session: request.session.unwrap_or_default(),
             stats: Stats::default(),
             uncommitted: None,
             dependencies: Default::default(),
@@ -255,31 +255,31 @@ impl Front {
     /// Waits only for what the query names, so that `system.nodes` answers when the ledger cannot.
     async fn plan_system(
         &self,
-        question: &Question,
+        request: &QueryRequest,
         caller: Caller<'_>,
         named: BTreeSet<String>,
     ) -> Result<PlannedQuery> {
-        let may_see_cluster = question.rights.require_reading_everything();
+        let may_see_cluster = request.rights.require_reading_everything();
         if named.iter().any(|name| name.starts_with("system.")) {
             may_see_cluster.clone()?;
         }
         let catalog = match named.iter().all(|name| name.starts_with("system.")) {
-            true => question.rights.visible(self.ledger.catalog()),
-            false => question.catalog(self.catalog().await?)?,
+            true => request.rights.visible(self.ledger.catalog()),
+            false => request.catalog(self.catalog().await?)?,
         };
         let needs_survey = named.contains("system.nodes") || named.contains("system.partitions");
-        let status = if needs_survey { Some(self.steward.status().await) } else { None };
+        let status = if needs_survey { Some(self.controller.status().await) } else { None };
         let now_micros = self.host.wall_clock_micros();
         let running = may_see_cluster.map(|()| self.running.all()).unwrap_or_default();
         let erasures = match named.contains("system.erasures") {
-            true => self.ledger.newest().and_then(|_| self.steward.erasures().map(Ok)).await?,
+            true => self.ledger.newest().and_then(|_| self.controller.erasures().map(Ok)).await?,
             false => Vec::new(),
         };
         let tables = move || system::tables(status.as_ref(), &erasures, &running, now_micros);
         let system =
             System { tables: self.host.compute(tables).await?, settings: (caller.settings)() };
         self.sandboxed
-            .plan_system(&question.sql, &catalog, &system, question.now_micros(now_micros))
+            .plan_system(&request.sql, &catalog, &system, request.now_micros(now_micros))
             .await
     }
 }
@@ -295,7 +295,7 @@ mod tests {
     use crate::{Config, Node};
 
     #[tokio::test]
-    async fn one_token_leaves_room_for_the_long_statements_of_others() {
+    async fn one_token_leaves_space_for_the_long_statements_of_others() {
         let roles = Roles { ledger: true, gateway: true, worker: true };
         let (site, peer) = ("s".into(), "n:1".to_owned());
         let me = Member { id: NodeId(0), site, peer: peer.clone(), roles, retiring: false };
@@ -304,9 +304,9 @@ mod tests {
         let node =
             Node::start(Config::new(me, vec![peer], Storage::Plain), host, net).await.unwrap();
         let charge = |token| {
-            let long = Question::new(" ".repeat(1 << 20));
-            let question = Question { token: Some(token), rights: Rights::none(), ..long };
-            node.front().unwrap().charge_text(&question).ok()
+            let long = QueryRequest::new(" ".repeat(1 << 20));
+            let request = QueryRequest { token: Some(token), rights: Rights::none(), ..long };
+            node.front().unwrap().charge_text(&request).ok()
         };
         let greedy = Vec::from_iter(std::iter::from_fn(|| charge(1)));
         assert!(greedy.len() == 24 && charge(2).is_some());

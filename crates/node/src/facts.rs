@@ -1,4 +1,4 @@
-//! What an answer says of itself, for the forms of it that have room only for rows.
+//! What an answer says of itself, for the forms of it that have space only for rows.
 
 use arrow::{
     array::{RecordBatch, StringArray},
@@ -17,7 +17,7 @@ use crate::{ask::in_pieces, json};
 /// An answer's snapshot, bounds and coverage.
 #[derive(Clone)]
 pub struct Facts {
-    /// To be sent with the client's next question.
+    /// To be sent with the client's next query.
     pub session: String,
     query: QueryId,
     snapshot: Snapshot,

@@ -7,13 +7,13 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tallyfold_backup::Backups;
 use tallyfold_host::{Budget, Host, Portions};
-use tallyfold_ingest::{Fetcher, Intake, Original, Receipt, Steward};
+use tallyfold_ingest::{Fetcher, Intake, Original, PlacementController, Receipt};
 use tallyfold_ledger::{Advance, IdentitySet, Ledger, Offsets, RemovedBatches};
 use tallyfold_model::{
     BatchId, Catalog, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span,
     Table, TableId,
 };
-use tallyfold_query::{Gateway, Places};
+use tallyfold_query::{Gateway, Permits};
 use tallyfold_sql::Sandboxed;
 
 use crate::system::Running;
@@ -30,17 +30,17 @@ pub struct Front {
     pub fetcher: Fetcher,
     /// Describes a snapshot, and has the workers back it up.
     pub backups: Backups,
-    /// Answers questions about data, for [`Self::ask`].
+    /// Answers queries about data, for [`Self::ask`].
     pub gateway: Gateway,
     /// Reports the cluster's health.
-    pub steward: Steward,
+    pub controller: PlacementController,
     pub(crate) ledger: Ledger,
     pub(crate) host: Host,
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) running: Running,
     pub(crate) long_texts: Budget,
     pub(crate) long_texts_of_tokens: Arc<Portions>,
-    pub(crate) system_places: Arc<Places>,
+    pub(crate) system_permits: Arc<Permits>,
 }
 
 /// One batch of a snapshot.

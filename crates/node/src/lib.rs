@@ -2,8 +2,8 @@
 //!
 //! | role | runs |
 //! | --- | --- |
-//! | ledger | a voting replica of the ledger, and the steward |
-//! | gateway | a replica of the ledger that need not vote, the steward, the [`Front`], and an intake for batches |
+//! | ledger | a voting replica of the ledger, and the placement controller |
+//! | gateway | a replica of the ledger that need not vote, the placement controller, the [`Front`], and an intake for batches |
 //! | worker | the store, a follower of the ledger, the keeper of copies, the query worker, and an intake too |
 //!
 //! This crate must not know about HTTP, sockets or processes, so that a simulation can run the very
@@ -27,13 +27,14 @@ use futures::FutureExt;
 use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::{Budget, Host, Portions, Share};
 use tallyfold_ingest::{
-    DeltaBases, Fetcher, Intake, PredicateCompiler, ProbeKeyErasure, Relay, Replica, Steward,
+    DeltaBases, Fetcher, Intake, PlacementController, PredicateCompiler, ProbeKeyErasure, Relay,
+    Replica,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
 use tallyfold_net::Net;
 use tallyfold_query::{
-    DEFAULT_MEMORY_BYTES, Gateway, Memory, Places, QueryConfig, Worker, compile_predicate,
+    DEFAULT_MEMORY_BYTES, Gateway, Memory, Permits, QueryConfig, Worker, compile_predicate,
 };
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
@@ -57,7 +58,7 @@ pub struct Config {
     pub storage: Storage,
     /// How a worker lays out its disk.
     pub store: StoreConfig,
-    /// Limits on batches, and on the upkeep of their copies.
+    /// Limits on batches, and on the maintenance of their copies.
     pub ingest: tallyfold_ingest::Config,
     /// Limits on queries.
     pub query: QueryConfig,
@@ -65,8 +66,8 @@ pub struct Config {
     pub long_texts_bytes: usize,
     /// It has the sandboxes in which statements are planned and finished.
     pub planner: Planner,
-    /// The folders that this node has [set aside](Node::outdated), each as a disk of its own.
-    pub set_aside: Vec<Host>,
+    /// The folders that this node has [quarantined](Node::outdated), each as a disk of its own.
+    pub quarantine: Vec<Host>,
 }
 
 impl Config {
@@ -83,7 +84,7 @@ impl Config {
             query,
             long_texts_bytes,
             planner,
-            set_aside: Vec::new(),
+            quarantine: Vec::new(),
         }
     }
 }
@@ -118,10 +119,10 @@ impl Node {
             mut ingest,
             query,
             planner,
-            set_aside,
+            quarantine,
         } = config;
-        ingest.has_set_aside = !set_aside.is_empty();
-        ledger_config.has_set_aside = ingest.has_set_aside;
+        ingest.has_quarantined = !quarantine.is_empty();
+        ledger_config.has_quarantined = ingest.has_quarantined;
         let disk = host.clone();
         ledger_config.has_rows = host.io(move || tallyfold_store::has_shards(&disk)).await?;
         let me = ledger_config.me.clone();
@@ -147,7 +148,8 @@ impl Node {
         if me.roles.keeps_ledger() {
             let ledger =
                 Ledger::start(ledger_config.clone(), host.clone(), net.clone(), storage).await?;
-            let steward = Steward::start(&ingest, host.clone(), net.clone(), ledger.clone());
+            let controller =
+                PlacementController::start(&ingest, host.clone(), net.clone(), ledger.clone());
             node.front = me.roles.gateway.then(|| {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
                 Front {
@@ -173,23 +175,23 @@ impl Node {
                         query,
                         memory.clone(),
                     ),
-                    steward,
+                    controller,
                     ledger: ledger.clone(),
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
                     long_texts: Budget::new(long_texts_bytes),
                     long_texts_of_tokens: Arc::new(Portions::new(long_texts_bytes / 4 * 3)),
-                    system_places: Arc::new(Places::with_share(
+                    system_permits: Arc::new(Permits::with_share(
                         ask::MOST_OF_SYSTEM,
                         ask::SHARE_OF_SYSTEM,
                     )),
                 }
             });
-            if let Some(Front { gateway, steward, .. }) = node.front.clone() {
+            if let Some(Front { gateway, controller, .. }) = node.front.clone() {
                 net.serve(move |_, ProbeKeyErasure(table)| {
                     let (gateway, may_linger) =
-                        (gateway.clone(), steward.may_have_set_aside(table));
+                        (gateway.clone(), controller.may_have_quarantined(table));
                     async move {
                         let erased = gateway.erase_keys(table).await?;
                         Ok(if may_linger { Snapshot::EMPTY } else { erased })
@@ -202,7 +204,7 @@ impl Node {
         }
         if let Some(bases) = bases {
             let mut former_stores = Vec::new();
-            for disk in set_aside {
+            for disk in quarantine {
                 former_stores.push(Store::open(disk, store.clone()).await?);
             }
             let store = Store::open(host.clone(), store).await?;
@@ -309,7 +311,8 @@ impl Node {
         }
     }
 
-    /// What must be set aside before the next start, if that is why this node was [refused](Self::refused).
+    /// What must be quarantined before the next start, if that is why this node was
+    /// [refused](Self::refused).
     pub fn outdated(&self) -> Option<Outdated> {
         let of_worker = || self.worker.as_ref()?.1.outdated();
         self.ledger.as_ref().and_then(Ledger::outdated).or_else(of_worker)

@@ -26,7 +26,7 @@ type Verdict = Option<(Rights, Duration)>;
 
 impl Request for CheckToken {
     type Reply = Verdict;
-    const METHOD: Method = Method { id: 96, purpose: Purpose::Upkeep, cancellable: true };
+    const METHOD: Method = Method { id: 96, purpose: Purpose::Maintenance, cancellable: true };
 }
 
 #[derive(Clone)]

@@ -13,7 +13,7 @@ use crate::report::{Report, Result};
 const FREE_BYTES: usize = 64 << 10;
 
 /// What the sessions of a gateway share.
-pub struct Room {
+pub struct SessionPool {
     whole: Pool,
     without_rows: Pool,
 }
@@ -36,7 +36,7 @@ pub struct Allowance {
     working_bytes: usize,
 }
 
-impl Room {
+impl SessionPool {
     pub fn new(bytes: usize) -> Self {
         let pool =
             |bytes| Pool { common: Budget::new(bytes), portions: Portions::new(bytes / 4 * 3) };
@@ -78,7 +78,7 @@ impl Allowance {
     }
 
     /// A short message may stand for a long statement, which then counts as if it had been sent.
-    /// Without room only that statement fails.
+    /// Without space only that statement fails.
     pub fn work_on_text(&mut self, sql: &str) -> Result<()> {
         let before = self.working_bytes;
         if sql.len() <= LONG_TEXT_BYTES || self.work_on(before.max(2 * sql.len())).is_ok() {
@@ -91,11 +91,11 @@ impl Allowance {
     fn hold(&mut self, working_bytes: usize, rows_bytes: usize) -> Result<()> {
         self.working_bytes = working_bytes;
         let bytes = self.kept_bytes + working_bytes;
-        let has_room =
+        let has_capacity =
             self.without_rows.try_resize(bytes) && self.whole.try_resize(bytes + rows_bytes);
         let full =
             || Report::error("53200", "this gateway's sessions hold too much memory").fatal();
-        has_room.then_some(()).ok_or_else(full)
+        has_capacity.then_some(()).ok_or_else(full)
     }
 }
 
@@ -105,32 +105,33 @@ mod tests {
     use crate::report::Severity;
 
     #[test]
-    fn statements_and_messages_leave_room_for_the_rows_of_a_copy() {
-        let room = Room::new(8 << 20);
-        let mut sessions = [(); 16].map(|()| room.allowance(None));
+    fn statements_and_messages_leave_space_for_the_rows_of_a_copy() {
+        let session_pool = SessionPool::new(8 << 20);
+        let mut sessions = [(); 16].map(|()| session_pool.allowance(None));
         assert!(sessions[1..].iter_mut().any(|session| session.keep(1 << 20).is_err()));
         assert!(sessions[0].work_on_rows(2 << 20).is_ok());
     }
 
     #[test]
-    fn one_token_leaves_room_for_the_statements_and_rows_of_others() {
-        let room = Room::new(64 << 20);
+    fn one_token_leaves_space_for_the_statements_and_rows_of_others() {
+        let session_pool = SessionPool::new(64 << 20);
         let mut greedy = Vec::new();
         for hold in [Allowance::keep, Allowance::work_on_rows] {
             let one_more = || {
-                let mut session = room.allowance(Some(1));
+                let mut session = session_pool.allowance(Some(1));
                 hold(&mut session, 256 << 10).ok().map(|()| session)
             };
             greedy.extend(std::iter::from_fn(one_more));
         }
-        let [mut asking, mut copying] = [Some(2), None].map(|token| room.allowance(token));
-        assert!(asking.work_on(4 << 20).is_ok() && copying.work_on_rows(8 << 20).is_ok());
+        let [mut querying, mut copying] =
+            [Some(2), None].map(|token| session_pool.allowance(token));
+        assert!(querying.work_on(4 << 20).is_ok() && copying.work_on_rows(8 << 20).is_ok());
     }
 
     #[test]
-    fn a_text_without_room_costs_its_statement_and_holds_nothing() {
-        let room = Room::new(8 << 20);
-        let [mut first, mut second] = [(); 2].map(|()| room.allowance(Some(1)));
+    fn a_text_without_space_costs_its_statement_and_holds_nothing() {
+        let session_pool = SessionPool::new(8 << 20);
+        let [mut first, mut second] = [(); 2].map(|()| session_pool.allowance(Some(1)));
         let text = "x".repeat(1 << 20);
         first.work_on_text(&text).unwrap();
         first.work_on_text("COMMIT").unwrap();

@@ -207,7 +207,7 @@ impl Connection {
         } else if let Some(columns) = self.session.cursor_columns(shown(&name)) {
             Some(Formats::TEXT.describe(columns))
         } else {
-            // A question is run now rather than planned twice. A change must wait to be executed.
+            // A query is run now rather than planned twice. A change must wait to be executed.
             let mut portal = self.take_portal(&name)?;
             if self.session.gives_rows(&portal.bound)? {
                 // A format for each column was chosen by the columns that the client knew.

@@ -13,7 +13,7 @@
 //! | `rows`, `value`, `parameter` | values on their way out and in |
 //! | `report` | errors and notices |
 //!
-//! The library `pgwire` reads and writes each message. This crate must not know how a question is
+//! The library `pgwire` reads and writes each message. This crate must not know how a query is
 //! answered: it hands text to a [`Front`], as HTTP does.
 
 mod allowance;

@@ -22,7 +22,7 @@ use crate::{
     report::{Report, Result},
 };
 
-/// The largest statement, and room to spare so that its refusal need not end the connection.
+/// The largest statement, and space to spare so that its refusal need not end the connection.
 const MOST_BYTES: usize = 2 << 20;
 /// From a client that has not logged in.
 const MOST_GREETING_BYTES: usize = 10_000;
@@ -154,7 +154,7 @@ impl Link {
         Ok((decode(&mut frame, &context)?, checked))
     }
 
-    /// Returns if the client goes away. What it sends meanwhile is kept, as far as there is room.
+    /// Returns if the client goes away. What it sends meanwhile is kept, as far as there is space.
     pub async fn hung_up(&mut self) -> Report {
         match self.fill(FLUSH_BYTES).await {
             Ok(()) => std::future::pending().await,
@@ -222,7 +222,7 @@ impl Link {
             self.socket.flush().await
         };
         timeout(DEPARTURE, writing).await.map_err(io::Error::from)??;
-        // The room for one long message would be kept for as long as the session lasts.
+        // The space for one long message would be kept for as long as the session lasts.
         if self.outgoing.try_reclaim(4 * FLUSH_BYTES) {
             self.outgoing = BytesMut::new();
         }
@@ -268,7 +268,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn the_room_for_a_long_message_is_not_kept() {
+    async fn the_space_for_a_long_message_is_not_kept() {
         let (socket, _client) = tokio::io::duplex(2 << 20);
         let mut link = Link::new(socket);
         let long = Report { detail: Some("x".repeat(1 << 20)), ..Report::warning("") };

@@ -19,7 +19,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     Door,
-    allowance::Room,
+    allowance::SessionPool,
     connection::Connection,
     link::Link,
     report::{Report, Result},
@@ -43,14 +43,14 @@ type Key = (i32, i32);
 struct Server {
     door: Arc<Door>,
     closing: CancellationToken,
-    memory: Room,
+    memory: SessionPool,
     sessions: Mutex<BTreeMap<Key, Cancel>>,
 }
 
 /// Serves clients until `closing` is cancelled, and then until the statements in hand have ended.
 pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken) {
     let most_strangers = door.budget_bytes.div_ceil(BUDGET_FOR_A_STRANGER_BYTES);
-    let memory = Room::new(door.budget_bytes);
+    let memory = SessionPool::new(door.budget_bytes);
     let server =
         Arc::new(Server { door: Arc::new(door), closing, memory, sessions: Mutex::default() });
     let lobby =
@@ -70,13 +70,13 @@ pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken
 }
 
 /// A session's entry among those that can be cancelled.
-struct Seat<'a> {
+struct Registration<'a> {
     server: &'a Server,
     key: Key,
     cancel: Cancel,
 }
 
-impl Drop for Seat<'_> {
+impl Drop for Registration<'_> {
     fn drop(&mut self) {
         self.server.sessions.lock().remove(&self.key);
     }
@@ -88,13 +88,17 @@ impl Server {
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE);
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok();
         let opening = timeout(LOGIN, Box::pin(self.open(Link::new(stream), &visitor)));
-        let Some(Ok(Some((link, session, _seat)))) = visitor.stay(opening).await else {
+        let Some(Ok(Some((link, session, _registration)))) = visitor.stay(opening).await else {
             return;
         };
         visitor.stay(Connection::new(link, session).run(&self.closing)).await;
     }
 
-    async fn open(&self, mut link: Link, visitor: &Visitor) -> Option<(Link, Session, Seat<'_>)> {
+    async fn open(
+        &self,
+        mut link: Link,
+        visitor: &Visitor,
+    ) -> Option<(Link, Session, Registration<'_>)> {
         let mut wanted_tls = self.door.tls.as_ref();
         let refusal = loop {
             let reply = match link.greeting().await {
@@ -116,7 +120,7 @@ impl Server {
                 }
                 Ok(Frontend::Startup(startup)) if wanted_tls.is_none() => {
                     match self.log_in(&mut link, startup, visitor).await {
-                        Ok((session, seat)) => return Some((link, session, seat)),
+                        Ok((session, registration)) => return Some((link, session, registration)),
                         Err(refusal) => break Some(refusal),
                     }
                 }
@@ -139,7 +143,7 @@ impl Server {
         link: &mut Link,
         startup: Startup,
         visitor: &Visitor,
-    ) -> Result<(Session, Seat<'_>)> {
+    ) -> Result<(Session, Registration<'_>)> {
         let (extensions, parameters): (BTreeMap<_, _>, _) =
             startup.parameters.into_iter().partition(|(name, _)| name.starts_with("_pq_."));
         if startup.protocol_number_minor > 0 || !extensions.is_empty() {
@@ -153,10 +157,10 @@ impl Server {
             token = Some(link.password().await?);
         }
         let is_admin = (self.door.rights)(token.clone()).await?.require(Right::Admin).is_ok();
-        let seat = self.seat();
-        let (pid, secret) = seat.key;
+        let registration = self.registration();
+        let (pid, secret) = registration.key;
         let settings = Settings::new(parameters, pid)?;
-        let mut cancel = seat.cancel.clone();
+        let mut cancel = registration.cancel.clone();
         if let Some(secret) = &token {
             let (door, token) = (self.door.clone(), token.clone());
             cancel.bearer = Bearer::new(secret, move || (door.rights)(token.clone()));
@@ -172,11 +176,15 @@ impl Server {
         link.send(Backend::BackendKeyData(BackendKeyData::new(pid, SecretKey::I32(secret))))
             .await?;
         link.allowance = self.memory.allowance(cancel.bearer.digest().filter(|_| !is_admin));
-        Ok((Session::new(self.door.clone(), token, settings, cancel), seat))
+        Ok((Session::new(self.door.clone(), token, settings, cancel), registration))
     }
 
-    fn seat(&self) -> Seat<'_> {
+    fn registration(&self) -> Registration<'_> {
         let key = (rand::random_range(1..i32::MAX), rand::random());
-        Seat { server: self, key, cancel: self.sessions.lock().entry(key).or_default().clone() }
+        Registration {
+            server: self,
+            key,
+            cancel: self.sessions.lock().entry(key).or_default().clone(),
+        }
     }
 }

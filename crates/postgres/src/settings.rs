@@ -1,13 +1,13 @@
-//! A session's settings. A few change its questions; the rest exist because drivers set or read them.
+//! A session's settings. A few change its queries; the rest exist because drivers set or read them.
 //!
-//! A name that is not listed is refused: a misspelt `as_of` would otherwise answer another question.
+//! A name that is not listed is refused: a misspelt `as_of` would otherwise answer another query.
 //! So is a value that is not carried out. A warning would not do, since drivers hide it.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use pgwire::messages::startup::ParameterStatus;
 use tallyfold_model::Snapshot;
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 
 use crate::{
     report::{Report, Result},
@@ -115,8 +115,8 @@ impl Settings {
         !["warning", "error"].contains(&self.values["client_min_messages"].to_lowercase().as_str())
     }
 
-    pub fn question(&self, sql: &str) -> Result<Question> {
-        question(&self.values, sql)
+    pub fn request(&self, sql: &str) -> Result<QueryRequest> {
+        request(&self.values, sql)
     }
 
     /// Runs the words that follow `SET`.
@@ -150,7 +150,7 @@ impl Settings {
         };
         let mut values = self.values.clone();
         let before = values.insert(name, value).unwrap_or_default();
-        question(&values, "")?;
+        request(&values, "")?;
         self.values = values;
         if is_local {
             self.hidden.entry(name).or_insert(before);
@@ -272,7 +272,7 @@ fn means_the_same(name: &str, own: &str, value: &str) -> bool {
     }
 }
 
-fn question(values: &Values, sql: &str) -> Result<Question> {
+fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
     let value = |name| values[name].to_lowercase();
     let bad = |name, takes| {
         Report::error("22023", format!("{name} takes {takes}, not \"{}\"", values[name]))
@@ -294,7 +294,14 @@ fn question(values: &Values, sql: &str) -> Result<Question> {
         timeout.ok_or_else(|| bad("statement_timeout", "milliseconds, or a time like '5s'"))?;
     let cache = values["cache"] == "on";
     let is_read_only = values["transaction_read_only"] == "on";
-    Ok(Question { as_of, on_unreachable, timeout, cache, is_read_only, ..Question::new(sql) })
+    Ok(QueryRequest {
+        as_of,
+        on_unreachable,
+        timeout,
+        cache,
+        is_read_only,
+        ..QueryRequest::new(sql)
+    })
 }
 
 fn on_or_off(name: &str, value: &str) -> Result<String> {

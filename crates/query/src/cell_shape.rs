@@ -1,7 +1,7 @@
-//! Whether cells that were grouped for one question can answer another, and how.
+//! Whether cells that were grouped for one query can answer another, and how.
 //!
-//! They can if they dropped no row that the question wants, and if all rows of any one cell pass or
-//! fail the question's filter together and fall in the same group. The one exception is a window of
+//! They can if they dropped no row that the query wants, and if all rows of any one cell pass or
+//! fail the query's filter together and fall in the same group. The one exception is a window of
 //! time: whole buckets come from cells, and its edges from rows. A worker asks this of its rollups,
 //! and a gateway of the answers that it keeps.
 
@@ -34,7 +34,7 @@ pub struct CellShape {
     /// With a `bucket`, the first key is the bucket's start, however it is written.
     keys: Vec<Expr>,
     pub bucket: Option<Bucket>,
-    /// The cells' keys as a table, over which a question's expressions are evaluated.
+    /// The cells' keys as a table, over which a query's expressions are evaluated.
     page_schema: SchemaRef,
 }
 
@@ -45,18 +45,18 @@ pub struct Bucket {
     pub grain: Grain,
 }
 
-/// How to answer a question from some cells.
+/// How to answer a query from some cells.
 pub struct Fit {
-    /// From a page of keys to the question's keys, and then the cell's number.
+    /// From a page of keys to the query's keys, and then the cell's number.
     selection: Selection,
-    /// Times that the question wants and that no chosen cell covers.
+    /// Times that the query wants and that no chosen cell covers.
     pub edges: Vec<TimeSpan>,
-    /// The question's grouping sets. Each chosen cell counts in all of them.
+    /// The query's grouping sets. Each chosen cell counts in all of them.
     pub sets: GroupingSets,
 }
 
 impl Fit {
-    /// The cells of a page that the question wants, and the question's key for each.
+    /// The cells of a page that the query wants, and the query's key for each.
     pub fn choose(&self, page: &RecordBatch) -> Result<(Vec<usize>, Vec<ArrayRef>)> {
         let page = page.project(&self.selection.reads).or_model()?;
         let Selected { mut columns, .. } = self.selection.apply(&page)?;

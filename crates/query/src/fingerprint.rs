@@ -13,12 +13,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const SAMPLED_ONE_IN: u64 = 64;
 
-/// Most ids are small numbers. They stand for themselves, so they never collide and stay dense. A concealed
+/// Most ids are small numbers. They stand for themselves, so they never collide and stay dense. A redacted
 /// value has no fingerprint.
 pub fn of_key(key: &ClusterKey) -> Option<u32> {
     let hash = |bytes: &[u8]| xxh3_64(bytes) as u32;
     Some(match key {
-        ClusterKey::Concealed(_) => return None,
+        ClusterKey::Redacted(_) => return None,
         ClusterKey::Null => u32::MAX,
         ClusterKey::Number(number) => {
             (*number).try_into().unwrap_or_else(|_| hash(&number.to_le_bytes()))

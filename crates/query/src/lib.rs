@@ -1,6 +1,6 @@
-//! Answers questions: plan → scan → merge → finish.
+//! Answers queries: plan → scan → merge → finish.
 //!
-//! A [`Gateway`] plans a question, learns the newest snapshot from the ledger, and works out which
+//! A [`Gateway`] plans a query, learns the newest snapshot from the ledger, and works out which
 //! partitions may hold rows that matter. Each of those is folded by a [`Worker`] that has a copy,
 //! from a rollup if one fits and from rows if not. The partials merge on their way up a tree, each
 //! carrying its coverage, and the gateway finishes the result only if the coverage is whole.
@@ -26,10 +26,10 @@ mod messages;
 mod partial;
 mod plan;
 mod predicate;
+mod pushdown;
 mod recent;
 mod region;
 mod rounds;
-mod sieve;
 mod slice;
 mod sort;
 mod spill;
@@ -39,8 +39,8 @@ mod tuning;
 mod worker;
 
 pub use gateway::{
-    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows, Places,
-    Question, Stats, authorize_step, check_renames,
+    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows, Permits,
+    QueryRequest, Stats, authorize_step, check_renames,
 };
 pub use log::QueryId;
 pub use memory::Memory;
@@ -49,23 +49,23 @@ pub use predicate::compile_predicate;
 pub use rounds::RoundsConfig;
 use tallyfold_host::Share;
 pub use tallyfold_sql::{JoinLimits, JoinSite};
-pub use worker::{Passing, ScanConfig, SummaryConfig, Worker};
+pub use worker::{AggregationBypass, ScanConfig, SummaryConfig, Worker};
 
 /// The limits that a node's queries run under.
 #[derive(Clone, Debug)]
 pub struct QueryConfig {
-    /// The most partials that one node is sent for one question. At least 2.
+    /// The most partials that one node is sent for one query. At least 2.
     pub fan_in: usize,
-    /// The most questions that a gateway takes at once, and the most tasks that a worker does.
+    /// The most queries that a gateway takes at once, and the most tasks that a worker does.
     pub most_running: usize,
-    /// The most memory that the groups of all questions take on one node.
+    /// The most memory that the groups of all queries take on one node.
     pub groups_budget_bytes: usize,
-    /// A question is shuffled if its partials might take more memory than this between them.
+    /// A query is shuffled if its partials might take more memory than this between them.
     pub gather_bytes: usize,
     /// About the memory that one slice of a shuffle takes.
     pub slice_bytes: usize,
     /// When rows are sent in the place of states.
-    pub passing: Passing,
+    pub aggregation_bypass: AggregationBypass,
     /// The most memory that a worker's rollups take. The pages that do not fit stay on disk.
     pub rollups_budget_bytes: usize,
     /// The most memory that a worker's key dictionaries take.
@@ -95,7 +95,7 @@ impl QueryConfig {
             gather_bytes: of(Share::Groups) / 2,
             // A larger one would keep a core from other work for too long.
             slice_bytes: (of(Share::Groups) / 18).min(16 << 20),
-            passing: Passing::default(),
+            aggregation_bypass: AggregationBypass::default(),
             rollups_budget_bytes: of(Share::Rollups),
             dictionaries_budget_bytes: of(Share::Dictionaries),
             cache_budget_bytes: of(Share::Cache),

@@ -45,7 +45,7 @@ impl Log {
         Line { log: self.clone(), query, part, sql, began: Instant::now(), outcome: None }
     }
 
-    fn has_room(&self) -> bool {
+    fn has_capacity(&self) -> bool {
         let (since, lines) = &mut *self.0.lock();
         if since.elapsed() >= Duration::from_secs(1) {
             (*since, *lines) = (Instant::now(), 0);
@@ -83,7 +83,7 @@ impl Drop for Line {
         let unfailed = if outcome.is_some() { "ok" } else { "cancelled" };
         let outcome = failure.map_or(unfailed, |error| error.code.name());
         let (elapsed_ms, why) = (elapsed.as_micros() as f64 / 1e3, failure.map(|it| &it.message));
-        if (is_our_fault || elapsed >= SLOW) && log.has_room() {
+        if (is_our_fault || elapsed >= SLOW) && log.has_capacity() {
             tracing::info!(%query, elapsed_ms, outcome, why, sql, "{part}");
         } else {
             tracing::debug!(%query, elapsed_ms, outcome, why, sql, "{part}");

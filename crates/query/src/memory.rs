@@ -1,6 +1,6 @@
-//! One budget for the groups of all the questions on a node.
+//! One budget for the groups of all the queries on a node.
 //!
-//! Half is a pool for questions that are answered in memory. One that finds the pool empty fails
+//! Half is a pool for queries that are answered in memory. One that finds the pool empty fails
 //! with `TooLarge`, which its gateway takes as the sign to shuffle. The other half is for shuffles,
 //! whose steps are all of a known size, and so simply take turns.
 //!
@@ -11,12 +11,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tallyfold_host::{Budget, Reservation};
 use tallyfold_model::{Code, Error, Result};
-use tallyfold_sql::SideRoom;
+use tallyfold_sql::SidePool;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{QueryConfig, fold::FirstRows, tuning::sort::LARGE_ROW_BYTES};
 
-/// So little is never refused, or one heavy question would send every dashboard to the disk.
+/// So little is never refused, or one heavy query would send every dashboard to the disk.
 const ALWAYS_GRANTED_BYTES: usize = 1 << 20;
 /// The smallest node's half of the budget holds so many slices. One that holds a multiple of them has
 /// that many times the turns, up to a point: a merger spends most of its turn waiting for sources.
@@ -31,15 +31,15 @@ pub struct Memory {
     /// What large rows take of both halves while they are written for clients.
     answers: Budget,
     /// The sides of joins have a third of their budget to themselves, and borrow the rest as rows do.
-    pub(crate) sides: SideRoom,
+    pub(crate) sides: SidePool,
     /// For fetching a large row and setting it aside. Whoever has this turn waits for no client.
-    pub(crate) receiving: Turns,
+    pub(crate) receiving: Permits,
     /// For folding rows into runs on disk.
-    pub(crate) spilling: Turns,
+    pub(crate) spilling: Permits,
     /// For reading a slice back. Whoever has such a turn waits for no other node.
-    pub(crate) serving: Turns,
+    pub(crate) serving: Permits,
     /// For merging a slice.
-    pub(crate) merging: Turns,
+    pub(crate) merging: Permits,
 }
 
 impl Memory {
@@ -50,11 +50,11 @@ impl Memory {
         let plenty =
             (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
         let [receiving, spilling, serving, merging] = [1, 2, 2 * plenty, 4 * plenty]
-            .map(|turns| Turns { free: Semaphore::new(turns), count: turns });
+            .map(|permits| Permits { free: Semaphore::new(permits), count: permits });
         let pool = Budget::new(pool_bytes);
         let sides_bytes = config.joins.budget_bytes as usize;
         Arc::new(Self {
-            sides: SideRoom {
+            sides: SidePool {
                 own_bytes: sides_bytes / 3,
                 budget_bytes: sides_bytes,
                 lender: pool.clone(),
@@ -94,18 +94,19 @@ impl Memory {
         require(row_bytes, (self.whole_bytes / 12).max(LARGE_ROW_BYTES), "one row needs")
     }
 
-    /// Waits for room to copy a page on its way to a client. One with the largest of rows goes alone:
-    /// it takes all but the quarter of modest holders. Groups give way to it when they next grow.
-    pub(crate) async fn room_for_answer(
+    /// Waits for space to copy a page on its way to a client. One with the largest of rows goes
+    /// alone: it takes all but the quarter of modest holders. Groups give way to it when they next
+    /// grow.
+    pub(crate) async fn reserve_for_answer(
         &self,
         page_bytes: usize,
         copies: usize,
     ) -> [Reservation; 2] {
         let bytes = copies * page_bytes.saturating_sub(LARGE_ROW_BYTES);
-        let turn = self.answers.reserve(bytes.min(self.whole_bytes / 4 * 3)).await;
+        let permit = self.answers.reserve(bytes.min(self.whole_bytes / 4 * 3)).await;
         let mut of_pool = self.pool.empty_reservation();
-        of_pool.set(turn.bytes());
-        [turn, of_pool]
+        of_pool.set(permit.bytes());
+        [permit, of_pool]
     }
 }
 
@@ -115,12 +116,12 @@ fn require(bytes: usize, limit_bytes: usize, who_needs: &str) -> Result<()> {
 }
 
 /// Lets a few in at a time, in order of arrival.
-pub struct Turns {
+pub struct Permits {
     free: Semaphore,
     count: usize,
 }
 
-impl Turns {
+impl Permits {
     /// How many it lets in at a time.
     pub fn count(&self) -> usize {
         self.count
@@ -185,7 +186,7 @@ impl Allowance {
         self.check(groups.saturating_mul(32 * (columns + 1)))
     }
 
-    /// Large states swell some eight times when they are decoded.
+    /// Large states expand some eight times when they are decoded.
     pub fn check_encoded(self, bytes: usize) -> Result<()> {
         self.check(bytes.saturating_mul(8))
     }
@@ -202,7 +203,7 @@ mod tests {
     use crate::tuning::stream::ROW_COPIES;
 
     #[test]
-    fn questions_share_one_pool_and_small_ones_are_never_refused() {
+    fn queries_share_one_pool_and_small_ones_are_never_refused() {
         const MIB: usize = 1 << 20;
         let config = QueryConfig { groups_budget_bytes: 20 * MIB, ..QueryConfig::default() };
         let memory = Memory::new(&config);
@@ -239,10 +240,10 @@ mod tests {
             let row_bytes = tallyfold_host::Share::Unpacking.of(node_bytes);
             memory.check_computed(row_bytes).unwrap();
             assert!(memory.check_computed(row_bytes + LARGE_ROW_BYTES + 1).is_err());
-            let first = memory.room_for_answer(row_bytes, ROW_COPIES).await;
-            let mut second = std::pin::pin!(memory.room_for_answer(row_bytes, ROW_COPIES));
+            let first = memory.reserve_for_answer(row_bytes, ROW_COPIES).await;
+            let mut second = std::pin::pin!(memory.reserve_for_answer(row_bytes, ROW_COPIES));
             assert!(futures::poll!(&mut second).is_pending());
-            memory.room_for_answer(LARGE_ROW_BYTES, ROW_COPIES).await;
+            memory.reserve_for_answer(LARGE_ROW_BYTES, ROW_COPIES).await;
             drop(first);
             second.await;
         }

@@ -1,4 +1,4 @@
-//! One slice of a shuffle, from what the workers have parked to finished rows.
+//! One slice of a shuffle, from what the workers have spilled to finished rows.
 
 use std::sync::Arc;
 
@@ -31,10 +31,10 @@ impl Tree {
         }
     }
 
-    /// Only the source has it parked, so there is nobody to hedge with. But to have it parked again
-    /// costs nothing if it was only slow.
+    /// Only the source has it spilled, so there is nobody to hedge with. But to have it spilled
+    /// again costs nothing if it was only slow.
     fn puller(&self, request: &MergeSlice) -> Hedger {
-        if request.is_patient { self.hedger.clone() } else { self.hedger.hasty() }
+        if request.is_patient { self.hedger.clone() } else { self.hedger.impatient() }
     }
 
     /// The partitions whose sources have just been silent for as long as the request would wait.
@@ -52,7 +52,7 @@ impl Tree {
         pack: fn(RecordBatch) -> Result<Rows>,
     ) -> Result<Merged<Rows>> {
         let MergeSlice { ticket, sources, slice, .. } = request;
-        let _turn = self.memory.merging.take().await;
+        let _permit = self.memory.merging.take().await;
         // The sources were named before the wait for a turn. If each slice in the queue waited out
         // the same silence, a few at a time, one frozen worker would hold them all up for seconds.
         let mut lost = self.silent_sources(request);

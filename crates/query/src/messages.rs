@@ -13,12 +13,12 @@ use crate::slice::{Sample, Slice};
 
 use crate::rounds::Focus;
 
-/// One life of the gateway that a question came from. The numbers that it gives to questions and
+/// One incarnation of the gateway that a query came from. The numbers that it gives to queries and
 /// directories mean something only together with this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Origin {
     pub gateway: NodeId,
-    pub life: [u8; 8],
+    pub incarnation: [u8; 8],
 }
 
 /// What is asked, of every partition alike.
@@ -56,7 +56,7 @@ pub enum Wording {
 /// How a worker can know that no other partition holds a value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Privacy {
-    /// No other partition has any rows for this question.
+    /// No other partition has any rows for this query.
     Alone,
     /// In these columns, a value is private unless its directory lists it as a stray.
     Proven(Vec<Proof>),
@@ -68,12 +68,12 @@ pub struct Proof {
     pub directory: u32,
 }
 
-/// One partition's part in a question, as the asker's ledger has it.
+/// One partition's part in a query, as the asker's ledger has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub partition: PartitionId,
     /// The asker has what came before. It ends at the partition's last commit, so a worker can
-    /// answer even if it has not heard of the question's own snapshot.
+    /// answer even if it has not heard of the query's own snapshot.
     pub span: Span,
     /// How many batches the partition has by then. A worker that counts otherwise does not answer.
     pub batches: u64,
@@ -169,7 +169,7 @@ pub struct Pulse {
 
 /// Which values of this column did the shard first hold in this span?
 #[derive(Serialize, Deserialize)]
-pub struct Census {
+pub struct DirectoryRefresh {
     pub shard: Shard,
     pub column: usize,
     pub span: Span,
@@ -178,8 +178,8 @@ pub struct Census {
     pub is_trial: bool,
 }
 
-/// The reply to a [`Census`], unless the values are too many to be worth listing. It may go on
-/// past the span's end, and list some that came before its start.
+/// The reply to a [`DirectoryRefresh`], unless the values are too many to be worth listing. It may
+/// go on past the span's end, and list some that came before its start.
 #[derive(Serialize, Deserialize)]
 pub struct Values {
     pub through: Snapshot,
@@ -224,28 +224,28 @@ pub struct SidePage {
 /// Names one shuffle, or one cursor.
 pub type Ticket = [u8; 8];
 
-/// How long a worker keeps what it has parked, if it hears nothing of it.
+/// How long a worker keeps what it has spilled, if it hears nothing of it.
 pub const LEASE: Duration = Duration::from_secs(20);
 
 /// Fold your copy of this piece, and keep its groups for a shuffle.
 #[derive(Serialize, Deserialize)]
-pub struct Park(pub Ticket, pub Task, pub Piece);
+pub struct SpillGroups(pub Ticket, pub Task, pub Piece);
 
-/// The reply to a [`Park`].
+/// The reply to a [`SpillGroups`].
 #[derive(Serialize, Deserialize)]
-pub struct Outline {
+pub struct SpillMetadata {
     pub samples: Vec<Sample>,
     pub rows_scanned: u64,
 }
 
-/// Renews the lease on all that is parked under a ticket, or ends it.
+/// Renews the lease on all that is spilled under a ticket, or ends it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Keep {
     pub ticket: Ticket,
     pub is_wanted: bool,
 }
 
-/// Send those of a partition's parked groups that lie in this slice.
+/// Send those of a partition's spilled groups that lie in this slice.
 #[derive(Serialize, Deserialize)]
 pub struct Pull {
     pub ticket: Ticket,
@@ -265,7 +265,7 @@ pub struct Pulled {
 pub struct MergeSlice {
     pub ticket: Ticket,
     pub task: Task,
-    /// Each partition, the snapshot that it must be covered through, and who has it parked.
+    /// Each partition, the snapshot that it must be covered through, and who has it spilled.
     pub sources: Vec<(PartitionId, Snapshot, NodeId)>,
     pub slice: Slice,
     /// Whether to wait long for a silent source, since haste has already failed.
@@ -332,13 +332,13 @@ requests! {
     64: Fold => Option<Folded>,
     65: Merge => Folded,
     66: Probe => Pulse,
-    67: Census => Option<Values>,
+    67: DirectoryRefresh => Option<Values>,
     68: Strays => Bytes,
     69: Recall => Bytes,
     80: FetchSide => SidePage,
     84: OpenRows => RowPage,
     85: NextRows => Option<RowPage>,
-    90: Park => Outline,
+    90: SpillGroups => SpillMetadata,
     91: Keep => (),
     92: Pull => Pulled,
     93: MergeSlice => Merged,

@@ -21,13 +21,13 @@ use crate::{
         CellTypes, Cells, Grouping, GroupingSets, Pass, RowLimit, Selection, batch_of, condition,
         expression,
     },
+    pushdown::GroupPushdown,
     region::{Region, window},
     rounds::Method,
-    sieve::Sieve,
     stream::StreamPlan,
 };
 
-/// The part of a question that runs where the rows are.
+/// The part of a query that runs where the rows are.
 pub struct Plan {
     pub table: Arc<Table>,
     pub fragment: Fragment,
@@ -66,16 +66,16 @@ pub struct GroupPlan {
     /// The shape of finished groups: the keys, then the statistics.
     pub finished: SchemaRef,
     /// Which of them are needed, unless all are.
-    pub sieve: Option<Sieve>,
+    pub pushdown: Option<GroupPushdown>,
     /// How they could be had for less than a merge of them all.
     pub rounds: Option<Method>,
 }
 
 impl GroupPlan {
     /// Those of some finished groups that may be needed.
-    pub fn sifted(&self, groups: &[RecordBatch]) -> Result<RecordBatch> {
+    pub fn pruned(&self, groups: &[RecordBatch]) -> Result<RecordBatch> {
         let all = concat_batches(&self.finished, groups).or_model()?;
-        self.sieve.as_ref().map_or_else(|| Ok(all.clone()), |sieve| sieve.apply(&all))
+        self.pushdown.as_ref().map_or_else(|| Ok(all.clone()), |pushdown| pushdown.apply(&all))
     }
 
     /// The statistics of so many groups that have no rows.
@@ -89,10 +89,10 @@ impl GroupPlan {
         finished.collect()
     }
 
-    /// The groups of `whole` that must be looked at again when `more` rows join them. Under a sieve
-    /// that is all of them, since a group can become needed without a row of its own.
+    /// The groups of `whole` that must be looked at again when `more` rows join them. Under a
+    /// pushdown that is all of them, since a group can become needed without a row of its own.
     pub fn groups_to_revise(&self, whole: &Cells, more: &Cells) -> Result<Vec<usize>> {
-        if self.sieve.is_some() {
+        if self.pushdown.is_some() {
             return Ok(Vec::from_iter(0..whole.keys().len()));
         }
         let keys = more.keys().columns(&Vec::from_iter(0..more.keys().len()))?;
@@ -121,10 +121,11 @@ impl Plan {
                 let fields: Vec<_> =
                     constant.into_iter().chain(output.fields().iter().cloned()).collect();
                 let finished = Arc::new(Schema::new(fields));
-                let sieve = (!fragment.sieve.is_open())
-                    .then(|| Sieve::compile(planner, &fragment.sieve, &finished, keys.len()));
+                let pushdown = (!fragment.pushdown.is_open()).then(|| {
+                    GroupPushdown::compile(planner, &fragment.pushdown, &finished, keys.len())
+                });
                 let mut groups = GroupPlan {
-                    sieve: sieve.transpose()?,
+                    pushdown: pushdown.transpose()?,
                     rounds: None,
                     grouping,
                     types,
@@ -213,7 +214,7 @@ impl Plan {
         let Some(groups) = self.groups() else {
             return concat_batches(&self.output, rows).or_model();
         };
-        let rows = groups.sifted(rows)?;
+        let rows = groups.pruned(rows)?;
         if self.has_group_by() {
             let keys = rows.columns()[..groups.types.keys.len()].iter();
             let by: Vec<_> =

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, lit};
 use tallyfold_codec::Condition;
-use tallyfold_model::{Catalog, Extent, Predicate, Result, Table, TimeSpan};
+use tallyfold_model::{Catalog, Predicate, Result, Table, TimeSpan, ZoneMap};
 use tallyfold_sql::{Fragment, Planner};
 
 use crate::{fold::condition, region::Region};
@@ -12,8 +12,8 @@ use crate::{fold::condition, region::Region};
 /// A fragment's filter as a predicate.
 pub fn predicate_of(fragment: &Fragment, table: &Table) -> Result<Predicate> {
     let Region { times, keys } = Region::of(&fragment.filter, &table.spec);
-    let extent = Extent { times: times.or(Some(TimeSpan::ALL)), keys };
-    Ok(Predicate { fragment: fragment.encode(table)?.into(), extent })
+    let zone_map = ZoneMap { times: times.or(Some(TimeSpan::ALL)), keys };
+    Ok(Predicate { fragment: fragment.encode(table)?.into(), zone_map })
 }
 
 /// The conditions that a row must all meet to match a predicate.

@@ -8,11 +8,11 @@ use datafusion::{
     scalar::ScalarValue,
 };
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{ClusterKey, Column, Extent, KeySet, TableSpec, TimeSpan};
+use tallyfold_model::{ClusterKey, Column, KeySet, TableSpec, TimeSpan, ZoneMap};
 
 use crate::grain::Grain;
 
-/// An outline of the rows that may pass a filter.
+/// A zone map of the rows that may pass a filter.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Region {
     /// `None` if any time may pass, NULL included.
@@ -39,19 +39,19 @@ impl Region {
     /// About how many of a shard's rows lie in it. Its keys are taken to have equal shares.
     pub fn rows_in(&self, shard: &ShardStatus) -> f64 {
         let rows = self.times.map_or(shard.rows as f64, |times| shard.rows_during(times));
-        let share = match (&self.keys, &shard.extent.keys) {
+        let share = match (&self.keys, &shard.zone_map.keys) {
             (KeySet::Only(ours), KeySet::Only(all)) => {
                 ours.intersection(all).count().max(1) as f64 / all.len() as f64
             }
             _ => 1.0,
         };
-        if self.meets(&shard.extent) { rows * share } else { 0.0 }
+        if self.meets(&shard.zone_map) { rows * share } else { 0.0 }
     }
 
-    /// Whether any row within `extent` may pass.
-    pub fn meets(&self, extent: &Extent) -> bool {
-        let in_time = |times: TimeSpan| extent.times.is_some_and(|theirs| theirs.overlaps(times));
-        self.times.is_none_or(in_time) && self.keys.overlaps(&extent.keys)
+    /// Whether any row within `zone_map` may pass.
+    pub fn meets(&self, zone_map: &ZoneMap) -> bool {
+        let in_time = |times: TimeSpan| zone_map.times.is_some_and(|theirs| theirs.overlaps(times));
+        self.times.is_none_or(in_time) && self.keys.overlaps(&zone_map.keys)
     }
 }
 

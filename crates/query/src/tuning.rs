@@ -105,8 +105,9 @@ pub mod rounds {
     pub const FREE_BYTES: u64 = 32 << 10;
     /// Narrowing pays for groups with more rows than this, so a worker does not keep their rows to send.
     pub const ROWS_WORTH_NARROWING: u32 = 64;
-    /// What the lowered floors add up to, as a share of the mark. Lower lists more, and higher fetches more.
-    pub const FLOORS_PER_MARK: f64 = 0.85;
+    /// What the lowered watermarks add up to, as a share of the mark. Lower lists more, and higher
+    /// fetches more.
+    pub const WATERMARKS_PER_MARK: f64 = 0.85;
     /// What all the threshold rounds usually come to, in shortlists.
     pub const SHORTLISTS_IN_ALL: usize = 8;
     /// What a listed score may come to: itself, and as much again in keys and states to be fetched.
@@ -121,14 +122,15 @@ pub mod worker {
     /// About what a memo takes besides its cells.
     pub const MEMO_BYTES: usize = 4 << 10;
     /// A memo's compiled fragment takes about so many times the bytes of its wire form.
-    pub const PLAN_SWELLING: usize = 16;
+    pub const PLAN_EXPANSION: usize = 16;
     /// Rows that take more than this fill tiles of their own, and are as cheap to scan as to keep decoded.
     pub const LARGEST_MARGIN_BYTES: usize = 4 << 20;
     /// A margin reaches at least so far beyond what is needed, or it would be loaded at each query.
     pub const SHORTEST_MARGIN_MICROS: i64 = 1_000_000;
     /// A gateway recalls a fragment from memory, so one that takes this long is gone.
     pub const RECALL_TIMEOUT: Duration = Duration::from_secs(5);
-    /// A worker keeps no more compiled fragments than this, since each look for room walks them all.
+    /// A worker keeps no more compiled fragments than this, since each look for space walks them
+    /// all.
     pub const MOST_PLANS: usize = 512;
     /// The memory for them, which a few very long fragments could otherwise take without bound.
     pub const PLANS_BYTES: usize = 32 << 20;
@@ -149,18 +151,20 @@ pub mod worker {
 pub mod directory {
     use super::*;
 
-    /// Each directory adds a listing to every call, and may need a census.
-    pub const MOST_DIRECTORIES_PER_QUESTION: usize = 4;
-    /// Enough to hide the round trips of a census, while few replies are in memory at once.
-    pub const CENSUSES_AT_ONCE: usize = 32;
-    /// Before a first census, a sample from so many partitions shows whether values are everywhere.
+    /// Each directory adds a listing to every call, and may need a directory refresh.
+    pub const MOST_DIRECTORIES_PER_QUERY: usize = 4;
+    /// Enough to hide the round trips of a directory refresh, while few replies are in memory at
+    /// once.
+    pub const DIRECTORY_REFRESHES_AT_ONCE: usize = 32;
+    /// Before a first directory refresh, a sample from so many partitions shows whether values are
+    /// everywhere.
     pub const MOST_TRIED: usize = 16;
-    /// A census of fewer costs little more than such a trial.
+    /// A directory refresh of fewer costs little more than such a trial.
     pub const TRIAL_FROM_ROWS: u64 = 4096;
-    /// A longer list of fingerprints swells so much that it waits its turn to be decoded.
-    pub const LARGE_CENSUS_BYTES: usize = 256 << 10;
-    /// A directory is made for a question only if that spans this share of some partition's rows,
-    /// since a census reads them all.
+    /// A longer list of fingerprints expands so much that it waits its turn to be decoded.
+    pub const LARGE_DIRECTORY_REFRESH_BYTES: usize = 256 << 10;
+    /// A directory is made for a query only if that spans this share of some partition's rows,
+    /// since a directory refresh reads them all.
     pub const LEAST_SHARE_OF_ROWS: f64 = 0.2;
     /// So few strays cost nothing to list, whatever share of the values they are.
     pub const FEW_STRAYS: u64 = 1000;
@@ -170,16 +174,17 @@ pub mod directory {
     pub const STALE_AT_ONE_IN: u64 = 8;
     /// A partition's keys are written again once they have grown by one in this many.
     pub const REWRITE_AT_ONE_IN: u64 = 32;
-    /// The pause between censuses while they find new values.
+    /// The pause between directory refreshes while they find new values.
     pub const BUSY_PAUSE: Duration = Duration::from_secs(1);
-    /// The same pause while they find none. A query that meets new values takes its own census.
+    /// The same pause while they find none. A query that meets new values takes its own directory
+    /// refresh.
     pub const QUIET_PAUSE: Duration = Duration::from_secs(30);
     /// A restart loses so long of a directory's news, and asks for them again.
     pub const SAVE_PAUSE: Duration = Duration::from_secs(10);
-    /// Queries wait for a census, and one of its calls may have been lost. The partitions that have
-    /// answered by then stay registered.
-    pub const CENSUS_TIMEOUT: Duration = Duration::from_secs(3);
-    /// After a start, the first censuses are waited for this long.
+    /// Queries wait for a directory refresh, and one of its calls may have been lost. The
+    /// partitions that have answered by then stay registered.
+    pub const DIRECTORY_REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
+    /// After a start, the first directory refreshes are waited for this long.
     pub const WARM_UP_TIMEOUT: Duration = Duration::from_secs(20);
 }
 
@@ -265,7 +270,7 @@ pub mod hedge {
     pub const SILENCE: Duration = Duration::from_millis(1500);
     /// The same, for one that has just been silent, or for a caller who loses little by a mistake.
     pub const SHORT_SILENCE: Duration = Duration::from_millis(300);
-    /// The probes decide when to give up, and the question's own timeout cancels everything.
+    /// The probes decide when to give up, and the query's own timeout cancels everything.
     pub const NO_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
     /// No progress for this long is a stall. Encoding a large partial is one step, and takes a while.
     pub const STUCK: Duration = Duration::from_millis(1200);
@@ -273,7 +278,7 @@ pub mod hedge {
     pub const PROBE_GAP: Duration = Duration::from_secs(2);
     /// A doubt that has mattered to no call for this long is of a node or a shard that has gone.
     pub const FORGOTTEN: Duration = Duration::from_secs(600);
-    /// One question may meet the same dead node at a census, a refresh, a merger and a fold, and should
-    /// wait out its silence only once.
+    /// One query may meet the same dead node at a directory refresh, a refresh, a merger and a
+    /// fold, and should wait out its silence only once.
     pub const SILENCE_REMEMBERED: Duration = Duration::from_secs(5);
 }

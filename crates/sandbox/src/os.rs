@@ -62,7 +62,7 @@ pub(crate) fn bytes_in(folder: &Path) -> u64 {
     fs::read_dir(folder).into_iter().flatten().flatten().filter_map(bytes).sum()
 }
 
-/// The room that is left on the disk of a folder.
+/// The space that is left on the disk of a folder.
 #[allow(unsafe_code, clippy::useless_conversion)]
 pub(crate) fn free_bytes(folder: &Path) -> Option<u64> {
     let folder = CString::new(folder.as_os_str().as_bytes()).ok()?;

@@ -451,7 +451,7 @@ mod tests {
             1 << 30,
             NodeMemory { resident_bytes: Box::new(|| 0), trim: Box::new(|| ()) },
         );
-        // The files have holes, and so take no room.
+        // The files have holes, and so take no space.
         let with_file = |name: &str, bytes: u64| {
             let folder = scratch_dir.join(name);
             std::fs::create_dir_all(&folder).unwrap();

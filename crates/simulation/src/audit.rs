@@ -37,7 +37,7 @@ pub async fn healthy(world: &World) -> Result<()> {
                 .await
                 .with_context(|| format!("{}", member.id))??;
             if let Ok(front) = node.front() {
-                let status = front.steward.status().await;
+                let status = front.controller.status().await;
                 ensure!(status.healthy, "{} sees {}", member.id, serde_json::to_string(&status)?);
             }
         }
@@ -100,7 +100,7 @@ pub async fn erased(world: &World) -> Result<()> {
         for &dead in gateway.ledger()?.layout().members.keys().filter(|id| !alive.contains(id)) {
             gateway.front()?.retire(dead).await?;
         }
-        let erasures = gateway.front()?.steward.erasures().await;
+        let erasures = gateway.front()?.controller.erasures().await;
         ensure!(erasures.iter().all(|erasure| erasure.done), "{erasures:?}");
         Ok(())
     };

@@ -10,7 +10,7 @@ use tallyfold_host::{Machine, MemoryMachine};
 use tallyfold_ingest::Format;
 use tallyfold_model::{BatchId, NodeId};
 use tallyfold_workload::{
-    client::Question,
+    client::QueryRequest,
     faults::{Expect, Gateways, Load},
 };
 use tokio::time::sleep;
@@ -34,7 +34,7 @@ enum Restart {
 /// Returns once the clocks are right again, and the cluster has recovered.
 pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
     use Restart::*;
-    let run = |sql: String| async move { world.ask(0, Question::new(&sql)).await.context(sql) };
+    let run = |sql: String| async move { world.ask(0, QueryRequest::new(&sql)).await.context(sql) };
     let mut may_be_late = false;
     for round in 0..ROUNDS {
         run(format!("CREATE TABLE spare_{round} (v INT)")).await?;

@@ -1,8 +1,8 @@
-//! Stands in for the PostgreSQL port: keeps a transaction open on one life of a gateway.
+//! Stands in for the PostgreSQL port: keeps a transaction open on one incarnation of a gateway.
 
 use tallyfold_model::{Error, NodeId, Snapshot};
 use tallyfold_node::{Caller, Node, Writes};
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tallyfold_workload::{
     client::{Answer, Failure},
     faults::Connections,
@@ -43,16 +43,16 @@ impl Connections for World {
 impl Connection {
     async fn run(&mut self, sql: &str) -> Result<Vec<u8>, Error> {
         let front = self.node.front()?;
-        let question = Question { pinned: self.pinned, ..Question::new(sql) };
+        let query = QueryRequest { pinned: self.pinned, ..QueryRequest::new(sql) };
         match sql {
             "BEGIN" => {}
             "BEGIN ISOLATION LEVEL REPEATABLE READ" => self.is_repeatable_read = true,
             "SAVEPOINT s" => self.savepoint = self.writes.clone(),
             "ROLLBACK TO s" => self.writes = self.savepoint.clone(),
-            "COMMIT" => drop(front.commit(std::mem::take(&mut self.writes), &question).await?),
+            "COMMIT" => drop(front.commit(std::mem::take(&mut self.writes), &query).await?),
             _ => {
                 let caller = Caller::plain("simulation");
-                let (answer, _) = front.ask_in(&mut self.writes, question, caller).await?;
+                let (answer, _) = front.ask_in(&mut self.writes, query, caller).await?;
                 self.pinned = self.pinned.or(self.is_repeatable_read.then_some(answer.snapshot));
                 return json_of(answer).await;
             }

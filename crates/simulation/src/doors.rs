@@ -7,7 +7,7 @@ use tallyfold_ingest::Format;
 use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot};
 use tallyfold_node::{Front, Node, json};
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 use tallyfold_workload::{
     client::{self, Answer, Failure, Listed, Receipt, Refusal},
     faults::{Correction, Gateways, List, Save},
@@ -112,8 +112,8 @@ impl Gateways for World {
                     return intake.retract(it.table.name(), &batch).await;
                 }
                 Correction::Delete(deletion) => {
-                    let question = Question::new(deletion.question().sql);
-                    return Ok(node.front()?.gateway.ask(question).await?.snapshot);
+                    let query = QueryRequest::new(deletion.query().sql);
+                    return Ok(node.front()?.gateway.ask(query).await?.snapshot);
                 }
             };
             let batch = BatchId { producer: save.producer(), seq: save.identity.seq };
@@ -128,18 +128,18 @@ impl Gateways for World {
         self.visit_node(node, correcting).await.map(|snapshot| snapshot.0)
     }
 
-    async fn ask(&self, gateway: usize, asked: client::Question) -> Result<Answer, Failure> {
-        let mut question = Question::new(asked.sql);
-        question.session = asked.session;
-        question.as_of = asked.as_of.map(Snapshot);
-        question.timeout = asked.timeout_ms.map_or(question.timeout, Duration::from_millis);
-        question.on_unreachable = match asked.on_unreachable {
+    async fn ask(&self, gateway: usize, asked: client::QueryRequest) -> Result<Answer, Failure> {
+        let mut query = QueryRequest::new(asked.sql);
+        query.session = asked.session;
+        query.as_of = asked.as_of.map(Snapshot);
+        query.timeout = asked.timeout_ms.map_or(query.timeout, Duration::from_millis);
+        query.on_unreachable = match asked.on_unreachable {
             None | Some(client::OnUnreachable::Wait) => OnUnreachable::Wait,
             Some(client::OnUnreachable::Refuse) => OnUnreachable::Refuse,
             Some(client::OnUnreachable::Partial) => OnUnreachable::Partial,
         };
-        let asking = async move |front: Front| json_of(front.gateway.ask(question).await?).await;
-        parsed(&self.visit(gateway, asking).await?)
+        let querying = async move |front: Front| json_of(front.gateway.ask(query).await?).await;
+        parsed(&self.visit(gateway, querying).await?)
     }
 
     async fn list(&self, gateway: usize, list: List) -> Result<Vec<Listed>, Failure> {

@@ -1,9 +1,9 @@
 //! A table whose batches expire within seconds, under a rollup and the caches.
 //!
-//! Its floor rises every second, so expiries land in the midst of questions, repairs and elections.
-//! Each answer must be the fold of the batches that were saved by its snapshot and lay above the
-//! floor then. A look back may be refused instead; nothing else may fail for good. And
-//! whatever the clocks say, the floor must never rise before its time.
+//! Its watermark rises every second, so expiries land in the midst of queries, repairs and
+//! elections. Each answer must be the fold of the batches that were saved by its snapshot and lay
+//! above the watermark then. A look back may be refused instead; nothing else may fail for good.
+//! And whatever the clocks say, the watermark must never rise before its time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +16,7 @@ use tallyfold_host::Machine;
 use tallyfold_ingest::Format;
 use tallyfold_model::{BatchId, Member, NodeId, Snapshot};
 use tallyfold_workload::{
-    client::{Failure, OnUnreachable, Question},
+    client::{Failure, OnUnreachable, QueryRequest},
     faults::Gateways,
 };
 use tokio::time::{Instant, sleep, timeout};
@@ -58,7 +58,7 @@ struct Batch {
 }
 
 struct Answered {
-    question: Question,
+    query: QueryRequest,
     key: Key,
     since: Option<i64>,
     snapshot: u64,
@@ -74,16 +74,16 @@ pub struct Fading {
     batches: Mutex<Vec<Batch>>,
     answers: Mutex<Vec<Answered>>,
     /// What gateways had in their catalogs, by the versions of those.
-    floors: Mutex<BTreeMap<Snapshot, Seen>>,
+    watermarks: Mutex<BTreeMap<Snapshot, Seen>>,
 }
 
 #[derive(Clone, Copy)]
 struct Seen {
-    floor: i64,
+    watermark: i64,
     limit: i64,
     /// The last snapshot at which they were seen to hold.
     through: Snapshot,
-    /// Whether some clock had been behind by then, which may bring the limit down to the floor.
+    /// Whether some clock had been behind by then, which may bring the limit down to the watermark.
     may_fall: bool,
 }
 
@@ -91,17 +91,17 @@ impl Fading {
     /// Keeps the table busy for as long as `trouble` lasts, and then checks the answers.
     pub async fn during(world: &World, trouble: impl Future<Output = Result<()>>) -> Result<()> {
         for sql in SCHEMA {
-            world.ask(0, Question::new(sql)).await?;
+            world.ask(0, QueryRequest::new(sql)).await?;
         }
-        let (batches, answers, floors) = Default::default();
+        let (batches, answers, watermarks) = Default::default();
         let began = (Instant::now(), world.machine(NodeId(0)).wall_clock_micros());
-        let fading = Self { began, batches, answers, floors };
-        fading.note_floors(world);
+        let fading = Self { began, batches, answers, watermarks };
+        fading.note_watermarks(world);
         tokio::select! {
             biased;
             outcome = trouble => outcome?,
             failure = fading.keep_saving(world) => failure?,
-            failure = fading.keep_asking(world) => failure?,
+            failure = fading.keep_querying(world) => failure?,
         }
         let answers = fading.answers.lock();
         let checked = answers.iter().map(|it| fading.check(it)).collect::<Result<Vec<_>>>()?;
@@ -110,29 +110,30 @@ impl Fading {
     }
 
     /// Gives the highest limit so far.
-    fn note_floors(&self, world: &World) -> i64 {
-        let mut floors = self.floors.lock();
-        let highest = floors.values().map(|seen| seen.limit).max();
+    fn note_watermarks(&self, world: &World) -> i64 {
+        let mut watermarks = self.watermarks.lock();
+        let highest = watermarks.values().map(|seen| seen.limit).max();
         let is_behind = |it: &Member| Some(world.machine(it.id).wall_clock_micros()) < highest;
         let may_fall =
-            floors.values().any(|seen| seen.may_fall) || !world.all(is_behind).is_empty();
+            watermarks.values().any(|seen| seen.may_fall) || !world.all(is_behind).is_empty();
         for node in (0..SITES).filter_map(|gateway| world.node(NodeId(gateway))) {
             let Ok(ledger) = node.ledger() else { continue };
             let catalog = ledger.catalog();
             if let Ok(table) = catalog.table("fading") {
                 let through = ledger.applied().max(catalog.version);
-                let seen = Seen { floor: table.floor.0, limit: table.limit.0, through, may_fall };
-                let known = floors.entry(catalog.version).or_insert(seen);
+                let seen =
+                    Seen { watermark: table.watermark.0, limit: table.limit.0, through, may_fall };
+                let known = watermarks.entry(catalog.version).or_insert(seen);
                 known.through = known.through.max(through);
             }
         }
-        floors.values().map(|seen| seen.limit).max().expect("the table's maker has seen it")
+        watermarks.values().map(|seen| seen.limit).max().expect("the table's maker has seen it")
     }
 
     async fn keep_saving(&self, world: &World) -> Result<()> {
         for seq in 0.. {
             sleep(REST).await;
-            let newest_time = self.note_floors(world) + world.draw(4 * SECOND as u64) as i64;
+            let newest_time = self.note_watermarks(world) + world.draw(4 * SECOND as u64) as i64;
             let earlier = newest_time - world.draw(3 * SECOND as u64) as i64;
             let times = [Some(newest_time), Some(earlier).filter(|_| world.draw(30) > 0)];
             let row = |time| Row { meter: world.draw(40) as i64, v: world.draw(999) as i64, time };
@@ -160,37 +161,36 @@ impl Fading {
         Ok(())
     }
 
-    async fn keep_asking(&self, world: &World) -> Result<()> {
+    async fn keep_querying(&self, world: &World) -> Result<()> {
         loop {
             sleep(REST).await;
-            let (key, floor) = (KEYS[world.draw(3) as usize], self.note_floors(world));
+            let (key, watermark) = (KEYS[world.draw(3) as usize], self.note_watermarks(world));
             let due = self.began.1 + self.began.0.elapsed().as_micros() as i64 - RETENTION_MICROS;
-            ensure!(floor <= due, "retention is {} µs early", floor - due);
-            let since = (world.draw(3) == 0).then(|| floor + world.draw(4) as i64 * SECOND / 2);
+            ensure!(watermark <= due, "retention is {} µs early", watermark - due);
+            let since = (world.draw(3) == 0).then(|| watermark + world.draw(4) as i64 * SECOND / 2);
             let window = since.map(|since| format!("WHERE ts >= '{}'", timestamp(since)));
-            let mut question = Question::new(format!(
+            let mut query = QueryRequest::new(format!(
                 "SELECT {}, count(*), sum(v)::BIGINT, count(DISTINCT meter) FROM fading {} \
                  GROUP BY 1 ORDER BY 1",
                 key.0,
                 window.unwrap_or_default()
             ));
             let earlier = self.answers.lock().iter().rev().nth(3).map(|answer| answer.snapshot);
-            question.as_of = earlier.filter(|_| world.draw(4) == 0);
-            question.on_unreachable = Some(OnUnreachable::Refuse);
-            question.timeout_ms = Some(PATIENCE.as_millis() as u64);
-            let asking = world.ask(world.draw(SITES.into()) as usize, question.clone());
-            match timeout(2 * PATIENCE, asking).await {
+            query.as_of = earlier.filter(|_| world.draw(4) == 0);
+            query.on_unreachable = Some(OnUnreachable::Refuse);
+            query.timeout_ms = Some(PATIENCE.as_millis() as u64);
+            let querying = world.ask(world.draw(SITES.into()) as usize, query.clone());
+            match timeout(2 * PATIENCE, querying).await {
                 Ok(Ok(answer)) => {
-                    self.note_floors(world);
+                    self.note_watermarks(world);
                     let (snapshot, rows) = (answer.snapshot, answer.rows.into());
                     let rows = serde_json::from_value(rows)?;
                     let sent = self.batches.lock().len();
-                    let answered = Answered { question, key, since, snapshot, rows, sent };
+                    let answered = Answered { query, key, since, snapshot, rows, sent };
                     self.answers.lock().push(answered);
                 }
-                Ok(Err(Failure::Refused(it)))
-                    if it.code == "expired" && question.as_of.is_some() => {}
-                Ok(Err(failure)) if !failure.is_retryable() => bail!("{}: {failure}", question.sql),
+                Ok(Err(Failure::Refused(it))) if it.code == "expired" && query.as_of.is_some() => {}
+                Ok(Err(failure)) if !failure.is_retryable() => bail!("{}: {failure}", query.sql),
                 _ => {}
             }
         }
@@ -198,20 +198,23 @@ impl Fading {
 
     /// Says whether it could be checked: not if it may hold a batch whose fate we never learnt.
     fn check(&self, answer: &Answered) -> Result<bool> {
-        let (floors, batches, at) = (self.floors.lock(), self.batches.lock(), answer.snapshot);
-        let (_, before) = floors.range(..=Snapshot(at)).next_back().context("no floor before")?;
-        let after = floors.values().find(|seen| seen.through.0 >= at).context("no floor after")?;
+        let (watermarks, batches, at) =
+            (self.watermarks.lock(), self.batches.lock(), answer.snapshot);
+        let (_, before) =
+            watermarks.range(..=Snapshot(at)).next_back().context("no floor before")?;
+        let after =
+            watermarks.values().find(|seen| seen.through.0 >= at).context("no floor after")?;
         let (lowest, highest) = match after.may_fall && before.through.0 < at {
-            true => (before.floor, after.floor),
+            true => (before.watermark, after.watermark),
             false => (before.limit, after.limit),
         };
         let is_in_doubt = |it: &Batch| it.snapshot.is_none() && it.newest_time >= lowest;
         if batches[..answer.sent].iter().any(is_in_doubt) {
             return Ok(false);
         }
-        let truth = |floor| {
+        let truth = |watermark| {
             let counts =
-                |it: &&Batch| it.snapshot.is_some_and(|it| it <= at) && it.newest_time >= floor;
+                |it: &&Batch| it.snapshot.is_some_and(|it| it <= at) && it.newest_time >= watermark;
             let rows = batches.iter().filter(counts).flat_map(|batch| &batch.rows);
             let mut groups = BTreeMap::<_, (i64, i64, BTreeSet<_>)>::new();
             for row in rows.filter(|row| row.time >= answer.since) {
@@ -224,15 +227,16 @@ impl Fading {
             };
             Vec::from_iter(groups.into_iter().map(row))
         };
-        // The truth changes only where a floor, which is a whole second, passes a batch.
-        let passing = batches.iter().map(|it| (it.newest_time.div_euclid(SECOND) + 1) * SECOND);
+        // The truth changes only where a watermark, which is a whole second, passes a batch.
+        let aggregation_bypass =
+            batches.iter().map(|it| (it.newest_time.div_euclid(SECOND) + 1) * SECOND);
         let mut possible =
-            BTreeSet::from_iter(passing.filter(|it| (lowest..=highest).contains(it)));
+            BTreeSet::from_iter(aggregation_bypass.filter(|it| (lowest..=highest).contains(it)));
         possible.insert(lowest);
         ensure!(
-            possible.into_iter().any(|floor| truth(floor) == answer.rows),
+            possible.into_iter().any(|watermark| truth(watermark) == answer.rows),
             "{:?} at {at} gave {:?}, and not {:?}",
-            answer.question,
+            answer.query,
             answer.rows,
             truth(lowest)
         );

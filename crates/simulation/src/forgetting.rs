@@ -11,7 +11,7 @@ use tallyfold_host::{DiskImage, MemoryMachine};
 use tallyfold_model::NodeId;
 use tallyfold_net::Weather;
 use tallyfold_workload::{
-    client::Question,
+    client::QueryRequest,
     faults::{Expect, Gateways, Load},
 };
 use tokio::time::sleep;
@@ -112,9 +112,10 @@ async fn relapse(world: &World, is_unruly: bool) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
 
     let are_whole = world.draw(2) == 0;
-    // If the old disks know of no witness within reach, this is only a power loss that has cost a site.
-    let has_witness = !are_whole || !workers.is_empty();
-    let is_cut_off = has_witness && world.draw(4) > 0;
+    // If the old disks know of no observer within reach, this is only a power loss that has cost a
+    // site.
+    let has_observer = !are_whole || !workers.is_empty();
+    let is_cut_off = has_observer && world.draw(4) > 0;
     tracing::info!(spared, are_whole, is_cut_off, "the other sites' replicas go back");
     for (node, backup) in backups {
         let backup = if world.draw(6) == 0 { DiskImage::default() } else { backup };
@@ -133,8 +134,8 @@ async fn relapse(world: &World, is_unruly: bool) -> Result<()> {
 }
 
 async fn answers(world: &World, gateway: u32) -> Result<()> {
-    let question = Question::new("SELECT count(*) FROM records");
-    Ok(world.ask(gateway as usize, question).await.map(drop)?)
+    let query = QueryRequest::new("SELECT count(*) FROM records");
+    Ok(world.ask(gateway as usize, query).await.map(drop)?)
 }
 
 async fn blackout(world: &World) -> Result<()> {
@@ -279,7 +280,7 @@ async fn go_back(world: &World, tailing: Tailing, past: &Past, is_unruly: bool) 
         world.mend();
         for node in world.all(|_| true) {
             audit::healthy(world).await?;
-            world.delete_set_aside(node);
+            world.delete_quarantined(node);
         }
         audit::healthy(world).await
     };

@@ -7,7 +7,8 @@
 //! - [`world`] keeps the machines, and starts and stops their nodes.
 //! - [`doors`] lets the clients in, and [`connections`] holds their transactions open.
 //! - [`story`] is what happens in one seed: a [`scene`], then a [`storm`], then an [`audit`].
-//! - [`reseating`] takes the place of scene and storm from seed 1,000,000 on: the voters change.
+//! - [`reconfiguration`] takes the place of scene and storm from seed 1,000,000 on: the voters
+//!   change.
 //! - [`mixing`] follows the storm from seed 2,000,000 on: summaries are lost, damaged and swapped.
 //! - [`sealing`] takes the place of all these from seed 3,000,000 on: crashes at each step of sealing.
 //! - [`outages`] takes their place from seed 4,000,000 on: troubles of the ledger that last long.
@@ -28,7 +29,7 @@ mod fading;
 mod forgetting;
 mod mixing;
 mod outages;
-mod reseating;
+mod reconfiguration;
 mod scene;
 mod sealing;
 mod storm;
@@ -164,7 +165,7 @@ mod tests {
     #[test]
     fn a_few_seeds_keep_every_promise() {
         let passes = |seed| judge(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it:#}"));
-        let seeds = (0..6).chain(reseating::FIRST_SEED..reseating::FIRST_SEED + 2);
+        let seeds = (0..6).chain(reconfiguration::FIRST_SEED..reconfiguration::FIRST_SEED + 2);
         let seeds = seeds.chain(mixing::FIRST_SEED..mixing::FIRST_SEED + 2);
         let seeds = seeds.chain(sealing::FIRST_SEED..sealing::FIRST_SEED + 2);
         let seeds = seeds.chain([outages::FIRST_SEED, tailing::FIRST_SEED]);

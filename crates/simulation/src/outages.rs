@@ -27,7 +27,7 @@ enum Outage {
     RotEverywhere,
     HungLeader,
     SlowLinks,
-    /// One voter stays dead until it has lost its seat, and then another loses power.
+    /// One voter stays dead until it has lost its vote, and then another loses power.
     RestartBesideDead,
 }
 

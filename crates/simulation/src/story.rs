@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::{
     audit, clocks,
     fading::Fading,
-    forgetting, mixing, outages, reseating, scene, sealing, storm,
+    forgetting, mixing, outages, reconfiguration, scene, sealing, storm,
     tailing::{self, Tailing},
     world::World,
 };
@@ -18,7 +18,7 @@ use crate::{
 const PACE: Pace = Pace {
     producers: 4,
     homing_producers: 3,
-    askers: 4,
+    queriers: 4,
     batch_rows: 12,
     rest: Duration::from_millis(350),
     timeout: Duration::from_secs(10),
@@ -27,7 +27,7 @@ const PACE: Pace = Pace {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Plot {
     Storm,
-    Reseating,
+    Reconfiguration,
     Mixing,
     Sealing,
     Outages,
@@ -44,12 +44,14 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     let load = Load::start(world.clone(), seed, PACE).await?.with_transactions().await?;
     let plot = match seed {
         forgetting::FIRST_SEED.. => [Forgetting, AcceptedLoss][world.draw(2) as usize],
-        tailing::FIRST_SEED.. => [Storm, Storm, Storm, Reseating, Mixing, Sealing, Outages, Clocks]
-            [world.draw(8) as usize],
+        tailing::FIRST_SEED.. => {
+            [Storm, Storm, Storm, Reconfiguration, Mixing, Sealing, Outages, Clocks]
+                [world.draw(8) as usize]
+        }
         outages::FIRST_SEED.. => Outages,
         sealing::FIRST_SEED.. => Sealing,
         mixing::FIRST_SEED.. => Mixing,
-        reseating::FIRST_SEED.. => Reseating,
+        reconfiguration::FIRST_SEED.. => Reconfiguration,
         _ => Storm,
     };
     tracing::info!("the plot: {plot:?}");
@@ -65,7 +67,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     }
     let trouble = Box::pin(async {
         match plot {
-            Reseating => reseating::play(&world, &load).await,
+            Reconfiguration => reconfiguration::play(&world, &load).await,
             _ if seed.is_multiple_of(2) && plot != Clocks => {
                 trouble(&world, &load, plot, is_unruly).await
             }

@@ -1,4 +1,4 @@
-//! The simulated machines, and the lives of the nodes on them.
+//! The simulated machines, and the incarnations of the nodes on them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,7 +38,7 @@ pub struct World {
 
 struct State {
     chance: Xoshiro256PlusPlus,
-    /// How many nodes may vote. Those beyond three or six stand by for a seat.
+    /// How many nodes may vote. Those beyond three or six stand by for a vote.
     voters: u32,
     /// Whether thresholds are so low that a few batches reach the paths of a large cluster.
     is_cramped: bool,
@@ -55,14 +55,15 @@ struct State {
 
 struct Slot {
     member: Member,
-    /// The life that is running, or else the next.
+    /// The incarnation that is running, or else the next.
     machine: MemoryMachine,
     /// The process, if there is one.
     host: Option<Host>,
     /// What the process holds once it has opened its disk.
     node: Option<Node>,
-    /// The folders with rows that it has set aside, and the hosts on which the process reads them.
-    set_aside: Vec<(MemoryMachine, Option<Host>)>,
+    /// The folders with rows that it has quarantined, and the hosts on which the process reads
+    /// them.
+    quarantine: Vec<(MemoryMachine, Option<Host>)>,
 }
 
 impl World {
@@ -122,8 +123,13 @@ impl World {
         let (id, site) = (NodeId(number), format!("s{}", number % SITES));
         let member = Member { id, site, peer: id.to_string(), roles, retiring: false };
         let machine = MemoryMachine::new(state.chance.random());
-        let slot =
-            Slot { member: member.clone(), machine, host: None, node: None, set_aside: Vec::new() };
+        let slot = Slot {
+            member: member.clone(),
+            machine,
+            host: None,
+            node: None,
+            quarantine: Vec::new(),
+        };
         state.slots.insert(id, slot);
         drop(state);
         self.start(id);
@@ -173,8 +179,8 @@ impl World {
         if state.is_sliced {
             (config.query.gather_bytes, config.query.slice_bytes) = (4000, 8000);
         }
-        for (folder, host) in &mut slot.set_aside {
-            config.set_aside.push(host.insert(Host::new(folder.clone())).clone());
+        for (folder, host) in &mut slot.quarantine {
+            config.quarantine.push(host.insert(Host::new(folder.clone())).clone());
         }
         let host = slot.host.insert(Host::new(slot.machine.clone())).clone();
         let (world, net) = (self.clone(), self.network.attach(&slot.member, host.clone()));
@@ -193,27 +199,28 @@ impl World {
             };
             tracing::info!("{id} exits: {why}");
             world.crash(id, MemoryMachine::restart);
-            outdated.inspect(|&outdated| world.set_aside(id, outdated));
+            outdated.inspect(|&outdated| world.quarantine(id, outdated));
         });
     }
 
     /// Does what the binary does with the folder of a node that has seen entries whose loss was accepted.
-    fn set_aside(&self, id: NodeId, outdated: Outdated) {
+    fn quarantine(&self, id: NodeId, outdated: Outdated) {
         let mut folders = vec!["shards", "directories", "delta-bases", "witness"];
         folders.extend((outdated == Outdated::RowsAndLedger).then_some("ledger"));
         let is_outdated = |(path, _): &(String, _)| folders.iter().any(|it| path.starts_with(it));
-        let (aside, files) = self.machine(id).image().files.into_iter().partition(is_outdated);
+        let (quarantined, files) =
+            self.machine(id).image().files.into_iter().partition(is_outdated);
         self.crash(id, |machine| machine.restart_from(DiskImage { files }));
         let folder =
-            MemoryMachine::new(self.draw(u64::MAX)).restart_from(DiskImage { files: aside });
-        self.state.lock().slots.entry(id).and_modify(|slot| slot.set_aside.push((folder, None)));
+            MemoryMachine::new(self.draw(u64::MAX)).restart_from(DiskImage { files: quarantined });
+        self.state.lock().slots.entry(id).and_modify(|slot| slot.quarantine.push((folder, None)));
     }
 
-    /// Stops a node that has set anything aside, and deletes that.
-    pub fn delete_set_aside(&self, id: NodeId) {
-        if !self.state.lock().slots[&id].set_aside.is_empty() {
+    /// Stops a node that has quarantined anything, and deletes that.
+    pub fn delete_quarantined(&self, id: NodeId) {
+        if !self.state.lock().slots[&id].quarantine.is_empty() {
             self.crash(id, MemoryMachine::restart);
-            self.state.lock().slots.entry(id).and_modify(|slot| slot.set_aside.clear());
+            self.state.lock().slots.entry(id).and_modify(|slot| slot.quarantine.clear());
         }
     }
 
@@ -232,16 +239,20 @@ impl World {
     }
 
     /// Ends a node's process, if it has one, and readies the machine for the next.
-    pub fn crash(&self, id: NodeId, next_life: impl FnOnce(&MemoryMachine) -> MemoryMachine) {
+    pub fn crash(
+        &self,
+        id: NodeId,
+        next_incarnation: impl FnOnce(&MemoryMachine) -> MemoryMachine,
+    ) {
         let mut state = self.state.lock();
         let Some(slot) = state.slots.get_mut(&id) else { return };
         slot.host.take().inspect(|host| host.stop());
         slot.node = None;
-        for (folder, host) in &mut slot.set_aside {
+        for (folder, host) in &mut slot.quarantine {
             host.take().inspect(|host| host.stop());
             *folder = folder.restart();
         }
-        slot.machine = next_life(&slot.machine);
+        slot.machine = next_incarnation(&slot.machine);
     }
 
     /// Whether thresholds are so low that a few batches reach the paths of a large cluster.

@@ -32,9 +32,9 @@ use crate::{
     expand::call_of,
     joins::combine,
     lookup::stages::Unstaged,
+    pushdown::Trail,
     session,
     shared_scans::share_scans,
-    sieve::Trail,
     statistic_of,
     stream::{
         cut::{can_rank_at_gateway, stream_of},
@@ -227,8 +227,8 @@ impl Cutter {
         if let Some(from) = &mut groups
             && let Some(trail) = from.trail.take()
         {
-            let sieve = &mut self.fragments[from.fragment].sieve;
-            from.trail = trail.follow(&step, &schema, sieve)?;
+            let pushdown = &mut self.fragments[from.fragment].pushdown;
+            from.trail = trail.follow(&step, &schema, pushdown)?;
         }
         let groups = groups.filter(|_| {
             use LogicalPlan::{Filter, Projection, Sort, SubqueryAlias};

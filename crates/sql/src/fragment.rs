@@ -16,7 +16,7 @@ use datafusion::{
 use tallyfold_model::{Result, Table, TableId};
 use tallyfold_summary::Statistic;
 
-use crate::{RowStream, Sieve, error_of, lookup::Lookup, type_name, typing::Typer};
+use crate::{GroupPushdown, RowStream, error_of, lookup::Lookup, type_name, typing::Typer};
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
 /// fully typed, and depend on nothing else.
@@ -29,7 +29,7 @@ pub struct Fragment {
     /// What is made of those rows.
     pub shape: Shape,
     /// Which groups are needed. More may be given. It is open unless there are keys.
-    pub sieve: Sieve,
+    pub pushdown: GroupPushdown,
     /// If there are any, each row counts in one group of each, and the first key is the set's position here.
     pub grouping_sets: Vec<GroupingSet>,
 }
@@ -77,7 +77,7 @@ pub struct Measure {
 impl Fragment {
     /// A fragment that yields all its groups or rows, and has no grouping sets.
     pub fn new(table: TableId, filter: Vec<Expr>, shape: Shape) -> Self {
-        Self { table, filter, shape, sieve: Sieve::default(), grouping_sets: Vec::new() }
+        Self { table, filter, shape, pushdown: GroupPushdown::default(), grouping_sets: Vec::new() }
     }
 
     /// The name of a column of the rows that it yields.
@@ -107,7 +107,7 @@ impl Fragment {
         Ok(Arc::new(Schema::new(types?.into_iter().enumerate().map(field).collect::<Vec<_>>())))
     }
 
-    /// All of its expressions, with those of its sieve.
+    /// All of its expressions, with those of its pushdown.
     pub(crate) fn expressions(&self) -> impl Iterator<Item = &Expr> {
         let shaped: Vec<_> = match &self.shape {
             Shape::Groups { keys, measures } => {
@@ -116,8 +116,8 @@ impl Fragment {
             Shape::Rows { columns, .. } => columns.iter().collect(),
             Shape::Stream(stream) => stream.expressions().collect(),
         };
-        let order = self.sieve.order.iter().map(|(value, _)| value);
-        self.filter.iter().chain(shaped).chain(&self.sieve.having).chain(order)
+        let order = self.pushdown.order.iter().map(|(value, _)| value);
+        self.filter.iter().chain(shaped).chain(&self.pushdown.having).chain(order)
     }
 
     pub(crate) fn expressions_mut(&mut self) -> Vec<&mut Expr> {
@@ -171,13 +171,13 @@ impl fmt::Display for Fragment {
         if !self.filter.is_empty() {
             write!(f, " where {}", list(&self.filter, " AND "))?;
         }
-        if let Some(having) = &self.sieve.having {
+        if let Some(having) = &self.pushdown.having {
             write!(f, " having {}", written(having))?;
         }
-        if let Some(limit) = self.sieve.limit {
+        if let Some(limit) = self.pushdown.limit {
             write!(f, ", the first {limit}")?;
         }
-        for (rank, (value, options)) in self.sieve.order.iter().enumerate() {
+        for (rank, (value, options)) in self.pushdown.order.iter().enumerate() {
             write!(f, "{} {} {options}", if rank == 0 { " by" } else { "," }, written(value))?;
         }
         Ok(())

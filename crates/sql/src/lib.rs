@@ -1,4 +1,4 @@
-//! SQL: from the text of a question to the fragments that workers fold, and from their results to
+//! SQL: from the text of a query to the fragments that workers fold, and from their results to
 //! the answer.
 //!
 //! A query passes through these modules in order:
@@ -11,8 +11,9 @@
 //!    sets and `sum(DISTINCT x)` into plain aggregates.
 //! 5. `accuracy` works out what each output column promises, and `joins` decides which side of each
 //!    join moves. The columns of a side that is broadcast become `lookup`s.
-//! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `sieve` tells that which
-//!    of its groups are needed. `shared_scans` makes one fragment of all grouping sets. `subquery` refuses what DataFusion would get wrong in the rest.
+//! 6. `cut` replaces all that reads a table's rows by a [`Fragment`], and `pushdown` tells that
+//!    which of its groups are needed. `shared_scans` makes one fragment of all grouping sets.
+//!    `subquery` refuses what DataFusion would get wrong in the rest.
 //! 7. `session` and `steps` run the rest on the fragments' results, when [`Query::finish`] is called,
 //!    with a `seal` between each step and the next. `decorrelation` readies its subqueries to become joins.
 //!
@@ -56,6 +57,7 @@ mod plain_view;
 mod planner;
 mod program;
 mod pruning;
+mod pushdown;
 mod query;
 mod relations;
 mod sandboxed;
@@ -64,7 +66,6 @@ mod seal;
 mod series;
 mod session;
 mod shared_scans;
-mod sieve;
 mod size;
 mod steps;
 mod stream;
@@ -91,19 +92,19 @@ pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{Insert, InsertSource, encode_rows, listed_columns, table_to_write};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use lookup::{
-    ExpressionParts, SideBuilder, SideRoom, SideStore, SideUse, SideVersion, SmallSide,
+    ExpressionParts, SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide,
     is_several_matches, may_match_several, sides_of,
 };
 pub use names::table_of;
 pub use planner::{Planner, Statement};
 pub use program::Program;
+pub use pushdown::GroupPushdown;
 pub use query::{OutputColumn, Query};
 pub use sandboxed::{
-    Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideOutline,
+    Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideMetadata,
     SqlService, rows_within,
 };
 pub use scalar::{as_text, client_text, date_bin, parse_instant};
-pub use sieve::Sieve;
 pub use size::{batch_bytes, widest_bytes};
 pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};

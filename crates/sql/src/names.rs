@@ -1,7 +1,7 @@
 //! What the names in a query stand for: tables, views and functions.
 //!
 //! Only the functions listed here exist. None reads a file, a clock or a random number, so an
-//! answer depends on nothing but its question, its time of asking and its snapshot.
+//! answer depends on nothing but its query, its time of asking and its snapshot.
 
 use std::{
     borrow::Cow,

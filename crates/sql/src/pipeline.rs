@@ -63,7 +63,7 @@ pub(crate) struct Picks {
 
 impl Picks {
     /// Whether it has columns, and none of them more than twice. A large value that is picked many
-    /// times would make a row for which no room was reserved.
+    /// times would make a row for which no space was reserved.
     fn is_modest(&self) -> bool {
         let mut columns = self.columns.clone();
         columns.sort_unstable();

@@ -111,7 +111,7 @@ fn check_replacement(
         let words = words_of(select)?;
         let takes_all = words.contains("natural") || select.replace("(*)", "").contains('*');
         let is_unseen = |(column, _): &(String, _)| !takes_all && !words.contains(column);
-        let has_plan = |catalog| outline(select, catalog, now_micros).is_some();
+        let has_plan = |catalog| metadata(select, catalog, now_micros).is_some();
         if !added.is_some_and(|added| added.iter().all(is_unseen))
             || !has_plan(&after) && has_plan(catalog)
         {
@@ -178,7 +178,8 @@ pub(crate) fn following(
             .and_modify(|view| Arc::make_mut(view).select = select.clone());
     }
     for (name, was, is) in texts.iter().filter(|(_, was, is)| was != is) {
-        if outline(was, catalog, now_micros).is_some() && outline(is, &after, now_micros).is_none()
+        if metadata(was, catalog, now_micros).is_some()
+            && metadata(is, &after, now_micros).is_none()
         {
             return Err(cannot_follow(name));
         }
@@ -205,8 +206,8 @@ fn rewritten(
     // A new column may show in a `*`, or take a name that stood for a column of an outer query.
     // Of a view that has no plan just now, that cannot be ruled out.
     let is_planned_alike = || {
-        let before = outline(select, catalog, now_micros);
-        before.is_some() && before == outline(select, &with_columns, now_micros)
+        let before = metadata(select, catalog, now_micros);
+        before.is_some() && before == metadata(select, &with_columns, now_micros)
     };
     // A plan has only names, so it does not show that one has passed to another column.
     let may_be_read = |name: &String| {
@@ -231,7 +232,7 @@ fn with_table(catalog: &Catalog, table: Table) -> Catalog {
 }
 
 /// A query's plan as text, in which each column has its table. `None` if it has no plan.
-fn outline(select: &str, catalog: &Catalog, now_micros: i64) -> Option<String> {
+fn metadata(select: &str, catalog: &Catalog, now_micros: i64) -> Option<String> {
     let names = Names::new(catalog, None, Some(now_micros));
     let plan = names.plan(syntax::parse_query(select).ok()?).ok()?;
     Some(plan.display_indent().to_string())

@@ -106,7 +106,7 @@ pub enum Statement {
     /// `DELETE` or `TRUNCATE`.
     Delete(Delete),
     // A plan stays in its sandbox. Serde numbers variants rightly only if the skipped ones come last.
-    /// A question.
+    /// A query.
     #[serde(skip)]
     Query(Query),
     /// `EXPLAIN`.

@@ -1,4 +1,4 @@
-//! A planned question.
+//! A planned query.
 
 use std::{
     collections::{BTreeSet, VecDeque},

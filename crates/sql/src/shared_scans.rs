@@ -59,7 +59,7 @@ fn branches_alike(union: &Union, fragments: &[Fragment]) -> Result<Option<Vec<Br
         let mut fragment = fragments[branch.fragment].clone();
         let Shape::Groups { keys, .. } = &mut fragment.shape else { return None };
         keys.clear();
-        (fragment.sieve.is_open() && fragment.grouping_sets.is_empty()).then_some(fragment)
+        (fragment.pushdown.is_open() && fragment.grouping_sets.is_empty()).then_some(fragment)
     };
     let first = branches.first().and_then(without_keys);
     let are_alike = first.is_some() && branches.iter().all(|branch| without_keys(branch) == first);

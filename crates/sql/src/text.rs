@@ -1,7 +1,7 @@
 //! SQL as text: cut into statements and words, and with values in the places of its parameters.
 //!
 //! A parameter becomes a constant before the statement is planned. So it may stand wherever a
-//! constant may, a rollup is found for it as for any other question, and no worker hears of it.
+//! constant may, a rollup is found for it as for any other query, and no worker hears of it.
 
 use std::{collections::BTreeSet, ops::Range};
 

@@ -11,7 +11,7 @@ use tallyfold_model::{Code, Error, Result};
 
 use crate::{Fragment, lookup::Lookup, size::constant_bytes};
 
-/// Room for a list of 32,000 constants, or for 4 MiB of text.
+/// Space for a list of 32,000 constants, or for 4 MiB of text.
 pub(crate) const MOST_BYTES: usize = 4 << 20;
 /// About what a column, a constant or an operator takes in memory.
 const NODE_BYTES: usize = 120;

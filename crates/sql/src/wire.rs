@@ -17,7 +17,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
 
 use crate::{
-    Fragment, GroupingSet, Measure, Shape, Sieve, error_of,
+    Fragment, GroupPushdown, GroupingSet, Measure, Shape, error_of,
     lookup::{Lookup, Output, Side, SideName},
     names::FUNCTIONS,
     scalar, stream,
@@ -120,9 +120,9 @@ impl Fragment {
                 stream::wire::encode(stream, &rows, &mut to.out)?;
             }
         }
-        if !self.sieve.is_open() {
+        if !self.pushdown.is_open() {
             to.schema = &output;
-            to.sieve(&self.sieve)?;
+            to.pushdown(&self.pushdown)?;
         }
         Ok(to.out.into_bytes().into())
     }
@@ -165,7 +165,7 @@ impl Encoder<'_> {
         }
     }
 
-    fn sieve(&mut self, Sieve { having, order, limit }: &Sieve) -> Result<()> {
+    fn pushdown(&mut self, GroupPushdown { having, order, limit }: &GroupPushdown) -> Result<()> {
         self.list(having)?;
         self.list(order.iter().map(|(value, _)| value))?;
         for (_, by) in order {
@@ -324,7 +324,7 @@ pub(crate) fn decode(bytes: &[u8], catalog: &Catalog) -> Result<Fragment> {
     let has_keys = matches!(&fragment.shape, Shape::Groups { keys, .. } if !keys.is_empty());
     if has_keys && from.input.remaining() > 0 {
         from.schema = fragment.output_schema(table)?;
-        fragment.sieve = from.sieve()?;
+        fragment.pushdown = from.pushdown()?;
     }
     from.input.finish().map(|()| fragment)
 }
@@ -354,14 +354,14 @@ impl<'a> Decoder<'a> {
         (0..count).map(set).collect()
     }
 
-    fn sieve(&mut self) -> Result<Sieve> {
+    fn pushdown(&mut self) -> Result<GroupPushdown> {
         let (mut having, values) = (self.list(0)?, self.list(0)?);
         if !matches!(self.types(&having)?[..], [] | [DataType::Boolean]) {
             return Err(malformed());
         }
         let options = self.input.raw(values.len())?.iter();
         let options = options.map(|by| SortOptions::new(by & 2 != 0, by & 1 != 0));
-        Ok(Sieve {
+        Ok(GroupPushdown {
             having: having.pop(),
             order: values.into_iter().zip(options).collect(),
             limit: (self.input.varint()? as usize).checked_sub(1),

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Error, Extent, KeySet, Result, Snapshot, Span, TimeSpan,
-    WriterId,
+    Attempt, BatchId, Digest, Entry, Error, KeySet, Result, Snapshot, Span, TimeSpan, WriterId,
+    ZoneMap,
 };
 
 /// Names a committed batch to a store that may hold it.
@@ -63,7 +63,8 @@ impl Batch {
     pub fn from_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Self> {
         let (mut producers, mut key_sets) = (BTreeMap::new(), BTreeMap::new());
         let batches = entries.map(|entry| {
-            let (producer, Extent { times, keys }) = (entry.batch.producer.as_str(), &entry.extent);
+            let (producer, ZoneMap { times, keys }) =
+                (entry.batch.producer.as_str(), &entry.zone_map);
             Self {
                 id: entry.into(),
                 producer: Arc::clone(
@@ -90,7 +91,7 @@ impl Batch {
             attempt: self.id.attempt,
             digest: self.id.digest,
             rows: if has_seq { self.saved_rows } else { self.rows },
-            extent: Extent { times: self.times, keys: KeySet::clone(&self.keys) },
+            zone_map: ZoneMap { times: self.times, keys: KeySet::clone(&self.keys) },
         };
         (entry, has_seq)
     }
@@ -100,7 +101,7 @@ impl Batch {
         Some(self.saved_rows).filter(|&rows| rows != NOT_KEPT)
     }
 
-    /// Whether a segment may have it with only some of its rows, which its digest cannot prove.
+    /// Whether a segment may have it with only some of its rows, which its digest cannot verify.
     pub fn may_be_partial(&self) -> bool {
         (1..self.saved_rows).contains(&self.rows)
     }
@@ -242,14 +243,14 @@ mod tests {
 
     fn entry(serial: u64) -> Entry {
         let keys = KeySet::Only([ClusterKey::Text("north".into()), ClusterKey::Null].into());
-        let timed = Extent { times: Some(TimeSpan::ALL), keys };
+        let timed = ZoneMap { times: Some(TimeSpan::ALL), keys };
         Entry {
             batch: BatchId { producer: format!("c{}", serial % 3), seq: serial },
             snapshot: Snapshot(serial),
             attempt: Attempt { writer: WriterId(u64::MAX), serial },
             digest: Digest([serial as u8; 16]),
             rows: u32::MAX,
-            extent: if serial < 4 { timed } else { Extent { times: None, keys: KeySet::Any } },
+            zone_map: if serial < 4 { timed } else { ZoneMap { times: None, keys: KeySet::Any } },
         }
     }
 

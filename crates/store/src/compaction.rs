@@ -15,20 +15,20 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_codec::{BatchOutline, Batches, Block, BlockReader, Reader};
-use tallyfold_model::{Error, Floor, Result, Span};
+use tallyfold_codec::{BatchMetadata, Batches, Block, BlockReader, Reader};
+use tallyfold_model::{Error, Result, RetentionWatermark, Span};
 
 use crate::{
     StoreConfig,
     batch::{Batch, Listing, Position},
     folder::{Folder, Selected},
-    index_proof::is_true_of_its_rows,
+    index_verification::is_true_of_its_rows,
     log::Place,
-    proof::Verdict,
     removed::Removed,
     segment::{self, CodedUnit, Contents, Segment, SegmentWriter, UnitHash, UnitReader},
     selection::Selection,
-    source::{Source, copy_of, outline_of},
+    source::{Source, copy_of, metadata_of},
+    verification::Verdict,
 };
 
 /// A row of a narrow table has at most so many columns, and takes at most so much in a copy.
@@ -80,16 +80,20 @@ struct Compaction {
 }
 
 /// Writes all the units of a span's segment, and leaves it to the caller to finish it.
-pub async fn write_units(folder: &Arc<Folder>, span: Span, floor: Floor) -> Result<SegmentWriter> {
+pub async fn write_units(
+    folder: &Arc<Folder>,
+    span: Span,
+    watermark: RetentionWatermark,
+) -> Result<SegmentWriter> {
     let host = &folder.around.host;
     let planner = folder.clone();
     let begin = move || {
-        let is_proven = planner.proves_rows();
-        let job = Compaction::plan(&planner, span, floor)?;
+        let is_verified = planner.verifies_rows();
+        let job = Compaction::plan(&planner, span, watermark)?;
         let path = Segment::path(&planner.path, span);
         let unit_sizes = job.units.iter().map(Vec::len);
         let host = &planner.around.host;
-        let writer = SegmentWriter::create(host, &path, &job.contents, unit_sizes, is_proven)?;
+        let writer = SegmentWriter::create(host, &path, &job.contents, unit_sizes, is_verified)?;
         Result::<_>::Ok((Arc::new(job), writer))
     };
     let (job, mut writer) = host.io(begin).await?;
@@ -105,19 +109,19 @@ pub async fn write_units(folder: &Arc<Folder>, span: Span, floor: Floor) -> Resu
 }
 
 impl Compaction {
-    fn plan(folder: &Arc<Folder>, span: Span, floor: Floor) -> Result<Self> {
+    fn plan(folder: &Arc<Folder>, span: Span, watermark: RetentionWatermark) -> Result<Self> {
         // Removed batches stay in the list, so they are selected like any others.
-        let mut selection = Selection::everything(span, floor);
+        let mut selection = Selection::everything(span, watermark);
         let Selected { segments, logged, .. } = folder.select(&mut selection)?;
-        let removed = folder.holdings.lock().to_erase_from(span);
-        let erasure = folder.holdings.lock().erasure();
+        let removed = folder.shard_state.lock().to_erase_from(span);
+        let erasure = folder.shard_state.lock().erasure();
         let sources = segments.iter().map(|segment| Source::open(folder, segment));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let is_taken = |batch: &Batch| selection.takes_stored(batch);
         let count_rows_left = || {
             let mut rows_left = folder.rows_left_in_log(&logged, &removed)?;
             for open in &sources {
-                open.prove_index(is_taken)?;
+                open.verify_index(is_taken)?;
                 removed.visit_trimmed(open, is_taken, |batch, rows| {
                     rows_left.insert(batch.id.position(), rows);
                     ControlFlow::Continue(())
@@ -126,7 +130,7 @@ impl Compaction {
             Result::<_>::Ok(rows_left)
         };
         let rows_left = count_rows_left()?;
-        // No later proof would show that a batch was emptied by mistake.
+        // No later verification would show that a batch was emptied by mistake.
         if rows_left.values().any(|&rows| rows == 0) && rows_left != count_rows_left()? {
             return Err(Error::corrupt("two counts of the rows that an erasure leaves differ"));
         }
@@ -142,11 +146,12 @@ impl Compaction {
                 }));
                 // A unit that gives no batch may be damaged.
                 if members.len() > before {
-                    // No digest would show a change since its proof in a batch that is trimmed.
+                    // No digest would show a change since its verification in a batch that is
+                    // trimmed.
                     if erasure.may_have_trimmed(open.segment.span().after) {
-                        open.segment.proven_units.lock().remove(&unit);
+                        open.segment.verified_units.lock().remove(&unit);
                     }
-                    open.prove_rows(unit, is_taken)?;
+                    open.verify_rows(unit, is_taken)?;
                     widest = widest.max(columns_of(open, reader)?);
                 }
             }
@@ -184,7 +189,7 @@ impl Compaction {
             // A batch of format 3 spells out its keys, of which some may have no rows left.
             let was_trimmed = segments.iter().any(|it| it.trimmed.lock().contains(&position));
             if was_trimmed || trimmed.contains_key(&position) {
-                batch.keys = batch.keys.concealed().into();
+                batch.keys = batch.keys.redacted().into();
             }
         }
 
@@ -213,11 +218,11 @@ impl Compaction {
         let loader = self.clone();
         let inputs = host.io(move || loader.load(unit)).await?;
         let coder = self.clone();
-        let code = move || coder.code_and_prove(unit, &coder.trim(unit, inputs)?);
+        let code = move || coder.code_and_verify(unit, &coder.trim(unit, inputs)?);
         let coded = async {
             let (coded, hash, verdicts) = host.chore(|| Error::instead_of_panic(code)).await?;
             if verdicts.iter().any(|&it| it != Verdict::Right) {
-                self.clone().prove_trimmed(unit, verdicts).await?;
+                self.clone().verify_trimmed(unit, verdicts).await?;
             }
             Ok((coded, hash))
         };
@@ -230,8 +235,8 @@ impl Compaction {
     }
 
     /// Reads and trims a unit's batches a second time, and fails unless that gives the same rows. For
-    /// a trimmed batch, that carries the proof of its old place over to the new one.
-    async fn prove_trimmed(self: Arc<Self>, unit: usize, verdicts: Vec<Verdict>) -> Result<()> {
+    /// a trimmed batch, that carries the verification of its old place over to the new one.
+    async fn verify_trimmed(self: Arc<Self>, unit: usize, verdicts: Vec<Verdict>) -> Result<()> {
         let host = self.folder.around.host.clone();
         let loader = self.clone();
         let load = move || {
@@ -240,7 +245,7 @@ impl Compaction {
             Result::<_>::Ok((inputs, loader.altered_sources(unit)?))
         };
         let (inputs, altered) = host.io(load).await?;
-        let prove = move || {
+        let verify = move || {
             let copies = self.untrimmed_copies(unit, &inputs)?;
             for ((&at, copy), coded) in self.units[unit].iter().zip(copies).zip(verdicts) {
                 if coded == Verdict::Right {
@@ -248,7 +253,7 @@ impl Compaction {
                 }
                 let before = self.before_trimming(at);
                 let original = self.folder.judge(before.unwrap_or(self.batch(at)), &copy)?;
-                let is_proven = match (original, &self.origins[at as usize]) {
+                let is_verified = match (original, &self.origins[at as usize]) {
                     (Verdict::Trimmed(_), &Origin::Segment { source, unit, .. }) => {
                         !altered.contains(&(source, unit))
                     }
@@ -261,13 +266,13 @@ impl Compaction {
                     }
                     None => original,
                 };
-                if !is_proven || due != coded {
+                if !is_verified || due != coded {
                     return Err(wrong_rows());
                 }
             }
             Ok(())
         };
-        host.chore(|| Error::instead_of_panic(prove)).await
+        host.chore(|| Error::instead_of_panic(verify)).await
     }
 
     /// Those of the old units behind a new one that no longer have their hashes.
@@ -292,11 +297,11 @@ impl Compaction {
             match self.origins[at as usize] {
                 Origin::Log(ref place) => {
                     place.forget_verdict();
-                    drop(self.folder.read_proven(self.batch(at), place));
+                    drop(self.folder.read_verified(self.batch(at), place));
                 }
-                // The next try proves it again.
+                // The next try verifies it again.
                 Origin::Segment { source, unit, .. } => {
-                    self.sources[source].segment.proven_units.lock().remove(&unit);
+                    self.sources[source].segment.verified_units.lock().remove(&unit);
                 }
                 Origin::Nowhere => {}
             }
@@ -353,8 +358,8 @@ impl Compaction {
     }
 
     fn untrimmed_copies(&self, unit: usize, inputs: &[Input]) -> Result<Vec<Bytes>> {
-        let outline = |&at: &u32| outline_of(self.before_trimming(at).unwrap_or(self.batch(at)));
-        copies_of(&Vec::from_iter(self.units[unit].iter().map(outline)), inputs)
+        let metadata = |&at: &u32| metadata_of(self.before_trimming(at).unwrap_or(self.batch(at)));
+        copies_of(&Vec::from_iter(self.units[unit].iter().map(metadata)), inputs)
     }
 
     /// Takes the rows that are to be erased out of a unit's batches.
@@ -376,19 +381,19 @@ impl Compaction {
     }
 
     /// Codes a unit, and decodes it again to see what the digests say of its batches.
-    fn code_and_prove(
+    fn code_and_verify(
         &self,
         unit: usize,
         inputs: &[Input],
     ) -> Result<(CodedUnit, UnitHash, Vec<Verdict>)> {
         let coded = self.code(unit, inputs)?;
-        // The hash comes first, so that it cannot vouch for a change after the proof.
+        // The hash comes first, so that it cannot vouch for a change after the verification.
         let hash = coded.hash();
-        if !self.folder.proves_rows() {
+        if !self.folder.verifies_rows() {
             return Ok((coded, hash, Vec::new()));
         }
         let batches = Vec::from_iter(self.units[unit].iter().map(|&at| self.batch(at)));
-        let outlines = Vec::from_iter(batches.iter().copied().map(outline_of));
+        let batch_metadata = Vec::from_iter(batches.iter().copied().map(metadata_of));
         let decoded = match &coded {
             CodedUnit::Copies(copies) => Vec::from_iter(copies.iter().cloned().map(Input::Copy)),
             CodedUnit::Block(Block { head, body, .. }) => {
@@ -396,8 +401,8 @@ impl Compaction {
                 (0..batches.len()).map(|place| Input::InBlock(block.clone(), place)).collect()
             }
         };
-        let copies = self.units[unit].iter().zip(copies_of(&outlines, &decoded)?);
-        let verdicts = copies.map(|(&at, copy)| self.judge_with_extent(at, &copy));
+        let copies = self.units[unit].iter().zip(copies_of(&batch_metadata, &decoded)?);
+        let verdicts = copies.map(|(&at, copy)| self.judge_with_zone_map(at, &copy));
         let verdicts = verdicts.collect::<Result<Vec<_>>>()?;
         if verdicts.contains(&Verdict::Wrong) {
             return Err(wrong_rows());
@@ -411,19 +416,19 @@ impl Compaction {
     }
 
     /// Also fails if the rows have times or keys that are not listed, and mends that for the next try.
-    fn judge_with_extent(&self, at: u32, copy: &[u8]) -> Result<Verdict> {
+    fn judge_with_zone_map(&self, at: u32, copy: &[u8]) -> Result<Verdict> {
         let batch = self.batch(at);
         let verdict = self.folder.judge(batch, copy)?;
         if verdict == Verdict::Wrong {
             return Ok(verdict);
         }
-        let Some(found) = self.folder.unlisted_extent(batch, copy)? else { return Ok(verdict) };
+        let Some(found) = self.folder.unlisted_zone_map(batch, copy)? else { return Ok(verdict) };
         match self.origins[at as usize] {
             Origin::Segment { source, .. } => {
-                self.folder.refute_index(&self.sources[source].segment);
+                self.folder.mark_index_corrupt(&self.sources[source].segment);
             }
             Origin::Log(_) | Origin::Nowhere => {
-                self.folder.holdings.lock().widen(batch.id.position(), found);
+                self.folder.shard_state.lock().widen(batch.id.position(), found);
             }
         }
         Err(Error::corrupt("a batch has times or keys that are not listed for it"))
@@ -432,8 +437,8 @@ impl Compaction {
     /// Makes a block of a unit's batches. Those that cannot be made one stay copies, and so does a
     /// lone batch that would gain nothing, or whose coding would take too much memory.
     fn code(&self, unit: usize, inputs: &[Input]) -> Result<CodedUnit> {
-        let outlines = self.units[unit].iter().map(|&at| outline_of(self.batch(at)));
-        let outlines: Vec<_> = outlines.collect();
+        let batch_metadata = self.units[unit].iter().map(|&at| metadata_of(self.batch(at)));
+        let batch_metadata: Vec<_> = batch_metadata.collect();
         let StoreConfig { tile_rows, block_rows, blocks_at_once, .. } = self.folder.around.config;
         let most_weight = block_rows.saturating_mul(blocks_at_once).max(LIGHT_WEIGHT);
         if let [Input::Copy(copy)] = inputs
@@ -441,14 +446,14 @@ impl Compaction {
         {
             return Ok(CodedUnit::Copies(vec![copy.clone()]));
         }
-        match decode(&outlines, inputs).and_then(|all| Block::write(&all, tile_rows)) {
+        match decode(&batch_metadata, inputs).and_then(|all| Block::write(&all, tile_rows)) {
             Ok(block) if inputs.len() > 1 => Ok(CodedUnit::Block(block)),
             Ok(block) => {
-                let copies = copies_of(&outlines, inputs)?;
+                let copies = copies_of(&batch_metadata, inputs)?;
                 let is_smaller = 2 * block.head.len() + block.body.len() < copies[0].len();
                 Ok(if is_smaller { CodedUnit::Block(block) } else { CodedUnit::Copies(copies) })
             }
-            Err(_) => copies_of(&outlines, inputs).map(CodedUnit::Copies),
+            Err(_) => copies_of(&batch_metadata, inputs).map(CodedUnit::Copies),
         }
     }
 }
@@ -494,8 +499,8 @@ fn by_block(inputs: &[Input]) -> Vec<BlockInputs<'_>> {
     blocks
 }
 
-fn decode(outlines: &[BatchOutline], inputs: &[Input]) -> Result<Batches> {
-    let mut batches = Batches::new(outlines.to_vec())?;
+fn decode(batch_metadata: &[BatchMetadata], inputs: &[Input]) -> Result<Batches> {
+    let mut batches = Batches::new(batch_metadata.to_vec())?;
     let blocks = by_block(inputs);
     let mut copies = Vec::new();
     for (at, input) in inputs.iter().enumerate() {
@@ -517,13 +522,13 @@ fn decode(outlines: &[BatchOutline], inputs: &[Input]) -> Result<Batches> {
 }
 
 /// Each input as a copy. The batches of one block are decoded together, since they share its tiles.
-fn copies_of(outlines: &[BatchOutline], inputs: &[Input]) -> Result<Vec<Bytes>> {
+fn copies_of(batch_metadata: &[BatchMetadata], inputs: &[Input]) -> Result<Vec<Bytes>> {
     let mut copies = Vec::from_iter(inputs.iter().map(|input| match input {
         Input::Copy(copy) => copy.clone(),
         Input::InBlock(..) => Bytes::new(),
     }));
     for (block, pairs) in by_block(inputs) {
-        let mut batches = Batches::new(pairs.iter().map(|&(_, at)| outlines[at]).collect())?;
+        let mut batches = Batches::new(pairs.iter().map(|&(_, at)| batch_metadata[at]).collect())?;
         let places = pairs.iter().map(|&(place, _)| place);
         block.restore(&Vec::from_iter(places.zip(0..)), &mut batches)?;
         for (nth, &(_, at)) in pairs.iter().enumerate() {
@@ -560,7 +565,7 @@ mod tests {
 
     #[test]
     fn batches_from_before_and_after_a_new_column_share_a_block() {
-        let outlines = [BatchOutline { rows: 3, times: None }; 3];
+        let batch_metadata = [BatchMetadata { rows: 3, times: None }; 3];
         let ids: ArrayRef = Arc::new(Int64Array::from(vec![1, 2, 3]));
         let nulls: ArrayRef = Arc::new(Int64Array::new_null(3));
         let copy = |columns: &[&ArrayRef]| {
@@ -570,7 +575,7 @@ mod tests {
         };
         let block_of = |inputs: &[Input]| {
             let Block { head, body, .. } =
-                Block::write(&decode(&outlines, inputs).unwrap(), 1000).unwrap();
+                Block::write(&decode(&batch_metadata, inputs).unwrap(), 1000).unwrap();
             BlockReader::untyped(&head, Arc::new(body)).unwrap()
         };
         let narrow = block_of(&[(); 3].map(|()| Input::Copy(copy(&[&ids]))));
@@ -580,14 +585,15 @@ mod tests {
             Input::Copy(copy(&[&ids])),
             Input::Copy(wide.clone()),
         ]);
-        let back = copies_of(&outlines, &[0, 1, 2].map(|at| Input::InBlock(mixed.clone(), at)));
+        let back =
+            copies_of(&batch_metadata, &[0, 1, 2].map(|at| Input::InBlock(mixed.clone(), at)));
         let padded = copy(&[&ids, &nulls]);
         assert_eq!(back.unwrap(), [padded.clone(), padded, wide]);
     }
 
     #[test]
     fn a_block_is_decoded_once_when_its_batches_become_copies_again() {
-        let outlines = [BatchOutline { rows: 10, times: None }; 50];
+        let batch_metadata = [BatchMetadata { rows: 10, times: None }; 50];
         let copies = Vec::from_iter((0..50i64).map(|batch| {
             let values = (0..10).map(|row| (batch * 10 + row).pow(3));
             let column: ArrayRef = Arc::new(Int64Array::from_iter_values(values));
@@ -597,11 +603,11 @@ mod tests {
         }));
         let mut inputs = Vec::from_iter(copies.iter().cloned().map(Input::Copy));
         let Block { head, body, .. } =
-            Block::write(&decode(&outlines, &inputs).unwrap(), 1000).unwrap();
+            Block::write(&decode(&batch_metadata, &inputs).unwrap(), 1000).unwrap();
         let counted = Arc::new(CountedBody { body, read_bytes: Mutex::default() });
         let block = BlockReader::untyped(&head, counted.clone()).unwrap();
         (0..50).step_by(2).for_each(|at| inputs[at] = Input::InBlock(block.clone(), at));
-        assert_eq!(copies_of(&outlines, &inputs).unwrap(), copies);
+        assert_eq!(copies_of(&batch_metadata, &inputs).unwrap(), copies);
         assert!(*counted.read_bytes.lock() <= counted.body.len());
     }
 }

@@ -64,11 +64,11 @@ impl Folder {
     /// Searches segments until one has to be written anew, or none is left.
     pub fn vet_for_erasure(self: &Arc<Self>) -> Result<()> {
         // An idle shard must record them too. Should it fail, so does whatever stores rows next.
-        let _ = self.record_eras();
+        let _ = self.record_timeline_ids();
         while !self.removed.is_cancelled() {
-            let Some(segment) = self.holdings.lock().next_unvetted() else { break };
+            let Some(segment) = self.shard_state.lock().next_unvetted() else { break };
             let is_clean = self.is_clean(&segment)?;
-            self.holdings.lock().note_vetted(&segment, is_clean);
+            self.shard_state.lock().note_vetted(&segment, is_clean);
             if !is_clean {
                 break;
             }
@@ -78,16 +78,16 @@ impl Folder {
 
     /// Puts trimmed copies in the place of those that a pass which is held up cannot flush.
     fn trim_log(&self) -> Result<()> {
-        let untrimmed = self.holdings.lock().untrimmed_in_log();
+        let untrimmed = self.shard_state.lock().untrimmed_in_log();
         for (batch, place) in untrimmed {
-            let holdings = self.holdings.lock();
-            let name = holdings.copy_name(&batch.id);
+            let shard_state = self.shard_state.lock();
+            let name = shard_state.copy_name(&batch.id);
             let through = batch.id.snapshot;
             let span = Span { after: Snapshot(through.0.saturating_sub(1)), through };
-            let removed = holdings.removed_from(span, holdings.erasure_goal());
-            drop(holdings);
+            let removed = shard_state.removed_from(span, shard_state.erasure_goal());
+            drop(shard_state);
             let trim = || {
-                let copy = self.prove_anew(&batch, &place)?;
+                let copy = self.verify_anew(&batch, &place)?;
                 match removed.rows_left(&batch, &copy)? as usize {
                     rows if rows >= Reader::new(&copy).row_count()? => Ok(None),
                     0 => removed.empty_copy().map(Some),
@@ -101,19 +101,19 @@ impl Folder {
                     return Err(Error::corrupt("two trimmings of a batch differ"));
                 }
                 self.append(&[trimmed])?;
-                self.holdings.lock().rewrites_ordered += 1;
+                self.shard_state.lock().rewrites_ordered += 1;
             }
-            self.holdings.lock().note_trimmed(&batch);
+            self.shard_state.lock().note_trimmed(&batch);
         }
         Ok(())
     }
 
     fn is_clean(self: &Arc<Self>, segment: &Arc<Segment>) -> Result<bool> {
-        let holdings = self.holdings.lock();
-        let removed = holdings.removed_from(segment.span(), holdings.erasure_goal());
+        let shard_state = self.shard_state.lock();
+        let removed = shard_state.removed_from(segment.span(), shard_state.erasure_goal());
         // The ledger no longer tells which of the expired batches were retracted.
-        let mut is_clean = holdings.floor() <= segment.outline.first_expiry;
-        drop(holdings);
+        let mut is_clean = shard_state.watermark() <= segment.metadata.first_expiry;
+        drop(shard_state);
         if is_clean {
             removed.visit_trimmed(
                 &Source::open(self, segment)?,
@@ -133,11 +133,11 @@ impl Folder {
         logged: &[(Batch, Place)],
         removed: &Removed,
     ) -> Result<BTreeMap<Position, u32>> {
-        let erasure = self.holdings.lock().erasure();
+        let erasure = self.shard_state.lock().erasure();
         let mut rows_left = BTreeMap::new();
         for (batch, place) in logged.iter().filter(|it| erasure.may_have_trimmed(it.0.id.snapshot))
         {
-            let copy = self.prove_anew(batch, place)?;
+            let copy = self.verify_anew(batch, place)?;
             let rows = removed.rows_left(batch, &copy)?;
             if rows != batch.rows || rows as usize != Reader::new(&copy).row_count()? {
                 rows_left.insert(batch.id.position(), rows);

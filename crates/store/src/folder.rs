@@ -1,4 +1,4 @@
-//! One shard's folder: the reads and writes that keep its files and its [`Holdings`] in step.
+//! One shard's folder: the reads and writes that keep its files and its [`ShardState`] in step.
 //!
 //! All that is here blocks. Whoever reads damaged bytes, for whatever purpose, reports it here and
 //! so sets off the repair.
@@ -14,17 +14,17 @@ use std::{
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Entry, Error, Floor, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Blobs, StoreConfig, Tables, Wanted,
     batch::{Batch, CopyName},
-    holdings::Holdings,
     log::{Log, LogCopy, Place},
     segment::Segment,
     selection::Selection,
+    shard_state::ShardState,
     source::Source,
 };
 
@@ -35,14 +35,14 @@ const COPY_BYTES_PER_ROW: u64 = 6;
 pub struct Surroundings {
     pub host: Host,
     pub config: StoreConfig,
-    /// See [`crate::Store::prove_by`].
+    /// See [`crate::Store::verify_by`].
     pub tables: OnceLock<Tables>,
-    /// See [`crate::Store::await_first_audits`].
-    pub awaits_first_audits: AtomicBool,
-    /// See [`crate::Store::end_earlier_lives`].
-    pub earlier_lives_end: OnceLock<Snapshot>,
-    /// Held while a large batch is decoded for its proof.
-    pub proving: Mutex<()>,
+    /// See [`crate::Store::await_first_deep_scrubs`].
+    pub awaits_first_deep_scrubs: AtomicBool,
+    /// See [`crate::Store::end_earlier_incarnations`].
+    pub earlier_incarnations_end: OnceLock<Snapshot>,
+    /// Held while a large batch is decoded for its verification.
+    pub verifying: Mutex<()>,
     /// The folders of removed shards that may still be on the disk.
     pub undeleted: Mutex<BTreeMap<String, Shard>>,
     pub damage_found: Notify,
@@ -61,18 +61,18 @@ pub struct Folder {
     pub path: String,
     /// Other folders of the shard that the start has found, whose files count like any others.
     pub former_paths: Vec<String>,
-    /// Held through an fsync, so only blocking jobs may take it, and before `holdings`.
+    /// Held through an fsync, so only blocking jobs may take it, and before `shard_state`.
     pub log: Mutex<Log>,
-    /// Held while the file of an era is written, and taken before `holdings`.
-    pub recording_eras: Mutex<()>,
+    /// Held while the file of a timeline is written, and taken before `shard_state`.
+    pub recording_timeline_ids: Mutex<()>,
     /// Never held through I/O.
-    pub holdings: Mutex<Holdings>,
+    pub shard_state: Mutex<ShardState>,
     /// The span that is being flushed or compacted. Whoever gives a segment its name, or empties the
     /// trash, holds this lock meanwhile. It is not held while rows are coded.
     pub span_in_compaction: tokio::sync::Mutex<Option<Span>>,
     /// Wakes the readers that wait for entries or copies.
     pub advanced: Notify,
-    pub may_need_upkeep: Notify,
+    pub may_need_maintenance: Notify,
     pub removed: CancellationToken,
     /// Cancelled when the shard is removed, or its summaries are discarded.
     summaries_removed: Mutex<CancellationToken>,
@@ -83,7 +83,7 @@ pub struct Folder {
 pub struct Selected {
     pub segments: Vec<Arc<Segment>>,
     pub logged: Vec<(Batch, Place)>,
-    /// Those in the log that are left out by times or keys which have yet to be proven.
+    /// Those in the log that are left out by times or keys which have yet to be verified.
     pub passed_over: Vec<(Batch, Place)>,
 }
 
@@ -101,11 +101,11 @@ impl Folder {
             log: Mutex::new(Log::new(&path)),
             path,
             former_paths,
-            recording_eras: Mutex::default(),
-            holdings: Mutex::default(),
+            recording_timeline_ids: Mutex::default(),
+            shard_state: Mutex::default(),
             span_in_compaction: tokio::sync::Mutex::default(),
             advanced: Notify::new(),
-            may_need_upkeep: Notify::new(),
+            may_need_maintenance: Notify::new(),
             summaries_removed: Mutex::new(removed.child_token()),
             writing_summaries: Arc::default(),
             removed,
@@ -125,7 +125,7 @@ impl Folder {
     /// Has all that was worked out from the shard's rows begin again from nothing, here and, once
     /// the ledger has [heard](crate::Store::uncorrected), on every other node.
     pub fn discard_summaries(&self) -> Result<()> {
-        self.holdings.lock().witnesses.refutations += 1;
+        self.shard_state.lock().attestations.corruptions += 1;
         self.around.damage_found.notify_one();
         // The old ones can write no more, and new ones are cancelled too until the old files are gone.
         self.summaries_removed.lock().cancel();
@@ -159,28 +159,28 @@ impl Folder {
         }
         let mut log = self.log.lock();
         let (recorded, news) = {
-            let mut holdings = self.holdings.lock();
-            (holdings.recorded, holdings.take_news())
+            let mut shard_state = self.shard_state.lock();
+            (shard_state.recorded, shard_state.take_news())
         };
         if news.is_empty() && copies.is_empty() {
             return Ok(());
         }
         let files = log.files.len();
         let appended = log.append(&self.around.host, news, copies);
-        let mut holdings = self.holdings.lock();
+        let mut shard_state = self.shard_state.lock();
         if log.files.len() > files && files > 0 {
-            holdings.dead_bytes += self.around.config.clutter_bytes();
+            shard_state.dead_bytes += self.around.config.clutter_bytes();
         }
         if appended.is_err() {
             // The entries were not written after all, and must go along with the next append.
-            holdings.recorded = holdings.recorded.min(recorded);
+            shard_state.recorded = shard_state.recorded.min(recorded);
         }
         let places =
             appended.map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
         for (copy, place) in copies.iter().zip(places) {
-            holdings.add_copy(copy.name, place);
-            holdings.witnesses.is_log_audited &=
-                copy.hash.is_none() && !holdings.is_disputed(copy.name);
+            shard_state.add_copy(copy.name, place);
+            shard_state.attestations.is_log_deep_scrubbed &=
+                copy.hash.is_none() && !shard_state.is_disputed(copy.name);
         }
         self.advanced.notify_waiters();
         Ok(())
@@ -188,37 +188,37 @@ impl Folder {
 
     /// Finds all the batches of a selection, and notes in it which have been repaired, given up or removed.
     pub fn select(&self, selection: &mut Selection) -> Result<Selected> {
-        let holdings = self.holdings.lock();
+        let shard_state = self.shard_state.lock();
         let span = selection.span;
-        if holdings.cursor() < span.through {
+        if shard_state.cursor() < span.through {
             return Err(self.damaged());
         }
-        if holdings.floor() != selection.floor
-            || selection.is_overtaken_by(holdings.removals.erasing())
+        if shard_state.watermark() != selection.watermark
+            || selection.is_overtaken_by(shard_state.removals.erasing())
         {
             return Err(self.overtaken());
         }
-        selection.losses = holdings.losses().to_vec();
+        selection.losses = shard_state.losses().to_vec();
         if let Some(as_of) = selection.as_of {
-            selection.removed = holdings.removed_from(span, as_of);
+            selection.removed = shard_state.removed_from(span, as_of);
         }
         let mut logged = Vec::new();
         let mut passed_over = Vec::new();
-        for (batch, place) in holdings.loose(span) {
+        for (batch, place) in shard_state.loose(span) {
             // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.
-            if holdings.segment_at(batch.id.snapshot).is_some() {
+            if shard_state.segment_at(batch.id.snapshot).is_some() {
                 selection.repaired.insert(batch.id.position());
             }
             if selection.takes(batch) {
                 logged.push((batch.clone(), place.ok_or_else(|| self.damaged())?.clone()));
-            } else if self.proves_rows() && selection.counts(batch) {
-                let unproven = place.filter(|place| !place.has_true_extent());
-                passed_over.extend(unproven.map(|place| (batch.clone(), place.clone())));
+            } else if self.verifies_rows() && selection.counts(batch) {
+                let unverified = place.filter(|place| !place.has_true_zone_map());
+                passed_over.extend(unverified.map(|place| (batch.clone(), place.clone())));
             }
         }
-        let segments = holdings
+        let segments = shard_state
             .segments(span)
-            .filter(|it| !self.trusts_index(it) || selection.touches_segment(&it.outline));
+            .filter(|it| !self.trusts_index(it) || selection.touches_segment(&it.metadata));
         Ok(Selected { segments: segments.cloned().collect(), logged, passed_over })
     }
 
@@ -227,20 +227,21 @@ impl Folder {
         self: &Arc<Self>,
         segments: &[Arc<Segment>],
         through: Snapshot,
-        floor: Floor,
+        watermark: RetentionWatermark,
     ) -> Result<u64> {
-        let count =
-            |it: &Arc<Segment>| Ok(it.count(Source::open(self, it)?.contents()?, through, floor));
+        let count = |it: &Arc<Segment>| {
+            Ok(it.count(Source::open(self, it)?.contents()?, through, watermark))
+        };
         segments.iter().map(count).sum()
     }
 
     /// Reads the lists of the doubtful segments, to see whether they have batches that were given up.
     pub fn vet_doubtful(self: &Arc<Self>) -> Result<()> {
-        let doubtful = self.holdings.lock().doubtful();
+        let doubtful = self.shard_state.lock().doubtful();
         for segment in doubtful {
             let source = Source::open(self, &segment)?;
             let batches = &source.contents()?.listing.batches;
-            self.holdings.lock().vet(&segment, batches);
+            self.shard_state.lock().vet(&segment, batches);
             self.advanced.notify_waiters();
         }
         Ok(())
@@ -248,19 +249,20 @@ impl Folder {
 
     /// The attempts of the good copies in the log, and in the segments that overlap a span.
     pub fn attempts(self: &Arc<Self>, span: Span) -> Result<BTreeSet<Attempt>> {
-        let holdings = self.holdings.lock();
-        let unopened = holdings.aside.logs.iter().find(|(_, log)| log.is_unopened);
+        let shard_state = self.shard_state.lock();
+        let unopened = shard_state.quarantine.logs.iter().find(|(_, log)| log.is_unopened);
         if let Some((path, _)) = unopened.filter(|_| !span.is_empty()) {
             return Err(Error::unavailable(format!(
                 "{path} cannot be opened, and may have any batch"
             )));
         }
-        let mut attempts = BTreeSet::from_iter(holdings.copies().keys().map(|name| name.0));
+        let mut attempts = BTreeSet::from_iter(shard_state.copies().keys().map(|name| name.0));
         // A copy that has missed an erasure is kept, but does not serve.
-        attempts.retain(|&attempt| holdings.awaited(attempt).is_none());
-        let damaged = BTreeSet::from_iter(holdings.loose(span).map(|(batch, _)| batch.id.attempt));
-        let segments = Vec::from_iter(holdings.segments(span).cloned());
-        drop(holdings);
+        attempts.retain(|&attempt| shard_state.awaited(attempt).is_none());
+        let damaged =
+            BTreeSet::from_iter(shard_state.loose(span).map(|(batch, _)| batch.id.attempt));
+        let segments = Vec::from_iter(shard_state.segments(span).cloned());
+        drop(shard_state);
         for segment in segments {
             let source = Source::open(self, &segment)?;
             let batches = source.contents()?.listing.batches.iter().map(|batch| batch.id);
@@ -272,7 +274,7 @@ impl Folder {
 
     /// See [`crate::Store::emptied`].
     pub fn emptied(self: &Arc<Self>, span: Span) -> Result<BTreeSet<Attempt>> {
-        let segments = Vec::from_iter(self.holdings.lock().segments(span).cloned());
+        let segments = Vec::from_iter(self.shard_state.lock().segments(span).cloned());
         let mut attempts = BTreeSet::new();
         for segment in segments {
             let source = Source::open(self, &segment)?;
@@ -285,10 +287,10 @@ impl Folder {
 
     /// See [`crate::Store::entries`].
     pub fn entries(self: &Arc<Self>, span: Span) -> Result<Vec<(Entry, bool)>> {
-        let holdings = self.holdings.lock();
-        let mut entries = Vec::from_iter(holdings.loose(span).map(|(batch, _)| batch.entry()));
-        let segments = Vec::from_iter(holdings.segments(span).cloned());
-        drop(holdings);
+        let shard_state = self.shard_state.lock();
+        let mut entries = Vec::from_iter(shard_state.loose(span).map(|(batch, _)| batch.entry()));
+        let segments = Vec::from_iter(shard_state.segments(span).cloned());
+        drop(shard_state);
         for segment in segments {
             let source = Source::open(self, &segment)?;
             let batches = source.contents()?.listing.batches.iter();
@@ -307,22 +309,22 @@ impl Folder {
         while let [first, ..] = wanted
             && (found.is_empty() || found_bytes < budget_bytes)
         {
-            let holdings = self.holdings.lock();
-            let name = holdings.copy_name(first);
-            let place = holdings.copies().get(&name).cloned();
-            let segment = holdings.segment_at(first.snapshot).cloned();
+            let shard_state = self.shard_state.lock();
+            let name = shard_state.copy_name(first);
+            let place = shard_state.copies().get(&name).cloned();
+            let segment = shard_state.segment_at(first.snapshot).cloned();
             // Neighbours in one segment share the reading of its index.
             let is_beside = |next: &&Wanted| {
                 segment.as_ref().is_some_and(|segment| segment.span().contains(next.snapshot))
-                    && !holdings.copies().contains_key(&holdings.copy_name(next))
+                    && !shard_state.copies().contains_key(&shard_state.copy_name(next))
             };
             // Decoding is dear, so no more is read than is likely to fit.
             let each_rows =
-                segment.as_ref().map_or(0, |it| it.outline.weight / it.outline.batches.max(1));
+                segment.as_ref().map_or(0, |it| it.metadata.weight / it.metadata.batches.max(1));
             let each_bytes = each_rows.saturating_mul(COPY_BYTES_PER_ROW).max(1) as usize;
             let most = (budget_bytes / each_bytes).saturating_add(1);
             let run = wanted.iter().take_while(is_beside).take(most).count();
-            drop(holdings);
+            drop(shard_state);
             let copies = match segment.filter(|_| run > 0) {
                 Some(segment) => self.fetch_stored(&segment, &wanted[..run]),
                 None => vec![place.and_then(|place| Some(self.read_copy(name, &place)?.bytes))],
@@ -350,29 +352,30 @@ impl Folder {
 
     /// A committed batch's copy in the log.
     pub fn read_committed(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
-        let name = self.holdings.lock().copy_name(&batch.id);
+        let name = self.shard_state.lock().copy_name(&batch.id);
         Ok(self.read_copy(name, place).ok_or_else(|| self.damaged())?.bytes)
     }
 
     pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<LogCopy> {
         let copy = place.read();
         if copy.is_none() {
-            self.report(&place.file.path, |holdings| {
+            self.report(&place.file.path, |shard_state| {
                 self.around
                     .uncommitted_copies_lost
-                    .fetch_add(holdings.is_unclaimed(name).into(), SeqCst);
-                holdings.set_copy_aside(name, place);
+                    .fetch_add(shard_state.is_unclaimed(name).into(), SeqCst);
+                shard_state.quarantine_copy(name, place);
             });
         }
         copy.map(|copy| LogCopy { name, ..copy })
     }
 
-    /// Sets aside a segment whose file or index cannot be read, and returns the error for its reader.
+    /// Quarantines a segment whose file or index cannot be read, and returns the error for its
+    /// reader.
     pub fn lose(&self, segment: &Arc<Segment>) -> Error {
-        if !self.holdings.lock().is_current(segment) {
+        if !self.shard_state.lock().is_current(segment) {
             return self.overtaken();
         }
-        self.report(&segment.path, |holdings| holdings.set_aside(segment));
+        self.report(&segment.path, |shard_state| shard_state.quarantine_segment(segment));
         self.damaged()
     }
 
@@ -382,7 +385,7 @@ impl Folder {
         match open.and_then(|open| open.check()) {
             None => drop(self.lose(segment)),
             Some((true, lost)) => {
-                self.report(&segment.path, |holdings| holdings.wear(segment, lost))
+                self.report(&segment.path, |shard_state| shard_state.mark_damaged(segment, lost))
             }
             Some((false, _)) => {}
         }
@@ -391,7 +394,7 @@ impl Folder {
 
     /// Reads every copy in the log, reports what is damaged, and says how many bytes that was.
     pub fn check_log(&self) -> u64 {
-        let copies = self.holdings.lock().copies().clone();
+        let copies = self.shard_state.lock().copies().clone();
         for (name, place) in &copies {
             self.read_copy(*name, place);
         }
@@ -405,12 +408,12 @@ impl Folder {
         copies.values().map(|place| u64::from(place.length)).sum()
     }
 
-    pub fn report(&self, path: &str, note: impl FnOnce(&mut Holdings)) {
+    pub fn report(&self, path: &str, note: impl FnOnce(&mut ShardState)) {
         if !self.removed.is_cancelled() {
             tracing::warn!(path, "a file is damaged, unreadable or gone");
-            note(&mut self.holdings.lock());
+            note(&mut self.shard_state.lock());
             self.around.damage_found.notify_one();
-            self.may_need_upkeep.notify_one();
+            self.may_need_maintenance.notify_one();
         }
     }
 

@@ -7,35 +7,36 @@
 //! every entry up to it and holds every batch. A crash, an empty disk, an old disk and a flipped bit
 //! all come down to an entry or a copy that is missing, and are all mended alike.
 //!
-//! Each shard has a folder. Copies and entries are appended to its write-ahead `log`. Committed batches
-//! are then flushed to immutable `segment`s, which `compaction` merges in tiers. `holdings` is the
-//! account of both, kept in memory: an entry for each batch in the log, and an outline for each segment.
+//! Each shard has a folder. Copies and entries are appended to its write-ahead `log`. Committed
+//! batches are then flushed to immutable `segment`s, which `compaction` merges in tiers.
+//! `shard_state` is the account of both, kept in memory: an entry for each batch in the log, and a
+//! metadata for each segment.
 //!
-//! No file is deleted on a doubt. One that fails a read is set aside, and `review` tries it again.
-//! No row is answered or rewritten without `proof` that it is the one that was saved.
+//! No file is deleted on a doubt. One that fails a read is quarantined, and `review` tries it
+//! again. No row is answered or rewritten without `verification` that it is the one that was saved.
 //!
 //! Rows that the ledger has `removed` are left out of every scan, until `erasure` has rewritten their files.
 //!
 //! This crate must not know about the network: others bring it entries, missing copies, and the
 //! segments of other replicas (`shipping`).
 
-mod audit;
+mod attestations;
 mod batch;
 mod blobs;
 mod compaction;
+mod deep_scrub;
 mod erasure;
 mod folder;
 mod format;
 mod frame;
-mod holdings;
-mod index_proof;
+mod index_verification;
 mod legacy;
 mod log;
 mod lull;
+mod maintenance;
 mod mark;
 mod morsels;
 mod parity;
-mod proof;
 mod reader;
 mod recovery;
 mod remains;
@@ -43,23 +44,23 @@ mod removed;
 mod review;
 mod segment;
 mod selection;
+mod shard_state;
 mod shipping;
 mod source;
 mod store;
-mod upkeep;
-mod witnesses;
+mod verification;
 
-pub use audit::Audit;
 pub use batch::Wanted;
 pub use blobs::Blobs;
+pub use deep_scrub::DeepScrub;
 pub use erasure::Erasure;
-pub use holdings::Status;
 pub use log::CopyHash;
 pub use morsels::Morsels;
-pub use proof::Tables;
 pub use reader::{Scan, ShardReader};
 pub use recovery::has_shards;
 pub use remains::Hole;
 pub use removed::{CompilePredicate, RemovalNews, undeleted};
+pub use shard_state::Status;
 pub use shipping::{Arrival, Flaw, Incoming, Offer, SegmentId, Unpacker};
 pub use store::{Scrubbed, Store, StoreConfig};
+pub use verification::Tables;

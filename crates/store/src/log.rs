@@ -1,9 +1,9 @@
 //! A shard's write log: copies, and listings of the entries that the ledger has committed.
 //!
 //! Each record stands alone, so neither their order nor that of the files matters, and a bad one
-//! costs only itself. A file is appended to only by the life that made it, and only until a write
-//! or a sync fails: after a failed fsync the kernel may have dropped the pages and report success
-//! the next time, so the log moves on to a new file.
+//! costs only itself. A file is appended to only by the incarnation that made it, and only until a
+//! write or a sync fails: after a failed fsync the kernel may have dropped the pages and report
+//! success the next time, so the log moves on to a new file.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -63,12 +63,13 @@ impl LogCopy {
 pub struct LogFile {
     pub path: String,
     file: Arc<dyn File>,
-    /// Whether upkeep has begun to delete it, so that its name may be gone while it is still listed.
+    /// Whether maintenance has begun to delete it, so that its name may be gone while it is still
+    /// listed.
     pub is_spent: AtomicBool,
-    /// Whether the copies at these offsets have [proved](crate::proof) right.
+    /// Whether the copies at these offsets have [verified](crate::verification) right.
     verdicts: Mutex<BTreeMap<u64, bool>>,
     /// The offsets of the copies whose rows are known to lie within their listed times and keys.
-    true_extents: Mutex<BTreeSet<u64>>,
+    true_zone_maps: Mutex<BTreeSet<u64>>,
 }
 
 impl LogFile {
@@ -78,7 +79,7 @@ impl LogFile {
             file,
             is_spent: false.into(),
             verdicts: Mutex::default(),
-            true_extents: Mutex::default(),
+            true_zone_maps: Mutex::default(),
         })
     }
 }
@@ -99,7 +100,7 @@ impl PartialEq for Place {
 }
 
 impl Place {
-    /// Whether the copy has the rows that were saved, if that has been tried in this life.
+    /// Whether the copy has the rows that were saved, if that has been tried in this incarnation.
     pub fn is_right(&self) -> Option<bool> {
         self.file.verdicts.lock().get(&self.offset).copied()
     }
@@ -108,12 +109,12 @@ impl Place {
         self.file.verdicts.lock().insert(self.offset, is_right);
     }
 
-    pub fn has_true_extent(&self) -> bool {
-        self.file.true_extents.lock().contains(&self.offset)
+    pub fn has_true_zone_map(&self) -> bool {
+        self.file.true_zone_maps.lock().contains(&self.offset)
     }
 
-    pub fn note_true_extent(&self) {
-        self.file.true_extents.lock().insert(self.offset);
+    pub fn note_true_zone_map(&self) {
+        self.file.true_zone_maps.lock().insert(self.offset);
     }
 
     pub fn forget_verdict(&self) {
@@ -228,7 +229,7 @@ pub fn read_whole(file: &dyn File) -> Result<(Vec<u8>, bool)> {
     Ok((bytes, is_complete))
 }
 
-/// All that is sound in a file of an earlier life.
+/// All that is sound in a file of an earlier incarnation.
 #[derive(Default)]
 pub struct Salvage {
     pub copies: Vec<(CopyName, Place)>,
@@ -289,7 +290,7 @@ impl Log {
         Self { folder: folder.into(), files: Vec::new(), end: None }
     }
 
-    /// Takes in a file of an earlier life, ahead of any that this one appends to.
+    /// Takes in a file of an earlier incarnation, ahead of any that this one appends to.
     pub fn recover(&mut self, host: &Host, path: String) -> Result<Salvage> {
         let file = LogFile::new(host.open(&path)?, path);
         // A killed process leaves writes that can be read but are not yet durable. Should the sync
@@ -335,8 +336,8 @@ impl Log {
             if copies.is_empty() { Ok(()) } else { file.file.sync() }
         });
         if let Err(error) = written {
-            // What was refused must not fill the disk, nor be found by the next life. If even this
-            // fails, the file goes when the log is next rewritten.
+            // What was refused must not fill the disk, nor be found by the next incarnation. If
+            // even this fails, the file goes when the log is next rewritten.
             if end > 0 {
                 let _ = file.file.truncate(end);
             } else if host.remove(&file.path).is_ok() {

@@ -1,4 +1,4 @@
-//! When a shard has gone quiet, so that its last batches may as well settle.
+//! When a shard has gone quiet, so that its last batches may as well flush.
 //!
 //! A hiccup, such as an election, stills all the shards of a cluster at once. If each then wrote a
 //! segment, the disks would turn the hiccup into a stall. So the longer a shard has been busy, the

@@ -31,7 +31,7 @@ enum Morsel {
     /// With the deletions that may have rows in it.
     Unit(Arc<Source>, usize, Vec<Arc<Filter>>),
     Logged(Batch, Place),
-    /// Batches in the log, which are read only if their entries prove to have hidden some rows.
+    /// Batches in the log, which are read only if their entries verify to have hidden some rows.
     PassedOver(Vec<(Batch, Place)>),
     Tile(Box<Tile>),
     Failure(Error),
@@ -79,7 +79,7 @@ impl Morsels {
 
     fn of(request: Option<Arc<Request>>, queue: VecDeque<Morsel>) -> Self {
         let rows = queue.iter().map(|morsel| match morsel {
-            Morsel::Segment(segment) => segment.outline.weight,
+            Morsel::Segment(segment) => segment.metadata.weight,
             Morsel::Logged(batch, _) => batch.rows.into(),
             Morsel::Tile(tile) => tile.rows() as u64,
             Morsel::Unit(..) | Morsel::PassedOver(_) | Morsel::Failure(_) => 0,
@@ -107,8 +107,9 @@ impl Morsels {
         self.next_tile_if(|_| true)
     }
 
-    /// The same for a reader that must make room first. Before any rows are unpacked, `fits` is told
-    /// about how many bytes they will take. If it says no, there is no tile for now, and none is kept.
+    /// The same for a reader that must make space first. Before any rows are unpacked, `fits` is
+    /// told about how many bytes they will take. If it says no, there is no tile for now, and none
+    /// is kept.
     pub fn next_tile_if(&self, mut fits: impl FnMut(usize) -> bool) -> Result<Option<Tile>> {
         loop {
             let Some(morsel) = self.queue.lock().pop_front() else { return Ok(None) };
@@ -122,7 +123,7 @@ impl Morsels {
                 }
                 Morsel::PassedOver(batches) => {
                     for (batch, place) in batches {
-                        if !request().folder.has_its_extent(&batch, &place)? {
+                        if !request().folder.has_its_zone_map(&batch, &place)? {
                             self.put_first(vec![Morsel::Logged(batch, place)]);
                         }
                     }
@@ -132,7 +133,7 @@ impl Morsels {
                     request().tiles_of_unit(source, at, filters)?
                 }
                 Morsel::Logged(ref batch, ref place) => {
-                    let copy = request().folder.read_proven(batch, place)?;
+                    let copy = request().folder.read_verified(batch, place)?;
                     request().tiles_of_copy(batch, copy)?
                 }
             };
@@ -160,10 +161,10 @@ impl Request {
     fn units_of(&self, segment: &Arc<Segment>) -> Result<Vec<Morsel>> {
         let source = Source::open(&self.folder, segment)?;
         // The file that has just been opened may already do without rows that this scan needs.
-        if self.selection.is_overtaken_by(self.folder.holdings.lock().removals.erasing()) {
+        if self.selection.is_overtaken_by(self.folder.shard_state.lock().removals.erasing()) {
             return Err(self.folder.overtaken());
         }
-        source.prove_index(|batch| self.selection.takes_stored(batch))?;
+        source.verify_index(|batch| self.selection.takes_stored(batch))?;
         let units = source.units()?;
         let mut wanted: Vec<usize> = (0..units.len()).collect();
         wanted.retain(|&at| self.selection.touches_unit(&units[at].unit));
@@ -195,7 +196,7 @@ impl Request {
         if is_wanted.as_ref().is_some_and(|is_wanted| !is_wanted.contains(&true)) {
             return Ok(Vec::new());
         }
-        source.prove_unit(at, |batch| self.selection.takes_stored(batch))?;
+        source.verify_unit(at, |batch| self.selection.takes_stored(batch))?;
         if unit.is_block() {
             let (head, body) = source.block(unit)?;
             let block = BlockReader::new(&head, body, &self.schema, &self.columns_with(filters)?)?;

@@ -21,7 +21,7 @@ use tallyfold_model::Result;
 
 use crate::{
     folder::Folder,
-    segment::{self, OpenSegment, Outline, Segment},
+    segment::{self, OpenSegment, Segment, SegmentMetadata},
 };
 
 pub const SUFFIX: &str = ".parity";
@@ -135,20 +135,25 @@ fn add(sum: &mut [u8], page: &[u8]) {
     sum.iter_mut().zip(page).for_each(|(sum, byte)| *sum ^= byte);
 }
 
-fn header_of(outline: &Outline) -> Vec<u8> {
-    [outline.fingerprint(), outline.size_bytes].map(u64::to_le_bytes).concat()
+fn header_of(metadata: &SegmentMetadata) -> Vec<u8> {
+    [metadata.fingerprint(), metadata.size_bytes].map(u64::to_le_bytes).concat()
 }
 
 impl Folder {
     /// Writes the parity for the segment at `path`, from a file that has or will get that name. The
     /// caller must hold the lock of [`Self::span_in_compaction`].
-    pub fn write_parity(&self, path: &str, outline: &Outline, file: &dyn File) -> Result<()> {
+    pub fn write_parity(
+        &self,
+        path: &str,
+        metadata: &SegmentMetadata,
+        file: &dyn File,
+    ) -> Result<()> {
         let Some(path) = path_of(path).filter(|_| self.around.config.keeps_parity) else {
             return Ok(());
         };
         let parity = self.around.host.create(&path)?;
-        for stripe in Stripe::all_of(outline.size_bytes) {
-            parity.write_at(stripe.record_offset, &stripe.record(&header_of(outline), file)?)?;
+        for stripe in Stripe::all_of(metadata.size_bytes) {
+            parity.write_at(stripe.record_offset, &stripe.record(&header_of(metadata), file)?)?;
         }
         Ok(parity.sync()?)
     }
@@ -158,20 +163,20 @@ impl Folder {
         let Some(path) = path_of(&segment.path).filter(|_| self.around.config.keeps_parity) else {
             return;
         };
-        let header = header_of(&segment.outline);
+        let header = header_of(&segment.metadata);
         let is_sound = self.around.host.open(&path).is_ok_and(|parity| {
-            let mut stripes = Stripe::all_of(segment.outline.size_bytes);
+            let mut stripes = Stripe::all_of(segment.metadata.size_bytes);
             stripes.all(|stripe| stripe.read_record(&header, &*parity).is_some())
         });
-        let mut holdings = self.holdings.lock();
-        if !is_sound && holdings.is_sound(segment) {
-            holdings.without_parity.insert(segment.span().through);
-            self.may_need_upkeep.notify_one();
+        let mut shard_state = self.shard_state.lock();
+        if !is_sound && shard_state.is_sound(segment) {
+            shard_state.without_parity.insert(segment.span().through);
+            self.may_need_maintenance.notify_one();
         }
     }
 
-    /// Writes over those bad pages of a segment whose right bytes its parity proves, and gives the
-    /// others. The caller must hold the lock of [`Self::span_in_compaction`].
+    /// Writes over those bad pages of a segment whose right bytes its parity verifies, and gives
+    /// the others. The caller must hold the lock of [`Self::span_in_compaction`].
     pub fn mend_from_parity(&self, path: &str) -> Result<Vec<Page>> {
         let mut unmended = Vec::new();
         let host = &self.around.host;
@@ -182,7 +187,7 @@ impl Folder {
         let header = parity.read_at(0, HEADER_BYTES)?;
         let size_bytes = u64::from_le_bytes(header.as_chunks().0[1]);
         let is_its_parity = match OpenSegment::open(host, path)? {
-            Some(open) => header == header_of(&open.outline),
+            Some(open) => header == header_of(&open.metadata),
             None => size_bytes == file.size()?,
         };
         for stripe in Stripe::all_of(size_bytes).take_while(|_| is_its_parity) {

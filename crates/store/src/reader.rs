@@ -1,4 +1,4 @@
-//! Scans. A [`ShardReader`] is the proof that a shard held everything through some snapshot.
+//! Scans. A [`ShardReader`] is the verification that a shard held everything through some snapshot.
 
 use std::{iter, sync::Arc};
 
@@ -7,14 +7,16 @@ use arrow::{
     datatypes::SchemaRef,
 };
 use tallyfold_codec::{Condition, Tile};
-use tallyfold_model::{Code, Error, Extent, Floor, KeySet, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{
+    Code, Error, KeySet, Result, RetentionWatermark, Snapshot, Span, TimeSpan, ZoneMap,
+};
 
 use crate::{
     Blobs,
     folder::Folder,
-    holdings::Holdings,
     morsels::{Morsels, Request},
     selection::Selection,
+    shard_state::ShardState,
 };
 
 /// Which rows to read. `times` and `keys` only allow rows to be skipped, so the caller still filters.
@@ -36,7 +38,7 @@ pub struct ShardReader {
     folder: Arc<Folder>,
     through: Snapshot,
     changed: Snapshot,
-    floor: Floor,
+    watermark: RetentionWatermark,
     losses: usize,
     /// The removals through this snapshot apply to its scans.
     as_of: Snapshot,
@@ -45,17 +47,17 @@ pub struct ShardReader {
 }
 
 impl ShardReader {
-    /// `holdings` are the folder's, and must be followed that far.
-    pub(crate) fn new(folder: &Arc<Folder>, holdings: &Holdings, through: Snapshot) -> Self {
+    /// `shard_state` are the folder's, and must be followed that far.
+    pub(crate) fn new(folder: &Arc<Folder>, shard_state: &ShardState, through: Snapshot) -> Self {
         Self {
             folder: folder.clone(),
             through,
-            changed: holdings.changed(through),
-            floor: holdings.floor(),
-            losses: holdings.losses().len(),
+            changed: shard_state.changed(through),
+            watermark: shard_state.watermark(),
+            losses: shard_state.losses().len(),
             as_of: through,
-            last_removal: holdings.removals.last_through(through),
-            erasing: holdings.removals.erasing(),
+            last_removal: shard_state.removals.last_through(through),
+            erasing: shard_state.removals.erasing(),
         }
     }
 
@@ -65,9 +67,9 @@ impl ShardReader {
         self.changed
     }
 
-    /// The floor that it reads under. A scan that a later one overtakes is whole, or fails.
-    pub fn floor(&self) -> Floor {
-        self.floor
+    /// The watermark that it reads under. A scan that a later one overtakes is whole, or fails.
+    pub fn watermark(&self) -> RetentionWatermark {
+        self.watermark
     }
 
     /// How many times batches of the shard had been given up. What was worked out from its rows under
@@ -76,22 +78,23 @@ impl ShardReader {
         self.losses
     }
 
-    /// Fails if the shard's floor has risen since, or batches have been given up.
-    pub fn check_floor(&self) -> Result<()> {
-        let holdings = self.folder.holdings.lock();
-        let is_newest = holdings.floor() == self.floor && holdings.losses().len() == self.losses;
+    /// Fails if the shard's watermark has risen since, or batches have been given up.
+    pub fn check_watermark(&self) -> Result<()> {
+        let shard_state = self.folder.shard_state.lock();
+        let is_newest =
+            shard_state.watermark() == self.watermark && shard_state.losses().len() == self.losses;
         is_newest.then_some(()).ok_or_else(|| self.folder.overtaken())
     }
 
     /// Fails if rows of its snapshot are being erased by now.
     pub fn check_unerased(&self) -> Result<()> {
-        let erasing = self.folder.holdings.lock().removals.erasing();
+        let erasing = self.folder.shard_state.lock().removals.erasing();
         (erasing <= self.through).then_some(()).ok_or_else(|| self.folder.overtaken())
     }
 
     /// A reader at the same snapshot, of the batches that have not expired since.
-    pub fn under_newest_floor(&self) -> Self {
-        Self { floor: self.folder.holdings.lock().floor(), ..self.clone() }
+    pub fn under_newest_watermark(&self) -> Self {
+        Self { watermark: self.folder.shard_state.lock().watermark(), ..self.clone() }
     }
 
     /// A snapshot that has the same removals as [`Self::through`]. It is the empty one if the table
@@ -100,10 +103,10 @@ impl ShardReader {
         self.last_removal
     }
 
-    /// Outlines of the rows that count at one of these snapshots and are removed at the other.
-    pub fn removed_between(&self, one: Snapshot, other: Snapshot) -> Vec<Extent> {
+    /// Zone maps of the rows that count at one of these snapshots and are removed at the other.
+    pub fn removed_between(&self, one: Snapshot, other: Snapshot) -> Vec<ZoneMap> {
         let span = Span { after: one.min(other), through: one.max(other) };
-        self.folder.holdings.lock().removed_in(span)
+        self.folder.shard_state.lock().removed_in(span)
     }
 
     /// The last removal whose rows are being erased, or have been. No earlier snapshot can be read.
@@ -113,7 +116,7 @@ impl ShardReader {
 
     /// The snapshot at which the ledger ordered the newest erasure.
     pub fn erasing_since(&self) -> Snapshot {
-        self.folder.holdings.lock().removals.state().erasing_since
+        self.folder.shard_state.lock().removals.state().erasing_since
     }
 
     /// A reader that also gives the removed rows which some readable snapshot still has.
@@ -128,10 +131,10 @@ impl ShardReader {
         schema: &SchemaRef,
         columns: Vec<usize>,
     ) -> Result<Option<(Snapshot, Morsels)>> {
-        let Some(filter) = self.folder.holdings.lock().unlocated(self.through) else {
+        let Some(filter) = self.folder.shard_state.lock().unlocated(self.through) else {
             return Ok(None);
         };
-        let Extent { times, keys } = filter.extent().cloned().unwrap_or_default();
+        let ZoneMap { times, keys } = filter.zone_map().cloned().unwrap_or_default();
         let times = times.filter(|&times| times != TimeSpan::ALL);
         let span = Span::through(filter.through());
         let scan = Scan { span, times, keys, columns };
@@ -142,7 +145,7 @@ impl ShardReader {
     /// Gives the times of the rows that such a scan has found, if any. They must be
     /// [`TimeSpan::ALL`] if one had no time.
     pub fn note_located(&self, deletion: Snapshot, times: Option<TimeSpan>) {
-        let unlocated = self.folder.holdings.lock().unlocated(self.through);
+        let unlocated = self.folder.shard_state.lock().unlocated(self.through);
         if let Some(filter) = unlocated.filter(|filter| filter.snapshot() == deletion) {
             filter.note_located(times);
         }
@@ -150,12 +153,12 @@ impl ShardReader {
 
     /// Whether the [summaries](Self::summaries) on the disk may have rows that are to be erased.
     pub fn must_erase_summaries(&self) -> bool {
-        self.folder.holdings.lock().erasure.summaries < self.erasing
+        self.folder.shard_state.lock().erasure.summaries < self.erasing
     }
 
     /// Says that they no longer have.
     pub fn note_summaries_erased(&self) {
-        self.folder.holdings.lock().erasure.summaries = self.erasing;
+        self.folder.shard_state.lock().erasure.summaries = self.erasing;
     }
 
     /// The files in which others keep what they have worked out from this shard's rows.
@@ -204,10 +207,10 @@ impl ShardReader {
         let Scan { span, times, keys, columns } = scan;
         let mut selection = Selection {
             times,
-            // Batches list concealed keys, and this spares hashing ours for each of them.
-            keys: keys.concealed(),
+            // Batches list redacted keys, and this spares hashing ours for each of them.
+            keys: keys.redacted(),
             as_of: Some(self.as_of),
-            ..Selection::everything(span, self.floor)
+            ..Selection::everything(span, self.watermark)
         };
         let selected = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))

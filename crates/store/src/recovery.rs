@@ -2,12 +2,12 @@
 //!
 //! No manifest says what should be there, so none can be wrong. Each segment and each listing in
 //! the log vouches for its own span of snapshots, and the cursor stops at the first span for which
-//! nothing does. The ledger supplies the rest. Of a segment only the outline is read, which is a few
-//! hundred bytes however much it holds.
+//! nothing does. The ledger supplies the rest. Of a segment only the metadata is read, which is a
+//! few hundred bytes however much it holds.
 //!
 //! Nothing that may have the only copy of a batch is deleted here. A segment that cannot be read,
-//! overlaps another or has missed an erasure is set aside, and so is a log that has bad records or
-//! cannot be opened.
+//! overlaps another or has missed an erasure is quarantined, and so is a log that has bad records
+//! or cannot be opened.
 
 use std::{
     cmp::Reverse,
@@ -26,9 +26,9 @@ use crate::{
     folder::{Folder, Surroundings},
     format, legacy,
     log::{self, LogCopy},
+    maintenance::do_chores,
     mark, parity,
     segment::{self, OpenSegment, Segment, SegmentWriter},
-    upkeep::do_chores,
 };
 
 pub const ROOT: &str = "shards";
@@ -76,9 +76,9 @@ impl Recovered {
             host.io(move || mover.move_to_log(&path).map_err(|error| error.at(path))).await?;
             // Only batches behind the cursor are flushed, so it must go on to the next old segment.
             while let Some(next) =
-                ahead.next_if(|it| it.span.after <= folder.holdings.lock().cursor())
+                ahead.next_if(|it| it.span.after <= folder.shard_state.lock().cursor())
             {
-                folder.holdings.lock().learn(next);
+                folder.shard_state.lock().learn(next);
             }
             do_chores(&folder, &mut config.clone(), false).await?;
         }
@@ -131,39 +131,40 @@ impl Folder {
         let mut log_bytes = 0;
         for path in logs {
             let recovered = self.log.lock().recover(host, path.clone());
-            let mut holdings = self.holdings.lock();
+            let mut shard_state = self.shard_state.lock();
             let salvage = match recovered {
                 Ok(salvage) => salvage,
                 Err(error) if error.code == Code::Unsupported => return Err(error.at(&path)),
                 Err(error) => {
                     tracing::warn!(path, %error, "a log file cannot be opened, and is set aside");
-                    holdings.aside.logs.entry(path).or_default().is_unopened = true;
+                    shard_state.quarantine.logs.entry(path).or_default().is_unopened = true;
                     continue;
                 }
             };
-            salvage.copies.into_iter().for_each(|(name, place)| holdings.add_copy(name, place));
+            salvage.copies.into_iter().for_each(|(name, place)| shard_state.add_copy(name, place));
             listings.extend(salvage.listings);
             log_bytes += salvage.bytes + self.around.config.clutter_bytes();
             if salvage.skipped_bytes > 0 {
-                let doubt = holdings.aside.logs.entry(path).or_default();
+                let doubt = shard_state.quarantine.logs.entry(path).or_default();
                 doubt.is_partly_unread = salvage.is_partly_unread;
                 doubt.failed = salvage.damaged;
             }
         }
-        // What this life says that it holds must outlast a power loss, as far as the disk allows.
+        // What this incarnation says that it holds must outlast a power loss, as far as the disk
+        // allows.
         if let Err(error) = self.sync_names() {
             tracing::warn!(path = self.path, %error, "a shard's folder cannot be synced");
         }
         let marked = mark::last_mark(&others);
         let vouchers = self.vouchers(marked);
-        let eras = self.eras(&others);
-        let mut holdings = self.holdings.lock();
-        holdings.erasure.restore(marked, mark::last_notice(&others));
-        holdings.erasure.eras = eras;
-        holdings.witnesses = crate::witnesses::Witnesses::of(&others);
+        let timeline_ids = self.timeline_ids(&others);
+        let mut shard_state = self.shard_state.lock();
+        shard_state.erasure.restore(marked, mark::last_notice(&others));
+        shard_state.erasure.timeline_ids = timeline_ids;
+        shard_state.attestations = crate::attestations::Attestations::of(&others);
         // An old file of the log may have been copied in, with erased rows among its dead bytes.
-        holdings.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
-        holdings.dead_bytes = log_bytes - holdings.live_bytes();
+        shard_state.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
+        shard_state.dead_bytes = log_bytes - shard_state.live_bytes();
 
         let mut segments = Vec::new();
         let mut legacy_paths = Vec::new();
@@ -172,16 +173,16 @@ impl Folder {
         for &(path, span) in &paths {
             if let Err(error) = host.open(path) {
                 tracing::warn!(path, %error, "a segment cannot be opened, and is set aside");
-                holdings.aside.add(path.clone(), span);
+                shard_state.quarantine.add(path.clone(), span);
                 continue;
             }
             match OpenSegment::open(host, path)? {
-                Some(open) if vouchers.cover(&open.outline) => {
-                    let twins = twins(&open, holdings.copies().keys());
+                Some(open) if vouchers.cover(&open.metadata) => {
+                    let twins = twins(&open, shard_state.copies().keys());
                     let has_its_length = open.has_its_length();
                     segments.push((
                         has_its_length,
-                        Segment::new(path.clone(), open.outline),
+                        Segment::new(path.clone(), open.metadata),
                         twins,
                     ));
                 }
@@ -191,7 +192,7 @@ impl Folder {
                         path,
                         "a segment is unreadable or has missed an erasure, and is set aside"
                     );
-                    holdings.aside.add(path.clone(), span);
+                    shard_state.quarantine.add(path.clone(), span);
                 }
             }
         }
@@ -204,44 +205,44 @@ impl Folder {
                 || former.contains(path)
                 || path.ends_with(parity::SUFFIX) && !parities.contains(*path)
         };
-        holdings.trash.extend(others.iter().filter(is_remnant).cloned());
+        shard_state.trash.extend(others.iter().filter(is_remnant).cloned());
         legacy_paths.sort_by_key(|path| Segment::span_of(path));
         segments.sort_by_key(|(_, it, _)| (it.span().after, Reverse(it.span().through)));
         let mut suspects = Vec::new();
         for (has_its_length, segment, twins) in segments {
             let span = segment.span();
-            if holdings.segments(span).next().is_some() {
-                holdings.aside.add(segment.path, span);
+            if shard_state.segments(span).next().is_some() {
+                shard_state.quarantine.add(segment.path, span);
                 continue;
             }
-            holdings.settle(segment);
-            // A copy that is also in the log was either just settled, or fetched to mend damage.
+            shard_state.install_segment(segment);
+            // A copy that is also in the log was either just flushed, or fetched to mend damage.
             if !has_its_length || !twins.is_empty() {
-                suspects.extend(holdings.segment_at(span.through).map(|s| (s.clone(), twins)));
+                suspects.extend(shard_state.segment_at(span.through).map(|s| (s.clone(), twins)));
             }
         }
         listings.sort_by_key(|listing| listing.span);
         let mut listings_ahead = Vec::new();
         for listing in listings {
-            if !legacy_paths.is_empty() && listing.span.after > holdings.cursor() {
+            if !legacy_paths.is_empty() && listing.span.after > shard_state.cursor() {
                 listings_ahead.push(listing.clone());
             }
-            holdings.learn(listing);
+            shard_state.learn(listing);
         }
-        holdings.recorded = holdings.cursor();
-        drop(holdings);
+        shard_state.recorded = shard_state.cursor();
+        drop(shard_state);
 
         for (segment, twins) in suspects {
             let is_checked = self.check_segment(&segment);
-            let mut holdings = self.holdings.lock();
-            if is_checked && holdings.is_sound(&segment) {
-                twins.into_iter().for_each(|name| holdings.drop_copy(name));
+            let mut shard_state = self.shard_state.lock();
+            if is_checked && shard_state.is_sound(&segment) {
+                twins.into_iter().for_each(|name| shard_state.drop_copy(name));
             }
         }
         if let Err(error) = self.mend_mark() {
             tracing::warn!(path = self.path, %error, "the mark of an erasure cannot be written");
         }
-        self.may_need_upkeep.notify_one();
+        self.may_need_maintenance.notify_one();
         Ok(Recovered { folder: self, legacy_paths, listings_ahead })
     }
 
@@ -257,10 +258,10 @@ impl Folder {
         };
         let file = Bytes::from(file);
         let Some(index) = legacy::index(path, &file) else {
-            let mut holdings = self.holdings.lock();
+            let mut shard_state = self.shard_state.lock();
             // Unless a flush has taken its name, it has ceased to be readable.
-            if let Some(span) = Segment::span_of(path).filter(|&it| !holdings.holds(it)) {
-                holdings.aside.add(path.into(), span);
+            if let Some(span) = Segment::span_of(path).filter(|&it| !shard_state.holds(it)) {
+                shard_state.quarantine.add(path.into(), span);
             }
             return Ok(());
         };
@@ -268,26 +269,26 @@ impl Folder {
         let span = listing.span;
         let is_complete = is_read && copies.len() == listing.batches.len();
         // An earlier try may have flushed them already.
-        let mut holdings = self.holdings.lock();
-        let is_stored = |it: &&Batch| holdings.segment_at(it.id.snapshot).is_some();
+        let mut shard_state = self.shard_state.lock();
+        let is_stored = |it: &&Batch| shard_state.segment_at(it.id.snapshot).is_some();
         let stored = listing.batches.iter().filter(is_stored).map(|batch| batch.id.copy_name());
         let stored: BTreeSet<_> = stored.collect();
         copies.retain(|(name, _)| !stored.contains(name));
-        holdings.learn(listing);
-        drop(holdings);
+        shard_state.learn(listing);
+        drop(shard_state);
         let copies = copies.into_iter().map(|(name, bytes)| LogCopy { name, bytes, hash: None });
         self.append(&Vec::from_iter(copies))?;
         if is_complete {
             return self.delete(path);
         }
-        self.holdings.lock().aside.add(path.into(), span);
+        self.shard_state.lock().quarantine.add(path.into(), span);
         Ok(())
     }
 }
 
 /// Those of some copies in the log that a segment has too.
 fn twins<'a>(open: &OpenSegment, copies: impl Iterator<Item = &'a CopyName>) -> Vec<CopyName> {
-    let likely = copies.filter(|(attempt, _)| open.outline.may_hold(*attempt));
+    let likely = copies.filter(|(attempt, _)| open.metadata.may_hold(*attempt));
     let likely: BTreeSet<_> = likely.collect();
     let contents = (!likely.is_empty()).then(|| open.contents()).flatten();
     let batches = contents.iter().flat_map(|contents| &contents.listing.batches);

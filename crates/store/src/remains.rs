@@ -29,7 +29,7 @@ impl Store {
     /// The holes that have been found in a shard's segments since the last call.
     pub fn take_holes(&self, shard: Shard) -> Vec<Hole> {
         let Ok(folder) = self.folder(shard) else { return Vec::new() };
-        let unmended = folder.holdings.lock().unmended();
+        let unmended = folder.shard_state.lock().unmended();
         let mut holes = Vec::new();
         for segment in unmended {
             let pages = std::mem::take(&mut *segment.bad_pages.lock());
@@ -45,11 +45,11 @@ impl Store {
 
     /// The lacking batches of which the log has a damaged copy.
     pub fn lacking_with_remains(&self, shard: Shard) -> Vec<Wanted> {
-        let find = self.inspect(shard, |holdings| {
-            let failed = holdings.aside.logs.values().flat_map(|log| &log.failed);
+        let find = self.inspect(shard, |shard_state| {
+            let failed = shard_state.quarantine.logs.values().flat_map(|log| &log.failed);
             let names = BTreeSet::from_iter(failed.map(|(name, _)| *name));
-            let lacking = holdings.lacking(None).take_while(|_| !names.is_empty());
-            lacking.filter(|batch| names.contains(&holdings.copy_name(batch))).collect()
+            let lacking = shard_state.lacking(None).take_while(|_| !names.is_empty());
+            lacking.filter(|batch| names.contains(&shard_state.copy_name(batch))).collect()
         });
         find.unwrap_or_default()
     }
@@ -58,9 +58,9 @@ impl Store {
     pub async fn remains(&self, shard: Shard, batch: Wanted) -> Option<Bytes> {
         let folder = self.folder(shard).ok()?;
         let place = {
-            let holdings = folder.holdings.lock();
-            let name = holdings.copy_name(&batch);
-            let mut failed = holdings.aside.logs.values().flat_map(|log| &log.failed);
+            let shard_state = folder.shard_state.lock();
+            let name = shard_state.copy_name(&batch);
+            let mut failed = shard_state.quarantine.logs.values().flat_map(|log| &log.failed);
             failed.find(|(own, _)| *own == name)?.1.clone()
         };
         folder.around.host.io(move || place.remains()).await
@@ -71,7 +71,7 @@ impl Hole {
     /// The name of its segment, and where it lies in that.
     pub fn place(&self) -> (SegmentId, Range<u64>) {
         let id =
-            SegmentId { span: self.segment.span(), size_bytes: self.segment.outline.size_bytes };
+            SegmentId { span: self.segment.span(), size_bytes: self.segment.metadata.size_bytes };
         (id, self.pages[0].range.start..self.pages[self.pages.len() - 1].range.end)
     }
 
@@ -87,11 +87,12 @@ impl Hole {
         let _claim = self.folder.span_in_compaction.lock().await;
         let (folder, segment) = (self.folder.clone(), self.segment.clone());
         let write = move || {
-            let is_current = !patches.is_empty() && folder.holdings.lock().is_current(&segment);
+            let is_current = !patches.is_empty() && folder.shard_state.lock().is_current(&segment);
             // A file that has taken its name is not the one that the checksums are of.
             let open = OpenSegment::open(&folder.around.host, &segment.path)?;
             if is_current
-                && open.is_some_and(|it| it.outline.fingerprint() == segment.outline.fingerprint())
+                && open
+                    .is_some_and(|it| it.metadata.fingerprint() == segment.metadata.fingerprint())
             {
                 let file = folder.around.host.open(&segment.path)?;
                 patches.iter().try_for_each(|(offset, page)| file.write_at(*offset, page))?;

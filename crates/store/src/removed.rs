@@ -21,8 +21,8 @@ use arrow::{
 use bytes::Bytes;
 use tallyfold_codec::{BlockReader, Condition, Expression, Reader, Tile, Writer};
 use tallyfold_model::{
-    Attempt, Code, Deletion, Error, Extent, KeySet, Predicate, Removals, Result, Snapshot, Span,
-    TimeSpan, WriterId,
+    Attempt, Code, Deletion, Error, KeySet, Predicate, Removals, Result, Snapshot, Span, TimeSpan,
+    WriterId, ZoneMap,
 };
 
 use crate::{
@@ -49,8 +49,8 @@ pub struct Filter {
     deletion: Arc<Deletion>,
     compile: CompilePredicate,
     conjuncts: OnceLock<Arc<[Condition]>>,
-    /// An outline of the shard's rows that match, or `None` if none do, once somebody has looked.
-    located: OnceLock<Option<Extent>>,
+    /// A zone map of the shard's rows that match, or `None` if none do, once somebody has looked.
+    located: OnceLock<Option<ZoneMap>>,
 }
 
 impl Filter {
@@ -70,9 +70,9 @@ impl Filter {
         self.deletion.through
     }
 
-    /// An outline of the shard's rows that may match, unless none do.
-    pub fn extent(&self) -> Option<&Extent> {
-        self.located.get().map_or(Some(&self.predicate().extent), Option::as_ref)
+    /// A zone map of the shard's rows that may match, unless none do.
+    pub fn zone_map(&self) -> Option<&ZoneMap> {
+        self.located.get().map_or(Some(&self.predicate().zone_map), Option::as_ref)
     }
 
     pub fn is_located(&self) -> bool {
@@ -80,8 +80,8 @@ impl Filter {
     }
 
     pub fn note_located(&self, times: Option<TimeSpan>) {
-        let keys = self.predicate().extent.keys.clone();
-        self.located.get_or_init(|| times.is_some().then_some(Extent { times, keys }));
+        let keys = self.predicate().zone_map.keys.clone();
+        self.located.get_or_init(|| times.is_some().then_some(ZoneMap { times, keys }));
     }
 
     /// The condition that a row is kept.
@@ -135,12 +135,12 @@ impl Filter {
 
     /// Whether it may match a row of some batches, the first of which has this snapshot.
     fn touches(&self, first: Snapshot, times: Option<TimeSpan>, keys: &KeySet) -> bool {
-        let meets = |extent: &Extent| {
+        let meets = |zone_map: &ZoneMap| {
             let in_time =
                 |own: TimeSpan| own == TimeSpan::ALL || times.is_some_and(|it| it.overlaps(own));
-            extent.times.is_none_or(in_time) && extent.keys.overlaps(keys)
+            zone_map.times.is_none_or(in_time) && zone_map.keys.overlaps(keys)
         };
-        first <= self.through() && self.extent().is_some_and(meets)
+        first <= self.through() && self.zone_map().is_some_and(meets)
     }
 }
 
@@ -214,7 +214,7 @@ impl Removed {
             let mut touched = Vec::from_iter(0..wanted.len());
             touched.retain(|&nth| {
                 let unit = &units[wanted[nth]].unit;
-                filter.touches(unit.snapshots.0, unit.extent.times, &unit.extent.keys)
+                filter.touches(unit.snapshots.0, unit.zone_map.times, &unit.zone_map.keys)
             });
             for Condition { test, key_hashes, .. } in filter.conjuncts()?.iter() {
                 if let (Some(hashes), &[column], [_, ..]) =
@@ -240,7 +240,7 @@ impl Removed {
         if self.filters.is_empty() && !self.may_have_whole(source.segment.span()) {
             return Ok(());
         }
-        source.prove_index(|_| false)?;
+        source.verify_index(|_| false)?;
         let units = source.units()?;
         let filters = self.filters_by_unit(source, &Vec::from_iter(0..units.len()))?;
         for (unit, filters) in units.iter().zip(filters) {

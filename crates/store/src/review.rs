@@ -1,4 +1,5 @@
-//! Settles the doubts about a shard's files, which are those that its account has set aside or worn.
+//! Settles the doubts about a shard's files, which are those that its account has quarantined or
+//! damaged.
 //!
 //! | a file that | is |
 //! | --- | --- |
@@ -43,13 +44,13 @@ impl Pace {
     /// Reviews a shard's files, and tries them again if that is due.
     pub async fn review(&mut self, folder: &Arc<Folder>) -> Result<()> {
         let has_work = {
-            let holdings = folder.holdings.lock();
-            holdings.has_doubts() || !holdings.without_parity.is_empty()
+            let shard_state = folder.shard_state.lock();
+            shard_state.has_doubts() || !shard_state.without_parity.is_empty()
         };
         if !has_work {
             return Ok(());
         }
-        folder.may_need_upkeep.notify_one();
+        folder.may_need_maintenance.notify_one();
         let _claim = folder.span_in_compaction.lock().await;
         let began = Instant::now();
         let is_due = self.next_try.is_none_or(|next| next <= began);
@@ -67,62 +68,62 @@ impl Folder {
     /// A file that fails does not keep the others from being tried.
     fn review(self: &Arc<Self>, must_retry: bool) -> Result<()> {
         let mut outcome = Ok(());
-        let aside = self.holdings.lock().aside.segments.clone();
-        for (path, _) in aside.iter().filter(|(_, it)| self.is_proven_held(it.span)) {
-            let mut holdings = self.holdings.lock();
-            holdings.aside.segments.remove(path);
-            holdings.trash.push(path.clone());
+        let quarantine = self.shard_state.lock().quarantine.segments.clone();
+        for (path, _) in quarantine.iter().filter(|(_, it)| self.is_verified_held(it.span)) {
+            let mut shard_state = self.shard_state.lock();
+            shard_state.quarantine.segments.remove(path);
+            shard_state.trash.push(path.clone());
         }
-        let logs = Vec::from_iter(self.holdings.lock().aside.logs.keys().cloned());
+        let logs = Vec::from_iter(self.shard_state.lock().quarantine.logs.keys().cloned());
         for path in logs.iter().filter(|_| must_retry) {
             outcome = outcome.and(self.retry_log(path));
         }
         if must_retry {
-            let unmended = self.holdings.lock().unmended();
+            let unmended = self.shard_state.lock().unmended();
             for segment in unmended {
-                outcome = outcome.and(self.retry_worn(&segment));
+                outcome = outcome.and(self.retry_damaged(&segment));
             }
-            outcome = outcome.and(self.retry_aside()).and(self.write_missing_parity());
+            outcome = outcome.and(self.retry_quarantined()).and(self.write_missing_parity());
         }
         self.advanced.notify_waiters();
         outcome
     }
 
     /// Whether all the batches of a span are held, in files that have been read just now.
-    fn is_proven_held(self: &Arc<Self>, span: Span) -> bool {
-        let holdings = self.holdings.lock();
-        if !holdings.holds(span) {
+    fn is_verified_held(self: &Arc<Self>, span: Span) -> bool {
+        let shard_state = self.shard_state.lock();
+        if !shard_state.holds(span) {
             return false;
         }
-        let segments = Vec::from_iter(holdings.segments(span).cloned());
+        let segments = Vec::from_iter(shard_state.segments(span).cloned());
         let logged =
-            holdings.loose(span).filter_map(|(it, place)| Some((it.clone(), place?.clone())));
+            shard_state.loose(span).filter_map(|(it, place)| Some((it.clone(), place?.clone())));
         let logged = Vec::from_iter(logged);
-        drop(holdings);
-        let is_proven = |segment| {
+        drop(shard_state);
+        let is_verified = |segment| {
             let source = Source::open(self, segment)?;
-            (0..source.units()?.len()).try_for_each(|at| source.prove_rows(at, |_| true).map(drop))
+            (0..source.units()?.len()).try_for_each(|at| source.verify_rows(at, |_| true).map(drop))
         };
-        segments.iter().all(|segment| self.check_segment(segment) && is_proven(segment).is_ok())
-            && logged.iter().all(|(batch, place)| self.read_proven(batch, place).is_ok())
-            && self.holdings.lock().holds(span)
+        segments.iter().all(|segment| self.check_segment(segment) && is_verified(segment).is_ok())
+            && logged.iter().all(|(batch, place)| self.read_verified(batch, place).is_ok())
+            && self.shard_state.lock().holds(span)
     }
 
-    fn retry_worn(&self, segment: &Arc<Segment>) -> Result<()> {
+    fn retry_damaged(&self, segment: &Arc<Segment>) -> Result<()> {
         let mended = self.mend_from_parity(&segment.path);
         if let Some((_, mut damaged)) =
             segment.open(&self.around.host)?.and_then(|open| open.check())
         {
-            damaged.extend_from_slice(&segment.refuted.lock());
-            self.holdings.lock().take_back(segment, &damaged);
+            damaged.extend_from_slice(&segment.corrupt.lock());
+            self.shard_state.lock().take_back(segment, &damaged);
         }
         mended.map(|bad_pages| *segment.bad_pages.lock() = bad_pages)
     }
 
-    fn retry_aside(self: &Arc<Self>) -> Result<()> {
+    fn retry_quarantined(self: &Arc<Self>) -> Result<()> {
         let host = &self.around.host;
         let order = format!("{}/{READMIT}", self.path);
-        let is_ordered = self.holdings.lock().is_fed && host.open(&order).is_ok();
+        let is_ordered = self.shard_state.lock().is_fed && host.open(&order).is_ok();
         if is_ordered {
             tracing::warn!(
                 path = self.path,
@@ -132,8 +133,9 @@ impl Folder {
             self.empty_trash()?;
             self.readmit_stale_copies()?;
         }
-        let aside = Vec::from_iter(self.holdings.lock().aside.segments.keys().cloned());
-        let tries = aside.iter().map(|path| self.retry_segment(path, is_ordered));
+        let quarantine =
+            Vec::from_iter(self.shard_state.lock().quarantine.segments.keys().cloned());
+        let tries = quarantine.iter().map(|path| self.retry_segment(path, is_ordered));
         Vec::from_iter(tries).into_iter().collect::<Result<()>>()?;
         if is_ordered { self.delete(&order) } else { Ok(()) }
     }
@@ -141,13 +143,13 @@ impl Folder {
     fn retry_segment(self: &Arc<Self>, path: &str, is_ordered: bool) -> Result<()> {
         let host = &self.around.host;
         let is_gone = host.open(path).is_err_and(|error| error.kind() == ErrorKind::NotFound);
-        if let Some(aside) = self.holdings.lock().aside.segments.get_mut(path) {
-            aside.is_gone = is_gone;
+        if let Some(quarantine) = self.shard_state.lock().quarantine.segments.get_mut(path) {
+            quarantine.is_gone = is_gone;
         }
-        let erasure = self.holdings.lock().erasure();
+        let erasure = self.shard_state.lock().erasure();
         let vouchers = self.vouchers(erasure.clean);
-        let may_count = |open: &OpenSegment| is_ordered || vouchers.cover(&open.outline);
-        let check = |open: OpenSegment| Some((open.check()?, open.outline));
+        let may_count = |open: &OpenSegment| is_ordered || vouchers.cover(&open.metadata);
+        let check = |open: OpenSegment| Some((open.check()?, open.metadata));
         let mut checked = match OpenSegment::open(host, path)? {
             Some(open) if !may_count(&open) => return Ok(()),
             open => open.and_then(check),
@@ -157,15 +159,15 @@ impl Folder {
             let _ = self.mend_from_parity(path);
             checked = OpenSegment::open(host, path)?.filter(may_count).and_then(check);
         }
-        let Some(((is_damaged, lost), outline)) = checked else { return Ok(()) };
-        let segment = Segment::new(path.into(), outline);
-        let holdings = self.holdings.lock();
-        let is_unfit = holdings.is_straddled(segment.span())
-            || holdings.aside.segments.get(path).is_some_and(|it| it.has_wrong_index);
-        drop(holdings);
+        let Some(((is_damaged, lost), metadata)) = checked else { return Ok(()) };
+        let segment = Segment::new(path.into(), metadata);
+        let shard_state = self.shard_state.lock();
+        let is_unfit = shard_state.is_straddled(segment.span())
+            || shard_state.quarantine.segments.get(path).is_some_and(|it| it.has_wrong_index);
+        drop(shard_state);
         if !is_damaged && !is_unfit {
             if is_ordered {
-                self.vouch_for(&segment.outline)?;
+                self.vouch_for(&segment.metadata)?;
             }
             // It may be here because the sync of its name has failed.
             self.sync_names()?;
@@ -192,9 +194,9 @@ impl Folder {
 
     fn readmit_stale_copies(&self) -> Result<()> {
         let stale =
-            Vec::from_iter(self.holdings.lock().stale_copies().map(|it| (it.0, it.1.clone())));
+            Vec::from_iter(self.shard_state.lock().stale_copies().map(|it| (it.0, it.1.clone())));
         for ((attempt, digest), place) in stale {
-            let awaited = self.holdings.lock().awaited(attempt);
+            let awaited = self.shard_state.lock().awaited(attempt);
             // An erasure changes only the first half of the digest that a copy is kept under.
             let name = awaited.filter(|name| name.1[8..] == digest[8..]);
             let renamed = name.zip(place.read()).map(|(name, copy)| LogCopy { name, ..copy });
@@ -205,9 +207,11 @@ impl Folder {
 
     /// Takes in what can be read of a file of the log now, and lets it go if the rest is not needed.
     fn retry_log(&self, path: &str) -> Result<()> {
-        let Some(doubt) = self.holdings.lock().aside.logs.get(path).cloned() else { return Ok(()) };
+        let Some(doubt) = self.shard_state.lock().quarantine.logs.get(path).cloned() else {
+            return Ok(());
+        };
         if doubt.is_unopened && !self.files()?.iter().any(|file| file == path) {
-            self.holdings.lock().aside.logs.remove(path);
+            self.shard_state.lock().quarantine.logs.remove(path);
             return Ok(());
         }
         let (readable, mut failed): (Vec<_>, Vec<_>) =
@@ -224,32 +228,33 @@ impl Folder {
         };
         let is_refused = salvage.is_partly_unread || failed.iter().any(|it| it.1.may_be_sound());
 
-        let mut holdings = self.holdings.lock();
+        let mut shard_state = self.shard_state.lock();
         let mut late = doubt.late;
         // These are tried only once for each failure, so they count however often they were given.
         readable.iter().for_each(|(name, _)| _ = late.remove(name));
         for (name, place) in readable.into_iter().chain(salvage.copies) {
             // A file that stays partly unread gives the same copies at each try, and must still go.
-            if !holdings.copies().contains_key(&name)
-                && (late.insert(name) || holdings.awaited(name.0).is_some())
+            if !shard_state.copies().contains_key(&name)
+                && (late.insert(name) || shard_state.awaited(name.0).is_some())
             {
-                holdings.add_copy(name, place);
+                shard_state.add_copy(name, place);
             }
         }
-        salvage.listings.into_iter().for_each(|listing| holdings.learn(listing));
+        salvage.listings.into_iter().for_each(|listing| shard_state.learn(listing));
         // Unread bytes name no attempt whose fence could be awaited.
-        let earlier_lives_end = self.around.earlier_lives_end.get();
-        let knows_old_commits = earlier_lives_end.is_some_and(|&end| end <= holdings.cursor());
-        let is_needless = holdings.is_whole()
+        let earlier_incarnations_end = self.around.earlier_incarnations_end.get();
+        let knows_old_commits =
+            earlier_incarnations_end.is_some_and(|&end| end <= shard_state.cursor());
+        let is_needless = shard_state.is_whole()
             && (!salvage.is_partly_unread || knows_old_commits)
-            && !late.iter().any(|&name| holdings.is_unclaimed(name))
+            && !late.iter().any(|&name| shard_state.is_unclaimed(name))
             && (!is_refused || doubt.wait.is_over);
-        let Some(log) = holdings.aside.logs.get_mut(path) else { return Ok(()) };
+        let Some(log) = shard_state.quarantine.logs.get_mut(path) else { return Ok(()) };
         // More of its copies may have failed meanwhile.
         let later = log.failed.split_off(doubt.failed.len());
         if is_needless && later.is_empty() {
-            holdings.aside.logs.remove(path);
-            holdings.rewrites_ordered += 1;
+            shard_state.quarantine.logs.remove(path);
+            shard_state.rewrites_ordered += 1;
         } else {
             log.failed = [failed, later].concat();
             log.late = late;
@@ -264,12 +269,13 @@ impl Folder {
 
     fn write_missing_parity(&self) -> Result<()> {
         loop {
-            let mut holdings = self.holdings.lock();
-            let Some(end) = holdings.without_parity.pop_first() else { return Ok(()) };
-            let segment = holdings.segment_at(end).filter(|it| holdings.is_sound(it)).cloned();
-            drop(holdings);
-            if let Some(Segment { path, outline, .. }) = segment.as_deref() {
-                self.write_parity(path, outline, &*self.around.host.open(path)?)?;
+            let mut shard_state = self.shard_state.lock();
+            let Some(end) = shard_state.without_parity.pop_first() else { return Ok(()) };
+            let segment =
+                shard_state.segment_at(end).filter(|it| shard_state.is_sound(it)).cloned();
+            drop(shard_state);
+            if let Some(Segment { path, metadata, .. }) = segment.as_deref() {
+                self.write_parity(path, metadata, &*self.around.host.open(path)?)?;
             }
         }
     }

@@ -2,20 +2,20 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{Extent, Floor, KeySet, Loss, Snapshot, Span, TimeSpan};
+use tallyfold_model::{KeySet, Loss, RetentionWatermark, Snapshot, Span, TimeSpan, ZoneMap};
 
 use crate::{
     batch::{Batch, Position},
-    holdings::is_given_up,
     removed::Removed,
-    segment::{Outline, Unit},
+    segment::{SegmentMetadata, Unit},
+    shard_state::is_given_up,
 };
 
 pub struct Selection {
-    /// Exactly the batches of these snapshots count, apart from those below `floor`.
+    /// Exactly the batches of these snapshots count, apart from those below `watermark`.
     pub span: Span,
-    /// The account's floor when the read was planned. If that has risen since, the read fails.
-    pub floor: Floor,
+    /// The account's watermark when the read was planned. If that has risen since, the read fails.
+    pub watermark: RetentionWatermark,
     /// Batches with none of these times, or with none of these keys, may be left out.
     pub times: Option<TimeSpan>,
     pub keys: KeySet,
@@ -29,10 +29,10 @@ pub struct Selection {
 }
 
 impl Selection {
-    pub fn everything(span: Span, floor: Floor) -> Self {
+    pub fn everything(span: Span, watermark: RetentionWatermark) -> Self {
         Self {
             span,
-            floor,
+            watermark,
             times: None,
             keys: KeySet::Any,
             repaired: BTreeSet::new(),
@@ -59,7 +59,7 @@ impl Selection {
     /// Whether it would take a batch that had the wanted times and keys.
     pub fn counts(&self, batch: &Batch) -> bool {
         self.span.contains(batch.id.snapshot)
-            && !self.floor.is_above(batch.times)
+            && !self.watermark.is_above(batch.times)
             && !is_given_up(&self.losses, batch)
             && !self.removed.has_whole(batch)
     }
@@ -69,15 +69,17 @@ impl Selection {
         self.takes(batch) && !self.repaired.contains(&batch.id.position())
     }
 
-    pub fn touches_segment(&self, outline: &Outline) -> bool {
-        self.span.after < outline.last_snapshot
-            && self.removed.truncated <= outline.last_snapshot
-            && self.touches_extent(&outline.extent)
+    pub fn touches_segment(&self, metadata: &SegmentMetadata) -> bool {
+        self.span.after < metadata.last_snapshot
+            && self.removed.truncated <= metadata.last_snapshot
+            && self.touches_zone_map(&metadata.zone_map)
     }
 
     pub fn touches_unit(&self, unit: &Unit) -> bool {
         let (first, last): (Snapshot, Snapshot) = unit.snapshots;
-        self.span.after < last && first <= self.span.through && self.touches_extent(&unit.extent)
+        self.span.after < last
+            && first <= self.span.through
+            && self.touches_zone_map(&unit.zone_map)
     }
 
     /// Whether all the batches of a unit are seen to count, without a look at each.
@@ -86,13 +88,13 @@ impl Selection {
         let span = Span { after, through: unit.snapshots.1 };
         self.span.contains(unit.snapshots.0)
             && self.span.contains(unit.snapshots.1)
-            && unit.extent.times.is_none_or(|times| self.floor.0 <= times.first)
+            && unit.zone_map.times.is_none_or(|times| self.watermark.0 <= times.first)
             && self.repaired.is_empty()
             && !self.losses.iter().any(|loss| loss.touches(span))
             && !self.removed.may_have_whole(span)
     }
 
-    fn touches_extent(&self, extent: &Extent) -> bool {
-        self.touches(extent.times, &extent.keys)
+    fn touches_zone_map(&self, zone_map: &ZoneMap) -> bool {
+        self.touches(zone_map.times, &zone_map.keys)
     }
 }

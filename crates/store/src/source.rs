@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tallyfold_codec::{BatchOutline, Batches, BlockReader, Storage};
+use tallyfold_codec::{BatchMetadata, Batches, BlockReader, Storage};
 use tallyfold_model::{Error, Result};
 
 use crate::{
@@ -45,12 +45,13 @@ impl Source {
         })
     }
 
-    /// A sealed key index is hashed once in a life, and for each lookup once its file is in doubt.
+    /// A sealed key index is hashed once in an incarnation, and for each lookup once its file is in
+    /// doubt.
     fn has_its_key_index(&self) -> bool {
-        let Segment { outline, is_key_index_hashed, .. } = &*self.segment;
-        let is_known = outline.seal.is_none()
+        let Segment { metadata, is_key_index_hashed, .. } = &*self.segment;
+        let is_known = metadata.seal.is_none()
             || is_key_index_hashed.load(Relaxed)
-                && self.folder.holdings.lock().is_sound(&self.segment);
+                && self.folder.shard_state.lock().is_sound(&self.segment);
         if is_known {
             return true;
         }
@@ -74,7 +75,7 @@ impl Source {
     /// Damage seldom comes alone, and finding it all spares a failed query for each. A segment that
     /// already awaits its rewrite is searched again only if rows are at stake.
     pub fn report_damage(&self, is_essential: bool) -> Error {
-        if is_essential || self.folder.holdings.lock().is_sound(&self.segment) {
+        if is_essential || self.folder.shard_state.lock().is_sound(&self.segment) {
             self.folder.check_segment(&self.segment);
         }
         self.folder.damaged()
@@ -99,8 +100,8 @@ impl Source {
             // Whoever gets a trimmed batch has no digest by which to see that it is wrong.
             if members.iter().any(|(_, batch)| batch.may_be_partial()) {
                 let is_altered = unit.is_altered();
-                let refuted = self.segment.refuted.lock();
-                let is_suspect = |batch: &Batch| is_altered || refuted.contains(batch);
+                let corrupt = self.segment.corrupt.lock();
+                let is_suspect = |batch: &Batch| is_altered || corrupt.contains(batch);
                 members.retain(|(_, batch)| !(batch.may_be_partial() && is_suspect(batch)));
             }
             if members.is_empty() {
@@ -131,15 +132,15 @@ impl Source {
                 .collect());
         }
         let (head, body) = self.block(unit)?;
-        let mut batches = Batches::new(members.iter().map(|(_, it)| outline_of(it)).collect())?;
+        let mut batches = Batches::new(members.iter().map(|(_, it)| metadata_of(it)).collect())?;
         let pairs: Vec<_> = members.iter().map(|&(place, _)| place).zip(0..).collect();
         BlockReader::untyped(&head, body)?.restore(&pairs, &mut batches)?;
         names.zip(0..).map(|(name, at)| Ok((name, copy_of(&batches, at)?))).collect()
     }
 }
 
-pub fn outline_of(batch: &Batch) -> BatchOutline {
-    BatchOutline { rows: batch.rows as usize, times: batch.times }
+pub fn metadata_of(batch: &Batch) -> BatchMetadata {
+    BatchMetadata { rows: batch.rows as usize, times: batch.times }
 }
 
 pub fn copy_of(batches: &Batches, at: usize) -> Result<Bytes> {

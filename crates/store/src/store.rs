@@ -9,7 +9,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::{Budget, Host, Share};
 use tallyfold_model::{
-    Attempt, Code, Digest, Entry, Error, Floor, Loss, Result, Shard, Snapshot, Span, Tombstone,
+    Attempt, Code, Digest, Entry, Error, Loss, Result, RetentionWatermark, Shard, Snapshot, Span,
+    Tombstone,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -17,11 +18,11 @@ use crate::{
     CopyHash, Erasure, RemovalNews, ShardReader, Status, Wanted,
     batch::{Batch, Listing},
     folder::{Folder, Surroundings},
-    holdings::Holdings,
     log::LogCopy,
+    maintenance::{Put, serve},
     recovery::{folder_path, recover},
     segment::Segment,
-    upkeep::{Put, serve},
+    shard_state::ShardState,
 };
 
 /// What a waiting copy takes besides its bytes.
@@ -68,8 +69,8 @@ impl StoreConfig {
         }
     }
 
-    /// What each file of a log counts as dead. Every life and every failed write begins one, so
-    /// some eight of them are made to bring on a rewrite.
+    /// What each file of a log counts as dead. Every incarnation and every failed write begins one,
+    /// so some eight of them are made to bring on a rewrite.
     pub(crate) fn clutter_bytes(&self) -> u64 {
         self.log_slack_bytes / 8
     }
@@ -141,9 +142,9 @@ impl Store {
             host,
             config,
             tables: Default::default(),
-            awaits_first_audits: Default::default(),
-            earlier_lives_end: Default::default(),
-            proving: Default::default(),
+            awaits_first_deep_scrubs: Default::default(),
+            earlier_incarnations_end: Default::default(),
+            verifying: Default::default(),
             undeleted: Default::default(),
             damage_found: Default::default(),
             uncommitted_copies_lost: Default::default(),
@@ -164,7 +165,8 @@ impl Store {
     /// Makes a copy durable. `rows` were written by [`tallyfold_codec::Writer::rows`].
     ///
     /// It is harmless to put a copy twice, or after its attempt was committed or fenced. Each call
-    /// writes and syncs it anew, so that an acknowledgement never rests on an earlier life's word.
+    /// writes and syncs it anew, so that an acknowledgement never rests on an earlier incarnation's
+    /// word.
     pub async fn put(
         &self,
         shard: Shard,
@@ -200,12 +202,12 @@ impl Store {
     }
 
     /// Takes in *all* the entries that the ledger has for a shard in a span. It may overlap what is
-    /// known, but must not begin after [`Self::cursor`]. Their table's floor goes to
+    /// known, but must not begin after [`Self::cursor`]. Their table's watermark goes to
     /// [`Self::expire`] first, and its losses to [`Self::give_up`].
     pub fn follow(&self, shard: Shard, span: Span, entries: &[Entry]) -> Result<()> {
         let folder = self.make(shard).folder;
-        let mut holdings = folder.holdings.lock();
-        let cursor = holdings.cursor();
+        let mut shard_state = folder.shard_state.lock();
+        let cursor = shard_state.cursor();
         if span.after > cursor {
             let message =
                 format!("{shard} is known through {cursor}, and cannot go on with {span}");
@@ -214,26 +216,26 @@ impl Store {
         let new = Span { after: cursor, ..span };
         let batches =
             Batch::from_entries(entries.iter().filter(|entry| new.contains(entry.snapshot)));
-        holdings.learn(Listing { span, batches });
-        holdings.aside.hear_ledger();
-        let was_fed = std::mem::replace(&mut holdings.is_fed, true);
-        if !was_fed && self.around.awaits_first_audits.load(Relaxed) {
-            holdings.plan_first_audit();
+        shard_state.learn(Listing { span, batches });
+        shard_state.quarantine.hear_ledger();
+        let was_fed = std::mem::replace(&mut shard_state.is_fed, true);
+        if !was_fed && self.around.awaits_first_deep_scrubs.load(Relaxed) {
+            shard_state.plan_first_deep_scrub();
         }
-        if holdings.has_news() || !was_fed && folder.proves_rows() {
-            folder.may_need_upkeep.notify_one();
+        if shard_state.has_news() || !was_fed && folder.verifies_rows() {
+            folder.may_need_maintenance.notify_one();
         }
         folder.advanced.notify_waiters();
         Ok(())
     }
 
-    /// Forgets the batches below a floor, and soon frees the disk of them.
-    pub fn expire(&self, shard: Shard, floor: Floor) {
+    /// Forgets the batches below a watermark, and soon frees the disk of them.
+    pub fn expire(&self, shard: Shard, watermark: RetentionWatermark) {
         let folder = self.make(shard).folder;
-        let mut holdings = folder.holdings.lock();
-        holdings.proves_rows = folder.proves_rows();
-        if holdings.expire(floor) {
-            folder.may_need_upkeep.notify_one();
+        let mut shard_state = folder.shard_state.lock();
+        shard_state.verifies_rows = folder.verifies_rows();
+        if shard_state.expire(watermark) {
+            folder.may_need_maintenance.notify_one();
             folder.advanced.notify_waiters();
         }
     }
@@ -241,8 +243,8 @@ impl Store {
     /// Forgets the batches that have been given up. `losses` are all that the shard has ever had.
     pub fn give_up(&self, shard: Shard, losses: Vec<Arc<Loss>>) {
         let folder = self.make(shard).folder;
-        if folder.holdings.lock().give_up(losses) {
-            folder.may_need_upkeep.notify_one();
+        if folder.shard_state.lock().give_up(losses) {
+            folder.may_need_maintenance.notify_one();
             folder.advanced.notify_waiters();
         }
     }
@@ -251,9 +253,9 @@ impl Store {
     /// Says whether there is an erasure of which the shard has not heard since the start.
     pub fn remove_rows(&self, shard: Shard, news: RemovalNews) -> bool {
         let folder = self.make(shard).folder;
-        let must_erase = folder.holdings.lock().learn_removals(news);
+        let must_erase = folder.shard_state.lock().learn_removals(news);
         if must_erase {
-            folder.may_need_upkeep.notify_one();
+            folder.may_need_maintenance.notify_one();
         }
         must_erase
     }
@@ -267,52 +269,54 @@ impl Store {
         tombstones: Vec<Tombstone>,
     ) -> Snapshot {
         let folder = self.make(shard).folder;
-        let mut holdings = folder.holdings.lock();
-        let before = holdings.removals.complete_through();
-        holdings.removals.learn_tombstones(span, tombstones);
-        if holdings.removals.complete_through() > before {
+        let mut shard_state = folder.shard_state.lock();
+        let before = shard_state.removals.complete_through();
+        shard_state.removals.learn_tombstones(span, tombstones);
+        if shard_state.removals.complete_through() > before {
             folder.advanced.notify_waiters();
         }
-        holdings.removals.complete_through()
+        shard_state.removals.complete_through()
     }
 
     /// How far a shard's rows have been erased here.
     pub fn erasure(&self, shard: Shard) -> Erasure {
-        self.inspect(shard, Holdings::erasure).unwrap_or_default()
+        self.inspect(shard, ShardState::erasure).unwrap_or_default()
     }
 
     /// The last removal whose rows a shard's files may lack. This is known without hearing the ledger.
     pub fn trimmed_through(&self, shard: Shard) -> Snapshot {
-        self.inspect(shard, |holdings| holdings.erasure.noticed).unwrap_or_default()
+        self.inspect(shard, |shard_state| shard_state.erasure.noticed).unwrap_or_default()
     }
 
-    /// Takes in how far each of the ledger's eras had come at the last removal that is to be erased,
-    /// before the order itself.
-    pub fn note_eras(&self, shard: Shard, eras: BTreeMap<u32, Snapshot>) {
-        self.make(shard).folder.holdings.lock().erasure.ordered = eras;
+    /// Takes in how far each of the ledger's timelines had come at the last removal that is to be
+    /// erased, before the order itself.
+    pub fn note_timeline_ids(&self, shard: Shard, timeline_ids: BTreeMap<u32, Snapshot>) {
+        self.make(shard).folder.shard_state.lock().erasure.ordered = timeline_ids;
     }
 
-    /// How far each era had come, by a shard's files, at the last removal that it was told to erase.
-    pub fn eras(&self, shard: Shard) -> BTreeMap<u32, Snapshot> {
-        self.inspect(shard, |holdings| holdings.erasure.eras.clone()).unwrap_or_default()
+    /// How far each timeline had come, by a shard's files, at the last removal that it was told to
+    /// erase.
+    pub fn timeline_ids(&self, shard: Shard) -> BTreeMap<u32, Snapshot> {
+        self.inspect(shard, |shard_state| shard_state.erasure.timeline_ids.clone())
+            .unwrap_or_default()
     }
 
     /// The snapshot through which no file of a shard has a removed row, its summaries included.
     pub fn erased(&self, shard: Shard) -> Snapshot {
-        self.inspect(shard, Holdings::erased_on_disk).unwrap_or_default()
+        self.inspect(shard, ShardState::erased_on_disk).unwrap_or_default()
     }
 
     /// Lets a shard's erasure end without waiting for some uncommitted copies. They are of
     /// transactions that were open after it began, so none of their rows is among those that it takes.
     pub fn excuse(&self, shard: Shard, is_staged: impl Fn(Attempt) -> bool) {
         if let Ok(folder) = self.folder(shard) {
-            folder.holdings.lock().erasure.excuse(is_staged);
+            folder.shard_state.lock().erasure.excuse(is_staged);
         }
     }
 
     /// Whether what is read from a shard now would suit a node whose own erasure has come so far.
-    pub fn suits(&self, shard: Shard, asker: Erasure) -> bool {
-        self.inspect(shard, |holdings| holdings.suits(asker)).unwrap_or_default()
+    pub fn suits(&self, shard: Shard, caller: Erasure) -> bool {
+        self.inspect(shard, |shard_state| shard_state.suits(caller)).unwrap_or_default()
     }
 
     /// The attempts of which there is a good copy here: all those in a span, and perhaps others. It
@@ -343,14 +347,14 @@ impl Store {
         after: Snapshot,
         limit: usize,
     ) -> Result<(Span, Vec<Entry>)> {
-        let mut span = self.folder(shard)?.holdings.lock().last_stretch(after, limit);
+        let mut span = self.folder(shard)?.shard_state.lock().last_stretch(after, limit);
         if span.is_empty() {
             return Ok((span, Vec::new()));
         }
         let mut entries =
             Vec::from_iter(self.entries(shard, span).await?.into_iter().map(|it| it.0));
-        // A segment that was set aside meanwhile has left a gap.
-        let now = self.folder(shard)?.holdings.lock().last_stretch(after, limit);
+        // A segment that was quarantined meanwhile has left a gap.
+        let now = self.folder(shard)?.shard_state.lock().last_stretch(after, limit);
         if now != span {
             return Err(Error::unavailable(format!("{shard} has changed while it was listed")));
         }
@@ -365,22 +369,23 @@ impl Store {
 
     /// The snapshot after which [`Self::follow`] must go on. It goes back if entries are lost.
     pub fn cursor(&self, shard: Shard) -> Snapshot {
-        self.inspect(shard, Holdings::cursor).unwrap_or_default()
+        self.inspect(shard, ShardState::cursor).unwrap_or_default()
     }
 
     /// The newest snapshot through which every batch of a shard is held.
     pub fn followed(&self, shard: Shard) -> Snapshot {
-        self.inspect(shard, Holdings::followed).unwrap_or_default()
+        self.inspect(shard, ShardState::followed).unwrap_or_default()
     }
 
     /// How a shard stands, if it is here.
     pub fn status(&self, shard: Shard) -> Option<Status> {
-        self.inspect(shard, Holdings::status)
+        self.inspect(shard, ShardState::status)
     }
 
     /// How many of a shard's files cannot be read in full, or have missed an erasure, and are kept.
-    pub fn files_set_aside(&self, shard: Shard) -> u64 {
-        self.inspect(shard, |holdings| holdings.files_set_aside() as u64).unwrap_or_default()
+    pub fn files_quarantined(&self, shard: Shard) -> u64 {
+        self.inspect(shard, |shard_state| shard_state.files_quarantined() as u64)
+            .unwrap_or_default()
     }
 
     /// The committed batches of which there is no good copy here, oldest first.
@@ -411,10 +416,11 @@ impl Store {
         self.around.host.io(move || folder.fetch(&wanted, budget_bytes)).await
     }
 
-    /// Notes a snapshot after which no batch is committed on the word of this store's earlier lives.
-    /// Until a shard has come that far, it keeps each file of its log that it has not read whole.
-    pub fn end_earlier_lives(&self, at: Snapshot) {
-        self.around.earlier_lives_end.get_or_init(|| at);
+    /// Notes a snapshot after which no batch is committed on the word of this store's earlier
+    /// incarnations. Until a shard has come that far, it keeps each file of its log that it has not
+    /// read whole.
+    pub fn end_earlier_incarnations(&self, at: Snapshot) {
+        self.around.earlier_incarnations_end.get_or_init(|| at);
     }
 
     /// Drops the uncommitted copies whose attempts the ledger had fenced by the snapshot `as_of`,
@@ -422,8 +428,8 @@ impl Store {
     /// heard, so it also tells a shard that it has caught up.
     pub fn collect(&self, as_of: Snapshot, is_fenced: impl Fn(Attempt) -> bool) {
         for folder in self.shards().into_iter().filter_map(|shard| self.folder(shard).ok()) {
-            if folder.holdings.lock().collect(as_of, &is_fenced) {
-                folder.may_need_upkeep.notify_one();
+            if folder.shard_state.lock().collect(as_of, &is_fenced) {
+                folder.may_need_maintenance.notify_one();
             }
         }
     }
@@ -459,7 +465,7 @@ impl Store {
             };
             let after = place.filter(|place| place.0 == shard).map_or(Snapshot::EMPTY, |p| p.1);
             let rest = Span { after, through: Snapshot(u64::MAX) };
-            let segment = open.folder.holdings.lock().segments(rest).next().cloned();
+            let segment = open.folder.shard_state.lock().segments(rest).next().cloned();
             shards.scrubbed = match &segment {
                 Some(segment) => Some((shard, segment.span().through)),
                 None => ahead.next().map(|(&next, _)| (next, Snapshot::EMPTY)),
@@ -475,7 +481,7 @@ impl Store {
                 folder.check_parity(&segment);
                 // What this finds it reports, and what it cannot tell the next round does.
                 let _ = folder.check_hashes(&segment);
-                segment.outline.size_bytes
+                segment.metadata.size_bytes
             }
             None => {
                 folder.delete_needless_incoming();
@@ -487,7 +493,7 @@ impl Store {
 
     /// Waits until a shard holds every batch through a snapshot. `batches` is how many the asker's
     /// ledger counts by then: a second lock on the door, should the feed ever drop an entry, and
-    /// the proof that the same batches have expired here as there.
+    /// the verification that the same batches have expired here as there.
     pub async fn reader(
         &self,
         shard: Shard,
@@ -503,22 +509,24 @@ impl Store {
             if self.disputed(shard) > 0 {
                 return Err(Error::unavailable(format!("holders differ about a batch of {shard}")));
             }
-            let is_ready = |holdings: &Holdings| {
-                holdings.is_fed
-                    && !holdings.witnesses.awaits_first_audit()
-                    && holdings.witnesses.disputes() == 0
-                    && holdings.followed() >= through
+            let is_ready = |shard_state: &ShardState| {
+                shard_state.is_fed
+                    && !shard_state.attestations.awaits_first_deep_scrub()
+                    && shard_state.attestations.disputes() == 0
+                    && shard_state.followed() >= through
             };
-            let reader = Some(folder.holdings.lock()).filter(|it| is_ready(it)).map(|holdings| {
-                (ShardReader::new(&folder, &holdings, through), holdings.count(through))
-            });
+            let reader =
+                Some(folder.shard_state.lock()).filter(|it| is_ready(it)).map(|shard_state| {
+                    (ShardReader::new(&folder, &shard_state, through), shard_state.count(through))
+                });
             if let Some((reader, (counted, uncounted))) = reader {
                 if through < reader.erasing() {
                     return Err(Error::unavailable(format!(
                         "{shard} has erased rows of {through}"
                     )));
                 }
-                let held = count_rest(&folder, counted, uncounted, through, reader.floor()).await?;
+                let held =
+                    count_rest(&folder, counted, uncounted, through, reader.watermark()).await?;
                 if held == batches {
                     return Ok(reader);
                 }
@@ -536,11 +544,11 @@ impl Store {
     /// How many batches are committed through a snapshot that is not past the shard's cursor.
     pub async fn count(&self, shard: Shard, through: Snapshot) -> Result<u64> {
         let folder = self.folder(shard)?;
-        let ((counted, uncounted), floor) = {
-            let holdings = folder.holdings.lock();
-            (holdings.count(through), holdings.floor())
+        let ((counted, uncounted), watermark) = {
+            let shard_state = folder.shard_state.lock();
+            (shard_state.count(through), shard_state.watermark())
         };
-        count_rest(&folder, counted, uncounted, through, floor).await
+        count_rest(&folder, counted, uncounted, through, watermark).await
     }
 
     /// The bytes of the segments that were written since the start: by flushes, and by all other
@@ -552,8 +560,8 @@ impl Store {
     /// Reads a shard as far as it is [followed](Self::followed) now.
     pub fn local_reader(&self, shard: Shard) -> Result<ShardReader> {
         let folder = self.folder(shard)?;
-        let holdings = folder.holdings.lock();
-        Ok(ShardReader::new(&folder, &holdings, holdings.followed()))
+        let shard_state = folder.shard_state.lock();
+        Ok(ShardReader::new(&folder, &shard_state, shard_state.followed()))
     }
 
     pub(crate) fn folder(&self, shard: Shard) -> Result<Arc<Folder>> {
@@ -561,8 +569,12 @@ impl Store {
         folder.ok_or_else(|| not_held(shard))
     }
 
-    pub(crate) fn inspect<T>(&self, shard: Shard, look: impl FnOnce(&Holdings) -> T) -> Option<T> {
-        self.folder(shard).ok().map(|folder| look(&folder.holdings.lock()))
+    pub(crate) fn inspect<T>(
+        &self,
+        shard: Shard,
+        look: impl FnOnce(&ShardState) -> T,
+    ) -> Option<T> {
+        self.folder(shard).ok().map(|folder| look(&folder.shard_state.lock()))
     }
 
     fn make(&self, shard: Shard) -> OpenShard {
@@ -582,13 +594,13 @@ async fn count_rest(
     counted: u64,
     uncounted: Vec<Arc<Segment>>,
     through: Snapshot,
-    floor: Floor,
+    watermark: RetentionWatermark,
 ) -> Result<u64> {
     if uncounted.is_empty() {
         return Ok(counted);
     }
     let job = folder.clone();
-    let rest = folder.around.host.io(move || job.count_in(&uncounted, through, floor)).await?;
+    let rest = folder.around.host.io(move || job.count_in(&uncounted, through, watermark)).await?;
     Ok(counted.saturating_add(rest))
 }
 

@@ -29,7 +29,7 @@ use crate::{
 };
 
 const KEPT: usize = 1000;
-/// With room to spare, a cut is rare enough to cost little for each row.
+/// With space to spare, a cut is rare enough to cost little for each row.
 const MOST_COUNTERS: usize = 2 * KEPT;
 
 /// Counters for the values that may be frequent.

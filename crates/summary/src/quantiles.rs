@@ -10,7 +10,7 @@
 //!
 //! So each state carries its *blur*, √Σw², and never lets it pass rows/350. That keeps ranks within
 //! 0.5% at over 99.5%, which leaves half the promised error unspent. Blurs add as squares while rows
-//! add plainly, so every merge and every new row earns room for the next thinning.
+//! add plainly, so every merge and every new row earns space for the next thinning.
 //!
 //! The other half is spent on the wire, where a state is thinned until its blur is rows/175: about
 //! 175 values, however many rows there are. States that add up to N rows then have a blur of at
@@ -52,9 +52,9 @@ impl<V: Value> Quantiles<V> {
     fn thin_if_due(&mut self) {
         let (rows, blur_rows) = (self.sample.rows(), &mut self.blur_rows);
         self.sample.settle_if_due(MOST_EXACT_VALUES, |entries| {
-            let room = square(rows / ROWS_PER_BLUR).saturating_sub(square(*blur_rows));
-            let block_rows = (room.isqrt() as u64).min(rows / FEWEST_BLOCKS);
-            // Unless the sample would halve, it is better to let it grow and earn more room.
+            let space = square(rows / ROWS_PER_BLUR).saturating_sub(square(*blur_rows));
+            let block_rows = (space.isqrt() as u64).min(rows / FEWEST_BLOCKS);
+            // Unless the sample would halve, it is better to let it grow and earn more space.
             if block_rows > 0 && rows / block_rows <= entries.len() as u64 / 2 {
                 *entries = thin(mem::take(entries), rows, block_rows, 0);
                 *blur_rows = combine(*blur_rows, block_rows);
@@ -133,9 +133,9 @@ impl<V: Value> Summary for Quantiles<V> {
     fn lightened(&self, rows_once_merged: u64, salt: u64) -> Self {
         let rows = self.sample.rows();
         let allowed = u128::from(rows) * u128::from(rows.max(rows_once_merged));
-        let room =
+        let space =
             (allowed / square(ROWS_PER_BLUR_ON_THE_WIRE)).saturating_sub(square(self.blur_rows));
-        let block_rows = (room.isqrt() as u64).min(rows);
+        let block_rows = (space.isqrt() as u64).min(rows);
         let entries = if block_rows > 1 { self.sample.entries() } else { Vec::new() };
         // Exact values are worth a third more bytes.
         if entries.is_empty() || (rows / block_rows + 3) * 4 > entries.len() as u64 * 3 {

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use indicatif::HumanCount;
 use tallyfold_workload::{
-    client::{Client, Question},
+    client::{Client, QueryRequest},
     gateways::Gateways,
     meters::{Feed, Fleet, Scale, Schedule, Variant, now_s},
 };
@@ -20,7 +20,7 @@ use crate::{
     shell::show,
 };
 
-const QUESTIONS: [(&str, &str); 4] = [
+const QUERIES: [(&str, &str); 4] = [
     (
         "The five districts that use most",
         "SELECT district, count(*) AS readings, sum(kwh) AS kwh,
@@ -110,7 +110,7 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Shows the first question with its answer, and the others ready to be pasted.
+/// Shows the first query with its answer, and the others ready to be pasted.
 async fn suggest(gateway: &Client, pg: &str, dir: &Path) -> Result<()> {
     let url = gateway.url();
     let option = if url == USUAL_URL { String::new() } else { format!(" --url {url}") };
@@ -118,12 +118,12 @@ async fn suggest(gateway: &Client, pg: &str, dir: &Path) -> Result<()> {
         "Its nodes are listed in {}. In another terminal, try:\n",
         dir.join("cluster.json").display()
     );
-    for (position, (title, question)) in QUESTIONS.into_iter().enumerate() {
-        println!("# {title}\n{} sql{option} -c \"{question}\"\n", program());
+    for (position, (title, query)) in QUERIES.into_iter().enumerate() {
+        println!("# {title}\n{} sql{option} -c \"{query}\"\n", program());
         if position == 0 {
             println!(
                 "{}\n",
-                show::answer(&gateway.ask(&Question::new(question)).await?, usize::MAX)
+                show::answer(&gateway.ask(&QueryRequest::new(query)).await?, usize::MAX)
             );
         }
     }

@@ -12,10 +12,10 @@ mod kafka;
 mod load;
 mod log;
 mod memory;
+mod quarantine;
 mod sandbox;
 mod security;
 mod serve;
-mod set_aside;
 mod settings;
 mod shell;
 
@@ -48,7 +48,7 @@ enum Command {
     Certs(security::certs::Args),
     /// Create, list and revoke a secure cluster's tokens
     Token(security::tokens::Args),
-    /// Ask questions, in a shell or from a script
+    /// Ask queries, in a shell or from a script
     Sql(shell::Args),
     /// Add the rows of files to a table
     Load(load::Args),
@@ -58,7 +58,7 @@ enum Command {
     Backup(backup::save::Args),
     /// Put a backup's tables and views into a cluster
     Restore(backup::restore::Args),
-    /// Ask a question, and check the answer by recomputing it here from its rows
+    /// Ask a query, and check the answer by recomputing it here from its rows
     Verify(tallyfold_verify::Args),
     /// Measure a cluster under a fixed load, or check its promises while nodes fail
     Bench(Box<bench::Args>),

@@ -37,11 +37,11 @@ pub async fn give_back() {
 /// before the node can have grown to that, and so seldom while there is plenty.
 pub async fn keep_within(memory_bytes: usize) {
     while let Some(resident_bytes) = own_resident_bytes() {
-        let room_bytes = (memory_bytes / 4 * 3).saturating_sub(resident_bytes);
-        if room_bytes == 0 {
+        let space_bytes = (memory_bytes / 4 * 3).saturating_sub(resident_bytes);
+        if space_bytes == 0 {
             tokio::task::spawn_blocking(trim).await.ok();
         }
-        let pause = Duration::from_millis((room_bytes / GROWTH_BYTES_PER_MS) as u64);
+        let pause = Duration::from_millis((space_bytes / GROWTH_BYTES_PER_MS) as u64);
         tokio::time::sleep(pause.max(SHORTEST_PAUSE)).await;
     }
 }

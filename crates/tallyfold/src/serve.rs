@@ -23,9 +23,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    http, sandbox,
+    http, quarantine, sandbox,
     security::{Guard, certs},
-    set_aside,
     settings::{Args, Role, Settings},
 };
 
@@ -75,8 +74,8 @@ async fn serve(settings: &Settings) -> Result<()> {
 
     let sandboxes = sandbox::pool(settings)?;
     let mut config = config(settings, me.clone(), sandboxes.clone());
-    for folder in set_aside::carry_out(&host, folder).context("setting data aside")? {
-        config.set_aside.push(Host::new(LocalMachine::new(folder, 1, STACK_BYTES)?));
+    for folder in quarantine::carry_out(&host, folder).context("setting data aside")? {
+        config.quarantine.push(Host::new(LocalMachine::new(folder, 1, STACK_BYTES)?));
     }
     config.ingest.url = settings.url(clients.local_addr()?);
     let node = Node::start(config, host.clone(), net.clone()).await?;
@@ -113,7 +112,7 @@ async fn serve(settings: &Settings) -> Result<()> {
         () = told_to_stop => tracing::info!("told to stop"),
         () = untethered(settings.tether.clone()) => return Ok(()),
         why = node.refused() => {
-            node.outdated().map(|outdated| set_aside::leave_note(&host, outdated)).transpose()?;
+            node.outdated().map(|outdated| quarantine::leave_note(&host, outdated)).transpose()?;
             return Err(anyhow!(why).context("this node cannot go on"));
         }
         () = host.stopped() => bail!("a task has panicked, so the node stops"),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Share;
 use tallyfold_ingest::Config as IngestConfig;
 use tallyfold_model::{Member, Roles};
-use tallyfold_query::{DEFAULT_MEMORY_BYTES, Passing, QueryConfig};
+use tallyfold_query::{AggregationBypass, DEFAULT_MEMORY_BYTES, QueryConfig};
 
 /// The flags of `tallyfold node`.
 #[derive(clap::Args, Serialize)]
@@ -130,7 +130,7 @@ pub struct Settings {
     pub epoch_batches: NonZeroU64,
     /// How long a table that is dropped through this gateway can be brought back by `UNDROP TABLE`.
     pub undrop_grace_ms: u64,
-    /// The most partials that this node merges for one question.
+    /// The most partials that this node merges for one query.
     pub fan_in: usize,
     /// This and the next four are explained in [`QueryConfig`].
     gather_bytes: Option<usize>,
@@ -141,7 +141,7 @@ pub struct Settings {
     cache_budget_bytes: Option<usize>,
     /// For the benchmark only, which compares the fixed rules with the usual one.
     #[serde(skip_serializing)]
-    passing: Passing,
+    passing: AggregationBypass,
     /// Which events are logged, unless `TALLYFOLD_LOG` says.
     pub log: String,
     pub log_format: crate::log::Format,
@@ -182,7 +182,7 @@ impl Default for Settings {
             fan_in: query.fan_in,
             gather_bytes: None,
             slice_bytes: None,
-            passing: query.passing,
+            passing: query.aggregation_bypass,
             rollups_budget_bytes: None,
             dictionaries_budget_bytes: None,
             cache_budget_bytes: None,
@@ -269,7 +269,7 @@ impl Settings {
         let shares = QueryConfig::within(self.memory_bytes);
         QueryConfig {
             fan_in: self.fan_in,
-            passing: self.passing,
+            aggregation_bypass: self.passing,
             gather_bytes: self.gather_bytes.unwrap_or(shares.gather_bytes),
             slice_bytes: self.slice_bytes.unwrap_or(shares.slice_bytes),
             rollups_budget_bytes: self.rollups_budget_bytes.unwrap_or(shares.rollups_budget_bytes),

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use tallyfold_model::{Catalog, PlainView, Snapshot, Table, TableId, View, ViewId};
 use tallyfold_sql::{Planner, Statement};
-use tallyfold_workload::client::{self, Answer, Client, Listed, Missing, Question};
+use tallyfold_workload::client::{self, Answer, Client, Listed, Missing, QueryRequest};
 
 const FETCHES_AT_ONCE: usize = 16;
 
@@ -36,7 +36,7 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
             catalog.views.insert(view.id, Arc::new(view));
         }
     }
-    let views = client.ask(&Question::new("SELECT viewname, definition FROM pg_views")).await?;
+    let views = client.ask(&QueryRequest::new("SELECT viewname, definition FROM pg_views")).await?;
     for row in &views.rows {
         let (name, select) =
             row[0].as_str().zip(row[1].as_str()).context("a view is listed wrongly")?;
@@ -49,7 +49,7 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
 /// Whether an answer that lacks what is `missing` still holds this batch of a table.
 pub fn is_covered(table: &str, batch: &Listed, missing: &[Missing]) -> bool {
     let mut gaps =
-        missing.iter().filter(|gap| gap.extent.get("table").is_some_and(|of| of == table));
+        missing.iter().filter(|gap| gap.details.get("table").is_some_and(|of| of == table));
     !gaps.any(|gap| gap.partition == batch.partition && batch.snapshot > gap.after)
 }
 

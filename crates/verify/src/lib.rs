@@ -31,7 +31,7 @@ use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser
 use tallyfold_model::Catalog;
 use tallyfold_sql::{Planner, Statement, WalkMut, walk_expressions_mut};
 use tallyfold_workload::{
-    client::{Client, OnUnreachable, Question},
+    client::{Client, OnUnreachable, QueryRequest},
     credentials::Credentials,
 };
 pub use verdict::Verdict;
@@ -106,8 +106,8 @@ async fn verify_by(
     };
     let sql = with_the_clock_stopped(&args.sql)?;
     let on_unreachable = args.partial.then_some(OnUnreachable::Partial);
-    let question = Question { as_of: args.snapshot, on_unreachable, ..Question::new(&sql) };
-    let answer = client.ask(&question).await.context("the cluster gave no answer")?;
+    let request = QueryRequest { as_of: args.snapshot, on_unreachable, ..QueryRequest::new(&sql) };
+    let answer = client.ask(&request).await.context("the cluster gave no answer")?;
     ensure!(
         args.partial || answer.complete && answer.missing.is_empty(),
         "the answer is partial, though a whole one was asked for"
@@ -126,7 +126,7 @@ async fn verify_by(
     compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
 }
 
-/// The query with `now()` written out, so that both machines answer the same question.
+/// The query with `now()` written out, so that both machines answer the same query.
 fn with_the_clock_stopped(sql: &str) -> Result<String> {
     let now = Utc::now();
     let mut statement = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?.parse_statement()?;

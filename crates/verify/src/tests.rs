@@ -29,7 +29,7 @@ async fn verdict(sql: &str, rows: Value) -> String {
         id: TableId(0),
         created: Snapshot::EMPTY,
         spec,
-        floor: Default::default(),
+        watermark: Default::default(),
         limit: Default::default(),
     });
     let catalog = Catalog { tables: [(table.id, table)].into(), ..Catalog::default() };
@@ -298,8 +298,8 @@ async fn what_rests_on_an_estimate_is_not_called_verified() {
 
 #[test]
 fn a_partial_answer_lacks_only_later_batches_of_its_missing_partitions() {
-    let extent = [("table".into(), json!("t"))].into_iter().collect();
-    let missing = [Missing { partition: 3, after: 10, extent }];
+    let details = [("table".into(), json!("t"))].into_iter().collect();
+    let missing = [Missing { partition: 3, after: 10, details }];
     let batch =
         |partition, snapshot| Listed { producer: "p".into(), seq: 0, rows: 1, snapshot, partition };
     assert_eq!(

@@ -20,7 +20,7 @@ use crate::metrics::Metrics;
 /// Longer than the server's own default, so that its reason for giving up is heard.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
 
-/// Added to a question's own timeout, for the same reason.
+/// Added to a query's own timeout, for the same reason.
 const GRACE: Duration = Duration::from_secs(1);
 
 /// The way to one node. Clones share their connections.
@@ -205,15 +205,15 @@ impl Client {
         (is_secure(url) == is_secure(&self.url)).then(|| Self { url: url.into(), ..self.clone() })
     }
 
-    /// Asks a question, or runs DDL.
-    pub async fn ask(&self, question: &Question) -> Result<Answer, Failure> {
-        parse(&self.ask_unparsed(question).await?)
+    /// Asks a query, or runs DDL.
+    pub async fn ask(&self, query: &QueryRequest) -> Result<Answer, Failure> {
+        parse(&self.ask_unparsed(query).await?)
     }
 
     /// Asks, and leaves the JSON of the [`Answer`] to be parsed when no clock is running.
-    pub async fn ask_unparsed(&self, question: &Question) -> Result<Bytes, Failure> {
-        let request = self.http.post(format!("{}/v1/query", self.url)).json(question);
-        let allowed = question.timeout_ms.map(|ms| Duration::from_millis(ms) + GRACE);
+    pub async fn ask_unparsed(&self, query: &QueryRequest) -> Result<Bytes, Failure> {
+        let request = self.http.post(format!("{}/v1/query", self.url)).json(query);
+        let allowed = query.timeout_ms.map(|ms| Duration::from_millis(ms) + GRACE);
         send(request.timeout(self.timeout.or(allowed).unwrap_or(DEFAULT_TIMEOUT))).await
     }
 
@@ -438,7 +438,7 @@ pub struct Saved {
 
 /// A query with its options. `None` leaves the choice to the gateway.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Question {
+pub struct QueryRequest {
     /// One statement.
     pub sql: String,
     /// From the client's last answer.
@@ -458,8 +458,8 @@ pub struct Question {
     pub cache: Option<bool>,
 }
 
-impl Question {
-    /// A question with no options set.
+impl QueryRequest {
+    /// A query with no options set.
     pub fn new(sql: impl Into<String>) -> Self {
         Self { sql: sql.into(), ..Self::default() }
     }
@@ -477,7 +477,7 @@ pub enum OnUnreachable {
     Partial,
 }
 
-/// The answer to a question.
+/// The answer to a query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
     /// What each value of a row is.
@@ -499,7 +499,7 @@ pub struct Answer {
     /// What must be known of its rows as a whole, such as `picked_by_estimate`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub caveats: Vec<String>,
-    /// To send with the client's next question.
+    /// To send with the client's next query.
     pub session: String,
     /// What it cost, by the gateway's own account.
     pub stats: Stats,
@@ -539,7 +539,7 @@ pub struct Missing {
     pub after: u64,
     /// The rest of what is said about the gap: its batches, rows, keys and times.
     #[serde(flatten)]
-    pub extent: serde_json::Map<String, Value>,
+    pub details: serde_json::Map<String, Value>,
 }
 
 /// What an answer cost.
@@ -578,7 +578,8 @@ pub struct Table {
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct OldTimes {
     /// Every batch that has expired was wholly below this.
-    pub floor: i64,
+    #[serde(rename = "floor")]
+    pub watermark: i64,
     /// A batch that is wholly below this is refused.
     pub limit: i64,
     /// The newest time in any batch that it has had.

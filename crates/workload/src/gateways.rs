@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Client, Failure, Format, Question, Receipt, Saved};
+use crate::client::{Client, Failure, Format, QueryRequest, Receipt, Saved};
 
 /// How long a request is tried again before the client gives up.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -140,10 +140,10 @@ impl Gateways {
     }
 
     /// Asks, and goes elsewhere only if a gateway is silent: a refusal is the cluster's answer.
-    pub async fn ask(&self, question: &Question) -> Tried<Bytes> {
+    pub async fn ask(&self, query: &QueryRequest) -> Tried<Bytes> {
         let attempt = |client: &Client| {
             let client = client.clone();
-            async move { client.ask_unparsed(question).await }
+            async move { client.ask_unparsed(query).await }
         };
         let is_silence = |failure: &Failure| matches!(failure, Failure::Unanswered(_));
         let gateways = std::iter::repeat_with(|| self.next(&self.query_turn).clone());

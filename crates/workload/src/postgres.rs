@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::client::{Answer, Bound, Column, Failure, Refusal, Stats};
 
-/// The least room that a read from the socket is given.
+/// The least space that a read from the socket is given.
 const READ_BYTES: usize = 64 << 10;
 
 /// One connection, which is one session. It is unusable after [`Failure::Unanswered`], or once the

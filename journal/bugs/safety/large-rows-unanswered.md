@@ -12,7 +12,7 @@ A `LIMIT` gathered its rows in memory and finished them in a sandbox. And a valu
 
 - A row of over 1 MiB is [spilled by itself](../../../crates/query/src/sort/page.rs), unless memory is plentiful. Merges, on workers and at the gateway, hold its first 32 KiB, and read on only to break a tie.
 - A worker sends an empty page before it. The gateway then fetches one such row at a time, and sets it aside. No message has changed, since a page could always be empty.
-- Before the row is read back for its client, the query [waits for room](../../../crates/query/src/gateway/stream/room.rs), until its timeout. It holds none while it waits.
+- Before the row is read back for its client, the query [waits for room](../../../crates/query/src/gateway/stream/reservation.rs), until its timeout. It holds none while it waits.
   A row without arrays or records now counts 4 times, since a long text is written as JSON a slice at a time.
 - A `LIMIT` whose rows take over 1/32, or one of them over 1/64, is streamed instead. A `LIMIT` over a stream needs no sandbox, and neither does picking columns.
 - Only rows that a query computes are held to 1/16, so a larger one from when the limits were higher is read too.

@@ -17,17 +17,17 @@ use crate::{Reader, Writer, corrupt};
 
 /// What the owner of a batch knows of it without decoding it.
 #[derive(Clone, Copy, Debug)]
-pub struct BatchOutline {
+pub struct BatchMetadata {
     /// How many rows it has, which must be at least one.
     pub rows: usize,
     /// The least and the greatest value of its table's time column.
     pub times: Option<TimeSpan>,
 }
 
-/// Room for some batches, which are filled in one by one. The first must have the most columns. Those
-/// that another lacks were added to the table after it was saved, and are NULL.
+/// Space for some batches, which are filled in one by one. The first must have the most columns.
+/// Those that another lacks were added to the table after it was saved, and are NULL.
 pub struct Batches {
-    pub(super) outlines: Vec<BatchOutline>,
+    pub(super) batch_metadata: Vec<BatchMetadata>,
     pub(super) ranges: Vec<Range<usize>>,
     /// There are none until the first batch has shown their types.
     pub(super) columns: Vec<CodeColumn>,
@@ -70,12 +70,12 @@ impl Comparable<'_> {
 }
 
 impl Batches {
-    /// Room for these batches. Those of one producer should be neighbours, in order of time.
-    pub fn new(outlines: Vec<BatchOutline>) -> Result<Self> {
+    /// Space for these batches. Those of one producer should be neighbours, in order of time.
+    pub fn new(batch_metadata: Vec<BatchMetadata>) -> Result<Self> {
         let mut end = 0usize;
-        let ranges = outlines.iter().map(|outline| {
+        let ranges = batch_metadata.iter().map(|metadata| {
             let start = end;
-            end = end.saturating_add(outline.rows);
+            end = end.saturating_add(metadata.rows);
             start..end
         });
         let ranges: Vec<_> = ranges.collect();
@@ -83,7 +83,13 @@ impl Batches {
             return Err(Error::new(Code::TooLarge, "these batches do not fit a block"));
         }
         let index = || Index { of_row: vec![0; end], length: 0 };
-        Ok(Self { outlines, ranges, columns: Vec::new(), by_series: index(), by_tick: index() })
+        Ok(Self {
+            batch_metadata,
+            ranges,
+            columns: Vec::new(),
+            by_series: index(),
+            by_tick: index(),
+        })
     }
 
     pub(super) fn rows(&self) -> usize {
@@ -196,8 +202,8 @@ impl Batches {
 
     /// The column from which the batches' times were taken. A block is given no schema to name it.
     pub(super) fn time_column(&self) -> Option<usize> {
-        let timed = self.outlines.iter().zip(&self.ranges);
-        let mut timed = timed.filter_map(|(outline, rows)| Some((outline.times?, rows)));
+        let timed = self.batch_metadata.iter().zip(&self.ranges);
+        let mut timed = timed.filter_map(|(metadata, rows)| Some((metadata.times?, rows)));
         let ends: Vec<_> = timed.next().into_iter().chain(timed.next_back()).collect();
         (0..self.columns.len()).find(|&column| {
             let has_these_times = |(times, rows): &(TimeSpan, &Range<usize>)| {
@@ -214,10 +220,10 @@ impl Batches {
         })
     }
 
-    /// Unfilled room for the same batches.
+    /// Unfilled space for the same batches.
     pub(super) fn blank_copy(&self) -> Result<Self> {
         let columns = self.columns.iter().map(CodeColumn::blank_copy).collect();
-        Ok(Self { columns, ..Self::new(self.outlines.clone())? })
+        Ok(Self { columns, ..Self::new(self.batch_metadata.clone())? })
     }
 
     /// Whether a filled [`Self::blank_copy`] has the same rows.

@@ -28,16 +28,16 @@ mod codes;
 mod head;
 mod order;
 mod presence;
-mod proof;
 mod reader;
 mod restore;
 mod runs;
 mod series;
 mod ticks;
 mod totals;
+mod verification;
 mod write;
 
-pub use batches::{BatchOutline, Batches};
+pub use batches::{BatchMetadata, Batches};
 pub use head::Level;
 pub use reader::{BlockReader, Damage, Storage};
 pub use totals::{Total, Totals};

@@ -33,8 +33,10 @@ impl Ticks {
     /// One tick for each batch.
     pub fn by_batch(batches: &Batches) -> Self {
         let mut ticks = Self { all: Vec::new(), of_row: Vec::with_capacity(batches.rows()) };
-        for (batch, (outline, rows)) in (0..).zip(batches.outlines.iter().zip(&batches.ranges)) {
-            let time = outline.times.map_or(i64::MIN, |times| times.first);
+        for (batch, (metadata, rows)) in
+            (0..).zip(batches.batch_metadata.iter().zip(&batches.ranges))
+        {
+            let time = metadata.times.map_or(i64::MIN, |times| times.first);
             let first_row = rows.start as u32;
             ticks.all.push(Tick { batch, time, rows: rows.len() as u32, first_row });
             ticks.of_row.resize(rows.end, batch);

@@ -16,8 +16,8 @@ use crate::{
     unpacked::{Dictionary, Unpacked},
 };
 
-/// A long value that many rows share takes little room until it is written out for each. One array of such
-/// repeats may take so much, and a piece so much.
+/// A long value that many rows share takes little space until it is written out for each. One array
+/// of such repeats may take so much, and a piece so much.
 const MOST_REPEATED_BYTES: usize = 128 << 20;
 const PIECE_BYTES: usize = 4 << 20;
 

@@ -92,8 +92,8 @@ impl Runs {
         if self.rows() <= most_rows {
             return std::mem::take(self);
         }
-        let mut room = most_rows as u32;
-        let fits = |length: &&u32| room.checked_sub(**length).map(|rest| room = rest).is_some();
+        let mut space = most_rows as u32;
+        let fits = |length: &&u32| space.checked_sub(**length).map(|rest| space = rest).is_some();
         let count = self.lengths.iter().take_while(fits).count();
         if count > 0 {
             let take = |all: &mut Vec<u32>| all.drain(..count).collect();
@@ -106,8 +106,8 @@ impl Runs {
         }
         let skipped = self.skipped.get_or_insert_with(|| vec![0; self.series.len()]);
         let front = vec![skipped[0]];
-        skipped[0] += room;
-        self.lengths[0] -= room;
-        Self { series: vec![self.series[0]], lengths: vec![room], skipped: Some(front) }
+        skipped[0] += space;
+        self.lengths[0] -= space;
+        Self { series: vec![self.series[0]], lengths: vec![space], skipped: Some(front) }
     }
 }

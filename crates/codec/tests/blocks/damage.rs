@@ -119,9 +119,9 @@ fn no_change_to_a_head_or_to_a_part_with_a_true_checksum_makes_a_reader_panic() 
             tiles.and_then(|tiles| read(tiles, 999)).ok();
         }
         if let Ok(untyped) = BlockReader::untyped(&head, body) {
-            let mut room = room_for(&batches[2..4]);
+            let mut space = capacity_for(&batches[2..4]);
             untyped.check();
-            untyped.restore(&[(2, 0), (3, 1)], &mut room).and_then(|()| room.copy(1)).ok();
+            untyped.restore(&[(2, 0), (3, 1)], &mut space).and_then(|()| space.copy(1)).ok();
         }
     });
 }

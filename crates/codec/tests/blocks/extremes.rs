@@ -70,10 +70,10 @@ fn extreme_values_come_back_as_copies_and_as_the_rows_that_pass() {
         let written = write(&batches, 3000 << (seed % 3 * 4)).unwrap();
         let block = open(&written, &batches[0]);
         let untyped = BlockReader::untyped(&written.head, Arc::new(written.body)).unwrap();
-        let mut room = room_for(&batches);
-        untyped.restore(&Vec::from_iter((0..batches.len()).zip(0..)), &mut room).unwrap();
+        let mut space = capacity_for(&batches);
+        untyped.restore(&Vec::from_iter((0..batches.len()).zip(0..)), &mut space).unwrap();
         for (at, rows) in batches.iter().enumerate() {
-            assert!(room.copy(at).unwrap() == copy_of(rows), "seed {seed}");
+            assert!(space.copy(at).unwrap() == copy_of(rows), "seed {seed}");
         }
 
         let every = Vec::from_iter(0..COLUMNS);

@@ -23,10 +23,10 @@ fn any_batches_come_back_as_they_were_sent() {
         let block = write(&batches, [50, 3000, 1 << 19][seed as usize % 3]).unwrap();
         let reader = BlockReader::untyped(&block.head, Arc::new(block.body)).unwrap();
         let chosen = Vec::from_iter((0..batches.len()).rev().step_by(1 + seed as usize % 4));
-        let mut room = room_for(chosen.iter().map(|&at| &batches[at]));
-        reader.restore(&Vec::from_iter(chosen.iter().copied().zip(0..)), &mut room).unwrap();
+        let mut space = capacity_for(chosen.iter().map(|&at| &batches[at]));
+        reader.restore(&Vec::from_iter(chosen.iter().copied().zip(0..)), &mut space).unwrap();
         for (at, &from) in chosen.iter().enumerate() {
-            assert!(room.copy(at).unwrap() == copy_of(&batches[from]), "{:?}", Shape::any(seed));
+            assert!(space.copy(at).unwrap() == copy_of(&batches[from]), "{:?}", Shape::any(seed));
         }
     }
 }
@@ -36,7 +36,7 @@ fn batches_from_blocks_of_any_shape_and_from_copies_make_one_block() {
     for seed in 0..60 {
         let sources = [seed, seed, seed + 1, seed].map(|shape| Shape::any(shape).batches(seed));
         let all = sources.concat();
-        let mut room = room_for(&all);
+        let mut space = capacity_for(&all);
         let mut first = 0;
         for (nth, batches) in (seed..).zip(&sources) {
             let pairs = Vec::from_iter((0..batches.len()).zip(first..));
@@ -44,18 +44,18 @@ fn batches_from_blocks_of_any_shape_and_from_copies_make_one_block() {
             if nth % 5 == 0 {
                 pairs
                     .iter()
-                    .for_each(|&(_, at)| room.fill_from_copy(at, &copy_of(&all[at])).unwrap());
+                    .for_each(|&(_, at)| space.fill_from_copy(at, &copy_of(&all[at])).unwrap());
                 continue;
             }
             let block = write(batches, 3000).unwrap();
             let reader = BlockReader::untyped(&block.head, Arc::new(block.body)).unwrap();
-            pairs.chunks(7).for_each(|some| reader.restore(some, &mut room).unwrap());
+            pairs.chunks(7).for_each(|some| reader.restore(some, &mut space).unwrap());
         }
         assert!(
-            (0..all.len()).all(|at| room.copy(at).unwrap() == copy_of(&all[at])),
+            (0..all.len()).all(|at| space.copy(at).unwrap() == copy_of(&all[at])),
             "seed {seed}"
         );
-        Block::write(&room, 1 << 19).unwrap();
+        Block::write(&space, 1 << 19).unwrap();
     }
 }
 
@@ -116,7 +116,7 @@ fn batches_that_are_unlike_or_huge_are_refused() {
     for other in [vec![0], Vec::from_iter((0..COLUMNS).rev())] {
         assert!(write(&[rows.clone(), rows.project(&other).unwrap()], 99).is_err());
     }
-    assert!(room_for([&rows]).fill_from_copy(0, &copy_of(&rows.slice(0, 9))).is_err());
+    assert!(capacity_for([&rows]).fill_from_copy(0, &copy_of(&rows.slice(0, 9))).is_err());
     let words = (0..65).map(|number| format!("{number}{}", "x".repeat(1 << 20)));
     let text: ArrayRef = Arc::new(StringArray::from_iter_values(words));
     assert!(write(&[RecordBatch::try_from_iter([("", text)]).unwrap()], 99).is_err());

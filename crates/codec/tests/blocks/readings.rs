@@ -8,7 +8,7 @@ use arrow::{
     datatypes::TimestampMicrosecondType,
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRandom};
-use tallyfold_codec::{BatchOutline, Batches, Block, BlockReader, Writer};
+use tallyfold_codec::{BatchMetadata, Batches, Block, BlockReader, Writer};
 use tallyfold_model::{Result, TimeSpan};
 
 pub const METER: usize = 0;
@@ -172,24 +172,24 @@ pub fn copy_of(rows: &RecordBatch) -> Vec<u8> {
     out.into_bytes()
 }
 
-pub fn room_for<'a>(batches: impl IntoIterator<Item = &'a RecordBatch>) -> Batches {
-    let outlines = batches.into_iter().map(|rows| {
+pub fn capacity_for<'a>(batches: impl IntoIterator<Item = &'a RecordBatch>) -> Batches {
+    let batch_metadata = batches.into_iter().map(|rows| {
         let times =
             rows.columns().iter().find_map(|it| it.as_primitive_opt::<TimestampMicrosecondType>());
         let times =
             times.and_then(|times| Some(TimeSpan { first: min(times)?, last: max(times)? }));
-        BatchOutline { rows: rows.num_rows(), times }
+        BatchMetadata { rows: rows.num_rows(), times }
     });
-    Batches::new(outlines.collect()).unwrap()
+    Batches::new(batch_metadata.collect()).unwrap()
 }
 
 pub fn write(batches: &[RecordBatch], tile_rows: usize) -> Result<Block> {
-    let mut room = room_for(batches);
+    let mut space = capacity_for(batches);
     for (at, rows) in batches.iter().enumerate().rev() {
-        room.fill_from_copy(at, &copy_of(rows))?;
+        space.fill_from_copy(at, &copy_of(rows))?;
     }
-    let block = Block::write(&room, tile_rows)?;
-    // No sound block may fail its proof.
+    let block = Block::write(&space, tile_rows)?;
+    // No sound block may fail its verification.
     let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone())).unwrap();
     assert!(reader.has_true_totals().unwrap());
     for (column, hashes) in &block.keys {

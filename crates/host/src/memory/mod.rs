@@ -1,8 +1,8 @@
 //! A machine for tests and the simulation, on which every mishap can be ordered and replayed.
 //!
-//! A [`MemoryMachine`] is a handle on one *life* of a machine. A crash ends that life: its files
-//! fail from then on, so that a task which lingers cannot touch the disk of the next. The methods
-//! that order faults work through a handle on any life.
+//! A [`MemoryMachine`] is a handle on one *incarnation* of a machine. A crash ends that
+//! incarnation: its files fail from then on, so that a task which lingers cannot touch the disk of
+//! the next. The methods that order faults work through a handle on any incarnation.
 
 mod volume;
 
@@ -31,15 +31,15 @@ const BACKGROUND_WIDTH: usize = 4;
 #[derive(Clone)]
 pub struct MemoryMachine {
     state: Arc<Mutex<State>>,
-    life: u64,
+    incarnation: u64,
 }
 
 struct State {
-    life: u64,
+    incarnation: u64,
     volume: Volume,
     chance: SmallRng,
     switched_on: Instant,
-    /// The life with which it last booted, and when.
+    /// The incarnation with which it last booted, and when.
     booted: (u64, Instant),
     clock_offset_micros: i64,
     disk_delay: Duration,
@@ -64,7 +64,7 @@ impl MemoryMachine {
     /// A machine with an empty disk.
     pub fn new(seed: u64) -> Self {
         let state = State {
-            life: 0,
+            incarnation: 0,
             volume: Volume::default(),
             chance: SmallRng::seed_from_u64(seed),
             switched_on: Instant::now(),
@@ -85,25 +85,25 @@ impl MemoryMachine {
             steps_left: None,
             steps_before_error: None,
         };
-        Self { state: Arc::new(Mutex::new(state)), life: 0 }
+        Self { state: Arc::new(Mutex::new(state)), incarnation: 0 }
     }
 
-    /// Kills the process and returns the next life, which sees all that this one wrote. What was
-    /// not synced is still not safe from a power loss.
+    /// Kills the process and returns the next incarnation, which sees all that this one wrote. What
+    /// was not synced is still not safe from a power loss.
     pub fn restart(&self) -> Self {
         let mut state = self.state.lock();
-        state.life += 1;
+        state.incarnation += 1;
         state.steps_left = None;
-        Self { state: self.state.clone(), life: state.life }
+        Self { state: self.state.clone(), incarnation: state.incarnation }
     }
 
-    /// Cuts the power and returns the next life. Each write and name that was not synced is kept,
-    /// lost or torn.
+    /// Cuts the power and returns the next incarnation. Each write and name that was not synced is
+    /// kept, lost or torn.
     pub fn power_loss(&self) -> Self {
         let next = self.restart();
         let state = &mut *self.state.lock();
         state.volume = std::mem::take(&mut state.volume).after_power_loss(&mut state.chance);
-        state.booted = (state.life, Instant::now());
+        state.booted = (state.incarnation, Instant::now());
         next
     }
 
@@ -112,14 +112,14 @@ impl MemoryMachine {
         self.state.lock().volume.image()
     }
 
-    /// Kills the process and returns the next life, on another disk: old, damaged or empty.
+    /// Kills the process and returns the next incarnation, on another disk: old, damaged or empty.
     pub fn restart_from(&self, image: DiskImage) -> Self {
         self.state.lock().volume = Volume::from_image(image);
         self.restart()
     }
 
-    /// Lets so many more changes and syncs reach the disk, and then ends this life in the midst of
-    /// whatever it does. Follow it with [`Self::power_loss`] or [`Self::restart`].
+    /// Lets so many more changes and syncs reach the disk, and then ends this incarnation in the
+    /// midst of whatever it does. Follow it with [`Self::power_loss`] or [`Self::restart`].
     pub fn halt_after(&self, steps: u64) {
         self.state.lock().steps_left = Some(steps);
     }
@@ -129,9 +129,9 @@ impl MemoryMachine {
         self.state.lock().steps_before_error = Some(steps);
     }
 
-    /// Whether this life has ended.
+    /// Whether this incarnation has ended.
     pub fn has_halted(&self) -> bool {
-        self.state.lock().life != self.life
+        self.state.lock().incarnation != self.incarnation
     }
 
     /// Flips one bit, drawn from the files whose paths start with `prefix`, and says in which file.
@@ -154,7 +154,8 @@ impl MemoryMachine {
         self.state.lock().volume.used_bytes()
     }
 
-    /// How much has been read, in all lives, from files that were ever synced: not from spills.
+    /// How much has been read, in all incarnations, from files that were ever synced: not from
+    /// spills.
     pub fn read_bytes(&self) -> u64 {
         self.state.lock().read_bytes
     }
@@ -228,14 +229,16 @@ impl MemoryMachine {
 
     fn alive(&self) -> Result<MutexGuard<'_, State>> {
         let state = self.state.lock();
-        (state.life == self.life).then_some(state).ok_or_else(|| Error::other("the machine is off"))
+        (state.incarnation == self.incarnation)
+            .then_some(state)
+            .ok_or_else(|| Error::other("the machine is off"))
     }
 
     /// Comes before each change to the disk.
     fn step(&self) -> Result<MutexGuard<'_, State>> {
         let mut state = self.alive()?;
         match &mut state.steps_left {
-            Some(0) => state.life += 1,
+            Some(0) => state.incarnation += 1,
             Some(steps) => *steps -= 1,
             None => {}
         }
@@ -285,8 +288,8 @@ impl Machine for MemoryMachine {
     }
 
     fn uptime(&self) -> crate::Uptime {
-        let (life, since) = self.state.lock().booted;
-        crate::Uptime { boot: life.to_string(), micros: since.elapsed().as_micros() as i64 }
+        let (incarnation, since) = self.state.lock().booted;
+        crate::Uptime { boot: incarnation.to_string(), micros: since.elapsed().as_micros() as i64 }
     }
 
     fn random(&self) -> u64 {
@@ -378,8 +381,9 @@ impl File for MemoryFile {
         let taken = || state.volume.used_bytes() + state.reserve.denied_to(&self.path);
         let free = state.capacity_bytes.map(|all| all.saturating_sub(taken()));
         let mut file = self.inode.lock();
-        let room = free.map(|free| (file.seen.len() as u64 + free).saturating_sub(offset) as usize);
-        let fits = &bytes[..room.map_or(bytes.len(), |room| room.min(bytes.len()))];
+        let space =
+            free.map(|free| (file.seen.len() as u64 + free).saturating_sub(offset) as usize);
+        let fits = &bytes[..space.map_or(bytes.len(), |space| space.min(bytes.len()))];
         if !fits.is_empty() {
             file.change(Change::Write { offset: offset as usize, bytes: fits.to_vec() });
         }
@@ -465,7 +469,7 @@ mod tests {
     }
 
     #[test]
-    fn a_former_life_cannot_touch_the_disk() {
+    fn a_former_incarnation_cannot_touch_the_disk() {
         let machine = MemoryMachine::new(0);
         let file = machine.create("a").unwrap();
         machine.restart();

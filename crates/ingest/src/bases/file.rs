@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Reading ends at the first record that is torn or damaged. The file is rewritten before the first
-//! append of each life, and whenever it has doubled since.
+//! append of each incarnation, and whenever it has doubled since.
 
 use std::{io, sync::Arc};
 

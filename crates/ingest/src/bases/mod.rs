@@ -23,7 +23,7 @@ use tokio::{sync::Notify, time::sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::BaseFile;
-use crate::{Config, copies::Reference, shelf::Shelf};
+use crate::{Config, cache::Cache, copies::Reference};
 
 /// Renewals gather for this long, so as to share a write.
 const WRITE_DELAY: Duration = Duration::from_secs(2);
@@ -64,10 +64,10 @@ struct Shared {
 }
 
 struct State {
-    shelf: Shelf<Key, Base>,
+    cache: Cache<Key, Base>,
     /// The bases that were renewed since the last write.
     renewed: BTreeSet<Key>,
-    /// The shards that have had a base. The file may keep one that has fallen off the shelf.
+    /// The shards that have had a base. The file may keep one that has fallen out of the cache.
     shards: BTreeSet<Shard>,
     /// How often a shard's bases have been forgotten, and how many of those times the file reflects.
     forgotten: u64,
@@ -78,11 +78,11 @@ impl State {
     fn put(&mut self, key: Key, base: Base) {
         self.shards.insert(key.0);
         let bytes = base.context.bytes();
-        self.shelf.put(key, base, bytes);
+        self.cache.put(key, base, bytes);
     }
 
     fn stored(&self) -> Vec<(Key, Base)> {
-        let stored = self.shelf.iter().filter(|(_, base)| base.is_stored);
+        let stored = self.cache.iter().filter(|(_, base)| base.is_stored);
         stored.map(|(&key, base)| (key, base.clone())).collect()
     }
 }
@@ -90,12 +90,12 @@ impl State {
 impl DeltaBases {
     /// Reads the bases that are on the disk, and keeps them up to date there until the host stops.
     pub async fn open(config: &Config, host: Host) -> Self {
-        let shelf = Shelf::new(config.delta_contexts_budget_bytes / 2);
+        let cache = Cache::new(config.delta_contexts_budget_bytes / 2);
         let disk = host.clone();
         let read = host.io(move || Error::instead_of_panic(|| Ok(BaseFile::read(&disk)))).await;
         let (stored, has_unread) = read.unwrap_or((Vec::new(), true));
         let mut state = State {
-            shelf,
+            cache,
             renewed: BTreeSet::new(),
             shards: BTreeSet::new(),
             // What cannot be read may be of any shard, so it is erased at once.
@@ -109,7 +109,7 @@ impl DeltaBases {
     }
 
     pub(crate) fn get(&self, shard: Shard, producer: ProducerHash) -> Option<Base> {
-        self.0.state.lock().shelf.get(&(shard, producer)).cloned()
+        self.0.state.lock().cache.get(&(shard, producer)).cloned()
     }
 
     /// Takes note of the context that a delta has left. Its sender and its receivers all call this.
@@ -135,7 +135,7 @@ impl DeltaBases {
             state.renewed.insert((shard, producer));
             self.0.has_changed.notify_one();
         } else if let Reference::Empty(producer) = against
-            && state.shelf.get(&(shard, producer)).is_none_or(|base| !base.is_stored)
+            && state.cache.get(&(shard, producer)).is_none_or(|base| !base.is_stored)
         {
             state.put((shard, producer), base(false));
         }
@@ -143,15 +143,15 @@ impl DeltaBases {
 
     /// Gives up a base that another replica lacks.
     pub(crate) fn discard(&self, shard: Shard, producer: ProducerHash) {
-        self.0.state.lock().shelf.take(&(shard, producer));
+        self.0.state.lock().cache.take(&(shard, producer));
     }
 
     /// Deletes a shard's bases, which hold values of its rows.
     pub(crate) fn forget(&self, shard: Shard) {
         let mut state = self.0.state.lock();
-        let keys = Vec::from_iter(state.shelf.iter().map(|(&key, _)| key));
+        let keys = Vec::from_iter(state.cache.iter().map(|(&key, _)| key));
         for key in keys.iter().filter(|key| key.0 == shard) {
-            state.shelf.take(key);
+            state.cache.take(key);
         }
         state.shards.remove(&shard);
         state.forgotten += 1;
@@ -204,7 +204,7 @@ impl DeltaBases {
             drop(state);
             return file.rewrite(&all).map(|()| self.0.state.lock().erased = forgotten);
         }
-        let with_base = |key| Some((key, state.shelf.get(&key)?.clone()));
+        let with_base = |key| Some((key, state.cache.get(&key)?.clone()));
         let renewed = Vec::from_iter(renewed.into_iter().filter_map(with_base));
         drop(state);
         file.append(&renewed)

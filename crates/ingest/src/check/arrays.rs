@@ -304,7 +304,7 @@ impl Conversion<'_> {
             pushed.map_err(|error| self.in_row(row, error))?;
         }
         let mut array = builder.finish();
-        // A builder starts with room for many rows, and a body may have many tiny batches.
+        // A builder starts with space for many rows, and a body may have many tiny batches.
         array.shrink_to_fit();
         Ok(array)
     }

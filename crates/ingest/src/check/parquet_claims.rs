@@ -102,7 +102,7 @@ pub(super) fn pay_for_pages(
                 let (header, packed) = PageHeader::read(&mut pages).ok_or_else(malformed)?;
                 let page_bytes = header.unpacked_bytes.max(packed.len());
                 budget.spend(page_bytes.max(header.values).max(header.dictionary_values))?;
-                // The library makes room for all of these values before it reads any.
+                // The library makes space for all of these values before it reads any.
                 if header.dictionary_values.saturating_mul(least_bits(chunk)) / 8 > page_bytes {
                     return Err(malformed());
                 }

@@ -29,8 +29,8 @@ use super::{study::Studies, write::Parcel};
 use crate::{
     DeltaBases,
     bases::{Base, ProducerHash},
+    cache::Cache,
     copies::{self, DigestPrefix, Form, Reference},
-    shelf::Shelf,
 };
 
 /// Beyond this a batch has enough in itself to be coded well, and is not worth unpacking again.
@@ -45,8 +45,8 @@ const DELTAS_PER_BASE: u32 = 64;
 
 pub struct DeltaEncoder {
     host: Host,
-    chains: Mutex<Shelf<(Shard, String), Chain>>,
-    /// One of these is held while a producer's chain is off the shelf.
+    chains: Mutex<Cache<(Shard, String), Chain>>,
+    /// One of these is held while a producer's chain is out of the cache.
     locks: Vec<tokio::sync::Mutex<()>>,
     studies: Studies,
     /// Only a worker has them.
@@ -97,7 +97,7 @@ impl DeltaEncoder {
         Self {
             studies: Studies::new(host.clone()),
             host,
-            chains: Shelf::new(budget_bytes).into(),
+            chains: Cache::new(budget_bytes).into(),
             locks: std::iter::repeat_with(Default::default).take(LOCKS).collect(),
             bases,
         }
@@ -108,7 +108,8 @@ impl DeltaEncoder {
     }
 
     /// The copy as a delta, if that is worth sending. It is coded from the copy and not from the
-    /// client's rows, so a replica that finds the right digest in it has proven the whole copy too.
+    /// client's rows, so a replica that finds the right digest in it has verified the whole copy
+    /// too.
     pub async fn encode(
         &self,
         table: &Arc<Table>,

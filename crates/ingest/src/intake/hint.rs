@@ -62,7 +62,7 @@ struct AskUrl;
 
 impl Request for AskUrl {
     type Reply = Option<String>;
-    const METHOD: Method = Method { id: 55, purpose: Purpose::Upkeep, cancellable: true };
+    const METHOD: Method = Method { id: 55, purpose: Purpose::Maintenance, cancellable: true };
 }
 
 /// Where producers reach each node.

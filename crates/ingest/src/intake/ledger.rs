@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tallyfold_ledger::{Clause, Commit, Ledger, Outcome};
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Entry, Error, Extent, Layout, NodeId, PartitionId, Result, Snapshot,
-    TableId,
+    Attempt, BatchId, Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Snapshot,
+    TableId, ZoneMap,
 };
 
 use super::{
@@ -76,12 +76,12 @@ impl LedgerClient {
         &self,
         table: TableId,
         batch: &BatchId,
-        extent: &Extent,
+        zone_map: &ZoneMap,
         rows: u32,
     ) -> Result<Option<PartitionId>> {
         match self {
-            Self::Gateway { ledger, .. } => ledger.home(table, batch, extent, rows).await,
-            Self::Worker(worker) => worker.home(table, batch, extent, rows).await,
+            Self::Gateway { ledger, .. } => ledger.home(table, batch, zone_map, rows).await,
+            Self::Worker(worker) => worker.home(table, batch, zone_map, rows).await,
         }
     }
 

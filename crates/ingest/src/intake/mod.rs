@@ -178,7 +178,7 @@ impl Intake {
             let message = format!("a batch has at most {} bytes", config.largest_batch_bytes);
             return Err(Error::new(Code::TooLarge, message));
         }
-        let _room = admit(budget, body.len())?;
+        let _reservation = admit(budget, body.len())?;
         let behind = || {
             Error::new(Code::Overloaded, "earlier batches are still waiting; send this one again")
         };
@@ -227,9 +227,9 @@ impl Intake {
         }
     }
 
-    /// A producer that sends a batch again sends the same bytes, which may be read otherwise by now:
-    /// columns have been renamed, or added so that the rows take more room. So a batch that is refused
-    /// is tried under each former declaration, as a replay only.
+    /// A producer that sends a batch again sends the same bytes, which may be read otherwise by
+    /// now: columns have been renamed, or added so that the rows take more space. So a batch that
+    /// is refused is tried under each former declaration, as a replay only.
     async fn save_in(
         &self,
         table: &Arc<Table>,
@@ -317,11 +317,11 @@ impl Intake {
         } else {
             None
         };
-        let turn = self.0.window.enter().await?;
-        let (parcel, _room) = self.0.packer.pack(table, batch, format, body).await?;
+        let permit = self.0.window.enter().await?;
+        let (parcel, _reservation) = self.0.packer.pack(table, batch, format, body).await?;
         match saved {
-            None if table.floor.is_above(parcel.extent.times) => Err(too_old(table)),
-            None => self.0.write(table, parcel, clause, turn).await,
+            None if table.watermark.is_above(parcel.zone_map.times) => Err(too_old(table)),
+            None => self.0.write(table, parcel, clause, permit).await,
             Some((partition, _)) if is_replacement => {
                 self.0.replay(Shard { table: table.id, partition }, parcel, clause).await
             }

@@ -1,8 +1,9 @@
 //! From a body to the copy that travels, within one budget for all that are unpacked at once.
 //!
 //! A few kilobytes of Parquet can hold hundreds of megabytes of rows, and nobody knows beforehand.
-//! So a body is first given room for a few times its size. If it outgrows that, it lets go, waits for
-//! more, and begins again. No batch waits for room while it holds some, so none can block another for good.
+//! So a body is first given space for a few times its size. If it outgrows that, it lets go, waits
+//! for more, and begins again. No batch waits for space while it holds some, so none can block
+//! another for good.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use super::write::Parcel;
 use crate::{Format, check};
 
-/// Each try has this many times the room of the last, so the failed ones add a third to the work.
+/// Each try has this many times the space of the last, so the failed ones add a third to the work.
 const GROWTH: usize = 4;
 const LEAST_BYTES: usize = 256 << 10;
 /// The number of cores bounds such batches well enough, and they never wait behind a large one.
@@ -33,7 +34,7 @@ impl Packer {
         Self { host, largest_bytes: largest_bytes.min(i32::MAX as usize), budget }
     }
 
-    /// The batch, and the room that its copy still takes.
+    /// The batch, and the space that its copy still takes.
     pub async fn pack(
         &self,
         table: &Arc<Table>,
@@ -44,16 +45,16 @@ impl Packer {
         let mut limit_bytes = body.len().max(LEAST_BYTES / GROWTH);
         loop {
             limit_bytes = (limit_bytes * GROWTH).min(self.largest_bytes);
-            let mut room = self.room_for(limit_bytes).await?;
+            let mut reservation = self.capacity_for(limit_bytes).await?;
             let (table, batch, body) = (table.clone(), batch.clone(), body.clone());
-            // The job has the room, since it runs on even if the client has gone.
+            // The job has the space, since it runs on even if the client has gone.
             let job = move || -> Result<_> {
                 let rows = check(&table.spec, format, &body, limit_bytes)?;
                 let parcel = Parcel::of(&table, batch, rows)?;
-                if let Some(room) = &mut room {
-                    room.shrink_to(parcel.copy.len());
+                if let Some(reservation) = &mut reservation {
+                    reservation.shrink_to(parcel.copy.len());
                 }
-                Ok((parcel, room))
+                Ok((parcel, reservation))
             };
             match self.host.bulk_of(limit_bytes / GROWTH, job).await {
                 Err(error) if error.code == Code::TooLarge && limit_bytes < self.largest_bytes => {}
@@ -62,13 +63,13 @@ impl Packer {
         }
     }
 
-    async fn room_for(&self, bytes: usize) -> Result<Option<Reservation>> {
+    async fn capacity_for(&self, bytes: usize) -> Result<Option<Reservation>> {
         if bytes <= UNCOUNTED_BYTES {
             return Ok(None);
         }
-        let room = timeout(LONGEST_WAIT, self.budget.reserve(bytes)).await;
+        let reservation = timeout(LONGEST_WAIT, self.budget.reserve(bytes)).await;
         let busy = "too many large batches are being unpacked; send this one again";
-        room.map(Some).map_err(|_| Error::new(Code::Overloaded, busy))
+        reservation.map(Some).map_err(|_| Error::new(Code::Overloaded, busy))
     }
 }
 
@@ -100,10 +101,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_small_body_waits_for_the_room_that_its_rows_need() {
+    async fn a_small_body_waits_for_the_space_that_its_rows_need() {
         let budget = Budget::new(LARGEST_BYTES);
         let packer = Packer::new(Host::new(MemoryMachine::new(0)), LARGEST_BYTES, budget);
-        let others = packer.room_for(LARGEST_BYTES).await.unwrap();
+        let others = packer.capacity_for(LARGEST_BYTES).await.unwrap();
         assert_eq!(pack(&packer, 1000).await, Ok(1000));
         assert_eq!(pack(&packer, 10_000).await.unwrap_err().code, Code::Overloaded);
         drop(others);

@@ -13,14 +13,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Clause, Commit, Ledger, Outcome, unless_revoked};
 use tallyfold_model::{
-    Attempt, BatchId, Entry, Extent, KeySet, PartitionId, Placement, Result, Shard, Snapshot,
-    TableId, TokenHash,
+    Attempt, BatchId, Entry, KeySet, PartitionId, Placement, Result, Shard, Snapshot, TableId,
+    TokenHash, ZoneMap,
 };
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
 
 use super::writer::{Lease, OpenAttempt, RecallLease, Writer};
-use crate::{DeltaBases, Relay, bases::ProducerHash, shelf::Shelf};
+use crate::{DeltaBases, Relay, bases::ProducerHash, cache::Cache};
 
 /// Enough for about 30,000 producers.
 const PRODUCERS_BUDGET_BYTES: usize = 16 << 20;
@@ -64,7 +64,7 @@ struct Retract(TableId, BatchId, Option<TokenHash>);
 struct Place {
     table: TableId,
     batch: BatchId,
-    extent: Extent,
+    zone_map: ZoneMap,
     rows: u32,
 }
 
@@ -143,7 +143,7 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
         unless_revoked(token, ledger.removals(table).retract(&batch)).await
     });
     net.serve_with(ledger.clone(), |ledger, _, place: Place| async move {
-        ledger.home(place.table, &place.batch, &place.extent, place.rows).await
+        ledger.home(place.table, &place.batch, &place.zone_map, place.rows).await
     });
 }
 
@@ -154,7 +154,7 @@ async fn relay_commit(ledger: Ledger, request: RelayCommit) -> Result<Committed>
     let placement = ledger.catalog().tables.get(&table).map(|table| table.spec.placement);
     if placement == Some(Placement::Packed) {
         // The worker may have guessed the home. A stream that has none must still claim one.
-        ledger.home(table, &commit.batch, &commit.extent, commit.rows).await?;
+        ledger.home(table, &commit.batch, &commit.zone_map, commit.rows).await?;
     }
     let outcome = ledger.commit_with(commit, clause).await?;
     Ok(Committed { outcome, home: ledger.home_of_producer(table, &producer) })
@@ -163,7 +163,7 @@ async fn relay_commit(ledger: Ledger, request: RelayCommit) -> Result<Committed>
 pub struct Relayed {
     pub relay: Relay,
     bases: DeltaBases,
-    producers: Mutex<Shelf<(TableId, String), Producer>>,
+    producers: Mutex<Cache<(TableId, String), Producer>>,
     /// Locked while a new lease is fetched, so that all who wait share it.
     leases: Arc<tokio::sync::Mutex<Leases>>,
 }
@@ -215,7 +215,7 @@ impl Names {
 
 impl Relayed {
     pub fn new(relay: Relay, bases: DeltaBases) -> Self {
-        let producers = Shelf::new(PRODUCERS_BUDGET_BYTES).into();
+        let producers = Cache::new(PRODUCERS_BUDGET_BYTES).into();
         let leases = Arc::<tokio::sync::Mutex<Leases>>::default();
         relay.net.serve_with(leases.clone(), |leases, _, RecallLease(first)| async move {
             Ok(leases.lock().await.give_back(first))
@@ -257,17 +257,19 @@ impl Relayed {
         &self,
         table: TableId,
         batch: &BatchId,
-        extent: &Extent,
+        zone_map: &ZoneMap,
         rows: u32,
     ) -> Result<Option<PartitionId>> {
         let remembered = match self.producer(table, &batch.producer) {
-            Some(known) => known.home.filter(|_| known.keys == extent.keys),
+            Some(known) => known.home.filter(|_| known.keys == zone_map.keys),
             None => self.partition_with_rows_of(table, &batch.producer),
         };
         if remembered.is_some() {
             return Ok(remembered);
         }
-        self.relay.call(&Place { table, batch: batch.clone(), extent: extent.clone(), rows }).await
+        self.relay
+            .call(&Place { table, batch: batch.clone(), zone_map: zone_map.clone(), rows })
+            .await
     }
 
     pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
@@ -278,12 +280,12 @@ impl Relayed {
         let may_linger = self.relay.net.is_being_queried();
         let request = RelayCommit { commit, clause, may_linger, token: token() };
         let Committed { outcome, home } = self.relay.change(&request).await?;
-        let Commit { shard, batch, extent, .. } = request.commit;
+        let Commit { shard, batch, zone_map, .. } = request.commit;
         let key = (shard.table, batch.producer);
         let bytes = key.1.len();
         let mut producers = self.producers.lock();
         let highest_seq = producers.get(&key).map_or(0, |known| known.highest_seq).max(batch.seq);
-        producers.put(key, Producer { home, keys: extent.keys, highest_seq }, bytes);
+        producers.put(key, Producer { home, keys: zone_map.keys, highest_seq }, bytes);
         Ok(outcome)
     }
 

@@ -27,7 +27,7 @@ pub struct Original {
 impl Original {
     /// That of a committed batch.
     pub fn of(batch: &Entry, replacement: Option<u64>) -> Self {
-        let last_time = batch.extent.times.map(|times| times.last);
+        let last_time = batch.zone_map.times.map(|times| times.last);
         Self { digest_prefix: batch.digest.prefix(), last_time, replacement }
     }
 
@@ -48,23 +48,24 @@ impl Intake {
         original: Option<Original>,
         body: Bytes,
     ) -> Result<Receipt> {
-        let _room = budget::admit(&self.0.budget, body.len())?;
+        let _reservation = budget::admit(&self.0.budget, body.len())?;
         self.0.ledger.newest().await?;
         let table = self.0.ledger.catalog().table(table)?.clone();
-        let turn = self.0.window.enter().await?;
+        let permit = self.0.window.enter().await?;
         // Columns that were added after the batch would be filled with NULL, only to be left out again.
         let mut narrow = Table::clone(&table);
         narrow.spec.columns.truncate(columns.max(table.original_width()));
         let narrow = Arc::new(narrow);
-        let (mut parcel, _room) =
+        let (mut parcel, _reservation) =
             self.0.restorer.pack(&narrow, batch, Format::Arrow, &body).await?;
         if let Some(original) = original {
             parcel.digest = Digest::of_remains(original.digest_prefix, parcel.digest);
         }
         if let Some(last) = original.and_then(|it| it.last_time) {
             let end = TimeSpan { first: last, last };
-            parcel.extent.times = Some(parcel.extent.times.map_or(end, |times| times.hull(end)));
+            parcel.zone_map.times =
+                Some(parcel.zone_map.times.map_or(end, |times| times.hull(end)));
         }
-        self.0.write(&table, parcel, None, turn).await
+        self.0.write(&table, parcel, None, permit).await
     }
 }

@@ -1,8 +1,8 @@
 //! The batches of SQL transactions, which are copied to their replicas now and committed later.
 //!
-//! Each table has one producer for each life of the gateway, whose seqs count upwards. That costs the
-//! ledger far less than a producer for each transaction would. Tables do not share a name, since a
-//! restore brings one table's identities into another.
+//! Each table has one producer for each incarnation of the gateway, whose seqs count upwards. That
+//! costs the ledger far less than a producer for each transaction would. Tables do not share a
+//! name, since a restore brings one table's identities into another.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -22,7 +22,7 @@ use super::{
     write::{Copier, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::{Format, Turn, budget, copies::Fetch};
+use crate::{Format, Permit, budget, copies::Fetch};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -87,7 +87,7 @@ impl Intake {
             batch = self.0.sql_producer.next_batch(table.id);
         }
         let size_bytes = rows.get_array_memory_size();
-        let _room = budget::wait_for(&self.0.budget, size_bytes).await;
+        let _reservation = budget::wait_for(&self.0.budget, size_bytes).await;
         let packed_table = table.clone();
         let pack = move || Parcel::of(&packed_table, batch, rows);
         let parcel = self.0.host.bulk_of(size_bytes, pack).await?;
@@ -100,8 +100,8 @@ impl Intake {
     /// The same for a client's Arrow stream, which is checked and bounded as a batch is.
     pub async fn stage_stream(&self, table: &Arc<Table>, body: &Bytes) -> Result<StagedBatch> {
         let batch = self.0.sql_producer.next_batch(table.id);
-        let _room = budget::admit(&self.0.budget, body.len())?;
-        let (parcel, _room) = self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
+        let _reservation = budget::admit(&self.0.budget, body.len())?;
+        let (parcel, _reservation) = self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
         let (attempt, commit) = copier.copy().await?;
         Ok(StagedBatch { commit, table: table.clone(), attempt })
@@ -114,11 +114,13 @@ impl Intake {
         let wanted = Wanted { snapshot: Snapshot(u64::MAX), attempt, digest };
         let fetch = Fetch { shard, wanted: vec![wanted], erasure: Erasure::default() };
         let Shared { host, net, ledger, .. } = &*self.0;
-        let turn = &mut Turn::default();
-        fetch.rows(host, net, &ledger.layout(), &staged.table, rows, turn).await.ok_or_else(|| {
-            let message = "rows that the transaction has written are out of reach";
-            Error::new(Code::SerializationFailure, message)
-        })
+        let permit = &mut Permit::default();
+        fetch.rows(host, net, &ledger.layout(), &staged.table, rows, permit).await.ok_or_else(
+            || {
+                let message = "rows that the transaction has written are out of reach";
+                Error::new(Code::SerializationFailure, message)
+            },
+        )
     }
 
     /// Stages again those batches that are not fit to commit, and says whether there were any.

@@ -28,7 +28,7 @@ const PERIOD: Duration = Duration::from_millis(200);
 const FORGETTING: u32 = 2000;
 
 pub struct Window {
-    turns: Semaphore,
+    permits: Semaphore,
     gauge: Mutex<Gauge>,
 }
 
@@ -42,7 +42,7 @@ struct Gauge {
 }
 
 /// A batch's place in the window.
-pub struct Turn<'a> {
+pub struct Permit<'a> {
     window: &'a Window,
     permit: Option<SemaphorePermit<'a>>,
     began: Instant,
@@ -52,14 +52,14 @@ impl Window {
     pub fn new() -> Self {
         let (best, quickest) = (Duration::MAX, Duration::MAX);
         let gauge = Gauge { width: WIDEST, excess: 0, best, period: Instant::now(), quickest };
-        Self { turns: Semaphore::new(WIDEST), gauge: gauge.into() }
+        Self { permits: Semaphore::new(WIDEST), gauge: gauge.into() }
     }
 
-    pub async fn enter(&self) -> Result<Turn<'_>> {
+    pub async fn enter(&self) -> Result<Permit<'_>> {
         let behind = "the cluster is taking all the batches that it can; send this one again";
-        let permit = timeout(LONGEST_WAIT, self.turns.acquire()).await.ok().and_then(Result::ok);
+        let permit = timeout(LONGEST_WAIT, self.permits.acquire()).await.ok().and_then(Result::ok);
         let permit = permit.ok_or_else(|| Error::new(Code::Overloaded, behind))?;
-        Ok(Turn { window: self, permit: Some(permit), began: Instant::now() })
+        Ok(Permit { window: self, permit: Some(permit), began: Instant::now() })
     }
 
     fn note(&self, began: Instant) {
@@ -72,26 +72,26 @@ impl Window {
         let quickest = std::mem::replace(&mut gauge.quickest, Duration::MAX);
         gauge.best = quickest.min(gauge.best.saturating_add(lasted / FORGETTING));
         gauge.period = Instant::now();
-        let in_use = gauge.width.saturating_sub(self.turns.available_permits());
+        let in_use = gauge.width.saturating_sub(self.permits.available_permits());
         let width = match quickest > gauge.best + SLACK {
             true => (in_use * 2 / 3).max(NARROWEST),
             false => (gauge.width + gauge.width / 4).min(WIDEST),
         };
         let owed = gauge.excess + std::mem::replace(&mut gauge.width, width);
-        self.turns.add_permits(width.saturating_sub(owed));
+        self.permits.add_permits(width.saturating_sub(owed));
         let owed = owed.saturating_sub(width);
-        gauge.excess = owed - self.turns.forget_permits(owed);
+        gauge.excess = owed - self.permits.forget_permits(owed);
     }
 }
 
-impl Turn<'_> {
+impl Permit<'_> {
     /// The batch has reached its replicas. One that fails says nothing of how quick they can be.
     pub fn arrived(self) {
         self.window.note(self.began);
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let mut gauge = self.window.gauge.lock();
         if let Some(permit) = self.permit.take().filter(|_| gauge.excess > 0) {
@@ -114,13 +114,13 @@ mod tests {
         let workers = &tokio::sync::Mutex::new(());
         let offer = |nth: u32| async move {
             sleep(Duration::from_millis(nth.into())).await;
-            let turn = window.enter().await?;
+            let permit = window.enter().await?;
             sleep(Duration::from_millis(if is_stuck(nth) { 1030 } else { 30 })).await;
             if !each.is_zero() {
                 let _busy = workers.lock().await;
                 sleep(each).await;
             }
-            turn.arrived();
+            permit.arrived();
             Result::<()>::Ok(())
         };
         join_all((0..10_000).map(offer)).await.iter().filter(|it| it.is_err()).count()
@@ -133,7 +133,7 @@ mod tests {
         assert!((5500..6500).contains(&refused_at_thrice), "{refused_at_thrice}");
         assert!(window.gauge.lock().width < 64);
         assert_eq!(refused(&window, Duration::ZERO, |_| false).await, 0);
-        assert_eq!(window.turns.available_permits(), WIDEST);
+        assert_eq!(window.permits.available_permits(), WIDEST);
     }
 
     #[tokio::test(start_paused = true)]

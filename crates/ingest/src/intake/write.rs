@@ -10,15 +10,15 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_ledger::{Clause, Commit, Outcome};
 use tallyfold_model::{
-    Attempt, BatchId, Code, Digest, Error, Extent, Layout, NodeId, Partition, PartitionId,
-    Placement, Result, Shard, Snapshot, Table, WriterId,
+    Attempt, BatchId, Code, Digest, Error, Layout, NodeId, Partition, PartitionId, Placement,
+    Result, Shard, Snapshot, Table, WriterId, ZoneMap,
 };
 
 use super::{
     Receipt, Shared, conflict,
     delta::{Audience, Delta},
     place::place,
-    window::Turn,
+    window::Permit,
     writer::OpenAttempt,
 };
 use crate::{
@@ -36,20 +36,20 @@ pub struct Parcel {
     pub batch: BatchId,
     pub digest: Digest,
     pub rows: u32,
-    pub extent: Extent,
+    pub zone_map: ZoneMap,
     pub copy: Bytes,
 }
 
 impl Parcel {
     /// `rows` have the table's schema.
     pub fn of(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
-        let extent = Extent::of(&table.spec, &rows);
+        let zone_map = ZoneMap::of(&table.spec, &rows);
         let rows = table.stored_form(rows);
         Ok(Self {
             batch,
             digest: tallyfold_codec::digest(&rows),
             rows: rows.num_rows() as u32,
-            extent,
+            zone_map,
             copy: copies::encode(&rows)?,
         })
     }
@@ -82,9 +82,9 @@ impl<'a> Copier<'a> {
         parcel: &'a Parcel,
         transfer: Transfer,
     ) -> Result<Self> {
-        let Parcel { batch, rows, extent, .. } = parcel;
+        let Parcel { batch, rows, zone_map, .. } = parcel;
         let home = match table.spec.placement {
-            Placement::Packed => intake.ledger.home(table.id, batch, extent, *rows).await?,
+            Placement::Packed => intake.ledger.home(table.id, batch, zone_map, *rows).await?,
             Placement::Scattered => None,
         };
         let tries = 0..MOST_TRIES;
@@ -120,7 +120,7 @@ impl<'a> Copier<'a> {
             }
             let Err(error) = intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await
             else {
-                let Parcel { batch, digest, rows, extent, .. } = parcel;
+                let Parcel { batch, digest, rows, zone_map, .. } = parcel;
                 let commit = Commit {
                     shard,
                     epoch,
@@ -128,7 +128,7 @@ impl<'a> Copier<'a> {
                     attempt: attempt.name,
                     digest: *digest,
                     rows: *rows,
-                    extent: extent.clone(),
+                    zone_map: zone_map.clone(),
                 };
                 return Ok((attempt, commit));
             };
@@ -178,14 +178,14 @@ impl Shared {
         table: &Arc<Table>,
         parcel: Parcel,
         clause: Option<&Clause>,
-        turn: Turn<'_>,
+        permit: Permit<'_>,
     ) -> Result<Receipt> {
         let rows = parcel.rows;
         let mut copier = Copier::new(self, table, &parcel, Transfer::Produced).await?;
-        let mut turn = Some(turn);
+        let mut permit = Some(permit);
         loop {
             let (attempt, commit) = copier.copy().await?;
-            turn.take().into_iter().for_each(Turn::arrived);
+            permit.take().into_iter().for_each(Permit::arrived);
             match self.ledger.commit(commit, clause.cloned()).await? {
                 Outcome::Saved(snapshot) => {
                     attempt.committed();
@@ -209,10 +209,10 @@ impl Shared {
         parcel: Parcel,
         clause: Option<&Clause>,
     ) -> Result<Receipt> {
-        let Parcel { batch, digest, rows, extent, .. } = parcel;
+        let Parcel { batch, digest, rows, zone_map, .. } = parcel;
         let attempt = Attempt { writer: WriterId(0), serial: 0 };
         let epoch = Snapshot::EMPTY;
-        let commit = Commit { shard, epoch, batch: batch.clone(), attempt, digest, rows, extent };
+        let commit = Commit { shard, epoch, batch: batch.clone(), attempt, digest, rows, zone_map };
         match self.ledger.commit(commit, clause.cloned()).await? {
             Outcome::Duplicate(snapshot) => Ok(Receipt { snapshot, rows, duplicate: true }),
             Outcome::Conflict => Err(conflict(&batch)),
@@ -256,10 +256,10 @@ impl Shared {
                 Err(_) => {}
             }
         }
-        // The last copy has a budget of its own, so that a stalled worker cannot use up the room of
-        // new batches. If it is dropped here, its replica fetches it from the others.
-        if let Ok(room) = budget::admit(&self.stragglers, bytes) {
-            self.host.spawn(replies.count().map(|_| drop(room)));
+        // The last copy has a budget of its own, so that a stalled worker cannot use up the space
+        // of new batches. If it is dropped here, its replica fetches it from the others.
+        if let Ok(reservation) = budget::admit(&self.stragglers, bytes) {
+            self.host.spawn(replies.count().map(|_| drop(reservation)));
         }
         Ok(())
     }

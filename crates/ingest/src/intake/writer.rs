@@ -82,7 +82,7 @@ pub struct RecallLease(pub Attempt);
 
 impl Request for RecallLease {
     type Reply = bool;
-    const METHOD: Method = Method { id: 36, purpose: Purpose::Upkeep, cancellable: true };
+    const METHOD: Method = Method { id: 36, purpose: Purpose::Maintenance, cancellable: true };
 }
 
 /// An attempt that is under way. Dropping it, wherever the task stands, abandons it.
@@ -172,7 +172,7 @@ impl Writer {
     }
 
     async fn keep_fencing(self: Arc<Self>) {
-        // Opening a writer is what fences the attempts of this gateway's last life.
+        // Opening a writer is what fences the attempts of this gateway's last incarnation.
         while self.id().await.is_err() {
             sleep(FENCE_ABANDONED_EVERY).await;
         }
@@ -220,7 +220,7 @@ impl Writer {
 
     async fn id(&self) -> Result<WriterId> {
         let mut id = self.id.lock().await;
-        // The steward closes the writer of a gateway that it takes for dead.
+        // The placement controller closes the writer of a gateway that it takes for dead.
         id.take_if(|&mut writer| self.ledger.fences().covers(Attempt { writer, serial: u64::MAX }));
         match *id {
             Some(id) => Ok(id),

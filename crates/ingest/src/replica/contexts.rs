@@ -12,7 +12,7 @@ use tallyfold_model::Attempt;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::shelf::Shelf;
+use crate::cache::Cache;
 
 /// How long a delta waits for the one before it to arrive. A context that is really lost costs this
 /// much more than the round trip for the whole copy.
@@ -21,7 +21,7 @@ const ARRIVAL_WAIT: Duration = Duration::from_millis(5);
 const DECODING_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Contexts {
-    shelf: Mutex<Shelf<Attempt, Arc<DeltaContext>>>,
+    cache: Mutex<Cache<Attempt, Arc<DeltaContext>>>,
     /// The attempts that have arrived and may yet leave a context, each with a signal for its end.
     announced: Mutex<BTreeMap<Attempt, CancellationToken>>,
 }
@@ -34,7 +34,7 @@ pub struct Announced<'a> {
 
 impl Contexts {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { shelf: Shelf::new(budget_bytes).into(), announced: Mutex::default() }
+        Self { cache: Cache::new(budget_bytes).into(), announced: Mutex::default() }
     }
 
     pub fn announce(&self, attempt: Attempt) -> Announced<'_> {
@@ -44,10 +44,10 @@ impl Contexts {
 
     /// Breaks every chain of deltas. None is taken up or put back between that and `meanwhile`.
     pub fn clear(&self, meanwhile: impl FnOnce()) {
-        let mut shelf = self.shelf.lock();
+        let mut cache = self.cache.lock();
         meanwhile();
-        for attempt in Vec::from_iter(shelf.iter().map(|(&attempt, _)| attempt)) {
-            shelf.take(&attempt);
+        for attempt in Vec::from_iter(cache.iter().map(|(&attempt, _)| attempt)) {
+            cache.take(&attempt);
         }
     }
 
@@ -65,7 +65,7 @@ impl Contexts {
         if let Some(decoded) = decoded {
             timeout(DECODING_WAIT, decoded.cancelled()).await.ok();
         }
-        self.shelf.lock().take(&after)
+        self.cache.lock().take(&after)
     }
 }
 
@@ -73,9 +73,9 @@ impl Announced<'_> {
     /// No [`Contexts::clear`] comes between the question and the putting.
     pub fn put_if(self, context: Arc<DeltaContext>, is_current: impl FnOnce() -> bool) {
         let bytes = context.bytes();
-        let mut shelf = self.contexts.shelf.lock();
+        let mut cache = self.contexts.cache.lock();
         if is_current() {
-            shelf.put(self.attempt, context, bytes);
+            cache.put(self.attempt, context, bytes);
         }
     }
 }
@@ -101,8 +101,8 @@ mod tests {
         let contexts = Contexts::new(1 << 20);
         contexts.announce(ATTEMPT).put_if(Arc::default(), || true);
         let mut was_locked = false;
-        contexts.clear(|| was_locked = contexts.shelf.is_locked());
-        assert!(was_locked && contexts.shelf.lock().take(&ATTEMPT).is_none());
+        contexts.clear(|| was_locked = contexts.cache.is_locked());
+        assert!(was_locked && contexts.cache.lock().take(&ATTEMPT).is_none());
     }
 
     #[test]
@@ -110,10 +110,10 @@ mod tests {
         for is_current in [false, true] {
             let contexts = Contexts::new(1 << 20);
             contexts.announce(ATTEMPT).put_if(Arc::default(), || {
-                assert!(contexts.shelf.is_locked());
+                assert!(contexts.cache.is_locked());
                 is_current
             });
-            assert_eq!(contexts.shelf.lock().take(&ATTEMPT).is_some(), is_current);
+            assert_eq!(contexts.cache.lock().take(&ATTEMPT).is_some(), is_current);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Whether this worker's disk takes copies, and how much room it has.
+//! Whether this worker's disk takes copies, and how much space it has.
 //!
 //! A disk that has failed is soon given no more copies, which could clear its name. So it is tried
 //! with a file of its own.
@@ -112,7 +112,7 @@ impl DiskHealth {
             let free_bytes = host.io(move || disk.free_bytes()).await.ok();
             self.0.lock().free_bytes = free_bytes;
             let failure = self.0.lock().failure.filter(|failure| failure.at.elapsed() >= DOUBT);
-            // A trial that cannot fit would only take the last room from others.
+            // A trial that cannot fit would only take the last space from others.
             let needed_bytes = failure.map(|failure| failure.bytes.max(TRIAL_BYTES));
             if let Some(bytes) =
                 needed_bytes.filter(|&it| free_bytes.is_none_or(|free| free >= it as u64))

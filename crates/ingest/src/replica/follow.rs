@@ -2,7 +2,8 @@
 //!
 //! Nothing is ever deleted on a worker's own judgement, nor after some time. A shard goes when the
 //! ledger has dropped its table or released this node from its partition, a batch when its table's
-//! floor has passed it or it is given up, and an uncommitted copy when the ledger has fenced its attempt.
+//! watermark has passed it or it is given up, and an uncommitted copy when the ledger has fenced
+//! its attempt.
 //!
 //! A new replica lacks millions of batches, and their entries would not fit in memory. So a shard with
 //! a long backlog is given no more entries. The feed goes on without it, which keeps the catalog and
@@ -62,11 +63,13 @@ impl Replica {
         }
     }
 
-    /// Has the ledger check the shards that are beyond the witness, before anything is done on its word.
+    /// Has the ledger check the shards that are beyond the high-water mark, before anything is done
+    /// on its word.
     async fn note_tails(&self) {
         let vouched = self.follower.vouched();
         for shard in self.store.shards() {
-            // A try fails if a segment has just been replaced or set aside, and the next does without it.
+            // A try fails if a segment has just been replaced or quarantined, and the next does
+            // without it.
             for _ in 0..TAIL_TRIES {
                 match self.store.tail(shard, vouched, TAIL_BATCHES).await {
                     Ok((span, entries)) => {
@@ -81,7 +84,7 @@ impl Replica {
         }
     }
 
-    /// Takes a cursor back to the entries that some shard lacks and has room for.
+    /// Takes a cursor back to the entries that some shard lacks and has space for.
     fn rewind(&self, cursor: &mut Cursor) {
         for shard in self.store.shards().into_iter().filter(|&it| !self.is_passed_over(it)) {
             let known = self.store.cursor(shard);
@@ -100,10 +103,11 @@ impl Replica {
 
     /// Tells the store which of a shard's batches and rows no longer count, apart from its tombstones.
     pub(super) fn discard_in(&self, shard: Shard, table: &Arc<Table>) {
-        self.store.expire(shard, table.floor);
+        self.store.expire(shard, table.watermark);
         self.store.give_up(shard, table.losses_in(shard.partition).cloned().collect());
         let Some(removals) = self.follower.removals(table.id) else { return };
-        self.store.note_eras(shard, self.follower.eras_leading_to(removals.erasing));
+        self.store
+            .note_timeline_ids(shard, self.follower.timeline_ids_leading_to(removals.erasing));
         let news = RemovalNews {
             removals,
             schema: table.spec.arrow_schema(),

@@ -4,16 +4,16 @@
 //! assigned partition all look the same from here: the store's cursor is behind, or it lacks some
 //! batches. `follow` and `replay` mend the first, and `repair` the second.
 
-mod audit;
 mod contexts;
+mod deep_scrub;
 mod disk;
 mod follow;
+mod quarantine;
 mod remains;
 mod repair;
 mod replay;
 mod row_counts;
 mod serve;
-mod set_aside;
 mod shipping;
 mod summaries;
 mod throttle;
@@ -40,12 +40,12 @@ use tokio::{
 };
 
 use self::{contexts::Contexts, disk::DiskHealth, throttle::Throttle};
-use crate::{Config, DeltaBases, PredicateCompiler, steward::restart::AnnounceStart};
+use crate::{Config, DeltaBases, PredicateCompiler, controller::restart::AnnounceStart};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
 /// The first round after a start is so many times faster, since the cluster is not whole until it ends.
-const FIRST_SCRUB_HASTE: u64 = 256;
+const FIRST_SCRUB_SPEEDUP: u64 = 256;
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(10);
 const ANNOUNCE_PAUSE: Duration = Duration::from_millis(250);
 
@@ -54,7 +54,7 @@ pub struct Replica {
     host: Host,
     net: Net,
     store: Store,
-    /// Those that this node set aside when a loss of the ledger was accepted.
+    /// Those that this node quarantined when a loss of the ledger was accepted.
     former_stores: Vec<Store>,
     follower: Follower,
     view: watch::Sender<View>,
@@ -71,7 +71,7 @@ pub struct Replica {
     replaying: Mutex<BTreeSet<Shard>>,
     repair_pages: Semaphore,
     shipments: Semaphore,
-    first_audits: Semaphore,
+    first_deep_scrubs: Semaphore,
     throttle: Throttle,
     /// See [`Config::most_lacking_batches`].
     most_lacking_batches: usize,
@@ -103,7 +103,7 @@ struct View {
 
 impl Replica {
     /// Runs until the host stops. It must be the only caller of the follower's `next`. The store comes with
-    /// those that this node set aside when a loss of the ledger was accepted.
+    /// those that this node quarantined when a loss of the ledger was accepted.
     pub fn start(
         config: &Config,
         host: Host,
@@ -114,8 +114,8 @@ impl Replica {
         compiler: PredicateCompiler,
     ) -> Arc<Self> {
         let ledger = follower.clone();
-        store.prove_by(Box::new(move |table| ledger.catalog().tables.get(&table).cloned()));
-        store.await_first_audits();
+        store.verify_by(Box::new(move |table| ledger.catalog().tables.get(&table).cloned()));
+        store.await_first_deep_scrubs();
         let replica = Arc::new(Self {
             host: host.clone(),
             net,
@@ -132,7 +132,7 @@ impl Replica {
             replaying: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             shipments: Semaphore::new(shipping::FILES_AT_ONCE),
-            first_audits: Semaphore::new(audit::FIRST_AUDITS_AT_ONCE),
+            first_deep_scrubs: Semaphore::new(deep_scrub::FIRST_DEEP_SCRUBS_AT_ONCE),
             throttle: Throttle::new(config.repair_bytes_per_second),
             most_lacking_batches: config.most_lacking_batches,
             feed_must_rewind: Notify::new(),
@@ -144,14 +144,14 @@ impl Replica {
         replica.serve();
         replica.serve_segments();
         replica.serve_remains();
-        replica.serve_set_aside();
+        replica.serve_quarantined();
         replica.serve_row_counts();
         replica.serve_summaries();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());
         host.spawn(replica.clone().repair_damage());
         if config.scrub_bytes_per_second > 0 {
-            host.spawn(replica.clone().keep_auditing());
+            host.spawn(replica.clone().keep_deep_scrubbing());
             host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));
         }
         replica
@@ -169,7 +169,7 @@ impl Replica {
             if let Some(source) = self.follower.source()
                 && let Ok(snapshot) = self.net.call(source, &AnnounceStart, ANNOUNCE_TIMEOUT).await
             {
-                self.store.end_earlier_lives(snapshot);
+                self.store.end_earlier_incarnations(snapshot);
                 *self.announced.lock() = Some(Announcement { snapshot, copies_lost });
                 while self.announced_at().is_some() {
                     self.must_announce.notified().await;
@@ -192,7 +192,7 @@ impl Replica {
 
     /// Reads what queries do not, so that rot is found while the other copies are still good.
     async fn keep_scrubbing(self: Arc<Self>, bytes_per_second: u64) {
-        self.scrub_round(bytes_per_second.saturating_mul(FIRST_SCRUB_HASTE)).await;
+        self.scrub_round(bytes_per_second.saturating_mul(FIRST_SCRUB_SPEEDUP)).await;
         self.is_disk_checked.store(true, Relaxed);
         loop {
             sleep(SCRUB_REST).await;

@@ -67,7 +67,7 @@ impl Sweep<'_> {
             let copies = [own, second.clone(), third.clone()];
             let voted = host.bulk(move || majority(&copies)).await;
             let evidence = self.examine(vec![(batch, voted.clone())], erasure).await;
-            if evidence.iter().any(|(_, evidence)| evidence.is_proven) {
+            if evidence.iter().any(|(_, evidence)| evidence.is_verified) {
                 replica.put(shard, batch.attempt, erasure.digest_of(&batch), voted).await?;
             }
         }

@@ -19,9 +19,9 @@ use tokio::time::sleep;
 
 use super::Replica;
 use crate::{
+    controller::correction::Correct,
     copies::{self, Fetch},
-    proof::{self, Evidence, Standing},
-    steward::correction::Correct,
+    verification::{self, Evidence, Standing},
 };
 
 /// With [`Fetch::PAGE_BYTES`], this bounds what repair takes of memory and of the disk's queue.
@@ -42,7 +42,7 @@ impl Replica {
 
     /// Each shard has its own task, so that one whose holders are away delays no other.
     pub(super) fn start_repairs(self: &Arc<Self>) {
-        self.start_first_audits();
+        self.start_first_deep_scrubs();
         for shard in self.store.shards() {
             if self.needs_repair(shard).is_some() && self.repairing.lock().insert(shard) {
                 self.host.spawn(self.clone().repair(shard));
@@ -87,8 +87,8 @@ impl Replica {
 pub(super) enum Origin {
     /// A holder, which can be asked for them again.
     Holder,
-    /// A store that is set aside, which has given the same ones twice.
-    SetAside,
+    /// A store that is quarantined, which has given the same ones twice.
+    Quarantined,
 }
 
 /// One try for each batch that a shard lacks.
@@ -101,7 +101,7 @@ pub(super) struct Sweep<'a> {
 
 impl Sweep<'_> {
     /// Fails if some batch through that snapshot is still lacking afterwards. Once the holders have failed
-    /// for a while, the repair `is_stuck`, and asks every worker for what it has set aside.
+    /// for a while, the repair `is_stuck`, and asks every worker for what it has quarantined.
     async fn run(&self, through: Snapshot, is_stuck: bool) -> Result<()> {
         self.correct().await?;
         let mut failure = Error::unavailable("no holder has it");
@@ -109,7 +109,7 @@ impl Sweep<'_> {
             Err(error) if error.code == Code::Timeout => failure = error,
             _ => {}
         };
-        let own_stores = self.replica.set_aside(self.shard).len();
+        let own_stores = self.replica.quarantine(self.shard).len();
         note(self.take_back(self.replica.net.me(), own_stores, through).await);
         for holder in self.peers() {
             if self.next_page(None, through).is_empty() {
@@ -118,7 +118,7 @@ impl Sweep<'_> {
             note(self.ship_from(holder).and_then(|()| self.fetch_from(holder, through)).await);
         }
         if is_stuck && !self.next_page(None, through).is_empty() {
-            for (worker, stores) in self.set_aside_elsewhere().await {
+            for (worker, stores) in self.quarantined_elsewhere().await {
                 note(self.take_back(worker, stores, through).await);
             }
         }
@@ -130,11 +130,11 @@ impl Sweep<'_> {
     /// Tells the ledger if answers from the shard may have been wrong.
     async fn correct(&self) -> Result<()> {
         let Replica { net, store, follower, .. } = self.replica;
-        let Some(refutations) = store.uncorrected(self.shard) else { return Ok(()) };
+        let Some(corruptions) = store.uncorrected(self.shard) else { return Ok(()) };
         let source =
             follower.source().ok_or_else(|| Error::unavailable("no ledger is in reach"))?;
         net.call(source, &Correct(self.shard), CORRECTION_TIMEOUT).await?;
-        store.note_corrected(self.shard, refutations);
+        store.note_corrected(self.shard, corruptions);
         Ok(())
     }
 
@@ -176,13 +176,13 @@ impl Sweep<'_> {
             let copies = page.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
             let copies = Vec::from_iter(copies);
             let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
-            self.prove_and_put(Origin::Holder, copies, erasure).await?;
+            self.verify_and_put(Origin::Holder, copies, erasure).await?;
             replica.throttle.admit(bytes).await;
         }
     }
 
     /// Stores those of a holder's copies that are [upheld](Self::upheld).
-    pub(super) async fn prove_and_put(
+    pub(super) async fn verify_and_put(
         &self,
         origin: Origin,
         copies: Vec<(Wanted, Bytes)>,
@@ -217,7 +217,7 @@ impl Sweep<'_> {
         let Self { replica: Replica { store, .. }, shard, .. } = *self;
         let compared =
             self.compare(copies.clone(), &BTreeSet::new(), self.peers(), erasure, false).await;
-        let (mut is_any_wrong, mut is_hearsay) = (false, false);
+        let (mut is_any_wrong, mut is_unattested) = (false, false);
         copies.retain(|(batch, _)| {
             let uncontradicted = compared
                 .get(&batch.attempt)
@@ -227,21 +227,22 @@ impl Sweep<'_> {
                 return false;
             };
             let is_unconfirmed = own.standing(others) == Standing::Unconfirmed;
-            let stands = own.stands_beside(others) || is_unconfirmed && origin == Origin::SetAside;
-            is_hearsay |= stands && is_unconfirmed;
+            let stands =
+                own.stands_beside(others) || is_unconfirmed && origin == Origin::Quarantined;
+            is_unattested |= stands && is_unconfirmed;
             stands
         });
         if is_any_wrong {
             tracing::warn!(%shard, "a holder may have other rows than were saved");
         }
-        let is_unnoted = is_hearsay && store.note_hearsay(shard).await.is_err();
+        let is_unnoted = is_unattested && store.note_unattested(shard).await.is_err();
         // Wrong rows are mended only once the ledger has heard of them.
         if is_unnoted || store.uncorrected(shard).is_some() { Vec::new() } else { copies }
     }
 
     /// The evidence for each of some copies that is not seen to be wrong, and for those of some
-    /// peers unless it is proven and not `doubted`. A holder's copies have no vote here, since it is
-    /// asked again.
+    /// peers unless it is verified and not `doubted`. A holder's copies have no vote here, since it
+    /// is asked again.
     pub(super) async fn compare(
         &self,
         copies: Vec<(Wanted, Bytes)>,
@@ -251,11 +252,12 @@ impl Sweep<'_> {
         have_votes: bool,
     ) -> BTreeMap<Attempt, (Evidence, Vec<Evidence>)> {
         let own = self.examine(copies, erasure).await;
-        let unproven = own.iter().filter(|it| !it.1.is_proven || doubted.contains(&it.0.attempt));
-        let unproven = Vec::from_iter(unproven.map(|it| it.0));
+        let unverified =
+            own.iter().filter(|it| !it.1.is_verified || doubted.contains(&it.0.attempt));
+        let unverified = Vec::from_iter(unverified.map(|it| it.0));
         let mut others = BTreeMap::<Attempt, Vec<Evidence>>::new();
         for other in peers {
-            let mut rest = &unproven[..];
+            let mut rest = &unverified[..];
             while !rest.is_empty() {
                 let fetch = Fetch { shard: self.shard, wanted: rest.to_vec(), erasure };
                 let Ok(reply) = fetch.ask(&self.replica.net, other, self.timeout).await else {
@@ -265,7 +267,7 @@ impl Sweep<'_> {
                 let page = fetch.wanted.into_iter().zip(reply.copies);
                 let page = page.filter_map(|(it, copy)| Some((it, copy?))).collect();
                 for (batch, mut evidence) in self.examine(page, erasure).await {
-                    evidence.has_vote = !reply.is_hearsay;
+                    evidence.has_vote = !reply.is_unattested;
                     others.entry(batch.attempt).or_default().push(evidence);
                 }
             }
@@ -286,8 +288,13 @@ impl Sweep<'_> {
         let Replica { host, store, .. } = self.replica;
         let (table, store, shard) = (self.table.clone(), store.clone(), self.shard);
         let examine = move |(batch, copy): (Wanted, Bytes)| {
-            let examined =
-                proof::examine(&table, &copy, &batch, store.saved_rows(shard, &batch), erasure);
+            let examined = verification::examine(
+                &table,
+                &copy,
+                &batch,
+                store.saved_rows(shard, &batch),
+                erasure,
+            );
             Some((batch, examined.ok()?.1))
         };
         host.bulk(move || copies.into_iter().filter_map(examine).collect()).await

@@ -1,4 +1,4 @@
-//! What a worker answers: a new copy, a peer's call for old ones, the steward's probe.
+//! What a worker answers: a new copy, a peer's call for old ones, the placement controller's probe.
 
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -12,11 +12,11 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Replica, View};
 use crate::{
     budget,
-    copies::{self, Expanded, Fetch, Fetched, Form, Keep, Kept, Reference},
-    steward::{
+    controller::{
         erasure::ProbeErasure,
         survey::{Probe, Report},
     },
+    copies::{self, Expanded, Fetch, Fetched, Form, Keep, Kept, Reference},
 };
 
 /// How long a copy waits for this worker to hear of a new table or layout.
@@ -40,7 +40,7 @@ impl Replica {
                         *copy = None;
                     }
                 }
-                Ok(Fetched { copies, is_hearsay: store.is_hearsay(shard) })
+                Ok(Fetched { copies, is_unattested: store.is_unattested(shard) })
             }
         });
         let replica = self.clone();
@@ -57,13 +57,13 @@ impl Replica {
         let rest = Span { after: span.after.max(followed), ..span };
         let attempts = store.attempts(shard, rest).await?;
         let entries = if wants_entries { store.entries(shard, span).await? } else { Vec::new() };
-        let files_set_aside = store.files_set_aside(shard);
-        let set_aside = self.list_set_aside(shard, span, wants_entries).await?;
-        Ok(Inventory { followed, manifested, attempts, entries, files_set_aside, set_aside })
+        let files_quarantined = store.files_quarantined(shard);
+        let quarantined = self.list_quarantined(shard, span, wants_entries).await?;
+        Ok(Inventory { followed, manifested, attempts, entries, files_quarantined, quarantined })
     }
 
     async fn keep(self: Arc<Self>, from: NodeId, keep: Keep) -> Result<Kept> {
-        let _room = budget::admit(&self.budget, keep.form.bytes().len())?;
+        let _reservation = budget::admit(&self.budget, keep.form.bytes().len())?;
         let attempt = keep.attempt;
         self.arriving.lock().insert(attempt);
         let kept = self.check_and_put(from, keep).await;
@@ -82,8 +82,8 @@ impl Replica {
             heard.map(drop).map_err(|_| Error::unavailable("it is behind the ledger"))?;
         }
         let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
-        let (copy, digest, _room) = match form {
-            Form::Whole { digest, copy } if self.is_proven_elsewhere(from, shard) => {
+        let (copy, digest, _reservation) = match form {
+            Form::Whole { digest, copy } if self.is_verified_elsewhere(from, shard) => {
                 (copy, digest, None)
             }
             Form::Whole { digest, copy } => {
@@ -111,8 +111,8 @@ impl Replica {
                 self.bases.note_delta(generation, shard, attempt, against, renews_base, &next);
                 // A chain that an erasure has overtaken would hand the erased values on to a later base.
                 announced.put_if(next, || self.bases.generation() == generation);
-                let room = budget::admit(&self.budget, copy.len())?;
-                (copy, digest, Some(room))
+                let reservation = budget::admit(&self.budget, copy.len())?;
+                (copy, digest, Some(reservation))
             }
         };
         self.put(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
@@ -130,8 +130,8 @@ impl Replica {
     }
 
     /// Whether a whole copy needs no check here. This node's own intake has just made the copy and
-    /// its digest from the same rows, and cannot commit it until another replica has proven it.
-    fn is_proven_elsewhere(&self, from: NodeId, shard: Shard) -> bool {
+    /// its digest from the same rows, and cannot commit it until another replica has verified it.
+    fn is_verified_elsewhere(&self, from: NodeId, shard: Shard) -> bool {
         let view = self.view.borrow();
         let partition = view.layout.partitions.get(&shard.partition);
         from == self.net.me() && partition.is_some_and(|partition| partition.write_quorum() > 1)
@@ -150,7 +150,7 @@ impl Replica {
                 return Ok(Report {
                     lacking,
                     incomplete,
-                    files_set_aside: shards.map(|it| self.store.files_set_aside(it)).sum(),
+                    files_quarantined: shards.map(|it| self.store.files_quarantined(it)).sum(),
                     is_disk_failing: self.disk.is_failing(),
                     is_adrift: self.follower.is_adrift(),
                     free_kib: self.disk.free_bytes().map(|bytes| bytes >> 10),
@@ -165,11 +165,11 @@ impl Replica {
     fn erased(&self, table: TableId) -> Snapshot {
         let Some(removals) = self.follower.removals(table) else { return Snapshot::EMPTY };
         let view = self.view.borrow();
-        let mut set_aside = self.former_stores.iter().flat_map(|it| it.shards());
-        let is_set_aside = set_aside.any(|shard| shard.table == table);
+        let mut quarantine = self.former_stores.iter().flat_map(|it| it.shards());
+        let is_quarantined = quarantine.any(|shard| shard.table == table);
         self.bases.keep_only(self.store.shards());
-        let may_have_keys = self.bases.must_erase() || !self.follower.are_manifests_concealed();
-        if view.through < removals.erasing_since || may_have_keys || is_set_aside {
+        let may_have_keys = self.bases.must_erase() || !self.follower.are_manifests_redacted();
+        if view.through < removals.erasing_since || may_have_keys || is_quarantined {
             return Snapshot::EMPTY;
         }
         // A copy that came after its fence would otherwise stay until a fence rises again.

@@ -2,7 +2,8 @@
 //!
 //! A file is a third of the size of its batches' copies, and nobody has to code it again. The store
 //! decides whether a file is worth it, keeps what has arrived through a crash, and checks the file
-//! against the ledger's entries before it counts. This module moves the bytes, and proves the rows.
+//! against the ledger's entries before it counts. This module moves the bytes, and verifies the
+//! rows.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -80,7 +81,7 @@ impl Sweep<'_> {
     pub(super) async fn ship_from(&self, holder: NodeId) -> Result<()> {
         let mut tried = BTreeSet::new();
         while let Some((id, erasure)) = self.next_file(holder, &mut tried).await? {
-            let _turn = self.replica.shipments.acquire().await;
+            let _permit = self.replica.shipments.acquire().await;
             if self.replica.store.is_unfilled(self.shard)
                 && let Err(error) = self.ship_summaries(holder).await
             {
@@ -158,7 +159,7 @@ impl Sweep<'_> {
         };
         if let Arrival::Unfit(mut unpacker, _) = incoming.finish(are_right).await? {
             while let Some(copies) = unpacker.next_copies().await? {
-                self.prove_and_put(Origin::Holder, copies, erasure).await?;
+                self.verify_and_put(Origin::Holder, copies, erasure).await?;
             }
         }
         Ok(())

@@ -10,8 +10,8 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_codec::{Condition, Expression};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{
-    ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, PredicateCompiler, ProbeKeyErasure,
-    Receipt, Relay, Replica, Steward, Turn,
+    ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, Permit, PlacementController,
+    PredicateCompiler, ProbeKeyErasure, Receipt, Relay, Replica,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Step, Storage};
 use tallyfold_model::*;
@@ -29,7 +29,7 @@ pub struct Cluster {
     pub wires: MemoryNetwork,
     pub config: Config,
     pub store_config: StoreConfig,
-    /// What the next worker to start has set aside.
+    /// What the next worker to start has quarantined.
     pub former_stores: Vec<Store>,
     /// For the nodes that start from now on.
     pub seeds: Vec<String>,
@@ -42,7 +42,7 @@ pub struct Node {
     host: Host,
     intake: Intake,
     fetcher: Option<Fetcher>,
-    gateway: Option<(Ledger, Steward)>,
+    gateway: Option<(Ledger, PlacementController)>,
     store: Option<Store>,
     follower: Option<Follower>,
 }
@@ -119,7 +119,7 @@ impl Cluster {
         let net = self.wires.attach(&me, host.clone());
         let joining = tallyfold_ledger::Config {
             epoch_batches: self.epoch_batches,
-            has_set_aside: !self.former_stores.is_empty(),
+            has_quarantined: !self.former_stores.is_empty(),
             ..tallyfold_ledger::Config::new(me, self.seeds.clone())
         };
         let node = if id < GATEWAYS {
@@ -127,7 +127,8 @@ impl Cluster {
             let ledger = ledger.await.unwrap();
             let intake =
                 Intake::on_gateway(config, host.clone(), net.clone(), ledger.clone(), None);
-            let steward = Steward::start(config, host.clone(), net.clone(), ledger.clone());
+            let controller =
+                PlacementController::start(config, host.clone(), net.clone(), ledger.clone());
             // These gateways keep no keys, so they have erased them all.
             net.serve(|_, ProbeKeyErasure(_)| std::future::ready(Ok(Snapshot(u64::MAX))));
             let fetcher = Some(Fetcher::new(host.clone(), net, ledger.clone(), negatives()));
@@ -136,7 +137,7 @@ impl Cluster {
                 host,
                 intake,
                 fetcher,
-                gateway: Some((ledger, steward)),
+                gateway: Some((ledger, controller)),
                 store: None,
                 follower: None,
             }
@@ -161,7 +162,7 @@ impl Cluster {
         self.nodes.insert(id, node);
     }
 
-    /// Cuts a node's power, and returns its machine for the next life.
+    /// Cuts a node's power, and returns its machine for the next incarnation.
     pub fn kill(&mut self, id: u32) -> MemoryMachine {
         let node = self.nodes.remove(&id).unwrap();
         node.host.stop();
@@ -169,7 +170,7 @@ impl Cluster {
     }
 
     pub async fn fetch(&self, gateway: u32, seq: u64) -> Result<RecordBatch> {
-        self.fetcher(gateway).fetch("t", &batch(seq), None, &mut Turn::default()).await
+        self.fetcher(gateway).fetch("t", &batch(seq), None, &mut Permit::default()).await
     }
 
     pub fn fetcher(&self, gateway: u32) -> &Fetcher {
@@ -201,12 +202,12 @@ impl Cluster {
         self.intake(id).home_url("t", "p").await.unwrap().parse().unwrap()
     }
 
-    pub fn steward(&self, id: u32) -> &Steward {
+    pub fn controller(&self, id: u32) -> &PlacementController {
         &self.nodes[&id].gateway.as_ref().unwrap().1
     }
 
     pub async fn status(&self, id: u32) -> ClusterStatus {
-        self.steward(id).status().await
+        self.controller(id).status().await
     }
 
     pub fn replicas(&self, partition: u32) -> Vec<u32> {

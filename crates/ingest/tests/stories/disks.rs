@@ -39,7 +39,7 @@ async fn a_worker_whose_disk_hangs_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn small_batches_do_not_clear_a_disk_that_has_no_room_for_a_large_one() {
+async fn small_batches_do_not_clear_a_disk_that_has_no_space_for_a_large_one() {
     let cluster = Cluster::of(4).await;
     cluster.machine(3).set_capacity(Some(400_000));
     for seq in 0..8 {

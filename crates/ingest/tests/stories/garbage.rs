@@ -81,8 +81,8 @@ async fn an_open_transaction_holds_up_neither_an_erasure_nor_the_collection_of_l
     assert_eq!((cluster.total(uncommitted), cluster.total(held)), (0, 2 * 3));
 }
 
-/// Every worker starts empty, and the first has set its store aside.
-async fn set_all_aside(cluster: &mut Cluster) {
+/// Every worker starts empty, and the first has quarantined its store.
+async fn quarantine_all(cluster: &mut Cluster) {
     let [former, ..] = [3, 4, 5].map(|worker| cluster.kill(worker));
     let former = Store::open(Host::new(former), cluster.store_config.clone()).await;
     cluster.former_stores.push(former.unwrap());
@@ -93,20 +93,20 @@ async fn set_all_aside(cluster: &mut Cluster) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_store_that_was_set_aside_after_an_erasure_gives_its_batches_back() {
+async fn a_store_that_was_quarantined_after_an_erasure_gives_its_batches_back() {
     let mut cluster = Cluster::of(3).await;
     cluster.save(0..4).await;
     assert!(is_erased_soon(&cluster, 3).await);
-    set_all_aside(&mut cluster).await;
+    quarantine_all(&mut cluster).await;
     assert_eq!(cluster.fetch(0, 2).await.unwrap().column(0).as_ref(), &Int64Array::from(vec![2]));
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_erasure_is_done_while_a_store_that_was_set_aside_may_have_its_rows() {
+async fn no_erasure_is_done_while_a_store_that_was_quarantined_may_have_its_rows() {
     let mut cluster = Cluster::of(3).await;
     cluster.save(0..4).await;
     cluster.heal().await;
-    set_all_aside(&mut cluster).await;
+    quarantine_all(&mut cluster).await;
     assert!(!is_erased_soon(&cluster, 3).await);
 }
 
@@ -142,7 +142,7 @@ async fn no_erasure_is_done_while_a_former_replica_cannot_delete_its_shard() {
 
 /// The ledger has forgotten that the partition had moved to node 6, and that its replicas had been released.
 #[tokio::test(start_paused = true)]
-async fn rows_come_back_that_were_set_aside_by_a_node_which_is_no_replica() {
+async fn rows_come_back_that_were_quarantined_by_a_node_which_is_no_replica() {
     let mut cluster = Cluster::of(3).await;
     cluster.save(0..4).await;
     cluster.heal().await;

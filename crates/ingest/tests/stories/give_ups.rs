@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tallyfold_host::MemoryMachine;
-use tallyfold_model::{Amount, Floor, Loss, Result, Snapshot};
+use tallyfold_model::{Amount, Loss, Result, RetentionWatermark, Snapshot};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -30,7 +30,7 @@ async fn steady_retractions_of_other_batches_do_not_hold_one_up() {
 
     let retracting = join_all((0..150).map(|nth| retract_after(&cluster, 10 * nth, 100 + nth)));
     let (retracted, given_up) =
-        tokio::join!(biased; retracting, cluster.steward(0).give_up("t", 2));
+        tokio::join!(biased; retracting, cluster.controller(0).give_up("t", 2));
     let given_up = given_up.unwrap();
     let later = retracted.into_iter().flatten().filter(|&snapshot| given_up < snapshot).count();
     assert!(later > 50, "it has waited for all but {later}");
@@ -48,8 +48,8 @@ async fn a_batch_is_retracted_or_given_up_but_never_both_at_once() {
         let loss = Loss {
             partition,
             snapshot,
-            singles: [((entry.snapshot, entry.attempt), (1, Floor::NONE))].into(),
-            cohorts: [(Floor::NONE, Amount::of_batch(1))].into(),
+            singles: [((entry.snapshot, entry.attempt), (1, RetentionWatermark::NONE))].into(),
+            ttl_buckets: [(RetentionWatermark::NONE, Amount::of_batch(1))].into(),
             ..Loss::default()
         };
         let retracting = retract_after(&cluster, seq * seq / 2, seq);

@@ -129,7 +129,7 @@ async fn workers_are_no_writers_and_outlive_the_gateway_that_names_their_attempt
     save_at(&cluster, worker, 3..4).await;
     assert!(begun.elapsed() < Duration::from_secs(1));
 
-    // Its next life fences the lease that the worker holds.
+    // Its next incarnation fences the lease that the worker holds.
     cluster.wires.resume(NodeId(gateway));
     let machine = cluster.kill(gateway);
     cluster.start(gateway, machine).await;

@@ -104,9 +104,9 @@ async fn watching_an_idle_node_costs_a_few_bytes_a_second_at_any_size() {
     for workers in [6, 60] {
         let cluster = Cluster::of(workers).await;
         seconds(5).await;
-        let before = cluster.sent_bytes(Purpose::Upkeep);
+        let before = cluster.sent_bytes(Purpose::Maintenance);
         seconds(20).await;
-        let each = (cluster.sent_bytes(Purpose::Upkeep) - before) / 20 / u64::from(workers);
+        let each = (cluster.sent_bytes(Purpose::Maintenance) - before) / 20 / u64::from(workers);
         assert!((1..=8).contains(&each), "{each} bytes a second, with {workers} workers");
     }
 }
@@ -212,7 +212,7 @@ async fn a_worker_whose_seeds_have_all_gone_is_told_where_the_ledger_is() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn round_trips_of_a_second_stop_no_upkeep() {
+async fn round_trips_of_a_second_stop_no_maintenance() {
     let mut cluster = Cluster::of(6).await;
     cluster.save(0..4).await;
     let one_way = Duration::from_millis(520);

@@ -122,16 +122,17 @@ async fn fetches_from_holders_that_are_away_or_hung_do_not_hold_up_another() {
                 true => {}
             }
         }
-        let turns = tallyfold_ingest::Turns::new(2);
-        let fetch =
-            async |seq| cluster.fetcher(0).fetch("t", &batch(seq), None, &mut turns.claim()).await;
+        let permits = tallyfold_ingest::Permits::new(2);
+        let fetch = async |seq| {
+            cluster.fetcher(0).fetch("t", &batch(seq), None, &mut permits.claim()).await
+        };
         let crowd = futures::future::join_all((0..128).map(|_| fetch(0)));
         let sound = async {
             tokio::time::sleep(Duration::from_millis(100)).await;
             tokio::time::timeout(Duration::from_millis(1500), fetch(near.unwrap() as u64)).await
         };
         let (crowd, sound) = tokio::join!(crowd, sound);
-        assert_eq!(sound.expect("it gets a turn").unwrap().num_rows(), 1);
+        assert_eq!(sound.expect("it gets a permit").unwrap().num_rows(), 1);
         assert!(crowd.iter().all(|rows| rows.is_ok() == is_hung));
     }
 }

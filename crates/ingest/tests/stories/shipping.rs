@@ -141,7 +141,7 @@ async fn summaries_arrive_before_the_first_segment() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_disk_that_has_no_room_for_a_file_is_reported_and_filled_once_it_has() {
+async fn a_disk_that_has_no_space_for_a_file_is_reported_and_filled_once_it_has() {
     let (mut cluster, files_bytes) = cluster_with_files().await;
     cluster.start(4, MemoryMachine::new(44)).await;
     cluster.machine(4).set_capacity(Some(files_bytes / 2));

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Result};
 use tokio::time::{Instant, sleep};
 
-use super::{Ballot, Life, LogId, returning::may_forget, standing};
+use super::{Ballot, Incarnation, LogId, returning::may_forget, standing};
 use crate::{
     cluster::message,
     node::Node,
@@ -39,12 +39,12 @@ pub(super) fn serve(node: &Arc<Node>) {
         let damaged = node.damaged_log.lock().clone();
         Ok(match damaged {
             Some(salvage) => salvage.recall(last),
-            None => node.life()?.log.recall(last),
+            None => node.incarnation()?.log.recall(last),
         })
     });
 }
 
-/// Reads what a life can begin from, and changes nothing.
+/// Reads what an incarnation can begin from, and changes nothing.
 pub(super) async fn read_disk(
     node: &Node,
     folder: &str,
@@ -121,24 +121,24 @@ async fn recall(node: &Node, last: LogId) -> Option<Run> {
 }
 
 /// Checks a running replica's files. Returns only if the disk fails.
-pub(super) async fn scrub(node: &Node, life: &Life) -> Result<()> {
+pub(super) async fn scrub(node: &Node, incarnation: &Incarnation) -> Result<()> {
     loop {
         let index_bytes = node.view()?.index.size_bytes();
         sleep(SCRUB_REST + Duration::from_secs(index_bytes / SCRUB_BYTES_PER_SECOND)).await;
-        life.log.scrub().await?;
+        incarnation.log.scrub().await?;
 
-        let (replica, view) = (life.replica.clone(), node.view()?);
+        let (replica, view) = (incarnation.replica.clone(), node.view()?);
         let index = view.index.clone();
         let outcome = node.host.io(move || replica.scrub(&view)).await;
         // The leader may have sent another index meanwhile, and this one been deleted.
         if !Arc::ptr_eq(&index, &node.view()?.index) {
             continue;
         }
-        life.is_rotten.store(outcome.is_err(), Relaxed);
+        incarnation.is_rotten.store(outcome.is_err(), Relaxed);
         match outcome {
             Err(error) if error.code == Code::Corrupt => {
                 tracing::error!(%error, "the ledger's index has rotted on this node");
-                if others_are_sound(node, life).await {
+                if others_are_sound(node, incarnation).await {
                     return node.suspect_index(Err(error));
                 }
             }
@@ -148,7 +148,8 @@ pub(super) async fn scrub(node: &Node, life: &Life) -> Result<()> {
 }
 
 /// Whether the ledger can go on without this replica, and so give it another index.
-async fn others_are_sound(node: &Node, life: &Life) -> bool {
-    let voters = life.raft.metrics().borrow_watched().membership_config.voter_ids().collect();
+async fn others_are_sound(node: &Node, incarnation: &Incarnation) -> bool {
+    let voters =
+        incarnation.raft.metrics().borrow_watched().membership_config.voter_ids().collect();
     standing::reaches_quorum(node, voters, CALL_TIMEOUT).await
 }

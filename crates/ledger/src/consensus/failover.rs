@@ -26,7 +26,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Life, LogId, Vote, is_quorum};
+use super::{Incarnation, LogId, Vote, is_quorum};
 use crate::{cluster::message, node::Node};
 
 /// A leader is never lost to a silence of fewer heartbeats than this.
@@ -90,33 +90,34 @@ impl DecayingMax {
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Ping| async move {
-        let is_hung = node.life()?.log.watchdog.is_hung();
+        let is_hung = node.incarnation()?.log.watchdog.is_hung();
         Ok(*node.leader.borrow() == Some(node.config.me.id) && !is_hung)
     });
     node.serve(|_, _, Hold| pending());
     node.serve(|node, candidate, AskBacking { lost, last }| async move {
-        let life = node.life()?;
+        let incarnation = node.incarnation()?;
         // The voters lose a leader at nearly the same moment, so the answer waits for this one.
-        let mut ours = life.detector.lost.subscribe();
-        let agrees = timeout(life.lease, ours.wait_for(|ours| *ours == Some(lost))).await.is_ok();
+        let mut ours = incarnation.detector.lost.subscribe();
+        let agrees =
+            timeout(incarnation.lease, ours.wait_for(|ours| *ours == Some(lost))).await.is_ok();
         // Ballots of one term are ordered by node, so of two equal logs the higher node would win.
-        Ok(agrees && (last, candidate) > (life.log.last(), node.config.me.id))
+        Ok(agrees && (last, candidate) > (incarnation.log.last(), node.config.me.id))
     });
 }
 
 /// Watches whichever other replica leads, until Raft stops. This replica must be sound.
-pub(super) async fn watch_over_leaders(node: &Node, life: &Life) {
-    let mut metrics = life.raft.server_metrics();
+pub(super) async fn watch_over_leaders(node: &Node, incarnation: &Incarnation) {
+    let mut metrics = incarnation.raft.server_metrics();
     loop {
         let vote = metrics.borrow_watched().vote;
         let has_leader = vote.committed && vote.leader_id.node_id != node.config.me.id;
-        let watch = Watch { node, life, vote };
+        let watch = Watch { node, incarnation, vote };
         let changed = tokio::select! {
             biased;
             changed = metrics.wait_until(|metrics| metrics.vote != vote) => changed,
             never = watch.run(), if has_leader => never,
         };
-        life.detector.lost.send_replace(None);
+        incarnation.detector.lost.send_replace(None);
         if changed.is_err() {
             return;
         }
@@ -126,7 +127,7 @@ pub(super) async fn watch_over_leaders(node: &Node, life: &Life) {
 /// The watch over one leader, which is known by its vote.
 struct Watch<'a> {
     node: &'a Node,
-    life: &'a Life,
+    incarnation: &'a Incarnation,
     vote: Vote,
 }
 
@@ -141,18 +142,18 @@ impl Watch<'_> {
             loop {
                 let _ = self.node.cluster.call(self.leader(), Hold, NO_TIMEOUT).await;
                 closed.notify_one();
-                sleep(self.life.lease).await;
+                sleep(self.incarnation.lease).await;
             }
         };
         let detect = async {
-            let mut heard = self.life.detector.heard.subscribe();
+            let mut heard = self.incarnation.detector.heard.subscribe();
             loop {
                 tokio::select! {
                     biased;
                     _ = heard.changed() => {}
                     () = self.check_on_silence(&closed) => {}
                 }
-                self.life.detector.lost.send_if_modified(|lost| lost.take().is_some());
+                self.incarnation.detector.lost.send_if_modified(|lost| lost.take().is_some());
             }
         };
         tokio::select! {
@@ -169,7 +170,7 @@ impl Watch<'_> {
         let _ = timeout(longest_usual_gap, closed.notified()).await;
 
         let least_patience = config.heartbeat.mul_f64(LEAST_SILENT_BEATS) - longest_usual_gap;
-        let patience = least_patience.max(2 * self.life.detector.slowest_ping.get());
+        let patience = least_patience.max(2 * self.incarnation.detector.slowest_ping.get());
         let failed = Notify::new();
         let answered = async {
             match self.ping().await {
@@ -188,9 +189,9 @@ impl Watch<'_> {
                 () = run_for(patience) => self.node.cluster.net.suspect(self.leader()),
             }
             tracing::debug!(leader = %self.leader(), ?patience, "the ledger's leader seems lost");
-            self.life.detector.lost.send_replace(Some(self.vote));
+            self.incarnation.detector.lost.send_replace(Some(self.vote));
             loop {
-                tokio::join!(biased; self.seek_to_succeed(), sleep(self.life.lease));
+                tokio::join!(biased; self.seek_to_succeed(), sleep(self.incarnation.lease));
             }
         };
         tokio::select! {
@@ -204,9 +205,9 @@ impl Watch<'_> {
     /// long to wait the next time. A leader that is silent for a whole lease was down, and not slow.
     fn ping(&self) -> oneshot::Receiver<Result<bool>> {
         let cluster = self.node.cluster.clone();
-        let slowest_ping = self.life.detector.slowest_ping.clone();
+        let slowest_ping = self.incarnation.detector.slowest_ping.clone();
         let leader = self.leader();
-        let lease = self.life.lease;
+        let lease = self.incarnation.lease;
         let (sender, answer) = oneshot::channel();
         self.node.host.spawn(async move {
             let sent = Instant::now();
@@ -221,15 +222,15 @@ impl Watch<'_> {
 
     /// Asks the other voters once for their backing, and campaigns if a quorum gives it.
     async fn seek_to_succeed(&self) {
-        let Self { node, life, vote } = *self;
+        let Self { node, incarnation, vote } = *self;
         let me = node.config.me.id;
-        let stored = life.raft.metrics().borrow_watched().membership_config.clone();
+        let stored = incarnation.raft.metrics().borrow_watched().membership_config.clone();
         if stored.voter_ids().all(|voter| voter != me) {
             return;
         }
         let ask = |voter| async move {
-            let request = AskBacking { lost: vote, last: life.log.last() };
-            (voter, node.cluster.call(voter, request, 2 * life.lease).await)
+            let request = AskBacking { lost: vote, last: incarnation.log.last() };
+            (voter, node.cluster.call(voter, request, 2 * incarnation.lease).await)
         };
         let others = stored.voter_ids().filter(|&voter| voter != me && voter != self.leader());
         let mut answers: FuturesUnordered<_> = others.map(ask).collect();
@@ -243,7 +244,10 @@ impl Watch<'_> {
         tracing::info!(leader = %self.leader(), "most voters have lost the ledger's leader");
         // Only a hand-over makes openraft's voters disregard the old leader's lease, so this replica
         // hands over in that leader's name. It has no effect if the replica has voted since.
-        let _ = life.raft.handle_transfer_leader(TransferLeaderRequest::new(vote, me, None)).await;
+        let _ = incarnation
+            .raft
+            .handle_transfer_leader(TransferLeaderRequest::new(vote, me, None))
+            .await;
     }
 }
 

@@ -1,124 +1,311 @@
-//! Keeps two processes from holding one vote.
+//! One run of Raft on one opening of the disk, and the loop that starts the next.
 //!
-//! A machine that was given up for dead may wake, while another has taken its node's id. So each life of
-//! a replica claims an *incarnation* above all that the others know of it, in the very poll by which it
-//! [returns](super::returning). That poll meets every quorum. Raft's messages name the incarnations of
-//! both ends, and are refused if either has been superseded. A voter that the poll did not reach hears of
-//! it with the first votes that it asks for, and counts only the second.
+//! When the disk fails the incarnation ends with nothing more acknowledged. The next begins from
+//! what the disk really holds, as suspect as after any restart, so there is one way to recover from
+//! anything.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use openraft::{
+    EntryPayload, Instant as _, SnapshotPolicy, StepDownPolicy, async_runtime::WatchReceiver,
+};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tallyfold_host::Host;
-use tallyfold_model::{Error, NodeId, Result};
-use tokio::sync::watch;
+use tallyfold_model::{Code, Error, Layout, NodeId, Result, Snapshot};
+use tokio::{
+    sync::{Mutex as AsyncMutex, RwLock, oneshot},
+    time::{sleep, timeout},
+};
 
-use crate::storage::frame;
+use super::{
+    Ballot, Commands, LogEntry, LogId, Raft,
+    damage::{read_disk, scrub},
+    failover::{FailureDetector, watch_over_leaders},
+    incarnation_number::IncarnationNumbers,
+    inquiry::Prospect,
+    lease::outgrown,
+    machine::Machine,
+    peers::Peers,
+    runtime::OnHost,
+    standing::{Standing, come_back, give_way_to_twin},
+    transfer::Transfers,
+    unavailable, voters,
+};
+use crate::{
+    Config,
+    cluster::ClusterId,
+    node::Node,
+    rules::{Command, Health, LogPosition, TimelineId, choose_voters},
+    storage::{Head, Log, Replica, Salvage},
+};
 
-/// How long changes gather before they are saved. Replicas often start together.
-const SAVE_PAUSE: Duration = Duration::from_millis(200);
+const RESTART_PAUSE: Duration = Duration::from_millis(500);
 
-/// A count, and below it some random bits, in case two processes claim the same count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Incarnation(u64);
+pub(crate) struct Incarnation {
+    pub raft: Raft,
+    pub(super) log: Log,
+    pub replica: Arc<Replica>,
+    pub(super) standing: Mutex<Standing>,
+    pub(super) transfers: Transfers,
+    pub(super) detector: FailureDetector,
+    pub lease: Duration,
+    /// What it puts before its commands, if it comes to lead.
+    pub timeline_id: TimelineId,
+    /// Held for writing while it leads and must answer nobody.
+    pub service: RwLock<()>,
+    /// Whether it began with all that this process had in its last incarnation.
+    is_unbroken: bool,
+    /// Where its log was last found to lead.
+    pub(super) prospect: AsyncMutex<Option<Prospect>>,
+    /// Whether an operator has ended its inquiry.
+    pub(super) may_go_on: AtomicBool,
+    /// The ballot of the last leader that lacked entries which this replica has.
+    pub(super) refused: Mutex<Option<Ballot>>,
+    pub(super) incarnation_numbers: IncarnationNumbers,
+    /// An entry of its log that an earlier incarnation has seen committed, and that it may not have
+    /// applied yet.
+    pub(super) observed: Option<(LogId, LogPosition)>,
+    /// Whether its files have damage that it could not mend.
+    pub(super) is_rotten: AtomicBool,
+    /// Whether it has said that it waits for its seeds.
+    pub(super) has_missed_seeds: AtomicBool,
+}
 
 impl Incarnation {
-    fn next(self, host: &Host) -> Self {
-        Self((self.0 | 0xffff).saturating_add(1) | host.random() & 0xffff)
-    }
-}
-
-/// The newest incarnation that is known of each replica.
-pub(super) type Known = BTreeMap<NodeId, Incarnation>;
-
-/// Who sends a message, and whom it takes for the receiver.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Ends {
-    from: Incarnation,
-    to: Incarnation,
-}
-
-pub(super) struct Incarnations {
-    host: Host,
-    path: String,
-    me: NodeId,
-    own: Mutex<Incarnation>,
-    known: watch::Sender<Known>,
-}
-
-impl Incarnations {
-    /// A file that is lost costs nothing, since the others know as much.
-    pub async fn load(host: &Host, folder: &str, me: NodeId) -> Self {
-        let path = format!("{folder}/incarnations");
-        let (disk, file) = (host.clone(), path.clone());
-        let known = host.io(move || frame::load(&disk, &file)).await.ok().flatten();
-        let known = watch::Sender::new(known.unwrap_or_default());
-        let loaded = Self { host: host.clone(), path, me, own: Mutex::default(), known };
-        loaded.claim_next();
-        loaded
-    }
-
-    /// Saves what is known, whenever it changes.
-    pub async fn keep_saved<Never>(&self) -> Never {
-        let mut changes = self.known.subscribe();
-        loop {
-            tokio::time::sleep(SAVE_PAUSE).await;
-            let bytes = frame::seal(&*changes.borrow_and_update());
-            let (disk, path) = (self.host.clone(), self.path.clone());
-            let _ = self.host.io(move || disk.replace(&path, &bytes)).await;
-            let _ = changes.changed().await;
+    /// Has Raft purge all but about so many bytes of its log, once that is half as long again. Raft
+    /// itself goes by the number of entries, and under load one entry has hundreds of batches.
+    pub async fn trim_log(&self, kept_bytes: u64) {
+        // A replica that is being sent the state will need all the log that follows it.
+        if self.transfers.is_sending()
+            || self.log.last_beyond(kept_bytes + kept_bytes / 2).is_none()
+        {
+            return;
+        }
+        // Raft purges only what its last checkpoint covers, so this may take effect at the next call.
+        let _ = self.raft.trigger().snapshot().await;
+        if let Some(index) = self.log.last_beyond(kept_bytes) {
+            let _ = self.raft.trigger().purge_log(index).await;
         }
     }
 
-    /// Only a replica that is suspect may do this.
-    pub fn claim_next(&self) {
-        let next = self.newest_of(self.me).next(&self.host);
-        *self.own.lock() = next;
-        self.learn([(self.me, next)]);
+    /// The last entry that this replica knows to be committed, and the newest log position through
+    /// it.
+    pub(super) fn last_committed(&self, head: &Head) -> Option<(LogId, LogPosition)> {
+        head.applied.map(|id| (id, head.state.timeline_ids.newest())).max(self.observed)
     }
 
-    pub fn own(&self) -> Incarnation {
-        *self.own.lock()
+    /// Whether it is known to have forgotten nothing, or to have made up for that.
+    pub(super) fn remembers(&self) -> bool {
+        self.is_unbroken || self.is_sound()
     }
 
-    pub fn known(&self) -> Known {
-        self.known.borrow().clone()
+    /// Whether its disk answers, and holds what was written.
+    pub fn has_sound_disk(&self) -> bool {
+        !self.log.watchdog.is_hung() && !self.is_rotten.load(Relaxed)
     }
 
-    pub fn learn(&self, news: impl IntoIterator<Item = (NodeId, Incarnation)>) {
-        for (replica, incarnation) in news {
-            self.known.send_if_modified(|known| {
-                let newest = known.entry(replica).or_default();
-                std::mem::replace(newest, incarnation.max(*newest)) < incarnation
-            });
+    /// See [`crate::Ledger::log_erased_through`].
+    pub fn log_erased_through(&self) -> Snapshot {
+        Snapshot(self.log.first_on_disk().saturating_sub(1))
+    }
+
+    /// Takes a step towards a disk that has no entry through an applied snapshot, nor an older checkpoint.
+    pub async fn erase_log(&self, through: Snapshot) {
+        if self.log.first_on_disk() <= through.0 && !self.log.erase(through.0).await {
+            let _ = self.raft.trigger().snapshot().await;
+            let _ = self.raft.trigger().purge_log(through.0).await;
         }
     }
 
-    pub fn newest_of(&self, replica: NodeId) -> Incarnation {
-        self.known.borrow().get(&replica).copied().unwrap_or_default()
+    /// Whether this replica has lately heard from a leader, or as leader from a quorum. Only a hint.
+    pub fn is_in_touch(&self) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let alone = metrics.state.is_leader() && metrics.membership_config.voter_ids().count() == 1;
+        let heard = [metrics.last_quorum_acked, metrics.last_leader_contact];
+        alone || heard.iter().flatten().any(|at| at.elapsed() < 2 * self.lease)
     }
 
-    pub fn is_superseded(&self) -> bool {
-        self.own() < self.newest_of(self.me)
+    /// Waits until this replica [is in touch](Self::is_in_touch), but for no longer than a lease.
+    pub async fn get_in_touch(&self) {
+        let mut metrics = self.raft.metrics();
+        let wait = async { while !self.is_in_touch() && metrics.changed().await.is_ok() {} };
+        let _ = timeout(self.lease, wait).await;
     }
 
-    /// Returns once another life has claimed this replica's id.
-    pub async fn superseded(&self) {
-        let mut changes = self.known.subscribe();
-        while !self.is_superseded() && changes.changed().await.is_ok() {}
+    /// Whether this replica leads, and that one has answered it within a lease.
+    pub(super) fn hears(&self, replica: NodeId) -> bool {
+        let heard = voters::last_heard(&self.raft.metrics().borrow_watched(), replica);
+        heard.is_some_and(|at| at.elapsed() < self.lease)
     }
+}
 
-    pub fn ends(&self, to: NodeId) -> Ends {
-        Ends { from: self.own(), to: self.newest_of(to) }
-    }
+/// Writes the first two entries of a new cluster's log. The other founders start with nothing, and
+/// catch up like any replica that has lost its disk.
+pub(crate) async fn found(node: &Node, cluster: ClusterId, layout: Layout) -> Result<()> {
+    let me = node.config.me.id;
+    let voters = choose_voters(&layout, &[me].into(), |_| Health::Current);
+    let mut replicas = layout.members.clone();
+    replicas.retain(|_, member| member.roles.keeps_ledger());
+    let membership = openraft::Membership::new(vec![voters], replicas).map_err(unavailable)?;
+    let commands = Commands::of(&[Command::Found(Arc::new(layout)), Command::Upgrade]);
+    let payloads = [EntryPayload::Membership(membership), EntryPayload::Normal(commands)];
+    // An empty replica holds term 0 as its own, and would refuse that of another node.
+    let ballot = Ballot { term: 1, node_id: me };
+    let entry = |(payload, index)| LogEntry { log_id: LogId::new(ballot, index), payload };
+    let salvage = Salvage::founding(payloads.into_iter().zip(0..).map(entry).collect());
+    let host = node.host.clone();
+    node.host.io(move || Log::rewrite(&host, &cluster.folder(), &salvage).map(drop)).await
+}
 
-    /// Fails if a message's sender or this replica has been superseded.
-    pub fn check(&self, sender: NodeId, Ends { from, to }: Ends) -> Result<()> {
-        self.learn([(sender, from), (self.me, to)]);
-        if from < self.newest_of(sender) || self.is_superseded() {
-            return Err(Error::unavailable("another process has taken that node's place"));
+/// Keeps a replica running for as long as the node does.
+pub(crate) async fn live(node: Arc<Node>) {
+    let folder = node.cluster.find().await.folder();
+    loop {
+        node.reserve_space().await;
+        let replica =
+            Arc::new(Replica::new(node.host.clone(), node.storage.clone(), folder.clone()));
+        let incarnation = one_incarnation(&node, &folder, replica.clone());
+        let Err(error) = OnHost::scope(node.host.clone(), incarnation).await;
+        if matches!(error.code, Code::Unsupported | Code::AlreadyExists) {
+            return node.cluster.refuse(error);
         }
+        node.fail(error);
+        sleep(RESTART_PAUSE).await;
+        // All that may still write to the folder holds the replica.
+        while Arc::strong_count(&replica) > 1 {
+            sleep(RESTART_PAUSE).await;
+        }
+    }
+}
+
+async fn one_incarnation(
+    node: &Arc<Node>,
+    folder: &str,
+    replica: Arc<Replica>,
+) -> Result<Infallible> {
+    let (view, salvage) = read_disk(node, folder, replica.clone()).await?;
+    if view.is_none() && salvage.true_end().is_none() && node.cluster.seeds.is_empty() {
+        tracing::error!(
+            "{folder} is missing or empty: put it back, or give this node seeds that have it"
+        );
+    }
+    let (host, path, fresh) = (node.host.clone(), folder.to_owned(), replica.clone());
+    let start_afresh = move || -> Result<_> {
+        let view = view.map_or_else(|| fresh.empty_view(), Ok)?;
+        fresh.checkpoint(&view)?;
+        fresh.keep_only(&view)?;
+        Ok((Arc::new(view), Log::rewrite(&host, &path, &salvage)?, salvage))
+    };
+    let (view, segments, salvage) = node.suspect_index(node.host.io(start_afresh).await)?;
+
+    let seen = node.cluster.high_water_mark.seen();
+    let observed = salvage.unapplied(seen, &view.head.state.timeline_ids).map(|id| (id, seen));
+    let incarnation_numbers = IncarnationNumbers::load(&node.host, folder, node.config.me.id).await;
+    let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
+    let ((report, written), writing) = (oneshot::channel(), replica.clone());
+    node.host.spawn(async move { drop((report.send(writer.await), writing)) });
+    let machine = Machine {
+        node: node.clone(),
+        replica: replica.clone(),
+        view: view.clone(),
+        watchdog: log.watchdog.clone(),
+    };
+    let lease = *node.lease.lock();
+    let (peers, config) =
+        (Peers::new(node.clone(), log.clone()), raft_config(&node.config, lease)?);
+    let raft = Raft::build(node.config.me.id, config, peers, log.clone(), machine).await;
+    let is_unbroken = node.left_off.lock().is_some_and(|end| log.last() >= Some(end));
+    let incarnation = Arc::new(Incarnation {
+        raft: raft.map_err(unavailable)?,
+        log,
+        replica,
+        standing: Mutex::new(Standing::Suspect),
+        transfers: Transfers::default(),
+        detector: FailureDetector::default(),
+        lease,
+        is_rotten: AtomicBool::new(false),
+        has_missed_seeds: AtomicBool::new(false),
+        timeline_id: TimelineId::drawn(node.host.random()),
+        service: RwLock::default(),
+        is_unbroken,
+        prospect: AsyncMutex::default(),
+        may_go_on: AtomicBool::new(false),
+        refused: Mutex::default(),
+        incarnation_numbers,
+        observed,
+    });
+    let living = node.begin(incarnation.clone(), view);
+    incarnation.raft.run();
+
+    let take_part = async {
+        come_back(node, &incarnation).await?;
+        tokio::join!(biased; voters::tend(node, &incarnation), watch_over_leaders(node, &incarnation));
         Ok(())
+    };
+    let ended = tokio::select! {
+        biased;
+        ended = written => ended.unwrap_or(Ok(())),
+        error = node.interrupted() => Err(error),
+        error = give_way_to_twin(node, &incarnation) => Err(error),
+        never = incarnation.incarnation_numbers.keep_saved() => never,
+        error = outgrown(node, &incarnation) => Err(error),
+        ended = scrub(node, &incarnation) => ended,
+        ended = watch_leader(node, &incarnation) => ended,
+        ended = take_part => ended,
+    };
+    drop(living);
+    let _ = incarnation.raft.shutdown().await;
+    *node.left_off.lock() = incarnation.log.last_synced().filter(|_| incarnation.remembers());
+    Err(ended.err().unwrap_or_else(|| unavailable("stopped")))
+}
+
+/// Tells the node who leads, until Raft stops.
+async fn watch_leader(node: &Node, incarnation: &Incarnation) -> Result<()> {
+    let mut metrics = incarnation.raft.server_metrics();
+    loop {
+        let leader: Option<NodeId> = metrics.borrow_watched().current_leader;
+        if node.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader)
+            && let Some(leader) = leader
+        {
+            node.has_just_founded.store(false, Relaxed);
+            // The requests that waited for this leader need not wait for a beat as well.
+            node.ticks.join_in();
+            tracing::info!(%leader, "the ledger has a leader");
+        }
+        if metrics.changed().await.is_err() {
+            let state = incarnation.raft.metrics().borrow_watched().running_state.clone();
+            return state.map_err(|fatal| Error::new(Code::Disk, fatal.to_string()));
+        }
     }
+}
+
+fn raft_config(config: &Config, lease: Duration) -> Result<Arc<openraft::Config>> {
+    let beat_ms = config.heartbeat.as_millis() as u64;
+    let lease_ms = lease.as_millis() as u64;
+    let raft = openraft::Config {
+        heartbeat_interval: beat_ms,
+        heartbeat_min_interval: Some(config.heartbeat_skipped_within().as_millis() as u64),
+        election_timeout_min: lease_ms * 2 / 5,
+        election_timeout_max: lease_ms,
+        enable_elect: false,
+        enable_pre_vote: Some(true),
+        enable_leader_restore: Some(false),
+        // A leader that hears no quorum falls silent, so that those who still hear it move on.
+        quorum_loss_probe_interval: Some(3 * lease_ms),
+        removed_leader_step_down: StepDownPolicy::After(beat_ms),
+        allow_log_reversion: Some(true),
+        backoff: Some(format!("{beat_ms}ms")),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(config.checkpoint_entries),
+        max_in_snapshot_log_to_keep: 2 * config.checkpoint_entries,
+        ..Default::default()
+    };
+    let invalid = |error| Error::new(Code::Unsupported, format!("the ledger's settings: {error}"));
+    raft.validate().map(Arc::new).map_err(invalid)
 }

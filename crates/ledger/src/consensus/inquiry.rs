@@ -1,12 +1,14 @@
 //! A voter that has restarted makes sure that the ledger has forgotten nothing, before it takes part.
 //!
-//! If enough voters have kept running, they [vouch](super::returning::is_vouched_for) for its floor. That
-//! is any ordinary restart, and costs no time. Otherwise several disks may be old, so it asks every member
-//! what it has [seen](crate::witness), and stays suspect until [enough](are_enough) have answered and
-//! the floor has all that they saw. Old disks thus elect nobody and write nothing, and the ledger goes on
-//! by itself when a voter with the true log returns. Only an operator can end the wait otherwise.
+//! If enough voters have kept running, they [vouch](super::returning::is_vouched_for) for its
+//! floor. That is any ordinary restart, and costs no time. Otherwise several disks may be old, so
+//! it asks every member what it has [seen](crate::observer), and stays suspect until
+//! [enough](are_enough) have answered and the floor has all that they saw. Old disks thus elect
+//! nobody and write nothing, and the ledger goes on by itself when a voter with the true log
+//! returns. Only an operator can end the wait otherwise.
 //!
-//! A witness that comes later is heard when it comes, and stops the ledger by an entry of the log.
+//! An observer that comes later is heard when it comes, and stops the ledger by an entry of the
+//! log.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,13 +23,13 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Ballot, Commands, Life, LogId, returning::Report, unavailable};
+use super::{Ballot, Commands, Incarnation, LogId, returning::Report, unavailable};
 use crate::{
     cluster::message,
+    high_water_mark::{AskReplica, AskWorker, LossAccepted, given_up, read_slots},
     node::Node,
-    rules::{Appeal, Command, Era, Eras, Finding, Landmark, forgotten},
+    rules::{Appeal, Command, Finding, LogPosition, TimelineHistory, TimelineId, forgotten},
     ticks::Lane,
-    witness::{AskReplica, AskWorker, LossAccepted, given_up, read_slots},
 };
 
 const WAIT_FOR_ALL: Duration = Duration::from_secs(3);
@@ -40,19 +42,19 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// The bits of a term that count elections. Those above them are zero until a [`leap`].
 pub(crate) const ELECTION_BITS: u32 = 24;
 
-/// A node, and a landmark that it has seen.
-type Testimony = (NodeId, Landmark);
+/// A node, and a log position that it has seen.
+type Testimony = (NodeId, LogPosition);
 
 /// Asks a replica what the state would be, if all its log were committed.
 #[derive(Serialize, Deserialize)]
 struct Foresee;
-message!(Foresee => Prospect, 17, Upkeep);
+message!(Foresee => Prospect, 17, Maintenance);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Prospect {
     last: Option<LogId>,
     layout: Arc<Layout>,
-    eras: Eras,
+    timeline_ids: TimelineHistory,
 }
 
 /// What one replica tells all others, while there may be no leader.
@@ -65,27 +67,27 @@ enum News {
     /// An operator has ended the wait.
     GoOn,
 }
-message!(News => (), 18, Upkeep);
+message!(News => (), 18, Maintenance);
 
-/// Tells the leader of a landmark that the ledger lacks.
+/// Tells the leader of a log position that the ledger lacks.
 #[derive(Serialize, Deserialize)]
-struct Testify(NodeId, Landmark);
-message!(Testify => (), 29, Upkeep);
+struct Testify(NodeId, LogPosition);
+message!(Testify => (), 29, Maintenance);
 
 /// Tells the leader to go on without what the ledger has forgotten, of which it may not know yet.
 #[derive(Serialize, Deserialize)]
 struct AcceptLoss(Option<Testimony>);
-message!(AcceptLoss => (), 30, Upkeep);
+message!(AcceptLoss => (), 30, Maintenance);
 
 /// What a replica has been told of its own inquiry and of those of others.
 #[derive(Default)]
-pub(crate) struct Hearsay(Mutex<Told>);
+pub(crate) struct PeerReports(Mutex<Told>);
 
 #[derive(Default)]
 struct Told {
-    moved: BTreeMap<NodeId, Landmark>,
+    moved: BTreeMap<NodeId, LogPosition>,
     /// What nodes have shown with their own calls, while this replica had yet to catch up.
-    callers: BTreeMap<NodeId, Landmark>,
+    callers: BTreeMap<NodeId, LogPosition>,
     missing: Option<Testimony>,
     awaited: Option<(Instant, Vec<NodeId>)>,
 }
@@ -94,11 +96,11 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, AskReplica| async move {
         // The worker may have seen more, and may take long to open its store.
         let [one, other] = read_slots(&node.host, "worker").await?;
-        Ok(node.cluster.witness.seen().max(one.max(other).unwrap_or_default()))
+        Ok(node.cluster.high_water_mark.seen().max(one.max(other).unwrap_or_default()))
     });
     node.serve(|node, _, Foresee| async move { foresee(&node).await });
     node.serve(|node, _, news: News| async move {
-        let mut told = node.hearsay.0.lock();
+        let mut told = node.peer_reports.0.lock();
         match news {
             News::Heard((member, seen)) => {
                 let newest = told.moved.entry(member).or_default();
@@ -108,101 +110,105 @@ pub(super) fn serve(node: &Arc<Node>) {
                 told.missing = missing.or(told.missing);
                 told.awaited = Some((Instant::now(), awaited));
             }
-            News::GoOn => node.life()?.may_go_on.store(true, Relaxed),
+            News::GoOn => node.incarnation()?.may_go_on.store(true, Relaxed),
         }
         Ok(())
     });
-    node.serve(|node, _, Testify(witness, seen)| async move {
-        testify(&*node.life()?, witness, seen).await
+    node.serve(|node, _, Testify(observer, seen)| async move {
+        testify(&*node.incarnation()?, observer, seen).await
     });
     node.serve(|node, _, AcceptLoss(missing)| async move {
-        let life = node.life()?;
+        let incarnation = node.incarnation()?;
         // Nobody is answered while workers that know the forgotten entries may still speak for them.
-        let _closed = life.service.write().await;
-        let accepted = timeout(APPEAL_TIMEOUT, accept(&node, &life, missing)).await;
+        let _closed = incarnation.service.write().await;
+        let accepted = timeout(APPEAL_TIMEOUT, accept(&node, &incarnation, missing)).await;
         let state = node.state(Clone::clone);
-        if state.eras.has_accepted_a_loss() {
+        if state.timeline_ids.has_accepted_a_loss() {
             let workers = state.layout.members.values().filter(|member| member.roles.worker);
-            let tell = |id| node.cluster.call(id, LossAccepted(state.eras.clone()), WAIT_FOR_ALL);
+            let tell =
+                |id| node.cluster.call(id, LossAccepted(state.timeline_ids.clone()), WAIT_FOR_ALL);
             join_all(workers.map(|worker| tell(worker.id))).await;
         }
         accepted.map_err(unavailable)?
     });
 }
 
-async fn accept(node: &Node, life: &Life, missing: Option<Testimony>) -> Result<()> {
-    life.get_in_touch().await;
-    life.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(unavailable)?;
-    if let Some((witness, seen)) = missing {
-        appeal(life, Appeal::Testify { witness, seen }).await?;
+async fn accept(node: &Node, incarnation: &Incarnation, missing: Option<Testimony>) -> Result<()> {
+    incarnation.get_in_touch().await;
+    incarnation.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(unavailable)?;
+    if let Some((observer, seen)) = missing {
+        appeal(incarnation, Appeal::Testify { observer, seen }).await?;
     }
-    let eras = node.view()?.head.state.eras.clone();
-    if eras.check().is_ok() {
+    let timeline_ids = node.view()?.head.state.timeline_ids.clone();
+    if timeline_ids.check().is_ok() {
         // The reply to an earlier try may have been lost.
         let nothing =
             Error::new(Code::BadRequest, "the ledger is not known to have forgotten anything");
-        return eras.has_accepted_a_loss().then_some(()).ok_or(nothing);
+        return timeline_ids.has_accepted_a_loss().then_some(()).ok_or(nothing);
     }
     tracing::warn!("going on without what the ledger has forgotten");
-    let next = Era::drawn(node.host.random());
-    appeal(life, Appeal::AcceptLoss { at: eras.newest(), next }).await
+    let next = TimelineId::drawn(node.host.random());
+    appeal(incarnation, Appeal::AcceptLoss { at: timeline_ids.newest(), next }).await
 }
 
-async fn testify(life: &Life, witness: NodeId, seen: Landmark) -> Result<()> {
-    tracing::error!(%witness, ?seen, "the ledger has forgotten entries, and stops");
-    appeal(life, Appeal::Testify { witness, seen }).await
+async fn testify(incarnation: &Incarnation, observer: NodeId, seen: LogPosition) -> Result<()> {
+    tracing::error!(%observer, ?seen, "the ledger has forgotten entries, and stops");
+    appeal(incarnation, Appeal::Testify { observer, seen }).await
 }
 
-async fn appeal(life: &Life, appeal: Appeal) -> Result<()> {
-    let written = life.raft.client_write(Commands::of(&[Command::Appeal(appeal)])).await;
+async fn appeal(incarnation: &Incarnation, appeal: Appeal) -> Result<()> {
+    let written = incarnation.raft.client_write(Commands::of(&[Command::Appeal(appeal)])).await;
     written.map(drop).map_err(unavailable)
 }
 
 async fn foresee(node: &Node) -> Result<Prospect> {
-    let life = node.life()?;
-    let mut known = life.prospect.lock().await;
-    if let Some(prospect) = known.as_ref().filter(|known| known.last == life.log.last()) {
+    let incarnation = node.incarnation()?;
+    let mut known = incarnation.prospect.lock().await;
+    if let Some(prospect) = known.as_ref().filter(|known| known.last == incarnation.log.last()) {
         return Ok(prospect.clone());
     }
     let view = node.view()?;
     let next = view.head.applied.next_index();
-    let entries = life.log.clone().try_get_log_entries(next..).await?;
+    let entries = incarnation.log.clone().try_get_log_entries(next..).await?;
     if entries.first().is_some_and(|entry| entry.log_id.index != next) {
         return Err(unavailable("the log has moved on"));
     }
     let head = node.suspect_index(node.host.io(move || view.foresee(entries)).await)?;
-    let prospect =
-        Prospect { last: head.applied, layout: head.state.layout, eras: head.state.eras };
+    let prospect = Prospect {
+        last: head.applied,
+        layout: head.state.layout,
+        timeline_ids: head.state.timeline_ids,
+    };
     Ok(known.insert(prospect).clone())
 }
 
 impl Node {
     /// Fails unless the ledger holds what a node has seen, and stops the ledger if it should.
-    pub async fn hear_witness(&self, witness: NodeId, seen: Landmark) -> Result<()> {
+    pub async fn hear_observer(&self, observer: NodeId, seen: LogPosition) -> Result<()> {
         self.linearizable_read(Lane::Regular).await?;
-        match self.state(|state| state.eras.find(seen)) {
+        match self.state(|state| state.timeline_ids.find(seen)) {
             Finding::Held => Ok(()),
-            Finding::GivenUp => Err(given_up(witness)),
+            Finding::GivenUp => Err(given_up(observer)),
             Finding::Lacking => {
                 self.cluster
-                    .call(self.known_leader()?, Testify(witness, seen), APPEAL_TIMEOUT)
+                    .call(self.known_leader()?, Testify(observer, seen), APPEAL_TIMEOUT)
                     .await?;
-                Err(unavailable(format!("it has forgotten what {witness} saw")))
+                Err(unavailable(format!("it has forgotten what {observer} saw")))
             }
         }
     }
 
     /// Keeps for the inquiry what a caller has seen, since old disks may not know that it is a member.
-    pub fn note_witness(&self, witness: NodeId, seen: Landmark) {
-        if !self.life().is_ok_and(|life| life.remembers()) {
-            let callers = &mut self.hearsay.0.lock().callers;
-            callers.entry(witness).and_modify(|it| *it = seen.max(*it)).or_insert(seen);
+    pub fn note_observer(&self, observer: NodeId, seen: LogPosition) {
+        if !self.incarnation().is_ok_and(|incarnation| incarnation.remembers()) {
+            let callers = &mut self.peer_reports.0.lock().callers;
+            callers.entry(observer).and_modify(|it| *it = seen.max(*it)).or_insert(seen);
         }
     }
 
     /// Passes on what a member has seen that is at a new address, where no voter would ask it.
-    pub fn hear_moved_witness(&self, witness: NodeId, seen: Landmark) {
-        self.host.spawn(self.tell_replicas(News::Heard((witness, seen))));
+    pub fn hear_moved_observer(&self, observer: NodeId, seen: LogPosition) {
+        self.host.spawn(self.tell_replicas(News::Heard((observer, seen))));
     }
 
     /// Fails, with the reason, while an inquiry holds the ledger up.
@@ -216,12 +222,14 @@ impl Node {
 
     /// What an inquiry has missed, until this replica has it after all or its loss is accepted.
     fn missing(&self) -> Option<Testimony> {
-        let missing = self.hearsay.0.lock().missing;
-        missing.filter(|&(_, seen)| self.state(|state| state.eras.find(seen)) == Finding::Lacking)
+        let missing = self.peer_reports.0.lock().missing;
+        missing.filter(|&(_, seen)| {
+            self.state(|state| state.timeline_ids.find(seen)) == Finding::Lacking
+        })
     }
 
     fn awaited(&self) -> Vec<NodeId> {
-        let news = self.hearsay.0.lock().awaited.clone();
+        let news = self.peer_reports.0.lock().awaited.clone();
         let fresh = news.filter(|(at, _)| at.elapsed() < NEWS_LASTS && !self.has_a_leader());
         fresh.map(|(_, awaited)| awaited).unwrap_or_default()
     }
@@ -247,7 +255,7 @@ impl Node {
                 }
             };
             timeout(PATIENCE, elected).await.map_err(|_| unavailable("there is no leader"))?;
-            // Whatever a witness may have shown since then, the operator has yet to hear of it.
+            // Whatever an observer may have shown since then, the operator has yet to hear of it.
             if missing.is_none() {
                 return Ok(());
             }
@@ -264,7 +272,8 @@ impl Node {
     }
 
     fn has_a_leader(&self) -> bool {
-        self.known_leader().is_ok() && self.life().is_ok_and(|life| life.is_in_touch())
+        self.known_leader().is_ok()
+            && self.incarnation().is_ok_and(|incarnation| incarnation.is_in_touch())
     }
 
     fn known_leader(&self) -> Result<NodeId> {
@@ -275,10 +284,10 @@ impl Node {
 fn why_held(missing: Option<Testimony>, awaited: &[NodeId]) -> Error {
     let names = Vec::from_iter(awaited.iter().map(NodeId::to_string)).join(", ");
     match missing {
-        Some((witness, seen)) if awaited.is_empty() => forgotten(witness, seen),
-        Some((witness, seen)) => Error::unavailable(format!(
+        Some((observer, seen)) if awaited.is_empty() => forgotten(observer, seen),
+        Some((observer, seen)) => Error::unavailable(format!(
             "{}; but first start {names}, which may have what it lacks",
-            forgotten(witness, seen).message
+            forgotten(observer, seen).message
         )),
         None => Error::unavailable(format!(
             "the ledger waits for {names}, since its voters have restarted and cannot tell whether \
@@ -288,11 +297,11 @@ fn why_held(missing: Option<Testimony>, awaited: &[NodeId]) -> Error {
     }
 }
 
-/// One life's questions to the members.
+/// One incarnation's questions to the members.
 #[derive(Default)]
 pub(super) struct Inquiry {
     began: Option<Instant>,
-    seen: BTreeMap<NodeId, Landmark>,
+    seen: BTreeMap<NodeId, LogPosition>,
     /// The reason that was last logged.
     logged: Option<Error>,
     /// The term that it has leapt to.
@@ -304,7 +313,7 @@ impl Inquiry {
     pub async fn clear(
         &mut self,
         node: &Node,
-        life: &Life,
+        incarnation: &Incarnation,
         reports: &BTreeMap<NodeId, Report>,
         ballot: Ballot,
         floor: Option<LogId>,
@@ -314,13 +323,13 @@ impl Inquiry {
         let holders = reports.iter().filter(|(_, report)| report.last == floor);
         let (&holder, report) = holders.max_by_key(|&(&holder, _)| holder == me)?;
         let prospect = node.cluster.call(holder, Foresee, APPEAL_TIMEOUT).await.ok();
-        let Prospect { last, layout, eras } = prospect.filter(|it| it.last >= floor)?;
+        let Prospect { last, layout, timeline_ids } = prospect.filter(|it| it.last >= floor)?;
         node.cluster.learn(&layout);
 
         // Only what was seen before the poll must be in the floor. The ledger may be in service.
-        let missing = self.lacking_in(&eras);
-        self.ask(node, life, &layout).await;
-        let lacks = self.lacking_in(&eras).is_some();
+        let missing = self.lacking_in(&timeline_ids);
+        self.ask(node, incarnation, &layout).await;
+        let lacks = self.lacking_in(&timeline_ids).is_some();
         if lacks != missing.is_some() {
             return None;
         }
@@ -338,7 +347,7 @@ impl Inquiry {
                 }
                 node.tell_replicas(News::Held(missing, silent.clone())).await;
             }
-            if !life.may_go_on.load(Relaxed) {
+            if !incarnation.may_go_on.load(Relaxed) {
                 return None;
             }
         }
@@ -357,27 +366,28 @@ impl Inquiry {
         Some((ballot, last))
     }
 
-    fn lacking_in(&self, eras: &Eras) -> Option<Testimony> {
+    fn lacking_in(&self, timeline_ids: &TimelineHistory) -> Option<Testimony> {
         let seen = self.seen.iter().map(|(&member, &seen)| (member, seen));
-        seen.filter(|&(_, seen)| eras.find(seen) == Finding::Lacking).max_by_key(|&(_, seen)| seen)
+        seen.filter(|&(_, seen)| timeline_ids.find(seen) == Finding::Lacking)
+            .max_by_key(|&(_, seen)| seen)
     }
 
     /// Asks the members that have yet to answer, and takes the word of those that cannot be asked.
-    async fn ask(&mut self, node: &Node, life: &Life, layout: &Layout) {
+    async fn ask(&mut self, node: &Node, incarnation: &Incarnation, layout: &Layout) {
         let ask = |&Member { id, roles, .. }| async move {
             let answer = match roles.keeps_ledger() {
-                true => node.cluster.call(id, AskReplica, 2 * life.lease).await,
-                false => node.cluster.call(id, AskWorker, 2 * life.lease).await,
+                true => node.cluster.call(id, AskReplica, 2 * incarnation.lease).await,
+                false => node.cluster.call(id, AskWorker, 2 * incarnation.lease).await,
             };
             Some((id, answer.ok()?))
         };
         let open = layout.members.values().filter(|member| !self.seen.contains_key(&member.id));
         let answers = join_all(Vec::from_iter(open.map(ask))).await;
         self.seen.extend(answers.into_iter().flatten());
-        let told = node.hearsay.0.lock();
+        let told = node.peer_reports.0.lock();
         let strangers = told.callers.iter().filter(|(id, _)| !layout.members.contains_key(id));
-        for (&witness, &seen) in strangers.chain(&told.moved) {
-            self.seen.entry(witness).or_insert(seen);
+        for (&observer, &seen) in strangers.chain(&told.moved) {
+            self.seen.entry(observer).or_insert(seen);
         }
     }
 }
@@ -402,7 +412,7 @@ pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[N
 /// A term beyond any that a replica which was left out is likely to hold. If its log is another one,
 /// it then wins no election when it returns, leads nobody, and has no entry with the id of a new one.
 ///
-/// The voters may have forgotten earlier leaps. It passes those by the number of losses, which the witnesses
+/// The voters may have forgotten earlier leaps. It passes those by the number of losses, which the observers
 /// know and the one in hand raises. The wall clock only orders leaps between which no loss was accepted.
 fn leap(term: u64, losses: u32, wall_micros: i64) -> u64 {
     let seconds = (wall_micros / 1_000_000).clamp(0, u32::MAX.into()) as u64;

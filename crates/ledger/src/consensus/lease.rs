@@ -1,8 +1,9 @@
 //! Fits the lease to the links between the voters.
 //!
-//! A leader hears from each follower once in a round trip, of a heartbeat that is a round trip old, so
-//! under a lease of less than two nobody can lead. Raft's timeouts are fixed for a life, and so a life
-//! whose lease is far off ends. That happens only while enough voters answer for it to return.
+//! A leader hears from each follower once in a round trip, of a heartbeat that is a round trip old,
+//! so under a lease of less than two nobody can lead. Raft's timeouts are fixed for an incarnation,
+//! and so an incarnation whose lease is far off ends. That happens only while enough voters answer
+//! for it to return.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use openraft::async_runtime::WatchReceiver;
 use tallyfold_model::{Error, NodeId};
 use tokio::time::{Instant, sleep};
 
-use super::Life;
+use super::Incarnation;
 use crate::{Config, cluster::Hello, node::Node};
 
 /// After so many heartbeats' silence a leader is no longer trusted, by itself or by others.
@@ -26,25 +27,29 @@ pub(crate) fn least(config: &Config) -> Duration {
     config.heartbeat * LEAST_BEATS
 }
 
-/// Returns once this life should make way for one with another lease.
-pub(super) async fn outgrown(node: &Node, life: &Life) -> Error {
+/// Returns once this incarnation should make way for one with another lease.
+pub(super) async fn outgrown(node: &Node, incarnation: &Incarnation) -> Error {
     let least = least(&node.config);
     loop {
-        let ballot = life.log.ballot();
+        let ballot = incarnation.log.ballot();
         sleep(LOOK_EVERY).await;
-        let is_enough = life.lease == least && life.is_in_touch() && life.log.ballot() == ballot;
+        let is_enough = incarnation.lease == least
+            && incarnation.is_in_touch()
+            && incarnation.log.ballot() == ballot;
         // A follower hears a steady leader however far that is, but its own requests take longer.
         if is_enough && !node.ticks.are_late() && node.stretched(Duration::ZERO).is_zero() {
             continue;
         }
-        let Some(round_trip) = round_trip(node, life).await else { continue };
+        let Some(round_trip) = round_trip(node, incarnation).await else { continue };
         let fitting = (4 * round_trip).clamp(least, LONGEST);
-        let is_short = 5 * round_trip > 2 * life.lease;
-        let is_long = 8 * round_trip < life.lease && life.is_sound() && life.is_in_touch();
+        let is_short = 5 * round_trip > 2 * incarnation.lease;
+        let is_long = 8 * round_trip < incarnation.lease
+            && incarnation.is_sound()
+            && incarnation.is_in_touch();
         *node.spared_lease.lock() = if is_enough && is_short { fitting } else { least };
-        if !is_enough && (is_short || is_long) && fitting != life.lease {
+        if !is_enough && (is_short || is_long) && fitting != incarnation.lease {
             *node.lease.lock() = fitting;
-            let _ = super::step_down(node, life).await;
+            let _ = super::step_down(node, incarnation).await;
             return Error::unavailable(format!(
                 "round trips between voters now take {round_trip:?}"
             ));
@@ -53,8 +58,9 @@ pub(super) async fn outgrown(node: &Node, life: &Life) -> Error {
 }
 
 /// How soon as many voters answer as a replica must hear when it returns, if so many do.
-async fn round_trip(node: &Node, life: &Life) -> Option<Duration> {
-    let voters = Vec::from_iter(life.raft.metrics().borrow_watched().membership_config.voter_ids());
+async fn round_trip(node: &Node, incarnation: &Incarnation) -> Option<Duration> {
+    let voters =
+        Vec::from_iter(incarnation.raft.metrics().borrow_watched().membership_config.voter_ids());
     let mut others = node.cluster.other_replicas();
     others.retain(|other| voters.is_empty() || voters.contains(other));
     let needed = voters.len().div_ceil(2).min(others.len());

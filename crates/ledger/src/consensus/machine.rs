@@ -95,7 +95,8 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
         // A replica that is being sent the state will need all the log that follows it.
-        let sending = self.node.life().is_ok_and(|life| life.transfers.is_sending());
+        let sending =
+            self.node.incarnation().is_ok_and(|incarnation| incarnation.transfers.is_sending());
         (force || !sending).then(|| self.clone())
     }
 

@@ -1,17 +1,18 @@
 //! Raft, by openraft, and what it takes to run it on disks that forget.
 //!
-//! `life` starts and restarts a replica; `returning` says when a restarted one may be believed, and
-//! `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to the network
-//! and to storage; `voters` changes who votes, and `succession` who leads; `failover` replaces a
-//! leader that is lost, and `lease` says how soon; `damage` finds and mends rot; `incarnation` tells a replica from its twin; and
-//! `inquiry` has voters that restart together ask whether the ledger has forgotten anything.
+//! `incarnation` starts and restarts a replica; `returning` says when a restarted one may be
+//! believed, and `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to
+//! the network and to storage; `voters` changes who votes, and `succession` who leads; `failover`
+//! replaces a leader that is lost, and `lease` says how soon; `damage` finds and mends rot;
+//! `incarnation_number` tells a replica from its twin; and `inquiry` has voters that restart
+//! together ask whether the ledger has forgotten anything.
 
 mod damage;
 mod failover;
 mod incarnation;
+mod incarnation_number;
 mod inquiry;
 pub(crate) mod lease;
-mod life;
 mod machine;
 mod peers;
 mod returning;
@@ -28,8 +29,8 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Member, NodeId, Result};
 
-pub(crate) use inquiry::{ELECTION_BITS, Hearsay};
-pub(crate) use life::{Life, found, live};
+pub(crate) use incarnation::{Incarnation, found, live};
+pub(crate) use inquiry::{ELECTION_BITS, PeerReports};
 pub(crate) use standing::reaches_quorum;
 pub(crate) use succession::{Rivals, stay_within_reach};
 pub(crate) use voters::step_down;

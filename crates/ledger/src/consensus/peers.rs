@@ -27,7 +27,7 @@ use tokio::{
 
 use super::{
     Ballot, LogId, Types, Vote,
-    incarnation::{Ends, Known},
+    incarnation_number::{Ends, Known},
     is_quorum,
     machine::{Parcel, RaftSnapshot},
     succession::{Abdicate, CALL_TIMEOUT},
@@ -70,7 +70,7 @@ enum Appended {
 
 #[derive(Serialize, Deserialize)]
 struct AskVote {
-    /// Asks only whether the vote would be granted, so that a loser does not unseat a leader.
+    /// Asks only whether the vote would be granted, so that a loser does not depose a leader.
     trial: bool,
     ends: Ends,
     request: VoteRequest<Types>,
@@ -79,7 +79,7 @@ message!(AskVote => (Result<VoteResponse<Types>>, Known), 3, Ledger);
 
 /// Whether a request shows that its leader lacks a committed entry. Each entry of a leader that has them
 /// all lies on the same side of that one by its id as by its place. One that this replica's `ballot` has
-/// unseated meanwhile rightly lacks those of its successor, and Raft turns it away.
+/// deposed meanwhile rightly lacks those of its successor, and Raft turns it away.
 fn has_forgotten(
     request: &AppendEntriesRequest<Types>,
     committed: LogId,
@@ -93,34 +93,34 @@ fn has_forgotten(
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, leader, Append { ends, mut request, .. }| async move {
-        let life = node.life()?;
+        let incarnation = node.incarnation()?;
         // Even a suspect may refuse. Otherwise one that took a ballot which no other did would wait
         // for ever for the rest to take it too, and they would never leave their leader.
-        if let Some(vote) = life.log.outvotes(request.vote) {
+        if let Some(vote) = incarnation.log.outvotes(request.vote) {
             return Ok(Appended::Outvoted(vote));
         }
-        life.may_follow()?;
-        life.incarnations.check(leader, ends)?;
+        incarnation.may_follow()?;
+        incarnation.incarnation_numbers.check(leader, ends)?;
         // Until it has committed an entry of its own, a leader passes on what its predecessor called
         // committed. If the ledger has forgotten that, the library would skip the entries in its place.
         request.leader_commit.take_if(|id| id.leader_id != request.vote.leader_id);
         // The ballot is read second, so that it is no lower than that of the committed entry.
-        if let Some((committed, _)) = life.last_committed(&node.view()?.head)
-            && has_forgotten(&request, committed, life.log.ballot())
+        if let Some((committed, _)) = incarnation.last_committed(&node.view()?.head)
+            && has_forgotten(&request, committed, incarnation.log.ballot())
         {
-            *life.refused.lock() = Some(request.vote.leader_id);
+            *incarnation.refused.lock() = Some(request.vote.leader_id);
         }
         // Not even its heartbeats are acknowledged, since those let it give snapshots.
-        if *life.refused.lock() == Some(request.vote.leader_id) {
+        if *incarnation.refused.lock() == Some(request.vote.leader_id) {
             return Err(node.dissent_from(leader));
         }
-        life.detector.hear();
-        if request.prev_log_id > life.log.last() {
-            let _ = timeout(OVERTAKEN_WAIT, life.log.synced(request.prev_log_id)).await;
+        incarnation.detector.hear();
+        if request.prev_log_id > incarnation.log.last() {
+            let _ = timeout(OVERTAKEN_WAIT, incarnation.log.synced(request.prev_log_id)).await;
         }
-        let appended = life.raft.append_entries(request).await.map_err(unavailable)?;
+        let appended = incarnation.raft.append_entries(request).await.map_err(unavailable)?;
         // The leader's successor may have polled this replica meanwhile.
-        life.incarnations.check(leader, ends)?;
+        incarnation.incarnation_numbers.check(leader, ends)?;
         Ok(match appended {
             Ok(_) => Appended::All,
             Err(AppendError::HigherVote(vote)) => Appended::Outvoted(vote),
@@ -130,20 +130,20 @@ pub(super) fn serve(node: &Arc<Node>) {
         })
     });
     node.serve(|node, candidate, AskVote { trial, ends, request }| async move {
-        let life = node.life()?;
+        let incarnation = node.incarnation()?;
         let response = async {
-            life.incarnations.check(candidate, ends)?;
-            life.may_vote_for(request.last_log_id)?;
+            incarnation.incarnation_numbers.check(candidate, ends)?;
+            incarnation.may_vote_for(request.last_log_id)?;
             let response = if trial {
-                life.raft.pre_vote(request).await
+                incarnation.raft.pre_vote(request).await
             } else {
-                life.raft.vote(request).await
+                incarnation.raft.vote(request).await
             };
             let mut response = response.map_err(unavailable)?;
-            response.vote_granted &= !(trial && life.log.has_just_voted());
-            life.incarnations.check(candidate, ends).map(|()| response)
+            response.vote_granted &= !(trial && incarnation.log.has_just_voted());
+            incarnation.incarnation_numbers.check(candidate, ends).map(|()| response)
         };
-        Ok((response.await, life.incarnations.known()))
+        Ok((response.await, incarnation.incarnation_numbers.known()))
     });
 }
 
@@ -208,7 +208,7 @@ impl Peer {
         self.insist(limit, synced).await?;
         let sent = Instant::now();
         let call = || async {
-            let ends = node.life()?.incarnations.ends(self.to);
+            let ends = node.incarnation()?.incarnation_numbers.ends(self.to);
             node.cluster
                 .call(self.to, Append { is_notice, ends, request: request.clone() }, limit)
                 .await
@@ -234,7 +234,7 @@ impl Peer {
         step: impl Fn() -> Step,
     ) -> Called<T> {
         let (node, start) = (&self.peers.node, Instant::now());
-        let is_heard = || node.life().is_ok_and(|life| life.hears(self.to));
+        let is_heard = || node.incarnation().is_ok_and(|incarnation| incarnation.hears(self.to));
         loop {
             let tried = Instant::now();
             match step().await {
@@ -248,9 +248,10 @@ impl Peer {
 
     async fn ask(&self, trial: bool, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
         let node = &self.peers.node;
-        let ask = AskVote { trial, ends: node.life()?.incarnations.ends(self.to), request };
+        let ask =
+            AskVote { trial, ends: node.incarnation()?.incarnation_numbers.ends(self.to), request };
         let (response, known) = node.cluster.call(self.to, ask, VOTE_TIMEOUT).await?;
-        node.life()?.incarnations.learn(known);
+        node.incarnation()?.incarnation_numbers.learn(known);
         response
     }
 
@@ -267,8 +268,9 @@ impl Peer {
             }
             backers.extend((*latest == ballot).then_some(self.to));
         });
-        let life = node.life()?;
-        let read = life.raft.with_raft_state(|state| state.membership_state.effective().clone());
+        let incarnation = node.incarnation()?;
+        let read =
+            incarnation.raft.with_raft_state(|state| state.membership_state.effective().clone());
         let membership = read.await.map_err(unavailable)?;
         let has_quorum = |(latest, backers): &(_, BTreeSet<_>)| {
             *latest == ballot && is_quorum(&membership, backers)
@@ -375,7 +377,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_leader_that_was_unseated_while_its_request_was_read_has_forgotten_nothing() {
+    fn a_leader_that_was_deposed_while_its_request_was_read_has_forgotten_nothing() {
         let [old, new, newest] = [1, 2, 3].map(|term| Ballot { term, node_id: NodeId(0) });
         let request = |leader_id| AppendEntriesRequest {
             vote: Vote { leader_id, committed: true },

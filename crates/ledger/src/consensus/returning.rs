@@ -15,7 +15,7 @@
 //!
 //! The voters may have changed since. But they do so only by way of a joint membership, so enough of
 //! the old ones always include one who names the new. Only a voter that was the sole one has no such
-//! witness: it hears out whoever answers, and if its disk is old and none does, it is misled.
+//! observer: it hears out whoever answers, and if its disk is old and none does, it is misled.
 //!
 //! Otherwise this holds while one voter at a time has lost anything, or while those that have lost nothing
 //! [vouch](is_vouched_for) for the floor. If they do not, an `inquiry` follows. Two models in the tests
@@ -44,7 +44,7 @@ pub(super) struct Report {
 
 impl Report {
     /// Whether its log names this node as a voter.
-    fn seats(&self, node: NodeId) -> bool {
+    fn roles(&self, node: NodeId) -> bool {
         self.voters.iter().any(|voters| voters.contains(&node))
     }
 
@@ -86,7 +86,7 @@ pub(super) fn may_forget(
     others: &BTreeMap<NodeId, Report>,
 ) -> bool {
     let Some(best) = best(others).filter(|_| !is_alone(me, others)) else { return false };
-    others.iter().any(|(&node, report)| best.seats(node) && report.last >= last)
+    others.iter().any(|(&node, report)| best.roles(node) && report.last >= last)
         || best.is_met_by(me, |voter| others.contains_key(&voter))
 }
 
@@ -99,17 +99,17 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
         return Verdict::Wait;
     }
     // Any report may be left out, as if it had not come. The log of one that cannot lead, such as a
-    // leader that has just lost its seat, could set a floor that no candidate ever reaches.
-    let mut seated = reports.clone();
-    seated.retain(|&node, _| best.seats(node) || node == me);
+    // leader that has just lost its vote, could set a floor that no candidate ever reaches.
+    let mut voting = reports.clone();
+    voting.retain(|&node, _| best.roles(node) || node == me);
     // Their own logs may still name voters that have left. But the best log ends that change only once
     // it is committed, and from then on most of the new voters have all that counts.
     let tries = [
-        self::best(&seated).map(|seats| (&seated, seats)),
-        (!is_alone(me, reports)).then_some((&seated, best)),
+        self::best(&voting).map(|roles| (&voting, roles)),
+        (!is_alone(me, reports)).then_some((&voting, best)),
         Some((reports, best)),
     ];
-    let mut verdicts = tries.into_iter().flatten().map(|(these, seats)| weigh(me, these, seats));
+    let mut verdicts = tries.into_iter().flatten().map(|(these, roles)| weigh(me, these, roles));
     verdicts.find(|verdict| *verdict != Verdict::Wait).unwrap_or(Verdict::Wait)
 }
 
@@ -123,7 +123,7 @@ pub(super) fn is_vouched_for(
     let Some(best) = best(reports) else { return false };
     let vouches =
         |voter| reports.get(&voter).is_some_and(|it| it.remembers && it.ballot == Some(ballot));
-    !best.seats(me)
+    !best.roles(me)
         || reports.get(&me).is_some_and(|own| own.remembers)
         || !is_alone(me, reports) && best.is_met_by(me, vouches)
 }
@@ -131,7 +131,7 @@ pub(super) fn is_vouched_for(
 /// Steps 1 to 3, on just these reports, and by the voters that one report names.
 fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>, named: &Report) -> Verdict {
     let Some(best) = best(reports) else { return Verdict::Wait };
-    let ballots = reports.iter().filter(|&(&node, _)| named.seats(node) || node == me);
+    let ballots = reports.iter().filter(|&(&node, _)| named.roles(node) || node == me);
     let Some(top) = ballots.filter_map(|(_, report)| report.ballot).max() else {
         return Verdict::Wait;
     };
@@ -141,7 +141,7 @@ fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>, named: &Report) -> Verd
     let is_owner_silent = !reports.contains_key(&top.node_id);
 
     // Only a voter may move the others to a ballot of its own.
-    if !enough(&|_| true) || is_owner_silent && !named.seats(me) {
+    if !enough(&|_| true) || is_owner_silent && !named.roles(me) {
         Verdict::Wait
     } else if is_owner_silent {
         let ballot = Ballot { term: top.term + 1, node_id: me };

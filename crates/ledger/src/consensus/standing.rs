@@ -15,8 +15,8 @@ use tallyfold_model::{Code, Error, Member, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
-    Ballot, Life, LogId, Vote,
-    incarnation::{Incarnation, Known},
+    Ballot, Incarnation, LogId, Vote,
+    incarnation_number::{IncarnationNumber, Known},
     inquiry::Inquiry,
     returning::{Report, Verdict, is_alone, is_vouched_for, judge},
     unavailable,
@@ -45,7 +45,7 @@ pub(super) enum Standing {
     Sound,
 }
 
-impl Life {
+impl Incarnation {
     /// Fails until this replica may acknowledge what a leader sends.
     pub(super) fn may_follow(&self) -> Result<()> {
         match *self.standing.lock() {
@@ -105,8 +105,8 @@ impl Life {
             report: Report { ballot, last, voters, remembers },
             has_just_founded: node.has_just_founded.load(Relaxed),
             replicas: replicas.collect(),
-            incarnation: self.incarnations.own(),
-            known: self.incarnations.known(),
+            incarnation_number: self.incarnation_numbers.own(),
+            known: self.incarnation_numbers.known(),
         })
     }
 }
@@ -115,7 +115,7 @@ impl Life {
 struct Poll {
     raise: Option<Ballot>,
     /// The sender's incarnation, and the newest that it knows of the receiver.
-    ends: Option<(Incarnation, Incarnation)>,
+    ends: Option<(IncarnationNumber, IncarnationNumber)>,
 }
 message!(Poll => Polled, 5, Ledger);
 
@@ -124,14 +124,14 @@ struct Polled {
     report: Report,
     has_just_founded: bool,
     replicas: Vec<Member>,
-    incarnation: Incarnation,
+    incarnation_number: IncarnationNumber,
     known: Known,
 }
 
 /// Asks whether a voter could take part in an election.
 #[derive(Serialize, Deserialize)]
 struct IsSound;
-message!(IsSound => bool, 13, Upkeep);
+message!(IsSound => bool, 13, Maintenance);
 
 /// Whether most voters answer this node in time, and have caught up since they started.
 pub(crate) async fn reaches_quorum(node: &Node, voters: Vec<NodeId>, limit: Duration) -> bool {
@@ -143,19 +143,21 @@ pub(crate) async fn reaches_quorum(node: &Node, voters: Vec<NodeId>, limit: Dura
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, IsSound| async move {
-        node.life().map(|life| life.is_sound() && !life.is_rotten.load(Relaxed))
+        node.incarnation()
+            .map(|incarnation| incarnation.is_sound() && !incarnation.is_rotten.load(Relaxed))
     });
     node.serve(|node, from, Poll { raise, ends }| async move {
-        let life = node.life()?;
-        // The sender's former lives can get nothing acknowledged that the report lacks. And if it knows
-        // of a later life of this replica, it will heed no report until this one has claimed more.
+        let incarnation = node.incarnation()?;
+        // The sender's former incarnations can get nothing acknowledged that the report lacks. And
+        // if it knows of a later incarnation of this replica, it will heed no report until this one
+        // has claimed more.
         if let Some((claim, ours)) = ends {
-            life.incarnations.learn([(from, claim), (node.config.me.id, ours)]);
+            incarnation.incarnation_numbers.learn([(from, claim), (node.config.me.id, ours)]);
         }
         if let Some(ballot) = raise {
-            life.raise(ballot).await?;
+            incarnation.raise(ballot).await?;
         }
-        life.report(&node).await
+        incarnation.report(&node).await
     });
 }
 
@@ -175,13 +177,13 @@ pub(super) async fn reports_of_others(node: &Node) -> BTreeMap<NodeId, Report> {
 }
 
 /// Takes a replica from suspect to sound.
-pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
+pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<()> {
     let me = node.config.me.id;
-    if is_alone(me, &[(me, life.report(node).await?.report)].into()) {
+    if is_alone(me, &[(me, incarnation.report(node).await?.report)].into()) {
         node.cluster.ask_seeds().await;
     }
     // A copy of a running node's folder must not poll, since its claim would supersede that node.
-    let replicas = life.report(node).await?.replicas;
+    let replicas = incarnation.report(node).await?.replicas;
     let elsewhere = replicas.iter().find(|it| it.id == me && it.peer != node.config.me.peer);
     let mut moved_by = None;
     if let Some(known) = elsewhere {
@@ -189,7 +191,7 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
         let mut has_warned = false;
         loop {
             if !is_told {
-                moved_by = hear_of_move(node, life).await;
+                moved_by = hear_of_move(node, incarnation).await;
             }
             let may_move = is_told || moved_by.is_some();
             if may_move && node.cluster.has_left_address(known).await {
@@ -209,13 +211,13 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
     let mut inquiry = Inquiry::default();
     loop {
         let asked = raise.take();
-        if life.incarnations.is_superseded() && life.may_follow().is_err() {
-            life.incarnations.claim_next();
+        if incarnation.incarnation_numbers.is_superseded() && incarnation.may_follow().is_err() {
+            incarnation.incarnation_numbers.claim_next();
         }
-        let (verdict, unvouched) = poll(node, life, asked, moved_by).await;
+        let (verdict, unvouched) = poll(node, incarnation, asked, moved_by).await;
         match verdict {
             Verdict::Wait if elsewhere.is_some() => {
-                moved_by = moved_by.max(hear_of_move(node, life).await);
+                moved_by = moved_by.max(hear_of_move(node, incarnation).await);
             }
             Verdict::Wait => node.cluster.ask_seeds().await,
             Verdict::Raise(ballot) => {
@@ -225,14 +227,17 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
                 }
             }
             Verdict::Return { floor, .. }
-                if floor <= life.log.last() && !has_heard_seeds_if_alone(node, life).await? => {}
+                if floor <= incarnation.log.last()
+                    && !has_heard_seeds_if_alone(node, incarnation).await? => {}
             Verdict::Return { ballot, floor } => {
                 let cleared = match unvouched {
-                    Some(reports) => inquiry.clear(node, life, &reports, ballot, floor).await,
+                    Some(reports) => {
+                        inquiry.clear(node, incarnation, &reports, ballot, floor).await
+                    }
                     None => Some((ballot, floor)),
                 };
                 if let Some((ballot, floor)) = cleared
-                    && life.catch_up(ballot, floor).await?
+                    && incarnation.catch_up(ballot, floor).await?
                 {
                     break;
                 }
@@ -241,14 +246,14 @@ pub(super) async fn come_back(node: &Node, life: &Life) -> Result<()> {
         // Two that return at once must not keep outbidding each other.
         sleep(Duration::from_millis(PAUSE_MS + node.host.random() % PAUSE_MS)).await;
     }
-    *life.standing.lock() = Standing::Sound;
-    life.raft.runtime_config().elect(true);
+    *incarnation.standing.lock() = Standing::Sound;
+    incarnation.raft.runtime_config().elect(true);
     Ok(())
 }
 
 /// The end of the best log among the others that have this node at its present address. Its own disk is
 /// then from before its move, and perhaps from before those of others.
-async fn hear_of_move(node: &Node, life: &Life) -> Option<LogId> {
+async fn hear_of_move(node: &Node, incarnation: &Incarnation) -> Option<LogId> {
     node.cluster.ask_seeds().await;
     let me = &node.config.me;
     let ask = |other| node.cluster.call(other, Poll::default(), poll_timeout(node));
@@ -256,7 +261,7 @@ async fn hear_of_move(node: &Node, life: &Life) -> Option<LogId> {
     let is_me = |it: &Member| it.id == me.id && it.peer == me.peer;
     let informed = answers.into_iter().flatten().filter(|it| it.replicas.iter().any(is_me));
     let best = informed.max_by_key(|polled| polled.report.last)?;
-    if best.report.last > life.log.last() {
+    if best.report.last > incarnation.log.last() {
         node.cluster.learn_of(&best.replicas);
     }
     best.report.last
@@ -264,8 +269,8 @@ async fn hear_of_move(node: &Node, life: &Life) -> Option<LogId> {
 
 /// A sole voter's disk may be from before others joined, and only its seeds can tell it so. It waits
 /// for each, however long: whatever that disk says of an address, a later voter may have it now.
-async fn has_heard_seeds_if_alone(node: &Node, life: &Life) -> Result<bool> {
-    let own = life.report(node).await?.report;
+async fn has_heard_seeds_if_alone(node: &Node, incarnation: &Incarnation) -> Result<bool> {
+    let own = incarnation.report(node).await?.report;
     let alone = [[node.config.me.id].into()];
     if own.voters != alone || node.has_just_founded.load(Relaxed) {
         return Ok(true);
@@ -286,7 +291,7 @@ async fn has_heard_seeds_if_alone(node: &Node, life: &Life) -> Result<bool> {
     let answers = join_all(seeds.iter().map(knows_nothing_later)).await;
     node.cluster.ask_seeds().await;
     let has_heard = !answers.contains(&false);
-    if !has_heard && !life.has_missed_seeds.swap(true, Relaxed) {
+    if !has_heard && !incarnation.has_missed_seeds.swap(true, Relaxed) {
         tracing::warn!(
             ?seeds,
             "this node is the only voter by its own disk, and waits for its seeds to confirm that; take any that has left for good out of `seeds`"
@@ -295,13 +300,14 @@ async fn has_heard_seeds_if_alone(node: &Node, life: &Life) -> Result<bool> {
     Ok(has_heard)
 }
 
-/// Returns once another life has taken this one's place. That is for good if it has this node's address.
-pub(super) async fn give_way_to_twin(node: &Node, life: &Life) -> Error {
-    life.incarnations.superseded().await;
+/// Returns once another incarnation has taken this one's place. That is for good if it has this
+/// node's address.
+pub(super) async fn give_way_to_twin(node: &Node, incarnation: &Incarnation) -> Error {
+    incarnation.incarnation_numbers.superseded().await;
     // A suspect has promised nothing, and simply claims more.
-    while life.may_follow().is_err() {
+    while incarnation.may_follow().is_err() {
         sleep(Duration::from_millis(PAUSE_MS)).await;
-        life.incarnations.superseded().await;
+        incarnation.incarnation_numbers.superseded().await;
     }
     let Member { id, peer, .. } = &node.config.me;
     match node.cluster.net.has_twin_at(peer).await {
@@ -313,7 +319,7 @@ pub(super) async fn give_way_to_twin(node: &Node, life: &Life) -> Error {
 /// Gives the verdict, and the reports that it rests on unless it is vouched for.
 async fn poll(
     node: &Node,
-    life: &Life,
+    incarnation: &Incarnation,
     raise: Option<Ballot>,
     moved_by: Option<LogId>,
 ) -> (Verdict, Option<BTreeMap<NodeId, Report>>) {
@@ -323,7 +329,10 @@ async fn poll(
     let ask = |to| async move {
         // A ballot that the others refuse, because they have a leader, is better not taken at all.
         let raise = raise.filter(|_| to != me.id);
-        let ends = Some((life.incarnations.own(), life.incarnations.newest_of(to)));
+        let ends = Some((
+            incarnation.incarnation_numbers.own(),
+            incarnation.incarnation_numbers.newest_of(to),
+        ));
         (to, node.cluster.call(to, Poll { raise, ends }, poll_timeout(node)).await)
     };
     let mut answers: FuturesUnordered<_> = replicas.into_iter().map(ask).collect();
@@ -333,7 +342,8 @@ async fn poll(
     // A cluster that has yet to have a leader has nothing to forget.
     let mut is_new = false;
     while let Ok(Some((from, answer))) = timeout_at(deadline, answers.next()).await {
-        let Ok(Polled { report, has_just_founded, replicas, incarnation, known }) = answer else {
+        let Ok(Polled { report, has_just_founded, replicas, incarnation_number, known }) = answer
+        else {
             continue;
         };
         node.cluster.hear_of(&replicas);
@@ -345,11 +355,11 @@ async fn poll(
         {
             continue;
         }
-        life.incarnations.learn(known);
-        if life.incarnations.is_superseded() {
+        incarnation.incarnation_numbers.learn(known);
+        if incarnation.incarnation_numbers.is_superseded() {
             return (Verdict::Wait, None);
         }
-        if incarnation < life.incarnations.newest_of(from) {
+        if incarnation_number < incarnation.incarnation_numbers.newest_of(from) {
             continue;
         }
         reports.insert(from, report);
@@ -358,7 +368,7 @@ async fn poll(
         match verdict {
             Verdict::Wait => {}
             // Enough have answered to disturb the cluster by, so the rest get only a moment more.
-            Verdict::Raise(_) => deadline = deadline.min(Instant::now() + life.lease / 5),
+            Verdict::Raise(_) => deadline = deadline.min(Instant::now() + incarnation.lease / 5),
             // Any of the rest may know that it is alone no longer.
             Verdict::Return { .. } if is_alone(me.id, &reports) => {}
             Verdict::Return { ballot, .. } if is_new || is_vouched_for(me.id, &reports, ballot) => {

@@ -1,5 +1,5 @@
 //! A leader that would serve badly hands over to another voter: when it is about to stop or has lost
-//! its seat, when its disk is much slower than that voter's, and when a gateway reaches that voter but
+//! its vote, when its disk is much slower than that voter's, and when a gateway reaches that voter but
 //! not the leader.
 //!
 //! All of this is only advice. The successor wins an ordinary election, or does not.
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Life, Types, unavailable};
+use super::{Incarnation, Types, unavailable};
 use crate::{
     cluster::{Hello, message},
     node::Node,
@@ -44,12 +44,12 @@ message!(Abdicate => TransferLeaderResponse<Types>, 10, Ledger);
 /// From a gateway to a voter: these others are out of my reach.
 #[derive(Serialize, Deserialize)]
 struct Stranded(Vec<NodeId>);
-message!(Stranded => (), 11, Upkeep);
+message!(Stranded => (), 11, Maintenance);
 
 /// From that voter to the leader, if that is one of them.
 #[derive(Serialize, Deserialize)]
 struct Volunteer;
-message!(Volunteer => (), 12, Upkeep);
+message!(Volunteer => (), 12, Maintenance);
 
 /// How strongly each voter seems a better leader than this one.
 #[derive(Default)]
@@ -92,16 +92,17 @@ impl Rivals {
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Abdicate(request)| async move {
-        let life = node.life()?;
+        let incarnation = node.incarnation()?;
         // A successor campaigns whether or not its elections are enabled.
-        if !life.is_sound() {
+        if !incarnation.is_sound() {
             return Err(unavailable("still catching up"));
         }
-        life.raft.handle_transfer_leader(request).await.map_err(unavailable)
+        incarnation.raft.handle_transfer_leader(request).await.map_err(unavailable)
     });
     node.serve(|node, _, Stranded(out_of_reach)| async move {
         let leader = node.leader.borrow().filter(|leader| out_of_reach.contains(leader));
-        match leader.filter(|_| node.life().is_ok_and(|life| life.is_sound())) {
+        match leader.filter(|_| node.incarnation().is_ok_and(|incarnation| incarnation.is_sound()))
+        {
             Some(leader) => {
                 node.cluster.call(leader, Volunteer, node.stretched(CALL_TIMEOUT)).await
             }
@@ -115,16 +116,16 @@ pub(super) fn serve(node: &Arc<Node>) {
 }
 
 /// Returns once another voter leads, or this one has given up waiting for that.
-pub(super) async fn hand_over(node: &Node, life: &Life, to: NodeId) -> Result<()> {
+pub(super) async fn hand_over(node: &Node, incarnation: &Incarnation, to: NodeId) -> Result<()> {
     tracing::info!(%to, "handing over the ledger's leadership");
     // Raft would campaign again before a slow disk has let the last entries out.
-    life.raft.runtime_config().elect(false);
-    life.raft.trigger().transfer_leader(to).await.map_err(unavailable)?;
-    life.log.synced(life.log.last()).await;
+    incarnation.raft.runtime_config().elect(false);
+    incarnation.raft.trigger().transfer_leader(to).await.map_err(unavailable)?;
+    incarnation.log.synced(incarnation.log.last()).await;
     let (me, mut leaders) = (node.config.me.id, node.leader.subscribe());
     let succeeded = leaders.wait_for(|leader| leader.is_some_and(|leader| leader != me));
     let _ = timeout(node.stretched(TAKE_OVER_TIMEOUT), succeeded).await;
-    life.raft.runtime_config().elect(true);
+    incarnation.raft.runtime_config().elect(true);
     Ok(())
 }
 
@@ -133,13 +134,13 @@ pub(crate) async fn stay_within_reach(node: Arc<Node>) {
     let cluster = &node.cluster;
     loop {
         sleep(LOOK_EVERY).await;
-        let Ok(life) = node.life() else { continue };
-        let leader = node.leader.borrow().filter(|_| life.is_in_touch());
+        let Ok(incarnation) = node.incarnation() else { continue };
+        let leader = node.leader.borrow().filter(|_| incarnation.is_in_touch());
         if leader.is_some_and(|leader| !cluster.net.is_suspect(leader)) && !node.ticks.are_late() {
             continue;
         }
-        let voters = life.raft.metrics().borrow_watched().membership_config.clone();
-        drop(life);
+        let voters = incarnation.raft.metrics().borrow_watched().membership_config.clone();
+        drop(incarnation);
         let limit = node.stretched(CALL_TIMEOUT);
         let reach = |voter| async move {
             (voter, cluster.net.call(voter, &Hello(None), limit).await.is_ok())

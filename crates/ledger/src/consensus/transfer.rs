@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, RwLock};
 
 use super::{
     Vote,
-    incarnation::Ends,
+    incarnation_number::Ends,
     machine::{Parcel, parcel},
     unavailable,
 };
@@ -60,10 +60,10 @@ struct Page {
 message!(Page => Option<Vote>, 4, Ledger);
 
 pub(super) async fn send(node: &Node, to: NodeId, vote: Vote, parcel: Parcel) -> Result<Vote> {
-    let (life, transfer) = (node.life()?, node.host.random());
+    let (incarnation, transfer) = (node.incarnation()?, node.host.random());
     let (Parcel { view, mut records }, mut _under_way) = (parcel, None);
     // The first page is empty, so that little is read for a replica that is down.
-    let ends = life.incarnations.ends(to);
+    let ends = incarnation.incarnation_numbers.ends(to);
     let mut page = Page { ends, vote, transfer, number: 0, records: Vec::new(), head: None };
     let mut tries = 1;
     loop {
@@ -78,7 +78,7 @@ pub(super) async fn send(node: &Node, to: NodeId, vote: Vote, parcel: Parcel) ->
                 return Err(other.err().unwrap_or_else(|| unavailable("a transfer broke off")));
             }
         }
-        _under_way = Some(life.transfers.sending.read().await);
+        _under_way = Some(incarnation.transfers.sending.read().await);
         let next;
         (next, records) = node.host.io(move || (next_page(&mut records), records)).await;
         let next = node.suspect_index(next)?;
@@ -100,15 +100,16 @@ fn next_page(records: &mut Pairs) -> Result<Vec<Pair>> {
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, leader, Page { ends, vote, transfer, number, records, head }| async move {
-        let life = node.life()?;
-        if let Some(higher) = life.log.outvotes(vote) {
+        let incarnation = node.incarnation()?;
+        if let Some(higher) = incarnation.log.outvotes(vote) {
             return Ok(Some(higher));
         }
-        life.may_follow()?;
-        life.incarnations.check(leader, ends)?;
-        let mut slot = life.transfers.incoming.lock().await;
+        incarnation.may_follow()?;
+        incarnation.incarnation_numbers.check(leader, ends)?;
+        let mut slot = incarnation.transfers.incoming.lock().await;
         if number == 0 && slot.as_ref().is_none_or(|incoming| incoming.transfer != transfer) {
-            let (replica, live, abandoned) = (life.replica.clone(), node.view()?, slot.take());
+            let (replica, live, abandoned) =
+                (incarnation.replica.clone(), node.view()?, slot.take());
             let make = move || {
                 drop(abandoned);
                 replica.keep_only(&live).and_then(|()| replica.empty_view())
@@ -123,17 +124,17 @@ pub(super) fn serve(node: &Arc<Node>) {
         incoming.pages = incoming.pages.max(number + 1);
 
         let Some(head) = head else { return Ok(None) };
-        if let Some((committed, landmark)) = life.last_committed(&node.view()?.head)
+        if let Some((committed, log_position)) = incarnation.last_committed(&node.view()?.head)
             && head.applied > Some(committed)
-            && head.state.eras.find(landmark) != Finding::Held
+            && head.state.timeline_ids.find(log_position) != Finding::Held
         {
-            *life.refused.lock() = Some(vote.leader_id);
+            *incarnation.refused.lock() = Some(vote.leader_id);
             return Err(node.dissent_from(leader));
         }
         let mut view = incoming.view.clone();
         (view.head, *slot) = (head, None);
-        let installed = life.raft.install_full_snapshot(vote, parcel(Arc::new(view))).await;
-        life.incarnations.check(leader, ends)?;
+        let installed = incarnation.raft.install_full_snapshot(vote, parcel(Arc::new(view))).await;
+        incarnation.incarnation_numbers.check(leader, ends)?;
         Ok(Some(installed.map_err(unavailable)?.vote))
     });
 }

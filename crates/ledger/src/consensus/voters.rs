@@ -16,7 +16,7 @@ use tallyfold_model::{Layout, Member, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Life, Types,
+    Incarnation, Types,
     succession::{LEAST_REIGN, hand_over},
     unavailable,
 };
@@ -31,14 +31,14 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const CURRENT_SILENCE: Duration = Duration::from_secs(1);
 const CURRENT_LAG_ENTRIES: u64 = 256;
 
-pub(super) async fn tend(node: &Node, life: &Life) {
+pub(super) async fn tend(node: &Node, incarnation: &Incarnation) {
     let me = Some(node.config.me.id);
     while node.leader.subscribe().wait_for(|leader| *leader == me).await.is_ok() {
         let since = Instant::now();
         let mut serving_since = since;
         node.rivals.forget();
         while *node.leader.borrow() == me {
-            let metrics = life.raft.metrics().borrow_watched().clone();
+            let metrics = incarnation.raft.metrics().borrow_watched().clone();
             // A new leader's layout is stale until it has applied an entry of its own.
             let fresh = node.view().ok().filter(|view| {
                 view.head.applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
@@ -50,19 +50,19 @@ pub(super) async fn tend(node: &Node, life: &Life) {
             if let Some(change) = change {
                 tracing::info!(%change, "changing the ledger's replicas");
                 // If it fails, the next look finds it still to do.
-                let _ = timeout(CHANGE_TIMEOUT, make(life, &metrics, change)).await;
+                let _ = timeout(CHANGE_TIMEOUT, make(incarnation, &metrics, change)).await;
             }
             // Gateways wait while a loss is accepted, and so seem cut off.
-            if life.service.try_read().is_err() {
+            if incarnation.service.try_read().is_err() {
                 serving_since = Instant::now();
             }
-            // The library lets a leader without a seat go on, but a returning voter does not heed it.
-            let is_seated = metrics.membership_config.voter_ids().any(|voter| voter == metrics.id);
+            // The library lets a leader without a vote go on, but a returning voter does not heed it.
+            let is_voting = metrics.membership_config.voter_ids().any(|voter| voter == metrics.id);
             let better =
-                successors(&metrics).find(|&voter| !is_seated || node.rivals.is_better(voter));
+                successors(&metrics).find(|&voter| !is_voting || node.rivals.is_better(voter));
             if let Some(better) = better.filter(|_| serving_since.elapsed() >= LEAST_REIGN) {
                 node.rivals.forget();
-                let _ = hand_over(node, life, better).await;
+                let _ = hand_over(node, incarnation, better).await;
                 break;
             }
             sleep(LOOK_EVERY).await;
@@ -74,7 +74,7 @@ pub(super) async fn tend(node: &Node, life: &Life) {
 /// would skip that where old and new majorities must overlap, as from six to five. But they may overlap
 /// only in a voter that then loses its disk, and none of those it asks would know of the change.
 async fn make(
-    life: &Life,
+    incarnation: &Incarnation,
     metrics: &RaftMetrics<Types>,
     change: ChangeMembers<NodeId, Member>,
 ) -> Result<()> {
@@ -86,17 +86,17 @@ async fn make(
         (ChangeMembers::ReplaceAllVoters(next), [voters]) => {
             let nodes: BTreeMap<_, _> = now.nodes().map(|(id, it)| (*id, it.clone())).collect();
             let joint = Membership::new(vec![voters.clone(), next], nodes).map_err(unavailable)?;
-            life.raft.append_membership(joint, EntryPayload::Blank, unchanged).await
+            incarnation.raft.append_membership(joint, EntryPayload::Blank, unchanged).await
         }
-        (change, _) => life.raft.change_membership_if(change, true, unchanged).await,
+        (change, _) => incarnation.raft.change_membership_if(change, true, unchanged).await,
     };
     made.map(drop).map_err(unavailable)
 }
 
-pub(crate) async fn step_down(node: &Node, life: &Life) -> Result<()> {
-    let metrics = life.raft.metrics().borrow_watched().clone();
+pub(crate) async fn step_down(node: &Node, incarnation: &Incarnation) -> Result<()> {
+    let metrics = incarnation.raft.metrics().borrow_watched().clone();
     match successors(&metrics).max_by_key(|&voter| last_heard(&metrics, voter)) {
-        Some(successor) => hand_over(node, life, successor).await,
+        Some(successor) => hand_over(node, incarnation, successor).await,
         None => Ok(()),
     }
 }
@@ -132,7 +132,7 @@ fn health(
     leading_since: Instant,
 ) -> Health {
     let silence = last_heard(metrics, replica).map_or(leading_since.elapsed(), |at| at.elapsed());
-    // A spare that has acknowledged the layout was alive when that freed a seat.
+    // A spare that has acknowledged the layout was alive when that freed a vote.
     let may_sit = metrics.membership_config.voter_ids().any(|voter| voter == replica)
         || matched(metrics, replica) >= Some(layout.version.0);
     if replica == metrics.id || is_current(metrics, replica) && may_sit {

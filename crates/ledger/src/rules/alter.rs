@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Alteration, Floor, Result, Snapshot, TableId, TableSpec, View};
+use tallyfold_model::{Alteration, Result, RetentionWatermark, Snapshot, TableId, TableSpec, View};
 
 use super::{State, transaction::conflict};
 
@@ -41,13 +41,14 @@ impl State {
             self.require_free(&spec.name)?;
         }
 
-        let alteration = Alteration::between(&table.spec, &spec, at, table.floor);
+        let alteration = Alteration::between(&table.spec, &spec, at, table.watermark);
         let renames_columns = !alteration.former_names.is_empty();
         table.history.alterations.push(Arc::new(alteration));
         if spec.retention != table.spec.retention {
             let due = now_micros.zip(spec.retention);
-            let due = due.map_or(Floor::NONE, |(now, kept)| Floor::at(now, kept));
-            table.limit = table.limit.min(due).max(table.floor);
+            let due = due
+                .map_or(RetentionWatermark::NONE, |(now, kept)| RetentionWatermark::at(now, kept));
+            table.limit = table.limit.min(due).max(table.watermark);
         }
         table.spec = spec;
         self.catalog_mut(at).tables.insert(id, Arc::new(table));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Extent, Floor, PartitionId, Result, Shard, Snapshot, Table,
-    TableId, TimeSpan, Tombstone,
+    Attempt, BatchId, Digest, Entry, PartitionId, Result, RetentionWatermark, Shard, Snapshot,
+    Table, TableId, TimeSpan, Tombstone, ZoneMap,
 };
 
 use super::{
@@ -30,7 +30,7 @@ pub struct Commit {
     /// How many rows it has.
     pub rows: u32,
     /// What they span.
-    pub extent: Extent,
+    pub zone_map: ZoneMap,
 }
 
 /// Something more that a commit requires and does, in the same snapshot as its batch.
@@ -70,7 +70,7 @@ pub struct ShardStatus {
     /// How many rows.
     pub rows: u64,
     /// What they span. It may take in later batches too, and expired ones.
-    pub extent: Arc<Extent>,
+    pub zone_map: Arc<ZoneMap>,
     pub(crate) ages: Arc<Ages>,
     /// Of the batches that this node has applied since it started.
     #[serde(skip)]
@@ -80,7 +80,7 @@ pub struct ShardStatus {
 impl ShardStatus {
     /// About how many of its rows lie within some times.
     pub fn rows_during(&self, times: TimeSpan) -> f64 {
-        let Some(all) = self.extent.times.filter(|all| all.overlaps(times)) else { return 0.0 };
+        let Some(all) = self.zone_map.times.filter(|all| all.overlaps(times)) else { return 0.0 };
         let length = |times: TimeSpan| times.last as f64 - times.first as f64 + 1.0;
         let known = self.histogram.rows();
         let unknown = self.rows.saturating_sub(known) as f64;
@@ -154,7 +154,7 @@ impl State {
             None if checked < self.horizon(shard.table).max(self.last_loss(shard.table)) => {
                 return Ok(Ok(Done::CheckAgain));
             }
-            None if table.limit.is_above(commit.extent.times) => return Ok(Err(too_old(table))),
+            None if table.limit.is_above(commit.zone_map.times) => return Ok(Err(too_old(table))),
             None if !self.fences.admits(commit.attempt) => Some(Outcome::Fenced),
             None => {
                 let partition = self.layout.partitions.get(&shard.partition);
@@ -171,11 +171,11 @@ impl State {
 
     /// Adds a batch that has been accepted to the tallies of its shard, and gives its record.
     pub(super) fn count_batch(&mut self, at: Snapshot, table: &Table, commit: Commit) -> Record {
-        let Commit { shard, batch, attempt, digest, rows, extent, .. } = commit;
+        let Commit { shard, batch, attempt, digest, rows, zone_map, .. } = commit;
         if let Some(homes) = self.homes.get_mut(&shard.table) {
-            homes.count(&self.layout, Stream::of(&batch.producer, &extent), rows);
+            homes.count(&self.layout, Stream::of(&batch.producer, &zone_map), rows);
         }
-        let entry = Entry { batch, snapshot: at, attempt, digest, rows, extent };
+        let entry = Entry { batch, snapshot: at, attempt, digest, rows, zone_map };
         self.count_entry(table, shard, entry)
     }
 
@@ -203,7 +203,7 @@ impl State {
         self.table(shard.table).is_some_and(|table| match shard.table.is_of_tombstones() {
             false => table.counts(shard.partition, entry),
             true => {
-                !table.floor.is_above(entry.extent.times)
+                !table.watermark.is_above(entry.zone_map.times)
                     && !table.has_lost(shard.partition, Tombstone::batch_of(entry))
             }
         })
@@ -211,23 +211,24 @@ impl State {
 
     /// Adds a batch or a tombstone to the tallies of its shard, and gives its record.
     pub(super) fn count_entry(&mut self, table: &Table, shard: Shard, entry: Entry) -> Record {
-        let Entry { snapshot: at, rows, ref extent, .. } = entry;
+        let Entry { snapshot: at, rows, ref zone_map, .. } = entry;
         let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
         let status = statuses.entry(shard.partition).or_default();
         status.partition = shard.partition;
         status.changed = at;
         status.batches += 1;
         status.rows += u64::from(rows);
-        Arc::make_mut(&mut status.extent).include(extent);
-        if let Some(times) = extent.times {
+        Arc::make_mut(&mut status.zone_map).include(zone_map);
+        if let Some(times) = zone_map.times {
             Arc::make_mut(&mut status.histogram).add(times, rows);
         }
-        // The floor may have stopped between two steps, in front of a cohort that was split off.
-        let least = if self.is_upgraded { table.floor } else { Floor::NONE };
-        status.enrol(table.last_floor_of(&entry).max(least), &entry);
+        // The watermark may have stopped between two steps, in front of a TTL bucket that was split
+        // off.
+        let least = if self.is_upgraded { table.watermark } else { RetentionWatermark::NONE };
+        status.enrol(table.last_watermark_of(&entry).max(least), &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
-        Record { entry: if self.is_upgraded { entry.concealed() } else { entry }, batches, rows }
+        Record { entry: if self.is_upgraded { entry.redacted() } else { entry }, batches, rows }
     }
 
     /// The shards of one partition that have a commit after a snapshot.

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    Catalog, Code, Error, Floor, History, NameHistory, PlainView, Result, Snapshot, Table, TableId,
-    TableSpec, View, ViewId,
+    Catalog, Code, Error, History, NameHistory, PlainView, Result, RetentionWatermark, Snapshot,
+    Table, TableId, TableSpec, View, ViewId,
 };
 
 use super::{State, transaction::conflict};
@@ -53,11 +53,12 @@ impl State {
         &mut self,
         at: Snapshot,
         spec: TableSpec,
-        limit: Floor,
+        limit: RetentionWatermark,
         if_not_exists: bool,
     ) -> Result<()> {
         if let Some(id) = self.id_for(&spec.name, if_not_exists)?.map(TableId) {
-            let table = Table { floor: self.first_floor(limit), limit, ..Table::new(id, at, spec) };
+            let table =
+                Table { watermark: self.first_watermark(limit), limit, ..Table::new(id, at, spec) };
             self.catalog_mut(at).tables.insert(id, Arc::new(table));
         }
         Ok(())
@@ -139,7 +140,7 @@ impl State {
             if names != NameHistory::default() {
                 self.catalog_mut(at).names = names.into();
             }
-            self.conceal_erased_keys(at);
+            self.redact_erased_keys(at);
         }
     }
 
@@ -156,7 +157,7 @@ impl State {
     }
 
     /// Fails if the catalog is too large, unless it was no smaller before.
-    pub(super) fn require_room(&self, before: &Arc<Catalog>) -> Result<()> {
+    pub(super) fn require_space(&self, before: &Arc<Catalog>) -> Result<()> {
         if !self.is_upgraded || Arc::ptr_eq(before, &self.catalog) {
             return Ok(());
         }

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Uptime;
-use tallyfold_model::{Floor, Hidden, NodeId, Snapshot, Table, TimeSpan};
+use tallyfold_model::{Hidden, NodeId, RetentionWatermark, Snapshot, Table, TimeSpan};
 
 use super::State;
 
@@ -146,9 +146,10 @@ impl State {
     /// now, so retention goes on from what those tables show, and a dropped one is kept another day.
     fn take_over_from_format_3(&mut self, at: Snapshot, steady_micros: i64) {
         let shown = self.catalog.tables.values().filter_map(|table| {
-            let due = table.floor.due(table.spec.retention?);
+            let due = table.watermark.due(table.spec.retention?);
             Some(
-                self.newest_time(table)?.clamp(due, due.saturating_add(Floor::LONGEST_STEP_MICROS)),
+                self.newest_time(table)?
+                    .clamp(due, due.saturating_add(RetentionWatermark::LONGEST_STEP_MICROS)),
             )
         });
         self.correct_time(at, shown.fold(steady_micros, i64::min).saturating_sub(steady_micros));
@@ -175,7 +176,7 @@ impl State {
         let Some(clock) = &self.clock else { return };
         let time = clock.retention_time(clock.anchored_micros);
         self.amend_tables(at, |table| {
-            let limit = Floor::at(time, table.spec.retention?).max(table.floor);
+            let limit = RetentionWatermark::at(time, table.spec.retention?).max(table.watermark);
             (limit < table.limit).then(|| Table { limit, ..table.clone() })
         });
     }
@@ -188,7 +189,7 @@ impl State {
 
     /// The newest time in any batch that a table has had.
     pub fn newest_time(&self, table: &Table) -> Option<i64> {
-        self.statuses(table.id).ok()?.filter_map(|status| Some(status.extent.times?.last)).max()
+        self.statuses(table.id).ok()?.filter_map(|status| Some(status.zone_map.times?.last)).max()
     }
 
     /// When a grace period begins. Its sender has just anchored the time, unless its command is from

@@ -15,7 +15,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Digest, Floor, PartitionId, Result, Shard, Snapshot, Span, Table, TableId, TimeSpan,
+    Digest, PartitionId, Result, RetentionWatermark, Shard, Snapshot, Span, Table, TableId,
+    TimeSpan,
 };
 
 use super::{Records, State};
@@ -25,8 +26,8 @@ use super::{Records, State};
 pub struct Epoch {
     /// The snapshots whose batches it has. The epochs of a shard leave no gaps.
     pub span: Span,
-    /// The table's floor when it was closed. Batches below that are not part of it.
-    pub floor: Floor,
+    /// The table's watermark when it was closed. Batches below that are not part of it.
+    pub watermark: RetentionWatermark,
     /// How many batches it has.
     pub batches: u64,
     /// How many rows they have.
@@ -35,10 +36,10 @@ pub struct Epoch {
     pub digest: Digest,
     /// The times that they span.
     pub times: Option<TimeSpan>,
-    /// Under a floor above this one some of its batches have expired.
-    pub first_expiry: Floor,
-    /// Under a floor above this one all of them have.
-    pub last_expiry: Floor,
+    /// Under a watermark above this one some of its batches have expired.
+    pub first_expiry: RetentionWatermark,
+    /// Under a watermark above this one all of them have.
+    pub last_expiry: RetentionWatermark,
     /// The shard's running totals at its last batch. They count expired batches too.
     pub(crate) total_batches: u64,
     pub(crate) total_rows: u64,
@@ -46,9 +47,9 @@ pub struct Epoch {
 
 impl Epoch {
     /// Whether all its batches have expired.
-    pub(crate) fn is_below(&self, floor: Floor) -> bool {
+    pub(crate) fn is_below(&self, watermark: RetentionWatermark) -> bool {
         // Format 3 rounded the expiry of a tombstone by another retention than that of its batch.
-        self.last_expiry < floor && floor.is_above(self.times)
+        self.last_expiry < watermark && watermark.is_above(self.times)
     }
 
     /// Whether it has neither expired nor been given up as a whole.
@@ -58,7 +59,7 @@ impl Epoch {
                 true => loss.tombstone_spans.contains(&self.span),
                 false => loss.span_with(self.span.through) == Some(self.span),
             });
-        !self.is_below(table.floor) && !is_given_up
+        !self.is_below(table.watermark) && !is_given_up
     }
 }
 
@@ -67,7 +68,7 @@ impl Epoch {
 pub(crate) struct Closing {
     pub shard: Shard,
     pub epoch: Epoch,
-    /// See [`crate::storage::Timeline`].
+    /// See [`crate::storage::EpochTimeline`].
     pub timeline: Bytes,
 }
 
@@ -140,13 +141,14 @@ impl State {
         open.sum()
     }
 
-    /// Does nothing unless the epoch is the shard's next, and was listed under the present floor.
-    /// Under an older floor it might have records that some replica has already swept away.
+    /// Does nothing unless the epoch is the shard's next, and was listed under the present
+    /// watermark. Under an older watermark it might have records that some replica has already
+    /// swept away.
     pub(super) fn close(&mut self, at: Snapshot, closing: Closing, records: &mut impl Records) {
         let Closing { shard, epoch, .. } = closing;
         let table = self.table(shard.table);
         let is_next = epoch.span.after == self.seals(shard).closed && !epoch.span.is_empty();
-        if !is_next || table.is_none_or(|table| table.floor != epoch.floor) {
+        if !is_next || table.is_none_or(|table| table.watermark != epoch.watermark) {
             return;
         }
         let table = Arc::make_mut(self.seals.entry(shard.table).or_default());
@@ -161,7 +163,7 @@ impl State {
     /// Fails only if `records` cannot be read.
     pub(super) fn reseal(&self, resealing: Resealing, records: &mut impl Records) -> Result<()> {
         let Resealing { shard, epoch, .. } = resealing;
-        let is_live = self.table(shard.table).is_some_and(|table| !epoch.is_below(table.floor));
+        let is_live = self.table(shard.table).is_some_and(|table| !epoch.is_below(table.watermark));
         match is_live && epoch.span.through <= self.seals(shard).sealed {
             true => records.reseal(resealing),
             false => Ok(()),

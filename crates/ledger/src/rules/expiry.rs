@@ -1,20 +1,20 @@
-//! What a rising floor takes away.
+//! What a rising watermark takes away.
 //!
 //! One step may expire millions of batches, and applying the log must not stop to read them. So a
-//! shard's batches are tallied as they arrive, in *cohorts* that will expire together, and a step
-//! only subtracts tallies. The records stay where they are, unseen, until they are swept.
+//! shard's batches are tallied as they arrive, in *TTL buckets* that will expire together, and a
+//! step only subtracts tallies. The records stay where they are, unseen, until they are swept.
 //!
-//! A table without a retention has cohorts too, one for each day, since it may be given one. After
-//! its retention has shrunk, a table has cohorts that are wider than the floor's new steps. The floor
-//! never cuts a tally in two, so it waits in front of such a cohort until the leader has counted its
-//! batches again, and has it [split](Split).
+//! A table without a retention has TTL buckets too, one for each day, since it may be given one.
+//! After its retention has shrunk, a table has TTL buckets that are wider than the watermark's new
+//! steps. The watermark never cuts a tally in two, so it waits in front of such a TTL bucket until
+//! the leader has counted its batches again, and has it [split](Split).
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Alteration, Amount, Code, Entry, Error, Extent, Floor, Result, Shard, Snapshot, Span, Table,
-    TableId, TimeSpan,
+    Alteration, Amount, Code, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span,
+    Table, TableId, TimeSpan, ZoneMap,
 };
 
 use super::{ShardStatus, State};
@@ -30,20 +30,21 @@ pub(crate) struct Tally {
     newest_time: i64,
 }
 
-/// By the highest floor that all their batches outlast.
-pub(crate) type Cohorts = BTreeMap<Floor, Tally>;
+/// By the highest watermark that all their batches outlast.
+pub(crate) type TtlBuckets = BTreeMap<RetentionWatermark, Tally>;
 
-/// All the cohorts of some of a table's losses, by their places in its list.
-pub(crate) type LossCohorts = BTreeMap<usize, BTreeMap<Floor, Amount>>;
+/// All the TTL buckets of some of a table's losses, by their places in its list.
+pub(crate) type LossTtlBuckets = BTreeMap<usize, BTreeMap<RetentionWatermark, Amount>>;
 
-/// A request to tally some batches of a table in narrower cohorts.
+/// A request to tally some batches of a table in narrower TTL buckets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Split {
     pub table: TableId,
     /// The snapshot at which they were counted.
     pub basis: Snapshot,
-    /// For some shards of batches or of tombstones, the cohorts as they were then and as they are to be.
-    pub shards: Vec<(Shard, Cohorts, Cohorts)>,
+    /// For some shards of batches or of tombstones, the TTL buckets as they were then and as they
+    /// are to be.
+    pub shards: Vec<(Shard, TtlBuckets, TtlBuckets)>,
 }
 
 impl Tally {
@@ -68,44 +69,62 @@ impl Tally {
 /// When a shard's batches will expire, and which have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ages {
-    cohorts: Cohorts,
+    ttl_buckets: TtlBuckets,
     pub expired: Tally,
     /// The snapshot at which a batch last expired.
     pub last_expiry: Snapshot,
 }
 
 impl ShardStatus {
-    /// Adds a batch to the cohort with which it will expire, unless it has no times.
-    pub(crate) fn enrol(&mut self, outlasts: Floor, entry: &Entry) {
-        let Some(times) = entry.extent.times else { return };
+    /// Adds a batch to the TTL bucket with which it will expire, unless it has no times.
+    pub(crate) fn enrol(&mut self, outlasts: RetentionWatermark, entry: &Entry) {
+        let Some(times) = entry.zone_map.times else { return };
         let one = Tally::of_batch(entry.snapshot, entry.rows, times.last);
-        Arc::make_mut(&mut self.ages).cohorts.entry(outlasts).or_default().add(one);
+        Arc::make_mut(&mut self.ages).ttl_buckets.entry(outlasts).or_default().add(one);
     }
 
-    /// The first cohort that no floor can pass without passing this one, or else this one.
-    pub(crate) fn cohort_around(&self, floor: Floor) -> Floor {
-        let earliest = Floor(floor.0.saturating_sub(Floor::LONGEST_STEP_MICROS));
-        let mut near = self.ages.cohorts.range(earliest..=floor);
-        near.find(|(_, cohort)| floor.0 <= cohort.newest_time).map_or(floor, |(&first, _)| first)
+    /// The first TTL bucket that no watermark can pass without passing this one, or else this one.
+    pub(crate) fn ttl_bucket_around(&self, watermark: RetentionWatermark) -> RetentionWatermark {
+        let earliest =
+            RetentionWatermark(watermark.0.saturating_sub(RetentionWatermark::LONGEST_STEP_MICROS));
+        let mut near = self.ages.ttl_buckets.range(earliest..=watermark);
+        near.find(|(_, ttl_bucket)| watermark.0 <= ttl_bucket.newest_time)
+            .map_or(watermark, |(&first, _)| first)
     }
 
-    /// The highest floor that some batch of a cohort outlasts, or of one that it is [around](Self::cohort_around).
-    pub(crate) fn end_of_cohort(&self, cohort: Floor) -> Option<Floor> {
-        let end = Floor(self.ages.cohorts.get(&cohort)?.newest_time).max(cohort);
-        self.ages.cohorts.range(cohort..=end).map(|(_, it)| Floor(it.newest_time)).max()
+    /// The highest watermark that some batch of a TTL bucket outlasts, or of one that it is
+    /// [around](Self::ttl_bucket_around).
+    pub(crate) fn end_of_ttl_bucket(
+        &self,
+        ttl_bucket: RetentionWatermark,
+    ) -> Option<RetentionWatermark> {
+        let end =
+            RetentionWatermark(self.ages.ttl_buckets.get(&ttl_bucket)?.newest_time).max(ttl_bucket);
+        self.ages
+            .ttl_buckets
+            .range(ttl_bucket..=end)
+            .map(|(_, it)| RetentionWatermark(it.newest_time))
+            .max()
     }
 
-    /// The cohorts that a limit would cut, with all that overlap those. They have just the batches
-    /// that outlast one of the floors which come with them.
-    pub(crate) fn cut_by(&self, limit: Floor) -> Option<(RangeInclusive<Floor>, Cohorts)> {
-        let mut cohorts = self.ages.cohorts.iter().peekable();
-        while let Some((&first, cohort)) = cohorts.next_if(|(first, _)| **first < limit) {
-            let mut last = Floor(cohort.newest_time);
-            while let Some((_, next)) = cohorts.next_if(|(next, _)| **next <= last) {
-                last = last.max(Floor(next.newest_time));
+    /// The TTL buckets that a limit would cut, with all that overlap those. They have just the
+    /// batches that outlast one of the watermarks which come with them.
+    pub(crate) fn cut_by(
+        &self,
+        limit: RetentionWatermark,
+    ) -> Option<(RangeInclusive<RetentionWatermark>, TtlBuckets)> {
+        let mut ttl_buckets = self.ages.ttl_buckets.iter().peekable();
+        while let Some((&first, ttl_bucket)) = ttl_buckets.next_if(|(first, _)| **first < limit) {
+            let mut last = RetentionWatermark(ttl_bucket.newest_time);
+            while let Some((_, next)) = ttl_buckets.next_if(|(next, _)| **next <= last) {
+                last = last.max(RetentionWatermark(next.newest_time));
             }
             if limit <= last {
-                let cut = self.ages.cohorts.range(first..=last).map(|(&floor, &it)| (floor, it));
+                let cut = self
+                    .ages
+                    .ttl_buckets
+                    .range(first..=last)
+                    .map(|(&watermark, &it)| (watermark, it));
                 return Some((first..=last, cut.collect()));
             }
         }
@@ -117,25 +136,25 @@ impl ShardStatus {
         self.batches.saturating_add(self.ages.expired.batches)
     }
 
-    /// An outline of the batches of a span that counted at its end and have expired since, unless
+    /// A zone map of the batches of a span that counted at its end and have expired since, unless
     /// there are certainly none.
-    pub(crate) fn lost(&self, span: Span) -> Option<Extent> {
+    pub(crate) fn lost(&self, span: Span) -> Option<ZoneMap> {
         let Ages { expired, last_expiry, .. } = *self.ages;
         let times = Some(TimeSpan { first: i64::MIN, last: expired.newest_time });
         let were_there = (expired.first..last_expiry).contains(&span.through);
         (were_there && span.after < expired.last.min(span.through))
-            .then(|| Extent { times, keys: self.extent.keys.clone() })
+            .then(|| ZoneMap { times, keys: self.zone_map.keys.clone() })
     }
 
     /// Says whether any batch has expired.
-    fn expire(&mut self, at: Snapshot, floor: Floor) -> bool {
-        let is_due = self.ages.cohorts.range(..floor).next().is_some();
+    fn expire(&mut self, at: Snapshot, watermark: RetentionWatermark) -> bool {
+        let is_due = self.ages.ttl_buckets.range(..watermark).next().is_some();
         if is_due {
             let ages = Arc::make_mut(&mut self.ages);
-            for (_, cohort) in ages.cohorts.extract_if(..floor, |_, _| true) {
-                self.batches -= cohort.batches;
-                self.rows -= cohort.rows;
-                ages.expired.add(cohort);
+            for (_, ttl_bucket) in ages.ttl_buckets.extract_if(..watermark, |_, _| true) {
+                self.batches -= ttl_bucket.batches;
+                self.rows -= ttl_bucket.rows;
+                ages.expired.add(ttl_bucket);
             }
             ages.last_expiry = at;
             Arc::make_mut(&mut self.histogram).keep_newest(self.rows);
@@ -146,15 +165,15 @@ impl ShardStatus {
 
 impl State {
     /// Where a table's limit belongs at the time `now`, if that is above where it is.
-    pub fn raised_limit(&self, table: &Table, now: i64) -> Option<Floor> {
-        let mut limit = Floor::at(now, table.spec.retention?);
+    pub fn raised_limit(&self, table: &Table, now: i64) -> Option<RetentionWatermark> {
+        let mut limit = RetentionWatermark::at(now, table.spec.retention?);
         while limit > table.limit {
-            // Format 3 did not wait for cohorts of tombstones.
+            // Format 3 did not wait for TTL buckets of tombstones.
             let tombstones =
                 self.statuses(table.id.tombstones()).ok()?.filter(|_| self.is_upgraded);
             let statuses = self.statuses(table.id).ok()?.chain(tombstones);
-            let below = statuses.flat_map(|status| status.ages.cohorts.range(..limit));
-            let cut = below.filter(|(_, cohort)| limit.0 <= cohort.newest_time);
+            let below = statuses.flat_map(|status| status.ages.ttl_buckets.range(..limit));
+            let cut = below.filter(|(_, ttl_bucket)| limit.0 <= ttl_bucket.newest_time);
             match cut.map(|(&outlasts, _)| outlasts).min() {
                 Some(outlasts) => limit = outlasts,
                 None => return Some(limit),
@@ -163,32 +182,33 @@ impl State {
         None
     }
 
-    /// Raises a table's limit to where it belongs at the time `now`, and its floor past the batches
-    /// below that.
+    /// Raises a table's limit to where it belongs at the time `now`, and its watermark past the
+    /// batches below that.
     pub(super) fn expire(&mut self, at: Snapshot, id: TableId, now: i64) {
         // The batches of an alteration's own snapshot are tallied by the steps from before it.
         let table = self.catalog.tables.get(&id).filter(|it| it.history.last_altered() < at);
         let Some(table) = table else { return };
         let Some(limit) = self.raised_limit(table, now) else { return };
-        let floor = if self.is_upgraded { self.floor_past_batches(table, limit) } else { limit };
-        let table = Arc::new(Table { floor, limit, ..Table::clone(table) });
+        let watermark =
+            if self.is_upgraded { self.watermark_past_batches(table, limit) } else { limit };
+        let table = Arc::new(Table { watermark, limit, ..Table::clone(table) });
         self.catalog_mut(at).tables.insert(id, table);
         let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
         for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
-            if status.expire(at, floor) {
+            if status.expire(at, watermark) {
                 self.last_discard = at;
             }
         }
     }
 
-    /// Does nothing unless all that has happened to the cohorts since they were counted is that
-    /// batches have joined them. Losses go by cohorts too, so a new one counts as a change.
-    pub(super) fn split(&mut self, at: Snapshot, split: Split, losses: LossCohorts) {
+    /// Does nothing unless all that has happened to the TTL buckets since they were counted is that
+    /// batches have joined them. Losses go by TTL buckets too, so a new one counts as a change.
+    pub(super) fn split(&mut self, at: Snapshot, split: Split, losses: LossTtlBuckets) {
         let Split { table, basis, shards } = split;
-        let is_unchanged = |(shard, wide, _): &(Shard, Cohorts, _)| {
+        let is_unchanged = |(shard, wide, _): &(Shard, TtlBuckets, _)| {
             let Some(ShardStatus { ages, .. }) = self.status(*shard) else { return false };
-            let is_there = |(floor, then): (_, &Tally)| {
-                let now = ages.cohorts.get(floor).copied().unwrap_or_default();
+            let is_there = |(watermark, then): (_, &Tally)| {
+                let now = ages.ttl_buckets.get(watermark).copied().unwrap_or_default();
                 then.batches <= now.batches && then.rows <= now.rows
             };
             ages.last_expiry <= basis && wide.iter().all(is_there)
@@ -197,51 +217,59 @@ impl State {
             return;
         }
         self.last_split = at;
-        for (nth, cohorts) in losses {
+        for (nth, ttl_buckets) in losses {
             let table = self.catalog_mut(at).tables.get_mut(&table).map(Arc::make_mut);
             if let Some(loss) = table.and_then(|table| table.losses.get_mut(nth)) {
-                Arc::make_mut(loss).cohorts = cohorts;
+                Arc::make_mut(loss).ttl_buckets = ttl_buckets;
             }
         }
         for (shard, wide, narrow) in shards {
             let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
             let status = statuses.entry(shard.partition).or_default();
-            let cohorts = &mut Arc::make_mut(&mut status.ages).cohorts;
-            for (floor, counted) in wide {
-                let rest = cohorts.entry(floor).or_default();
+            let ttl_buckets = &mut Arc::make_mut(&mut status.ages).ttl_buckets;
+            for (watermark, counted) in wide {
+                let rest = ttl_buckets.entry(watermark).or_default();
                 rest.batches -= counted.batches;
                 rest.rows -= counted.rows;
             }
-            cohorts.retain(|_, rest| rest.batches > 0);
-            for (floor, counted) in narrow {
-                cohorts.entry(floor).or_default().add(counted);
+            ttl_buckets.retain(|_, rest| rest.batches > 0);
+            for (watermark, counted) in narrow {
+                ttl_buckets.entry(watermark).or_default().add(counted);
             }
         }
     }
 
-    /// The lowest floor under which the same batches have expired as under `limit`.
-    fn floor_past_batches(&self, table: &Table, limit: Floor) -> Floor {
+    /// The lowest watermark under which the same batches have expired as under `limit`.
+    fn watermark_past_batches(
+        &self,
+        table: &Table,
+        limit: RetentionWatermark,
+    ) -> RetentionWatermark {
         let statuses = self.statuses(table.id).into_iter().flatten();
-        let due = statuses.flat_map(|status| status.ages.cohorts.range(..limit));
-        let newest = due.map(|(_, cohort)| cohort.newest_time).max().zip(table.spec.retention);
-        let past = newest.map(|(time, retention)| Floor::over(time, retention).min(limit));
-        table.floor.max(past.unwrap_or(Floor::NONE))
+        let due = statuses.flat_map(|status| status.ages.ttl_buckets.range(..limit));
+        let newest =
+            due.map(|(_, ttl_bucket)| ttl_bucket.newest_time).max().zip(table.spec.retention);
+        let past =
+            newest.map(|(time, retention)| RetentionWatermark::over(time, retention).min(limit));
+        table.watermark.max(past.unwrap_or(RetentionWatermark::NONE))
     }
 
-    /// Raises a floor without any batch expiring, or fails.
-    pub(super) fn inherit_floor(
+    /// Raises a watermark without any batch expiring, or fails.
+    pub(super) fn inherit_watermark(
         &mut self,
         at: Snapshot,
         mut table: Table,
-        floor: Floor,
+        watermark: RetentionWatermark,
     ) -> Result<()> {
-        if floor <= table.floor {
+        if watermark <= table.watermark {
             return Ok(());
         }
-        let is_at_step =
-            table.spec.retention.is_some_and(|kept| Floor::under(floor.0, kept) == floor);
+        let is_at_step = table
+            .spec
+            .retention
+            .is_some_and(|kept| RetentionWatermark::under(watermark.0, kept) == watermark);
         let is_in_the_way = |status: &ShardStatus| match is_at_step {
-            true => status.ages.cohorts.range(..floor).next().is_some(),
+            true => status.ages.ttl_buckets.range(..watermark).next().is_some(),
             false => status.batches > 0,
         };
         if self.statuses(table.id)?.any(is_in_the_way) {
@@ -249,25 +277,26 @@ impl State {
             return Err(Error::new(Code::Conflict, message));
         }
         if !is_at_step {
-            // Only another retention leaves a floor between two steps, so it is recorded as left by one.
-            let unchanged = Alteration::between(&table.spec, &table.spec, at, floor);
+            // Only another retention leaves a watermark between two steps, so it is recorded as
+            // left by one.
+            let unchanged = Alteration::between(&table.spec, &table.spec, at, watermark);
             let alteration = Alteration { former_retention: Some(Duration::ZERO), ..unchanged };
             table.history.alterations.push(Arc::new(alteration));
         }
-        table.floor = floor;
-        table.limit = table.limit.max(floor);
+        table.watermark = watermark;
+        table.limit = table.limit.max(watermark);
         self.catalog_mut(at).tables.insert(table.id, Arc::new(table));
         Ok(())
     }
 
-    /// The floor of a new table. In format 3 a table's floor was also its limit.
-    pub(super) fn first_floor(&self, limit: Floor) -> Floor {
-        if self.is_upgraded { Floor::NONE } else { limit }
+    /// The watermark of a new table. In format 3 a table's watermark was also its limit.
+    pub(super) fn first_watermark(&self, limit: RetentionWatermark) -> RetentionWatermark {
+        if self.is_upgraded { RetentionWatermark::NONE } else { limit }
     }
 
-    /// The floor of a table; none if it has been dropped.
-    pub fn floor(&self, table: TableId) -> Floor {
-        self.table(table).map_or(Floor::NONE, |table| table.floor)
+    /// The watermark of a table; none if it has been dropped.
+    pub fn watermark(&self, table: TableId) -> RetentionWatermark {
+        self.table(table).map_or(RetentionWatermark::NONE, |table| table.watermark)
     }
 }
 

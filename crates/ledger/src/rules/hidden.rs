@@ -6,7 +6,8 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyfold_model::{
-    Floor, Hidden, HiddenReason, History, Result, Snapshot, Span, Table, TableId, TableSpec,
+    Hidden, HiddenReason, History, Result, RetentionWatermark, Snapshot, Span, Table, TableId,
+    TableSpec,
 };
 
 use super::{State, transaction::conflict};
@@ -55,7 +56,7 @@ impl State {
         Ok(())
     }
 
-    /// Makes a hidden table, to which an open transaction can send rows, if the catalog has room.
+    /// Makes a hidden table, to which an open transaction can send rows, if the catalog has space.
     pub(super) fn reserve_within(
         &mut self,
         at: Snapshot,
@@ -65,7 +66,7 @@ impl State {
     ) -> Result<TableId> {
         let mut draft = self.clone();
         let id = draft.reserve_table(at, spec, now_micros);
-        draft.require_room(&self.catalog)?;
+        draft.require_space(&self.catalog)?;
         draft.require_memory(&self.catalog, catalog_bytes, |_| true)?;
         *self = draft;
         Ok(id)
@@ -87,14 +88,14 @@ impl State {
         at: Snapshot,
         id: TableId,
         spec: TableSpec,
-        limit: Floor,
+        limit: RetentionWatermark,
     ) -> Result<()> {
-        let floor = self.first_floor(limit);
+        let watermark = self.first_watermark(limit);
         let Some(table) = self.catalog_mut(at).tables.get_mut(&id).map(Arc::make_mut) else {
             return Err(conflict(format!("purged the uncommitted table {:?}", spec.name)));
         };
         table.spec = spec;
-        table.floor = floor;
+        table.watermark = watermark;
         table.limit = limit;
         self.reveal(at, id);
         Ok(())

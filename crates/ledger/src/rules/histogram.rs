@@ -1,7 +1,8 @@
 //! How a shard's rows are spread over time, for the statistics of queries. No answer rests on it.
 //!
-//! One late batch stretches a shard's extent by days, so the extent alone says little. This keeps
-//! the number of rows before each of a few times, and takes the rows between two to be spread evenly.
+//! One late batch stretches a shard's zone map by days, so the zone map alone says little. This
+//! keeps the number of rows before each of a few times, and takes the rows between two to be spread
+//! evenly.
 
 use tallyfold_model::TimeSpan;
 

@@ -6,7 +6,7 @@ use tallyfold_model::{
     Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result, Roles, Snapshot,
 };
 
-use super::{State, seats::FEWEST_SAFE_SEATS};
+use super::{State, voter_set::FEWEST_SAFE_VOTERS};
 
 fn conflict(message: String) -> Error {
     Error::new(Code::Conflict, message)
@@ -90,7 +90,7 @@ impl State {
         };
         require(|roles| roles.gateway, 1, "gateways that clients need")?;
         require(|roles| roles.worker, Partition::REPLICAS, "workers that a partition needs")?;
-        require(Roles::keeps_ledger, FEWEST_SAFE_SEATS, "voters or gateways that the ledger needs")
+        require(Roles::keeps_ledger, FEWEST_SAFE_VOTERS, "voters or gateways that the ledger needs")
     }
 
     pub fn has_retired(&self, node: NodeId) -> bool {

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    Code, Entry, Error, Extent, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone,
+    Code, Entry, Error, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone, ZoneMap,
 };
 
 use super::{Records, ShardStatus, State, catalog::dropped};
@@ -94,11 +94,11 @@ impl State {
         self.next_horizon(table).max(self.last_loss(table))
     }
 
-    /// An outline of all that a span held at its end, if some of that has been given up since.
+    /// A zone map of all that a span held at its end, if some of that has been given up since.
     /// Workers can no longer tell what such a snapshot held, so no part of it can be read.
-    pub fn given_up_since(&self, table: TableId, span: Span) -> Option<Extent> {
+    pub fn given_up_since(&self, table: TableId, span: Span) -> Option<ZoneMap> {
         let held_some = |loss: &Arc<Loss>| span.through < loss.snapshot && loss.touches(span);
-        self.catalog.tables.get(&table)?.losses.iter().any(held_some).then_some(Extent::EVERYTHING)
+        self.catalog.tables.get(&table)?.losses.iter().any(held_some).then_some(ZoneMap::EVERYTHING)
     }
 }
 
@@ -106,7 +106,7 @@ impl ShardStatus {
     /// Takes off the batches that had been given up by a snapshot.
     pub(crate) fn without_losses(mut self, table: &Table, at: Snapshot) -> Self {
         for loss in table.losses_in(self.partition).filter(|loss| loss.snapshot <= at) {
-            let amount = loss.amount(table.floor);
+            let amount = loss.amount(table.watermark);
             self.batches -= amount.batches;
             self.rows -= amount.rows;
             self.changed = self.changed.max(loss.snapshot);

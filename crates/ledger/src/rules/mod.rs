@@ -1,10 +1,9 @@
 //! The ledger's state, and what each command does to it. Plain functions: no disk, clock or socket.
 //!
 //! A command may reach the log twice, or long after its sender gave up, and must do no harm. A
-//! commit or a retraction is recognised by its batch's identity. Fences, floors, seals, offsets and
-//! erasures only ever rise, and a home is claimed only once.
-//! Every other change carries a nonce, and the state remembers the answers that it
-//! gave lately.
+//! commit or a retraction is recognised by its batch's identity. Fences, watermarks, seals, offsets
+//! and erasures only ever rise, and a home is claimed only once. Every other change carries a
+//! nonce, and the state remembers the answers that it gave lately.
 
 mod alter;
 mod amendment;
@@ -13,7 +12,6 @@ mod catalog;
 mod clock;
 mod dependencies;
 mod epochs;
-mod eras;
 mod expiry;
 mod fences;
 mod founding;
@@ -24,12 +22,13 @@ mod layout;
 mod losses;
 mod offsets;
 mod removals;
-mod seats;
 mod staged;
 #[cfg(test)]
 mod tests;
+mod timeline_ids;
 mod tokens;
 mod transaction;
+mod voter_set;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -38,8 +37,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, Catalog, Code, Error, Floor, Layout, Loss, Member, NodeId, PartitionId, Removals,
-    Result, Shard, Snapshot, TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
+    Attempt, Catalog, Code, Error, Layout, Loss, Member, NodeId, PartitionId, Removals, Result,
+    RetentionWatermark, Shard, Snapshot, TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
 pub use alter::AlterTable;
@@ -50,9 +49,8 @@ pub(crate) use clock::{Anchor, Clock, TOLERANCE_MICROS};
 pub use dependencies::Dependencies;
 pub use epochs::Epoch;
 pub(crate) use epochs::{Closing, Resealing, Seals, TableSeals};
-pub(crate) use eras::{Appeal, Era, Eras, Finding, Landmark, forgotten};
 pub use expiry::too_old;
-pub(crate) use expiry::{Cohorts, LossCohorts, Split, Tally};
+pub(crate) use expiry::{LossTtlBuckets, Split, Tally, TtlBuckets};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub(crate) use homes::{Homes, Stream};
@@ -60,11 +58,14 @@ pub(crate) use losses::overtaken;
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets, UPGRADE_NOTE};
 pub(crate) use removals::Retraction;
-pub use removals::{ErasureStep, has_room_for};
-pub(crate) use seats::{Health, are_settled, choose_voters};
+pub use removals::{ErasureStep, has_capacity_for};
 pub use staged::Staged;
 pub(crate) use staged::taken;
+pub(crate) use timeline_ids::{
+    Appeal, Finding, LogPosition, TimelineHistory, TimelineId, forgotten,
+};
 pub use transaction::{CountedRows, Step, Transaction, conflict};
+pub(crate) use voter_set::{Health, are_settled, choose_voters};
 
 use crate::IdentitySet;
 
@@ -126,7 +127,7 @@ pub(crate) enum Command {
     Upgrade,
     Anchor(Anchor),
     /// Comes before the first commands of a leader.
-    Era(Era),
+    TimelineId(TimelineId),
     Appeal(Appeal),
     /// A `FenceBelow` that spares the attempts with these serials.
     FenceAround(Attempt, BTreeSet<u64>),
@@ -137,8 +138,8 @@ pub(crate) enum Command {
     Split(Split),
     /// Ends its entry if a token has been revoked since this snapshot: the later commands get no answers.
     UnlessRevokedSince(Snapshot),
-    /// A `Split`, with which some of the table's losses get other cohorts too.
-    SplitWithLosses(Split, LossCohorts),
+    /// A `Split`, with which some of the table's losses get other TTL buckets too.
+    SplitWithLosses(Split, LossTtlBuckets),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -147,7 +148,7 @@ pub(crate) enum Command {
 /// logs that were written before there were transactions. So are `OpenWriter`, `GiveUp`, `ReserveTable` and `Move`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
-    CreateTable { spec: TableSpec, floor: Floor, if_not_exists: bool },
+    CreateTable { spec: TableSpec, watermark: RetentionWatermark, if_not_exists: bool },
     DropTable(TableId),
     CreateView { name: String, table: TableId, select: String, if_not_exists: bool },
     DropView(ViewId),
@@ -229,8 +230,8 @@ pub(crate) struct State {
     pub last_revocation: Snapshot,
     /// Present from the first anchor on.
     pub clock: Option<Arc<Clock>>,
-    pub eras: Eras,
-    /// The last snapshot at which cohorts were [split](Split).
+    pub timeline_ids: TimelineHistory,
+    /// The last snapshot at which TTL buckets were [split](Split).
     pub last_split: Snapshot,
 }
 
@@ -295,18 +296,20 @@ impl State {
         command: Command,
         records: &mut impl Records,
     ) -> Result<Result<Done>> {
-        match (&command, self.eras.check()) {
+        match (&command, self.timeline_ids.check()) {
             (Command::Appeal(_), _) => {}
             (_, Err(stopped)) => return Ok(Err(stopped)),
-            (Command::Era(era), Ok(())) => self.eras.extend(at, Some(*era)),
-            (_, Ok(())) => self.eras.extend(at, None),
+            (Command::TimelineId(timeline_id), Ok(())) => {
+                self.timeline_ids.extend(at, Some(*timeline_id))
+            }
+            (_, Ok(())) => self.timeline_ids.extend(at, None),
         }
         match command {
-            Command::Era(_) | Command::UnlessRevokedSince(_) => {}
+            Command::TimelineId(_) | Command::UnlessRevokedSince(_) => {}
             Command::Appeal(appeal) => {
-                let was_stopped = self.eras.check().is_err();
-                self.eras.hear(at, appeal);
-                if was_stopped && self.eras.check().is_ok() {
+                let was_stopped = self.timeline_ids.check().is_err();
+                self.timeline_ids.hear(at, appeal);
+                if was_stopped && self.timeline_ids.check().is_ok() {
                     self.give_up_forgotten(at);
                 }
             }
@@ -346,7 +349,7 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
             Command::Expire(table, now) => self.expire(at, table, now),
-            Command::Split(split) => self.split(at, split, LossCohorts::new()),
+            Command::Split(split) => self.split(at, split, LossTtlBuckets::new()),
             Command::SplitWithLosses(split, losses) => self.split(at, split, losses),
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => self.anchor(at, anchor),
@@ -396,8 +399,8 @@ impl State {
 
     fn change(&mut self, at: Snapshot, change: Change, records: &mut impl Records) -> Result<Done> {
         match change {
-            Change::CreateTable { spec, floor, if_not_exists } => {
-                self.create_table(at, spec, floor, if_not_exists)?
+            Change::CreateTable { spec, watermark, if_not_exists } => {
+                self.create_table(at, spec, watermark, if_not_exists)?
             }
             Change::DropTable(table) => self.drop_table(at, table),
             Change::CreateView { name, table, select, if_not_exists } => {
@@ -406,7 +409,7 @@ impl State {
             Change::DropView(view) => self.drop_view(at, view),
             Change::AddToken(hash, token) => self.add_token(hash, token)?,
             Change::RevokeToken(name) => self.revoke_token(at, &name)?,
-            // It may be from a request that was given up, or from the node's last life.
+            // It may be from a request that was given up, or from the node's last incarnation.
             Change::ReplaceWriter { node, seen } if self.fences.writer_of(node) > seen => {
                 return Ok(Done::CheckAgain);
             }

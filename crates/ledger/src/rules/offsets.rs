@@ -105,7 +105,7 @@ impl State {
         Ok(())
     }
 
-    /// A producer's offset, unless the table is gone or has no room for a new producer.
+    /// A producer's offset, unless the table is gone or has no space for a new producer.
     fn offset_to_move(&self, table: TableId, producer: &str) -> Result<u64> {
         self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
         let Some(offsets) = self.offsets.get(&table) else { return Ok(0) };

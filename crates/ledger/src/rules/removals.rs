@@ -161,7 +161,7 @@ impl State {
         let (predicate, through) = rows.unzip();
         let through = through.unwrap_or(at.previous());
         deletions.push(Arc::new(Deletion { snapshot: at, through, predicate }));
-        if !has_room_for(deletions, 1) {
+        if !has_capacity_for(deletions, 1) {
             let message = "too many deletions from this table await their erasure; try again soon";
             return Err(Error::new(Code::Overloaded, message));
         }
@@ -192,7 +192,7 @@ impl State {
                 self.remember_truncations(table, through);
                 let erases_keys = self.erases_keys(table);
                 if erases_keys {
-                    self.conceal_keys(at, table, &self.keys_removed(table, through));
+                    self.redact_keys(at, table, &self.keys_removed(table, through));
                 }
                 let has_later_tombstones = through < self.last_tombstone(table);
                 let removals = self.removals_mut(at, table);
@@ -222,37 +222,37 @@ impl State {
     /// The `cluster_by` values of which the unerased removals through a snapshot may take the last row.
     fn keys_removed(&self, id: TableId, through: Snapshot) -> KeySet {
         let removals = &self.removals[&id];
-        let deleted = removals.deletions_in(Span::through(through)).map(|it| it.extent().keys);
+        let deleted = removals.deletions_in(Span::through(through)).map(|it| it.zone_map().keys);
         let tombstones = self.shards.get(&id.tombstones()).into_iter().flat_map(|it| it.values());
         let tombstones = tombstones.filter(|status| removals.erased < status.changed);
         let mut secret = KeySet::default();
-        for keys in deleted.chain(tombstones.map(|status| status.extent.keys.clone())) {
+        for keys in deleted.chain(tombstones.map(|status| status.zone_map.keys.clone())) {
             secret.include(&keys);
         }
         secret
     }
 
     /// The erasures of format 3 left those values alone, and nothing says any more which they were.
-    pub(super) fn conceal_erased_keys(&mut self, at: Snapshot) {
+    pub(super) fn redact_erased_keys(&mut self, at: Snapshot) {
         let erased = self.removals.iter().filter(|(_, it)| it.erased > Snapshot::EMPTY);
         let tables = erased.map(|(&table, _)| table).filter(|&table| self.erases_keys(table));
         for table in Vec::from_iter(tables) {
-            self.conceal_keys(at, table, &KeySet::Any);
+            self.redact_keys(at, table, &KeySet::Any);
             self.removals_mut(at, table).log_erasing = Some(at);
         }
     }
 
-    /// Conceals some values in a table's outlines. Their hashes stay for good.
-    fn conceal_keys(&mut self, at: Snapshot, id: TableId, secret: &KeySet) {
+    /// Redacts some values in a table's zone maps. Their hashes stay for good.
+    fn redact_keys(&mut self, at: Snapshot, id: TableId, secret: &KeySet) {
         let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
         for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
-            let extent = Arc::make_mut(&mut status.extent);
-            extent.keys = extent.keys.concealing(secret);
+            let zone_map = Arc::make_mut(&mut status.zone_map);
+            zone_map.keys = zone_map.keys.redacting(secret);
         }
         let mut table = Table::clone(&self.catalog.tables[&id]);
         for loss in &mut table.losses {
-            let extent = &mut Arc::make_mut(loss).extent;
-            extent.keys = extent.keys.concealing(secret);
+            let zone_map = &mut Arc::make_mut(loss).zone_map;
+            zone_map.keys = zone_map.keys.redacting(secret);
         }
         if table.losses != self.catalog.tables[&id].losses {
             self.catalog_mut(at).tables.insert(id, Arc::new(table));
@@ -290,7 +290,7 @@ impl State {
 }
 
 /// Whether so many times these deletions could await their erasure.
-pub fn has_room_for(deletions: &[Arc<Deletion>], times: usize) -> bool {
+pub fn has_capacity_for(deletions: &[Arc<Deletion>], times: usize) -> bool {
     let predicates = deletions.iter().filter_map(|deletion| deletion.predicate.as_ref());
     let bytes: usize = predicates.map(|predicate| predicate.fragment.len()).sum();
     deletions.len() * times <= MOST_DELETIONS && bytes * times <= MOST_PREDICATE_BYTES

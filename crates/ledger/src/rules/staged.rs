@@ -53,7 +53,7 @@ impl State {
             let Some(table) = self.catalog.tables.get(&commit.shard.table).cloned() else {
                 continue;
             };
-            if table.limit.is_above(commit.extent.times) {
+            if table.limit.is_above(commit.zone_map.times) {
                 return Err(too_old(&table));
             }
             if !self.fences.admits(commit.attempt) {

@@ -94,7 +94,7 @@ fn commit(seq: u64, serial: u64, digest: u8) -> Commit {
         attempt: attempt(1, serial),
         digest: Digest([digest; 16]),
         rows: 1,
-        extent: Extent::default(),
+        zone_map: ZoneMap::default(),
     }
 }
 
@@ -245,7 +245,7 @@ fn a_transaction_counts_all_its_batches_once_or_none() {
         attempt: attempt(1, serial),
         digest: Digest::default(),
         rows: 1,
-        extent: Extent::default(),
+        zone_map: ZoneMap::default(),
     };
     let with = |last: Commit| Change::Transact {
         steps: vec![
@@ -330,7 +330,7 @@ fn founding_partitions_use_every_worker_and_span_the_sites() {
 }
 
 #[test]
-fn a_dead_voter_s_seat_stays_in_its_site() {
+fn a_dead_voter_s_vote_stays_in_its_site() {
     let mut founders = members(9, 3);
     founders[7].roles.gateway = true;
     let layout = founding_layout(&founders).unwrap();
@@ -355,7 +355,7 @@ fn four_voters_become_three_and_stay_so() {
     assert_eq!(choose(&[0, 1, 2, 3], 0, Health::Lagging), [1, 2, 3]);
     assert_eq!(choose(&[1, 2, 3], 3, Health::Lagging), [1, 2, 3]);
     assert_eq!(choose(&[1, 2, 3], 1, Health::Lagging), [1, 2, 3]);
-    // The seat of a site that is down is only lent.
+    // The vote of a site that is down is only lent.
     assert_eq!(choose(&[1, 2, 3], 1, Health::Dead), [2, 3]);
     assert_eq!(choose(&[2, 3], 1, Health::Dead), [0, 2, 3]);
     assert_eq!(choose(&[2, 3], 1, Health::Current), [1, 2, 3]);
@@ -390,7 +390,7 @@ fn a_transaction_takes_no_identity_that_has_a_record() {
 }
 
 /// The voters after the leader has looked twice, with all replicas but `lagging` current.
-fn seated(members: &[Member], now: &[u32], lagging: &[u32]) -> Vec<u32> {
+fn voting(members: &[Member], now: &[u32], lagging: &[u32]) -> Vec<u32> {
     let layout = founding_layout(members).unwrap();
     let health =
         |id: NodeId| if lagging.contains(&id.0) { Health::Lagging } else { Health::Current };
@@ -400,7 +400,7 @@ fn seated(members: &[Member], now: &[u32], lagging: &[u32]) -> Vec<u32> {
 }
 
 #[test]
-fn no_site_keeps_half_the_seats_once_there_are_three() {
+fn no_site_keeps_half_the_votes_once_there_are_three() {
     let in_sites = |sites: &[u32]| {
         let member = |(member, site): (Member, &u32)| Member {
             site: format!("s{site}"),
@@ -409,26 +409,26 @@ fn no_site_keeps_half_the_seats_once_there_are_three() {
         };
         Vec::from_iter(members(9, 3).into_iter().zip(sites).map(member))
     };
-    let seats = seated(&in_sites(&[0, 0, 0, 1, 2, 1, 2]), &[0, 1, 2, 3, 4, 5], &[]);
-    assert_eq!(seats, [0, 1, 3, 4, 5, 6]);
-    assert_eq!(seated(&in_sites(&[0, 0, 0, 1, 2]), &[0, 1, 2, 3, 4], &[]), [0, 3, 4]);
-    assert_eq!(seated(&in_sites(&[0, 0, 0, 1, 1]), &[0, 1, 2, 3, 4], &[]), [0, 1, 2, 3, 4]);
+    let voter_set = voting(&in_sites(&[0, 0, 0, 1, 2, 1, 2]), &[0, 1, 2, 3, 4, 5], &[]);
+    assert_eq!(voter_set, [0, 1, 3, 4, 5, 6]);
+    assert_eq!(voting(&in_sites(&[0, 0, 0, 1, 2]), &[0, 1, 2, 3, 4], &[]), [0, 3, 4]);
+    assert_eq!(voting(&in_sites(&[0, 0, 0, 1, 1]), &[0, 1, 2, 3, 4], &[]), [0, 1, 2, 3, 4]);
 }
 
 #[test]
-fn the_third_voter_keeps_its_seat_until_its_heir_is_ready() {
+fn the_third_voter_keeps_its_vote_until_its_heir_is_ready() {
     let mut founders = members(4, 3);
     founders[2].retiring = true;
     founders[3].roles = Roles { gateway: true, ..Roles::default() };
-    assert_eq!(seated(&founders, &[0, 1, 2], &[3]), [0, 1, 2]);
-    assert_eq!(seated(&founders, &[0, 1, 2], &[]), [0, 1, 3]);
+    assert_eq!(voting(&founders, &[0, 1, 2], &[3]), [0, 1, 2]);
+    assert_eq!(voting(&founders, &[0, 1, 2], &[]), [0, 1, 3]);
 }
 
 #[test]
-fn a_gateway_that_has_stood_by_while_it_was_dead_gets_the_third_seat_back() {
+fn a_gateway_that_has_stood_by_while_it_was_dead_gets_the_third_vote_back() {
     let mut founders = members(3, 3);
     founders[2].roles = Roles { gateway: true, ..Roles::default() };
-    assert_eq!(seated(&founders, &[0, 1], &[]), [0, 1, 2]);
+    assert_eq!(voting(&founders, &[0, 1], &[]), [0, 1, 2]);
 }
 
 #[test]
@@ -446,7 +446,7 @@ fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
     story.change(old).unwrap();
     let mut batch = commit(1, 0, 7);
     batch.shard.table = TableId(1);
-    batch.extent.times = Some(TimeSpan { first: 100 * DAY, last: 100 * DAY });
+    batch.zone_map.times = Some(TimeSpan { first: 100 * DAY, last: 100 * DAY });
     story.apply(Command::Commit(batch)).unwrap();
 
     story.apply(Command::Upgrade).unwrap();
@@ -548,39 +548,43 @@ fn a_transaction_that_never_commits_leaves_its_table_for_a_day() {
     }
 }
 
-/// A split can leave a cohort between two steps of a later retention, and the floor stops in front of it.
+/// A split can leave a TTL bucket between two steps of a later retention, and the watermark stops
+/// in front of it.
 #[test]
-fn no_cohort_begins_below_the_floor_and_no_split_takes_what_is_not_there() {
+fn no_ttl_bucket_begins_below_the_watermark_and_no_split_takes_what_is_not_there() {
     let mut story = Story::new();
-    let floor = Floor(7_000_000);
+    let watermark = RetentionWatermark(7_000_000);
     let table = story.state.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
-    Arc::make_mut(table).floor = floor;
+    Arc::make_mut(table).watermark = watermark;
     let times = Some(TimeSpan { first: 0, last: 9_000_000 });
-    let commit = Commit { extent: Extent { times, ..Extent::default() }, ..commit(1, 1, 1) };
+    let commit = Commit { zone_map: ZoneMap { times, ..ZoneMap::default() }, ..commit(1, 1, 1) };
     let shard = commit.shard;
     story.apply(Command::Commit(commit)).unwrap();
     let status = story.state.status(shard).unwrap().clone();
-    assert_eq!(status.cohort_around(Floor(9_000_000)), floor);
+    assert_eq!(status.ttl_bucket_around(RetentionWatermark(9_000_000)), watermark);
 
-    let forgotten = Cohorts::from([(floor, Tally::of_batch(story.at, 2, 9_000_000))]);
-    let shards = vec![(shard, forgotten, Cohorts::new())];
+    let forgotten = TtlBuckets::from([(watermark, Tally::of_batch(story.at, 2, 9_000_000))]);
+    let shards = vec![(shard, forgotten, TtlBuckets::new())];
     story.apply(Command::Split(Split { table: shard.table, basis: story.at, shards })).unwrap();
     assert_eq!(story.state.status(shard), Some(&status));
 }
 
 /// A loss tallies the batches of both under the wider.
 #[test]
-fn a_cohort_ends_with_the_narrower_one_that_begins_in_it() {
+fn a_ttl_bucket_ends_with_the_narrower_one_that_begins_in_it() {
     let mut story = Story::new();
     for (seq, retention, last) in [(1, None, 100_000_000), (2, Some(3600), 110_000_000)] {
         let table = story.state.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
         Arc::make_mut(table).spec.retention = retention.map(std::time::Duration::from_secs);
-        let extent = Extent { times: Some(TimeSpan { first: 0, last }), ..Extent::default() };
-        story.apply(Command::Commit(Commit { extent, ..commit(seq, seq, 1) })).unwrap();
+        let zone_map = ZoneMap { times: Some(TimeSpan { first: 0, last }), ..ZoneMap::default() };
+        story.apply(Command::Commit(Commit { zone_map, ..commit(seq, seq, 1) })).unwrap();
     }
     let status = story.state.status(commit(1, 1, 1).shard).unwrap();
-    assert_eq!(status.cohort_around(Floor(60_000_000)), Floor(0));
-    assert_eq!(status.end_of_cohort(Floor(0)), Some(Floor(110_000_000)));
+    assert_eq!(status.ttl_bucket_around(RetentionWatermark(60_000_000)), RetentionWatermark(0));
+    assert_eq!(
+        status.end_of_ttl_bucket(RetentionWatermark(0)),
+        Some(RetentionWatermark(110_000_000))
+    );
 }
 
 /// So no rule can tell which of the two a worker's files have been through. See
@@ -593,7 +597,8 @@ fn two_histories_that_have_erased_different_rows_leave_the_same_ledger() {
         let mut story = Story::new();
         story.state.is_upgraded = false;
         story.commit(1, 0, 7);
-        let predicate = Some(Predicate { fragment: condition.into(), extent: Extent::EVERYTHING });
+        let predicate =
+            Some(Predicate { fragment: condition.into(), zone_map: ZoneMap::EVERYTHING });
         story.change(transact(&[Step::Delete { id, name: "t".into(), predicate }])).unwrap();
         story
     });

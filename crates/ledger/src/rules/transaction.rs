@@ -20,7 +20,8 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Catalog, Code, Error, Floor, Predicate, Result, Snapshot, Table, TableId, TableSpec, ViewId,
+    Catalog, Code, Error, Predicate, Result, RetentionWatermark, Snapshot, Table, TableId,
+    TableSpec, ViewId,
 };
 
 use super::{Advance, AlterTable, Dependencies, Records, Staged, State};
@@ -147,14 +148,14 @@ pub enum Step {
         /// The snapshot that was read.
         since: Snapshot,
     },
-    /// Gives a table that is being restored a floor, below which it must have no batch.
-    InheritFloor {
+    /// Gives a table that is being restored a watermark, below which it must have no batch.
+    InheritWatermark {
         /// The table, which must still exist.
         id: TableId,
         /// Its name, for the error.
         name: String,
-        /// The floor.
-        floor: Floor,
+        /// The watermark.
+        watermark: RetentionWatermark,
     },
     /// Changes nothing, but fails if what a new plain view reads has changed, or if a plain view has
     /// been made that may read what is dropped or replaced.
@@ -211,7 +212,7 @@ impl Step {
         }
     }
 
-    /// Whether it needs room in the catalog. `DROP` and `UNDROP` never do.
+    /// Whether it needs space in the catalog. `DROP` and `UNDROP` never do.
     pub(crate) fn declares(&self) -> bool {
         matches!(
             self,
@@ -392,7 +393,7 @@ impl State {
         steps.iter().try_for_each(|step| self.check_removal(at, step))?;
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
-        draft.require_room(&self.catalog)?;
+        draft.require_space(&self.catalog)?;
         draft.note_ddl(at, &self.catalog);
         for (shard, record) in draft.count_staged(at, staged.commits)? {
             records.add(shard, record);
@@ -425,7 +426,9 @@ impl State {
                 Step::CreateTable(spec) => {
                     self.require_free(&spec.name)?;
                     let limit = now_micros.zip(spec.retention);
-                    let limit = limit.map_or(Floor::NONE, |(now, kept)| Floor::at(now, kept));
+                    let limit = limit.map_or(RetentionWatermark::NONE, |(now, kept)| {
+                        RetentionWatermark::at(now, kept)
+                    });
                     match reserved.get(&TableId(FIRST_PENDING_ID + (self.names_made - first_id))) {
                         Some(&id) => {
                             self.next_id();
@@ -512,9 +515,9 @@ impl State {
                     self.require_unaltered(advance.table, alterations, &name)?;
                     self.advance_once(at, advance)?;
                 }
-                Step::InheritFloor { id, name, floor } => {
+                Step::InheritWatermark { id, name, watermark } => {
                     let table = self.require_visible(id, &name)?.clone();
-                    self.inherit_floor(at, table, floor)?;
+                    self.inherit_watermark(at, table, watermark)?;
                 }
                 Step::DropPlainView(name) => {
                     if self.catalog_mut(at).plain_views.remove(&name).is_none() {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, Extent, Result, Shard, Snapshot, Span, TableId, Tombstone,
+    BatchId, Code, Entry, Error, Result, Shard, Snapshot, Span, TableId, Tombstone, ZoneMap,
 };
 
 use super::lookup::Sought;
@@ -77,7 +77,7 @@ impl View {
             return Ok(AfterLoss::Decided(commit.verdict_beside(lost)));
         }
         let may_be_removed = match lost {
-            Some(lost) => self.may_be_removed(table, lost.snapshot, &lost.extent),
+            Some(lost) => self.may_be_removed(table, lost.snapshot, &lost.zone_map),
             None => is_in_doubt(table)?,
         };
         if may_be_removed
@@ -103,11 +103,12 @@ impl View {
             for shard in [id, id.tombstones()].map(|table| Shard { table, partition }) {
                 for record in self.records(shard, Span::through(self.head.snapshot())) {
                     let entry = record?.entry;
-                    let is_lost =
-                        !table.floor.is_above(entry.extent.times) && !state.counts(shard, &entry);
+                    let is_lost = !table.watermark.is_above(entry.zone_map.times)
+                        && !state.counts(shard, &entry);
                     let is_tombstone = shard.table.is_of_tombstones();
                     if is_lost
-                        && (is_tombstone || self.may_be_removed(id, entry.snapshot, &entry.extent))
+                        && (is_tombstone
+                            || self.may_be_removed(id, entry.snapshot, &entry.zone_map))
                     {
                         kept.insert(&entry.batch);
                     }
@@ -123,10 +124,10 @@ impl View {
     }
 
     /// Whether a `TRUNCATE` or a `DELETE` may have taken rows of a batch with this snapshot.
-    fn may_be_removed(&self, table: TableId, batch: Snapshot, extent: &Extent) -> bool {
+    fn may_be_removed(&self, table: TableId, batch: Snapshot, zone_map: &ZoneMap) -> bool {
         let state = &self.head.state;
         state.truncation_after(table, batch).is_some()
-            || state.removals(table).is_some_and(|it| it.may_have_matched(batch, extent))
+            || state.removals(table).is_some_and(|it| it.may_have_matched(batch, zone_map))
     }
 
     /// Whether a loss may have taken a sealed record from some place that was a tombstone, or that was
@@ -142,7 +143,7 @@ impl View {
             return losses.flat_map(|loss| &loss.tombstone_spans).any(|it| it.overlaps(span));
         }
         losses.any(|loss| loss.touches(span))
-            && self.may_be_removed(id, Snapshot(span.after.0 + 1), &Extent::EVERYTHING)
+            && self.may_be_removed(id, Snapshot(span.after.0 + 1), &ZoneMap::EVERYTHING)
     }
 }
 

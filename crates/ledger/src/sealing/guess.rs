@@ -44,9 +44,9 @@ impl Guess {
     }
 
     /// An epoch's entries, if the guess is right about them.
-    pub fn proven(&self, epoch: &Epoch, marks: &[Mark]) -> Option<Vec<Entry>> {
+    pub fn verified(&self, epoch: &Epoch, marks: &[Mark]) -> Option<Vec<Entry>> {
         let is_listed = |it: &&Entry| {
-            epoch.span.contains(it.snapshot) && !epoch.floor.is_above(it.extent.times)
+            epoch.span.contains(it.snapshot) && !epoch.watermark.is_above(it.zone_map.times)
         };
         let mut entries = Vec::from_iter(self.0.iter().filter(is_listed).cloned());
         // An erasure may have left a batch fewer rows than it was saved with.

@@ -54,7 +54,7 @@ impl View {
 
     fn is_sought(&self, sought: Sought, shard: Shard, entry: &Entry) -> bool {
         let Some(table) = self.head.state.table(shard.table) else { return false };
-        let is_retained = !table.floor.is_above(entry.extent.times);
+        let is_retained = !table.watermark.is_above(entry.zone_map.times);
         match sought {
             Sought::Taken if shard.table.is_of_tombstones() => is_retained,
             Sought::Taken => self.counts(shard, entry),
@@ -187,7 +187,8 @@ impl Node {
         }
     }
 
-    /// Waits a little for a replica that is between two lives, as when its lease has changed.
+    /// Waits a little for a replica that is between two incarnations, as when its lease has
+    /// changed.
     async fn is_back_soon(&self) -> bool {
         let back = async {
             while self.read_view(self.furthest(), |_| Ok(())).is_err() {
@@ -229,8 +230,8 @@ impl Node {
         verdict
     }
 
-    /// A sealed epoch's entries, or none if no holder can prove them. It fails while a holder that may have
-    /// the manifest is silent.
+    /// A sealed epoch's entries, or none if no holder can verify them. It fails while a holder that
+    /// may have the manifest is silent.
     pub async fn entries_unless_lost(
         &self,
         view: &View,
@@ -239,7 +240,7 @@ impl Node {
         limit: Duration,
     ) -> Result<Option<Vec<Entry>>> {
         if let Some(resealing) = view.resealing(shard, epoch.span.through)? {
-            return manifest::prove(&resealing.epoch, &resealing.manifest).map(Some);
+            return manifest::verify(&resealing.epoch, &resealing.manifest).map(Some);
         }
         let layout = &view.head.state.layout;
         let read =
@@ -271,12 +272,12 @@ impl Node {
         let began = Instant::now();
         let read = self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), limit);
         if let Some(bytes) = read.await? {
-            return Ok(self.host.compute(move || manifest::prove(&epoch, &bytes)).await.ok());
+            return Ok(self.host.compute(move || manifest::verify(&epoch, &bytes)).await.ok());
         }
         let take = TakeInventory(shard, epoch.span, true);
         let taken = self.cluster.net.call(holder, &take, limit.saturating_sub(began.elapsed()));
         let Ok(inventory) = taken.await else { return Ok(None) };
-        Ok(self.host.compute(move || inventory.proven(&epoch)).await)
+        Ok(self.host.compute(move || inventory.verified(&epoch)).await)
     }
 
     /// See [`crate::Ledger::entries`].

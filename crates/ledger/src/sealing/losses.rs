@@ -8,14 +8,14 @@ use std::{
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Amount, Attempt, Entry, Error, Extent, Loss, NodeId, Result, Shard, Snapshot, Span, Table,
-    Tombstone,
+    Amount, Attempt, Entry, Error, Loss, NodeId, Result, Shard, Snapshot, Span, Table, Tombstone,
+    ZoneMap,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
 use super::{
     manifest,
-    messages::{ReadManifest, TIMEOUT, may_have_set_aside},
+    messages::{ReadManifest, TIMEOUT, may_have_quarantined},
 };
 use crate::{
     Epoch,
@@ -34,7 +34,7 @@ pub struct TakeInventory(pub Shard, pub Span, pub bool);
 
 impl Request for TakeInventory {
     type Reply = Inventory;
-    const METHOD: Method = Method { id: 44, purpose: Purpose::Upkeep, cancellable: true };
+    const METHOD: Method = Method { id: 44, purpose: Purpose::Maintenance, cancellable: true };
 }
 
 /// What a worker has of a shard in some span.
@@ -50,16 +50,16 @@ pub struct Inventory {
     /// seq is known, which stores of format 3 did not keep.
     pub entries: Vec<(Entry, bool)>,
     /// How many of the shard's files it keeps although it cannot use them.
-    pub files_set_aside: u64,
-    /// What it has apart from all that, in stores that it set aside when a loss was accepted.
-    pub set_aside: SetAside,
+    pub files_quarantined: u64,
+    /// What it has apart from all that, in stores that it quarantined when a loss was accepted.
+    pub quarantined: Quarantined,
 }
 
 impl Inventory {
     /// The entries of an epoch, if it lists them all as they were when the epoch got its digest.
-    pub(super) fn proven(&self, epoch: &Epoch) -> Option<Vec<Entry>> {
+    pub(super) fn verified(&self, epoch: &Epoch) -> Option<Vec<Entry>> {
         let mut listed = Vec::from_iter(self.entries.iter().filter(|(entry, _)| {
-            epoch.span.contains(entry.snapshot) && !epoch.floor.is_above(entry.extent.times)
+            epoch.span.contains(entry.snapshot) && !epoch.watermark.is_above(entry.zone_map.times)
         }));
         listed.sort_by_key(|(entry, has_seq)| (entry.snapshot, entry.attempt, !has_seq));
         listed.dedup_by_key(|(entry, _)| (entry.snapshot, entry.attempt));
@@ -67,9 +67,10 @@ impl Inventory {
     }
 }
 
-/// What some stores that were set aside have of a shard in a span. The ledger may have forgotten any of it.
+/// What some stores that were quarantined have of a shard in a span. The ledger may have forgotten
+/// any of it.
 #[derive(Default, Serialize, Deserialize)]
-pub struct SetAside {
+pub struct Quarantined {
     /// The attempts of which there is a copy. Some may lie outside the span.
     pub attempts: BTreeSet<Attempt>,
     /// If they were asked for, the batches that the stores know of.
@@ -119,26 +120,28 @@ impl Inventories {
         self.heard.iter().any(holds)
     }
 
-    fn have_set_aside(&self, entry: &Entry) -> bool {
-        self.heard.iter().any(|it| it.set_aside.attempts.contains(&entry.attempt))
+    fn have_quarantined(&self, entry: &Entry) -> bool {
+        self.heard.iter().any(|it| it.quarantined.attempts.contains(&entry.attempt))
     }
 
-    /// The entries of an epoch, if some holder's list [proves](Inventory::proven) them by itself.
-    pub fn proven(&self, epoch: &Epoch) -> Option<Vec<Entry>> {
-        self.heard.iter().find_map(|it| it.proven(epoch))
+    /// The entries of an epoch, if some holder's list [verifies](Inventory::verified) them by
+    /// itself.
+    pub fn verified(&self, epoch: &Epoch) -> Option<Vec<Entry>> {
+        self.heard.iter().find_map(|it| it.verified(epoch))
     }
 
-    /// Each batch that their stores which were set aside know of, in order.
-    pub fn entries_set_aside(&self) -> Vec<Entry> {
-        let all = self.heard.iter().flat_map(|it| &it.set_aside.entries);
+    /// Each batch that their stores which were quarantined know of, in order.
+    pub fn quarantined_entries(&self) -> Vec<Entry> {
+        let all = self.heard.iter().flat_map(|it| &it.quarantined.entries);
         let by_position = all.map(|it| ((it.snapshot, it.attempt), it.clone()));
         BTreeMap::from_iter(by_position).into_values().collect()
     }
 
-    /// Fails if any has set aside a copy of a batch that it lists, or has not answered.
-    fn check_none_set_aside(&self, span: Span) -> Result<()> {
-        for (worker, Inventory { set_aside, .. }) in self.holders.iter().zip(&self.heard) {
-            if set_aside.entries.iter().any(|entry| set_aside.attempts.contains(&entry.attempt)) {
+    /// Fails if any has quarantined a copy of a batch that it lists, or has not answered.
+    fn check_none_quarantined(&self, span: Span) -> Result<()> {
+        for (worker, Inventory { quarantined, .. }) in self.holders.iter().zip(&self.heard) {
+            if quarantined.entries.iter().any(|entry| quarantined.attempts.contains(&entry.attempt))
+            {
                 return Err(Error::unavailable(format!(
                     "{worker} has batches of snapshots {span} under `set-aside`, whose manifest is \
                      lacking; they are not lost while that folder is there"
@@ -166,8 +169,8 @@ pub struct Lost {
     pub entries: Vec<Entry>,
     /// The epochs or parts of epochs whose manifests are lost too, so that only their sizes are known.
     pub unlisted: Vec<Epoch>,
-    /// How many files the holders have set aside, which may yet give some of the batches.
-    pub files_set_aside: u64,
+    /// How many files the holders have quarantined, which may yet give some of the batches.
+    pub files_quarantined: u64,
     /// Whether the search has ended early, since so many batches are lost among others that are not.
     pub may_be_more: bool,
     /// The table's last `TRUNCATE`.
@@ -213,9 +216,9 @@ impl Node {
                 first_survivor = first_survivor.min(span.after);
                 continue;
             }
-            let files_set_aside = heard.heard.iter().map(|it| it.files_set_aside).sum();
-            lost.files_set_aside = lost.files_set_aside.max(files_set_aside);
-            let workers = may_have_set_aside(&view.head.state.layout, table);
+            let files_quarantined = heard.heard.iter().map(|it| it.files_quarantined).sum();
+            lost.files_quarantined = lost.files_quarantined.max(files_quarantined);
+            let workers = may_have_quarantined(&view.head.state.layout, table);
             let keepers = self.cluster.manifest_keepers(&view.head.state.layout, table, shard);
             let listing = self.entries_anywhere(&view, shard, span, epoch, &keepers).await?;
             let Listing::Whole(entries) = listing else { continue };
@@ -224,8 +227,9 @@ impl Node {
                 let epoch = epoch.expect("only an epoch has a manifest to lose");
                 let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
                 heard.silence.clone()?;
-                let aside = Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
-                aside.check_none_set_aside(span)?;
+                let quarantined =
+                    Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
+                quarantined.check_none_quarantined(span)?;
                 let kept =
                     lost.add_unlisted(table, epoch, &view.timeline(shard, &epoch)?.marks, &heard);
                 first_survivor = kept.map_or(first_survivor, |kept| kept.min(first_survivor));
@@ -234,15 +238,15 @@ impl Node {
             entries.retain(|entry| table.counts(shard.partition, entry));
             let all = entries.len();
             let asked = if entries.iter().all(|it| heard.hold(it)) { &[][..] } else { &workers };
-            let aside = Inventories::of(asked, |it| take_inventory(it, span, false)).await;
-            let survives = |entry: &Entry| heard.hold(entry) || aside.have_set_aside(entry);
+            let quarantined = Inventories::of(asked, |it| take_inventory(it, span, false)).await;
+            let survives = |entry: &Entry| heard.hold(entry) || quarantined.have_quarantined(entry);
             if let Some(held) = entries.iter().find(|entry| survives(entry)) {
                 first_survivor = first_survivor.min(held.snapshot);
             }
             entries.retain(|entry| !survives(entry));
             if !entries.is_empty() {
                 heard.silence?;
-                aside.silence?;
+                quarantined.silence?;
             }
             let whole = epoch.map(|epoch| epoch.span).filter(|_| all > 0 && entries.len() == all);
             lost.loss.spans.extend(whole);
@@ -255,15 +259,15 @@ impl Node {
                 lost.name(entry);
             }
         }
-        if lost.loss.cohorts.is_empty() {
+        if lost.loss.ttl_buckets.is_empty() {
             return Ok(lost);
         }
         self.add_tombstones(table, &mut lost, first_survivor).await?;
         // By the second they would be too many for the catalog.
         let status = first.head.state.status(shard).cloned().unwrap_or_default();
-        for cohorts in [&mut lost.loss.cohorts, &mut lost.loss.removed] {
-            for (outlasts, amount) in std::mem::take(cohorts) {
-                *cohorts.entry(status.cohort_around(outlasts)).or_default() += amount;
+        for ttl_buckets in [&mut lost.loss.ttl_buckets, &mut lost.loss.removed] {
+            for (outlasts, amount) in std::mem::take(ttl_buckets) {
+                *ttl_buckets.entry(status.ttl_bucket_around(outlasts)).or_default() += amount;
             }
         }
         // A batch may have moved to a new holder, and left an old one, behind the inventories' backs.
@@ -277,9 +281,9 @@ impl Node {
         }
         if let Some(status) = first.head.state.status(shard) {
             if !lost.unlisted.is_empty() {
-                lost.loss.extent.keys.include(&status.extent.keys);
+                lost.loss.zone_map.keys.include(&status.zone_map.keys);
             }
-            lost.loss.extent.keys.reveal_by(&status.extent.keys);
+            lost.loss.zone_map.keys.reveal_by(&status.zone_map.keys);
         }
         Ok(lost)
     }
@@ -354,7 +358,7 @@ impl Node {
             let read = self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), TIMEOUT);
             match read.await {
                 Ok(Some(bytes)) => {
-                    return manifest::prove(&epoch, &bytes).map(Some).map(Listing::Whole);
+                    return manifest::verify(&epoch, &bytes).map(Some).map(Listing::Whole);
                 }
                 Ok(None) => {}
                 Err(error) => verdict = Err(may_have_copies(holder, &error)),
@@ -389,7 +393,7 @@ impl Lost {
     fn add(&mut self, table: &Table, entry: &Entry, is_single: bool) {
         let mark = Mark::of(table, entry);
         self.count(mark);
-        self.loss.extent.include(&entry.extent);
+        self.loss.zone_map.include(&entry.zone_map);
         if is_single {
             self.loss.singles.insert((entry.snapshot, entry.attempt), (mark.rows, mark.outlasts));
         }
@@ -440,24 +444,25 @@ impl Lost {
         let partition = self.loss.partition;
         let earlier = || table.losses_in(partition);
         let counts = |mark: &Mark| {
-            table.floor <= mark.outlasts && !earlier().any(|loss| loss.has_all_of(mark.snapshot))
+            table.watermark <= mark.outlasts
+                && !earlier().any(|loss| loss.has_all_of(mark.snapshot))
         };
         let mut marks = Vec::from_iter(marks.iter().copied().filter(counts));
         let singles = earlier().flat_map(|loss| &loss.singles);
         for (&(snapshot, _), &(rows, outlasts)) in
             singles.filter(|((at, _), _)| part.span.contains(*at))
         {
-            // Format 3 has rounded the floor of one or the other.
+            // Format 3 has rounded the watermark of one or the other.
             let alike =
                 (0..).zip(&marks).filter(|(_, it)| (it.snapshot, it.rows) == (snapshot, rows));
-            let alike = alike.filter(|_| table.floor <= outlasts);
+            let alike = alike.filter(|_| table.watermark <= outlasts);
             if let Some((at, _)) = alike.min_by_key(|(_, it)| it.outlasts.0.abs_diff(outlasts.0)) {
                 marks.swap_remove(at);
             }
         }
         if !marks.is_empty() {
             self.loss.spans.push(part.span);
-            self.loss.extent.include(&Extent { times: part.times, ..Extent::default() });
+            self.loss.zone_map.include(&ZoneMap { times: part.times, ..ZoneMap::default() });
             self.unlisted.push(Epoch { batches: marks.len() as u64, ..part });
             marks.into_iter().for_each(|mark| self.count(mark));
         }
@@ -465,7 +470,7 @@ impl Lost {
 
     fn count(&mut self, batch: Mark) {
         let amount = Amount::of_batch(batch.rows);
-        *self.loss.cohorts.entry(batch.outlasts).or_default() += amount;
+        *self.loss.ttl_buckets.entry(batch.outlasts).or_default() += amount;
         if batch.snapshot < self.truncated {
             *self.loss.removed.entry(batch.outlasts).or_default() += amount;
         }

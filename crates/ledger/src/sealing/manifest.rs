@@ -1,7 +1,7 @@
 //! An epoch's manifest: the entries of all its batches, in order, column by column.
 //!
 //! A manifest spells out no `cluster_by` value. Format 3 did, and took its epochs' digests over those
-//! values. So the manifest of such an epoch ends with what concealing them has taken from its digest.
+//! values. So the manifest of such an epoch ends with what redacting them has taken from its digest.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Error, Extent, KeySet, Result, Snapshot, TimeSpan, WriterId,
+    Attempt, BatchId, Digest, Entry, Error, KeySet, Result, Snapshot, TimeSpan, WriterId, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -29,8 +29,7 @@ pub fn with_digest(entries: Vec<Entry>, wanted: Digest) -> Option<Vec<Entry>> {
     if digest(&entries) == wanted {
         return Some(entries);
     }
-    Some(Vec::from_iter(entries.into_iter().map(Entry::concealed)))
-        .filter(|it| digest(it) == wanted)
+    Some(Vec::from_iter(entries.into_iter().map(Entry::redacted))).filter(|it| digest(it) == wanted)
 }
 
 fn sum<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u128 {
@@ -39,7 +38,7 @@ fn sum<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u128 {
 
 /// The manifest of the epoch that has the [`digest`] of these entries.
 pub fn write(plain: &[Entry]) -> Bytes {
-    let entries = &Vec::from_iter(plain.iter().cloned().map(Entry::concealed));
+    let entries = &Vec::from_iter(plain.iter().cloned().map(Entry::redacted));
     let mut out = Writer::new();
     out.varint(entries.len() as u64);
     // The identities come first, so that a search seldom reads further.
@@ -50,14 +49,14 @@ pub fn write(plain: &[Entry]) -> Bytes {
         |entry| entry.attempt.writer.0 as i64,
         |entry| entry.attempt.serial as i64,
         |entry| entry.rows.into(),
-        |entry| entry.extent.times.is_some().into(),
-        |entry| entry.extent.times.map_or(0, |times| times.first),
-        |entry| entry.extent.times.map_or(0, |times| times.last.wrapping_sub(times.first)),
+        |entry| entry.zone_map.times.is_some().into(),
+        |entry| entry.zone_map.times.map_or(0, |times| times.first),
+        |entry| entry.zone_map.times.map_or(0, |times| times.last.wrapping_sub(times.first)),
     ];
     for number in numbers {
         out.ints(&Vec::from_iter(entries.iter().map(number)));
     }
-    write_dictionary(&mut out, entries.iter().map(|entry| &entry.extent.keys));
+    write_dictionary(&mut out, entries.iter().map(|entry| &entry.zone_map.keys));
     entries.iter().for_each(|entry| out.raw(&entry.digest.0));
     if entries != plain {
         out.raw(&sum(plain).wrapping_sub(sum(entries)).to_le_bytes());
@@ -66,13 +65,13 @@ pub fn write(plain: &[Entry]) -> Bytes {
 }
 
 /// What must take the place of a manifest, if it is one of format 3 that spells out a value.
-pub fn concealed(manifest: &[u8]) -> Option<Bytes> {
+pub fn redacted(manifest: &[u8]) -> Option<Bytes> {
     let entries = read(&mut Reader::new(manifest), None).ok()?;
-    entries.iter().any(|entry| entry.extent.keys.has_plain()).then(|| write(&entries))
+    entries.iter().any(|entry| entry.zone_map.keys.has_plain()).then(|| write(&entries))
 }
 
 /// The entries of a manifest, if they are those that the epoch's digest names.
-pub fn prove(epoch: &Epoch, manifest: &[u8]) -> Result<Vec<Entry>> {
+pub fn verify(epoch: &Epoch, manifest: &[u8]) -> Result<Vec<Entry>> {
     let mut input = Reader::new(manifest);
     let entries = read(&mut input, None)?;
     let taken = input.raw(input.remaining())?.try_into().map_or(0, u128::from_le_bytes);
@@ -122,7 +121,7 @@ fn read(input: &mut Reader, only: Option<&BatchId>) -> Result<Vec<Entry>> {
             attempt: Attempt { writer: WriterId(writers[at] as u64), serial: serials[at] as u64 },
             digest: Digest(digests[at]),
             rows: rows[at] as u32,
-            extent: Extent {
+            zone_map: ZoneMap {
                 times: (has_times[at] != 0).then_some(times),
                 keys: keys.at(at).clone(),
             },
@@ -171,35 +170,35 @@ mod tests {
 
     fn entry(serial: u64) -> Entry {
         let keys = KeySet::Only([ClusterKey::Text("north".into()), ClusterKey::Null].into());
-        let timed = Extent { times: Some(TimeSpan::ALL), keys };
+        let timed = ZoneMap { times: Some(TimeSpan::ALL), keys };
         Entry {
             batch: BatchId { producer: format!("c{}", serial % 3), seq: u64::MAX - serial },
             snapshot: Snapshot(serial / 2),
             attempt: Attempt { writer: WriterId(7), serial },
             digest: Digest([serial as u8; 16]),
             rows: u32::MAX,
-            extent: if serial < 4 { timed } else { Extent { times: None, keys: KeySet::Any } },
+            zone_map: if serial < 4 { timed } else { ZoneMap { times: None, keys: KeySet::Any } },
         }
     }
 
     #[test]
     fn a_manifest_comes_back_and_no_change_to_a_byte_passes_for_it() {
         let plain = Vec::from_iter((1..9).map(entry));
-        let entries = Vec::from_iter(plain.iter().cloned().map(Entry::concealed));
+        let entries = Vec::from_iter(plain.iter().cloned().map(Entry::redacted));
         [&plain, &entries].into_iter().for_each(|recorded| comes_back(recorded, &entries));
     }
 
     fn comes_back(recorded: &[Entry], entries: &[Entry]) {
         let epoch = Epoch { digest: digest(recorded.iter().rev()), ..Epoch::default() };
         let sound = write(recorded);
-        assert_eq!(prove(&epoch, &sound).unwrap(), entries);
+        assert_eq!(verify(&epoch, &sound).unwrap(), entries);
         assert_eq!(search(&sound, &entries[4].batch).unwrap(), entries[4..5]);
         assert_eq!(search(&sound, &entry(9).batch).unwrap(), []);
         for at in 0..sound.len() {
             for byte in 0..=u8::MAX {
                 let mut changed = sound.to_vec();
                 changed[at] = byte;
-                assert!(prove(&epoch, &changed).ok().is_none_or(|read| read == entries));
+                assert!(verify(&epoch, &changed).ok().is_none_or(|read| read == entries));
             }
         }
     }

@@ -57,7 +57,7 @@ message!(ReadManifestFile => Bytes, 25, Repair, cancellable: true);
 /// Asks a worker for the entries with one identity in some manifests.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Search(pub Shard, pub Vec<ManifestId>, pub BatchId);
-message!(Search => Found, 22, Upkeep, cancellable: true);
+message!(Search => Found, 22, Maintenance, cancellable: true);
 
 #[derive(Serialize, Deserialize)]
 pub struct Found {
@@ -69,12 +69,13 @@ pub struct Found {
 /// Asks a worker to read manifests back from its disk. The reply says how many, from the first on,
 /// are durable there and have their epoch's digest.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Prove(pub Shard, pub Vec<Epoch>);
-message!(Prove => usize, 23, Upkeep, cancellable: true);
+pub struct Verify(pub Shard, pub Vec<Epoch>);
+message!(Verify => usize, 23, Maintenance, cancellable: true);
 
-/// The workers that may have set aside rows of a table, and so kept their manifests. A ledger that has
-/// gone back does not know where its partitions had moved, so after an accepted loss these are all.
-pub(super) fn may_have_set_aside(layout: &Layout, table: &Table) -> Vec<NodeId> {
+/// The workers that may have quarantined rows of a table, and so kept their manifests. A ledger
+/// that has gone back does not know where its partitions had moved, so after an accepted loss these
+/// are all.
+pub(super) fn may_have_quarantined(layout: &Layout, table: &Table) -> Vec<NodeId> {
     layout.workers().filter(|_| table.last_accepted_loss().is_some()).collect()
 }
 
@@ -90,7 +91,8 @@ impl Cluster {
         self.nearest_first(layout, partition.into_iter().flat_map(|it| it.holders()).collect())
     }
 
-    /// The holders of a shard, and after them the others that [may have its manifests](may_have_set_aside).
+    /// The holders of a shard, and after them the others that [may have its
+    /// manifests](may_have_quarantined).
     pub(super) fn manifest_keepers(
         &self,
         layout: &Layout,
@@ -98,7 +100,7 @@ impl Cluster {
         shard: Shard,
     ) -> Vec<NodeId> {
         let mut keepers = self.holders(layout, shard);
-        let mut others = may_have_set_aside(layout, table);
+        let mut others = may_have_quarantined(layout, table);
         others.retain(|other| !keepers.contains(other));
         keepers.extend(self.nearest_first(layout, others));
         keepers
@@ -145,11 +147,11 @@ impl Cluster {
         message: M,
         epoch: Epoch,
     ) -> Result<(Bytes, Vec<Entry>)> {
-        let prove = |reply: Option<Bytes>| async move {
+        let verify = |reply: Option<Bytes>| async move {
             let bytes = reply?;
-            let prove = move || super::manifest::prove(&epoch, &bytes).map(|all| (bytes, all));
-            self.host.compute(prove).await.ok()
+            let verify = move || super::manifest::verify(&epoch, &bytes).map(|all| (bytes, all));
+            self.host.compute(verify).await.ok()
         };
-        self.ask_any(nodes, message, prove).await
+        self.ask_any(nodes, message, verify).await
     }
 }

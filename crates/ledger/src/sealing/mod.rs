@@ -28,10 +28,10 @@ mod sealer;
 
 pub(crate) use archive::{Archive, Epochs};
 pub(crate) use given_up::AfterLoss;
-pub use losses::{Inventory, Lost, SetAside, TakeInventory};
+pub use losses::{Inventory, Lost, Quarantined, TakeInventory};
 pub(crate) use sealer::start;
 #[cfg(test)]
 pub(crate) use {
-    manifest::{digest, prove},
+    manifest::{digest, verify},
     sealer::closing,
 };

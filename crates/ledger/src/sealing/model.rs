@@ -13,7 +13,7 @@
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use tallyfold_model::{NodeId, Partition};
 
-use super::sealer::{Proof, sealable};
+use super::sealer::{Verification, sealable};
 
 /// All the rules, or all but one.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,7 +68,7 @@ struct World {
     leader: Option<usize>,
     is_suspect: bool,
     has_manifest: [bool; 4],
-    /// Those who have said so, perhaps in an earlier life.
+    /// Those who have said so, perhaps in an earlier incarnation.
     has_vouched: [bool; 4],
     /// A disk has been lost, and the cluster has not been healthy since.
     is_healing: bool,
@@ -119,15 +119,15 @@ impl World {
 
     fn may_seal(&self, known: usize, rules: Rules) -> bool {
         let log = &self.log[..known];
-        let proof = |node: NodeId| match self.has_vouched[node.0 as usize] {
-            true => Proof::Holds(1),
-            false => Proof::Dead,
+        let verification = |node: NodeId| match self.has_vouched[node.0 as usize] {
+            true => Verification::Holds(1),
+            false => Verification::Dead,
         };
-        let is_proven = match rules {
+        let is_verified = match rules {
             Rules::NoQuorum => self.has_vouched.contains(&true),
-            _ => sealable(&partition(log), proof) == 1,
+            _ => sealable(&partition(log), verification) == 1,
         };
-        log.contains(&Record::Close) && is_proven
+        log.contains(&Record::Close) && is_verified
     }
 
     /// Says whether the action can be taken.
@@ -278,9 +278,10 @@ fn each_rule_is_needed() {
 
 #[test]
 fn only_a_dead_holder_is_passed_over() {
-    use Proof::*;
+    use Verification::*;
     let moving = partition(&[Record::Replace]);
-    let sealable = |proofs: [Proof; 4]| sealable(&moving, |node| proofs[node.0 as usize]);
+    let sealable =
+        |verifications: [Verification; 4]| sealable(&moving, |node| verifications[node.0 as usize]);
     assert_eq!(sealable([Holds(3), Holds(2), Holds(3), Holds(3)]), 2);
     assert_eq!(sealable([Silent, Holds(3), Holds(3), Holds(3)]), 0, "a leaving node has rows too");
     assert_eq!(sealable([Dead, Dead, Holds(3), Holds(3)]), 3);

@@ -19,13 +19,13 @@ use super::{
     guess::{self, Guess},
     losses::{Inventories, Listing},
     manifest,
-    messages::{ReadManifest, ReadManifestFile, TIMEOUT, is_awaited, may_have_set_aside},
+    messages::{ReadManifest, ReadManifestFile, TIMEOUT, is_awaited, may_have_quarantined},
 };
 use crate::{
     Epoch,
     node::Node,
     rules::{Command, Resealing, Seals},
-    storage::{Mark, Timeline, frame},
+    storage::{EpochTimeline, Mark, frame},
 };
 
 impl Node {
@@ -49,10 +49,11 @@ impl Node {
             holders.iter().all(|it| heard.holders.contains(it) || !is_awaited(&layout, *it));
         // A silent one would be waited for at every epoch.
         let holders = heard.holders;
-        let workers = table.map_or(Vec::new(), |table| may_have_set_aside(&layout, &table));
+        let workers = table.map_or(Vec::new(), |table| may_have_quarantined(&layout, &table));
         let probe = |it| take_inventory(it, Span::default(), false);
         let workers = Inventories::of(&workers, probe).await.holders;
-        // Those that have answered hold the shard or may have set it aside, and so may have manifests.
+        // Those that have answered hold the shard or may have quarantined it, and so may have
+        // manifests.
         let keepers = Vec::from_iter(BTreeSet::from_iter(holders.iter().chain(&workers).copied()));
         let mut guess = None;
         while !rest.is_empty() {
@@ -79,13 +80,13 @@ impl Node {
                 listed.retain(|entry| table.counts(shard.partition, entry));
                 let timeline = view.timeline(shard, &epoch)?;
                 listed.retain(|entry| timeline.fingerprints.is_empty() || timeline.may_have(entry));
-                let Timeline { marks, fingerprints, .. } = timeline;
+                let EpochTimeline { marks, fingerprints, .. } = timeline;
                 entries = are_all(&listed, &marks, table, shard.partition, span).then_some(listed);
                 if fingerprints.is_empty() {
                     if !(have_all_answered && found.is_ok()) {
                         entries = entries.and_then(|it| manifest::with_digest(it, epoch.digest));
                     }
-                    entries = heard.proven(&epoch).or(entries);
+                    entries = heard.verified(&epoch).or(entries);
                 }
                 let Seals { sealed, closed_batches, .. } = view.head.state.seals(shard);
                 if entries.is_none() && lacks_seqs && closed_batches <= guess::MOST_BATCHES {
@@ -95,14 +96,15 @@ impl Node {
                         let view = view.clone();
                         guess = Some(self.host.io(move || Guess::of(&view, shard, listed)).await?);
                     }
-                    entries = guess.as_ref().and_then(|guess| guess.proven(&epoch, &marks));
+                    entries = guess.as_ref().and_then(|guess| guess.verified(&epoch, &marks));
                 }
-                // What was set aside may have forgotten batches, so only the digest can vouch for it.
+                // What was quarantined may have forgotten batches, so only the digest can vouch for
+                // it.
                 if entries.is_none() {
-                    let aside =
+                    let quarantined =
                         Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
-                    let mut listed = aside.entries_set_aside();
-                    listed.retain(|entry| !epoch.floor.is_above(entry.extent.times));
+                    let mut listed = quarantined.quarantined_entries();
+                    listed.retain(|entry| !epoch.watermark.is_above(entry.zone_map.times));
                     entries = manifest::with_digest(listed, epoch.digest);
                 }
             }
@@ -135,7 +137,7 @@ impl Node {
                 let read = ReadManifest(shard, (&epoch).into());
                 match self.cluster.fetch_manifest(holders, read, epoch).await {
                     Ok((manifest, _)) => {
-                        let manifest = manifest::concealed(&manifest).unwrap_or(manifest);
+                        let manifest = manifest::redacted(&manifest).unwrap_or(manifest);
                         self.submit(vec![Command::Reseal(Resealing { shard, epoch, manifest })])
                             .await?;
                         tracing::info!(%shard, span = %epoch.span, "the ledger keeps these retractions");
@@ -164,7 +166,7 @@ impl Node {
             (0..u8::BITS).map(|shift| 1 << shift).filter(is_set).sum::<u8>()
         });
         let (_, bytes): (Digest, Bytes) = frame::unchecked_value(&Vec::from_iter(voted)).ok()?;
-        manifest::prove(epoch, &bytes).ok()
+        manifest::verify(epoch, &bytes).ok()
     }
 }
 
@@ -179,7 +181,7 @@ fn are_all(
     let losses = || table.losses_in(partition);
     let mut surplus = BTreeMap::<(Snapshot, u32), i64>::new();
     let mut add = |Mark { snapshot, rows, outlasts }, count| {
-        if table.floor <= outlasts && !losses().any(|loss| loss.has_all_of(snapshot)) {
+        if table.watermark <= outlasts && !losses().any(|loss| loss.has_all_of(snapshot)) {
             *surplus.entry((snapshot, rows)).or_default() += count;
         }
     };

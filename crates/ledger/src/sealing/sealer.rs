@@ -8,29 +8,29 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
-use tallyfold_model::{Entry, Extent, NodeId, Partition, Result, Shard, Snapshot, Span};
+use tallyfold_model::{Entry, NodeId, Partition, Result, Shard, Snapshot, Span, ZoneMap};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     manifest,
-    messages::{MakeManifest, Prove, ReadResealed, TIMEOUT},
+    messages::{MakeManifest, ReadResealed, TIMEOUT, Verify},
 };
 use crate::{
     Epoch,
     node::Node,
     rules::{Closing, Command, Record, State},
-    storage::{Mark, Timeline, View, fingerprint},
+    storage::{EpochTimeline, Mark, View, fingerprint},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const SHARDS_AT_ONCE: usize = 8;
 /// So many epochs of one shard may be closed and wait for their seal.
 const MOST_PENDING: usize = 16;
-const PROOF_TIMEOUT: Duration = Duration::from_secs(2);
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a holder has said about a shard's pending epochs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Proof {
+pub(super) enum Verification {
     /// It has the manifests of the first so many.
     Holds(usize),
     Silent,
@@ -42,12 +42,15 @@ pub(super) enum Proof {
 ///
 /// Every holder that is not dead must have the manifest, since any of them may have the rows. So must
 /// a write quorum of the replicas, which is as many as a batch is acknowledged on.
-pub(super) fn sealable(partition: &Partition, proof: impl Fn(NodeId) -> Proof) -> usize {
-    let held = |node| match proof(node) {
-        Proof::Holds(epochs) => epochs,
-        Proof::Silent | Proof::Dead => 0,
+pub(super) fn sealable(
+    partition: &Partition,
+    verification: impl Fn(NodeId) -> Verification,
+) -> usize {
+    let held = |node| match verification(node) {
+        Verification::Holds(epochs) => epochs,
+        Verification::Silent | Verification::Dead => 0,
     };
-    let alive = partition.holders().filter(|&node| proof(node) != Proof::Dead);
+    let alive = partition.holders().filter(|&node| verification(node) != Verification::Dead);
     let by_all = alive.map(held).min().unwrap_or(0);
     let replicas = partition.replicas.iter().filter(|&&node| held(node) >= by_all).count();
     if replicas >= partition.write_quorum() { by_all } else { 0 }
@@ -131,9 +134,9 @@ impl Sealer {
         if !pending.is_empty() {
             let partition = view.head.state.layout.partitions.get(&shard.partition);
             let Some(partition) = partition else { return Ok(()) };
-            let ask = async |holder| (holder, self.proof(holder, shard, &pending).await);
-            let proofs = BTreeMap::from_iter(join_all(partition.holders().map(ask)).await);
-            let first_left = pending.get(sealable(partition, |holder| proofs[&holder]));
+            let ask = async |holder| (holder, self.verification(holder, shard, &pending).await);
+            let verifications = BTreeMap::from_iter(join_all(partition.holders().map(ask)).await);
+            let first_left = pending.get(sealable(partition, |holder| verifications[&holder]));
             through = first_left.map_or(through, |epoch| epoch.span.after);
         }
         if through > seals.sealed {
@@ -143,16 +146,23 @@ impl Sealer {
         Ok(())
     }
 
-    async fn proof(&self, holder: NodeId, shard: Shard, epochs: &[Epoch]) -> Proof {
-        let reply =
-            self.node.cluster.call(holder, Prove(shard, epochs.to_vec()), PROOF_TIMEOUT).await;
+    async fn verification(&self, holder: NodeId, shard: Shard, epochs: &[Epoch]) -> Verification {
+        let reply = self
+            .node
+            .cluster
+            .call(holder, Verify(shard, epochs.to_vec()), VERIFICATION_TIMEOUT)
+            .await;
         let mut silent_since = self.silent_since.lock();
         if let Ok(held) = reply {
             silent_since.remove(&holder);
-            return Proof::Holds(held);
+            return Verification::Holds(held);
         }
         let silence = silent_since.entry(holder).or_insert_with(Instant::now).elapsed();
-        if silence >= self.node.config.seal_without_after { Proof::Dead } else { Proof::Silent }
+        if silence >= self.node.config.seal_without_after {
+            Verification::Dead
+        } else {
+            Verification::Silent
+        }
     }
 }
 
@@ -219,7 +229,7 @@ impl View {
     pub(crate) fn manifest(&self, shard: Shard, epoch: &Epoch) -> Result<Option<Bytes>> {
         let records = self.records(shard, epoch.span).map(|record| Ok(record?.entry));
         let mut entries: Vec<_> = records.collect::<Result<_>>()?;
-        entries.retain(|entry| !epoch.floor.is_above(entry.extent.times));
+        entries.retain(|entry| !epoch.watermark.is_above(entry.zone_map.times));
         Ok(manifest::with_digest(entries, epoch.digest).map(|entries| manifest::write(&entries)))
     }
 }
@@ -235,21 +245,22 @@ pub(crate) fn closing(
     let last = records.last()?;
     let entries = || records.iter().map(|record| &record.entry);
     let marks = Vec::from_iter(entries().map(|entry| Mark::of(table, entry)));
-    let mut extent = Extent::default();
-    entries()
-        .for_each(|it| extent.include(&Extent { times: it.extent.times, ..Extent::default() }));
+    let mut zone_map = ZoneMap::default();
+    entries().for_each(|it| {
+        zone_map.include(&ZoneMap { times: it.zone_map.times, ..ZoneMap::default() })
+    });
     let epoch = Epoch {
         span: Span { after, through: last.entry.snapshot },
-        floor: table.floor,
+        watermark: table.watermark,
         batches: records.len() as u64,
         rows: entries().map(|entry| u64::from(entry.rows)).sum(),
-        digest: manifest::digest(&Vec::from_iter(entries().cloned().map(Entry::concealed))),
-        times: extent.times,
+        digest: manifest::digest(&Vec::from_iter(entries().cloned().map(Entry::redacted))),
+        times: zone_map.times,
         first_expiry: marks.iter().map(|mark| mark.outlasts).min()?,
         last_expiry: marks.iter().map(|mark| mark.outlasts).max()?,
         total_batches: last.batches,
         total_rows: last.rows,
     };
     let fingerprints = Vec::from_iter(entries().map(fingerprint));
-    Some(Closing { shard, epoch, timeline: Timeline::encode(&marks, &fingerprints, after) })
+    Some(Closing { shard, epoch, timeline: EpochTimeline::encode(&marks, &fingerprints, after) })
 }

@@ -1,8 +1,8 @@
 //! Reading a shard's past, of which one part is in records and the other in sealed epochs.
 
-use tallyfold_model::{Amount, Error, Extent, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{Amount, Error, Result, Shard, Snapshot, Span, TableId, ZoneMap};
 
-use super::{Timeline, View, decode, keys};
+use super::{EpochTimeline, View, decode, keys};
 use crate::{
     ShardStatus,
     rules::{Epoch, Resealing},
@@ -18,9 +18,9 @@ struct Totals {
 impl View {
     /// The closed epochs that overlap a span, oldest first, unless all their batches have expired.
     pub fn epochs(&self, shard: Shard, span: Span) -> impl Iterator<Item = Result<Epoch>> + use<> {
-        let floor = self.head.state.floor(shard.table);
+        let watermark = self.head.state.watermark(shard.table);
         let span = Span { through: span.through.min(self.head.state.seals(shard).closed), ..span };
-        let has_expired = move |epoch: &Epoch| epoch.is_below(floor);
+        let has_expired = move |epoch: &Epoch| epoch.is_below(watermark);
         self.all_epochs(shard, span.after)
             .take_while(move |epoch| {
                 !span.is_empty() && !epoch.as_ref().is_ok_and(|it| span.through <= it.span.after)
@@ -61,10 +61,10 @@ impl View {
         pairs.into_iter().flatten().map(|pair| decode(&pair?.1))
     }
 
-    pub fn timeline(&self, shard: Shard, epoch: &Epoch) -> Result<Timeline> {
+    pub fn timeline(&self, shard: Shard, epoch: &Epoch) -> Result<EpochTimeline> {
         let bytes = self.index.get(&keys::timeline(shard, epoch.span.through))?;
         let lost = || Error::corrupt(format!("the index has lost epoch {}", epoch.span));
-        Timeline::decode(epoch, &bytes.ok_or_else(lost)?)
+        EpochTimeline::decode(epoch, &bytes.ok_or_else(lost)?)
     }
 
     /// The new manifest of the epoch that ends at a snapshot, if it has been given one.
@@ -74,34 +74,34 @@ impl View {
 
     /// The batches of an epoch that lie in a span and have not expired.
     pub fn count_in(&self, shard: Shard, epoch: &Epoch, span: Span) -> Result<Amount> {
-        let floor = self.head.state.floor(shard.table);
+        let watermark = self.head.state.watermark(shard.table);
         let is_within = span.after <= epoch.span.after && epoch.span.through <= span.through;
-        if is_within && floor <= epoch.first_expiry {
+        if is_within && watermark <= epoch.first_expiry {
             return Ok(Amount { batches: epoch.batches, rows: epoch.rows });
         }
         let mut marks = self.timeline(shard, epoch)?.marks;
-        marks.retain(|mark| span.contains(mark.snapshot) && floor <= mark.outlasts);
+        marks.retain(|mark| span.contains(mark.snapshot) && watermark <= mark.outlasts);
         Ok(marks.iter().map(|mark| Amount::of_batch(mark.rows)).sum())
     }
 
-    /// See [`crate::Ledger::extents`].
-    pub fn extents(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Extent>> {
-        let mut extents = Vec::new();
+    /// See [`crate::Ledger::zone_maps`].
+    pub fn zone_maps(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<ZoneMap>> {
+        let mut zone_maps = Vec::new();
         for epoch in self.sealed_epochs(shard, span) {
             let epoch = epoch?;
-            if extents.len() >= limit {
+            if zone_maps.len() >= limit {
                 break;
             }
             if self.count_in(shard, &epoch, span)?.batches > 0 {
                 let status = self.head.state.status(shard);
-                let keys = status.map(|status| status.extent.keys.clone()).unwrap_or_default();
-                extents.push(Extent { times: epoch.times, keys });
+                let keys = status.map(|status| status.zone_map.keys.clone()).unwrap_or_default();
+                zone_maps.push(ZoneMap { times: epoch.times, keys });
             }
         }
-        for record in self.live_records(shard, span).take(limit - extents.len()) {
-            extents.push(record?.entry.extent);
+        for record in self.live_records(shard, span).take(limit - zone_maps.len()) {
+            zone_maps.push(record?.entry.zone_map);
         }
-        Ok(extents)
+        Ok(zone_maps)
     }
 
     pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
@@ -180,20 +180,20 @@ impl View {
             let snapshot = record.entry.snapshot;
             return Ok(Some(Totals { snapshot, batches: record.batches, rows: record.rows }));
         }
-        let floor = self.head.state.floor(shard.table);
+        let watermark = self.head.state.watermark(shard.table);
         let through = at.min(self.head.state.seals(shard).sealed);
         let just_there = Span { after: Snapshot(through.0.saturating_sub(1)), through };
         let earlier = keys::epoch(shard, Snapshot::EMPTY)..keys::epoch(shard, through);
         let earlier = self.index.range(earlier).rev().map(|pair| decode::<Epoch>(&pair?.1));
         for epoch in self.sealed_epochs(shard, just_there).chain(earlier) {
             let epoch = epoch?;
-            if epoch.is_below(floor) {
+            if epoch.is_below(watermark) {
                 continue;
             }
             let mut batches = epoch.total_batches;
             let mut rows = epoch.total_rows;
             for mark in self.timeline(shard, &epoch)?.marks.into_iter().rev() {
-                if mark.snapshot <= at && floor <= mark.outlasts {
+                if mark.snapshot <= at && watermark <= mark.outlasts {
                     return Ok(Some(Totals { snapshot: mark.snapshot, batches, rows }));
                 }
                 batches -= 1;

@@ -11,9 +11,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    self as model, Alteration, Floor, Hidden, Layout, Loss, NodeId, PartitionId, PlainView,
-    Predicate, Snapshot, Span, TableId, TableSpec, Token, TokenHash, Uncommitted, View, ViewId,
-    WriterId,
+    self as model, Alteration, Hidden, Layout, Loss, NodeId, PartitionId, PlainView, Predicate,
+    RetentionWatermark, Snapshot, Span, TableId, TableSpec, Token, TokenHash, Uncommitted, View,
+    ViewId, WriterId,
 };
 
 use crate::{
@@ -62,7 +62,7 @@ pub(super) struct Table {
     pub id: TableId,
     pub created: Snapshot,
     pub spec: TableSpec,
-    pub floor: Floor,
+    pub watermark: RetentionWatermark,
     pub losses: Vec<Arc<Loss>>,
     pub history: History,
 }
@@ -146,8 +146,8 @@ impl From<Catalog> for model::Catalog {
 impl From<Table> for model::Table {
     fn from(old: Table) -> Self {
         Self {
-            floor: old.floor,
-            limit: old.floor,
+            watermark: old.watermark,
+            limit: old.watermark,
             losses: old.losses,
             history: old.history.into(),
             ..Self::new(old.id, old.created, old.spec)

@@ -116,7 +116,7 @@ pub(crate) fn first_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<T>
     first_body(bytes, Salt::default())?.map(|(_, body)| value(body)).transpose()
 }
 
-/// The value of a frame whatever its checksums say, for a caller that can prove it otherwise.
+/// The value of a frame whatever its checksums say, for a caller that can verify it otherwise.
 pub(crate) fn unchecked_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     decode(bytes.get(HEADER_BYTES + size_of_val(&FORMAT)..).unwrap_or_default())
 }

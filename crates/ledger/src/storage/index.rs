@@ -18,7 +18,7 @@ pub(crate) trait Index: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
     /// The pairs in a range, as they are now, whatever is written later.
     fn range(&self, keys: Range<Bytes>) -> Pairs;
-    /// Readers, and the next life, see all of the writes or none.
+    /// Readers, and the next incarnation, see all of the writes or none.
     fn write(&self, writes: Writes) -> Result<()>;
     /// About how much it held at the last sync.
     fn size_bytes(&self) -> u64;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fjall::{Database, KeyspaceCreateOptions};
 use serde::Deserialize;
 use tallyfold_model::{
-    Error, Floor, Result, Shard, Snapshot, Span, TableId, TableSpec, View, ViewId,
+    Error, Result, RetentionWatermark, Shard, Snapshot, Span, TableId, TableSpec, View, ViewId,
 };
 
 use super::{Head, Index, Writes, encode, format3, frame, lsm_index::blame};
@@ -24,7 +24,7 @@ struct Beginning {
     applied: Option<LogId>,
     membership: Membership,
     catalog_version: Snapshot,
-    tables: BTreeMap<TableId, (TableId, Snapshot, TableSpec, Floor)>,
+    tables: BTreeMap<TableId, (TableId, Snapshot, TableSpec, RetentionWatermark)>,
     views: BTreeMap<ViewId, Arc<View>>,
 }
 
@@ -32,9 +32,9 @@ struct Beginning {
 pub(super) fn head(bytes: &[u8]) -> Result<(u64, Head)> {
     let (old, rest) =
         postcard::take_from_bytes::<Beginning>(bytes).map_err(|_| frame::unknown_layout())?;
-    let tables = old.tables.into_values().map(|(id, created, spec, floor)| {
+    let tables = old.tables.into_values().map(|(id, created, spec, watermark)| {
         let history = format3::History::default();
-        (id, format3::Table { id, created, spec, floor, losses: Vec::new(), history })
+        (id, format3::Table { id, created, spec, watermark, losses: Vec::new(), history })
     });
     let catalog = format3::Catalog {
         version: old.catalog_version,
@@ -47,7 +47,7 @@ pub(super) fn head(bytes: &[u8]) -> Result<(u64, Head)> {
     format3::head(&[&beginning, rest, &no_seals_offsets_or_removals].concat())
 }
 
-/// Version 0.1 kept no cohorts for a table without a retention, which can now be given one.
+/// Version 0.1 kept no TTL buckets for a table without a retention, which can now be given one.
 pub(super) fn enrol_unlimited_tables(view: &mut super::View) -> Result<()> {
     let catalog = view.head.state.catalog.clone();
     let mut shards = view.head.state.shards.clone();
@@ -57,7 +57,7 @@ pub(super) fn enrol_unlimited_tables(view: &mut super::View) -> Result<()> {
             let shard = Shard { table: table.id, partition };
             for record in view.records(shard, Span::through(view.head.snapshot())) {
                 let entry = record?.entry;
-                status.enrol(table.last_floor_of(&entry), &entry);
+                status.enrol(table.last_watermark_of(&entry), &entry);
             }
         }
     }

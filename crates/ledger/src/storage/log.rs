@@ -97,7 +97,7 @@ impl Log {
     ) -> (Self, impl Future<Output = Result<()>> + use<>) {
         let (writes, queue) = mpsc::channel(QUEUED_WRITES);
         let (announce, synced) = watch::channel(entries.last());
-        // Whoever won the ballot must prove again that it leads.
+        // Whoever won the ballot must verify again that it leads.
         let vote = ballot.map(|leader_id| Vote { leader_id, committed: false });
         let memory = Arc::new(Mutex::new(Memory {
             first_on_disk: entries.purged.next_index(),

@@ -114,7 +114,10 @@ fn commit(writer: WriterId, serial: u64, producer: u32, seq: u64, rows: u32, tim
         attempt: Attempt { writer, serial },
         digest: Digest(xxhash_rust::xxh3::xxh3_128(&serial.to_le_bytes()).to_le_bytes()),
         rows,
-        extent: Extent { times: Some(TimeSpan { first: time, last: time }), ..Extent::default() },
+        zone_map: ZoneMap {
+            times: Some(TimeSpan { first: time, last: time }),
+            ..ZoneMap::default()
+        },
     }
 }
 

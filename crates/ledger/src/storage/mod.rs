@@ -9,8 +9,6 @@
 //! and the rule for returning voters makes an old disk safe. What has a true checksum
 //! and still cannot be read is no damage: it is left alone, and the replica does not start.
 
-mod cohorts;
-mod conceal;
 mod epochs;
 mod format3;
 pub(crate) mod frame;
@@ -24,6 +22,7 @@ mod lsm_index;
 mod measure;
 mod plain_index;
 mod records;
+mod redact;
 mod replica;
 mod salvage;
 mod segments;
@@ -31,6 +30,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod ttl_buckets;
 mod watchdog;
 
 pub(crate) use frame::{decode, encode, encoded_bytes};
@@ -41,5 +41,5 @@ pub(crate) use index::{Index, Pair, Pairs, Writes};
 pub(crate) use log::Log;
 pub(crate) use replica::{Head, Replica, View};
 pub(crate) use salvage::{Run, Salvage};
-pub(crate) use timeline::{Mark, Timeline, fingerprint};
+pub(crate) use timeline::{EpochTimeline, Mark, fingerprint};
 pub(crate) use watchdog::Watchdog;

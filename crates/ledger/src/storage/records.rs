@@ -4,8 +4,9 @@
 //!
 //! A record never changes, and every replica writes the same ones. So the index need not agree with
 //! the head about where the log stands: it may be ahead after a crash, readers ignore what lies
-//! beyond their snapshot or below their floor, and applying the log again writes the same bytes again.
-//! The same holds for epochs. Only [`conceal`](super::conceal) changes a record, behind every replay.
+//! beyond their snapshot or below their watermark, and applying the log again writes the same bytes
+//! again. The same holds for epochs. Only [`redact`](super::redact) changes a record, behind every
+//! replay.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -124,9 +125,9 @@ impl View {
         shard: Shard,
         span: Span,
     ) -> impl DoubleEndedIterator<Item = Result<Record>> + use<> {
-        let floor = self.head.state.floor(shard.table);
+        let watermark = self.head.state.watermark(shard.table);
         let span = Span { after: span.after.max(self.head.state.seals(shard).sealed), ..span };
-        let has_expired = move |record: &Record| floor.is_above(record.entry.extent.times);
+        let has_expired = move |record: &Record| watermark.is_above(record.entry.zone_map.times);
         self.records(shard, span).filter(move |record| !record.as_ref().is_ok_and(has_expired))
     }
 

@@ -116,7 +116,7 @@ pub(crate) struct Replica {
     /// The snapshot through which all that was discarded has been deleted.
     swept: Mutex<Snapshot>,
     /// The generation of the index, if it is known to spell out no `cluster_by` value.
-    concealed: Mutex<Option<u64>>,
+    redacted: Mutex<Option<u64>>,
     /// The `applied_bytes` of the view on disk.
     saved_bytes: AtomicU64,
 }
@@ -129,7 +129,7 @@ impl Replica {
             folder,
             saved: Mutex::default(),
             swept: Mutex::default(),
-            concealed: Mutex::default(),
+            redacted: Mutex::default(),
             saved_bytes: AtomicU64::new(0),
         }
     }
@@ -180,7 +180,7 @@ impl Replica {
         self.open_view((self.host.random(), Head::default()))
     }
 
-    /// Makes a view the one that the next life starts from.
+    /// Makes a view the one that the next incarnation starts from.
     pub fn checkpoint(&self, view: &View) -> Result<()> {
         let (saved, _) = &mut *self.saved.lock();
         if view.head.snapshot() < *saved {
@@ -203,8 +203,8 @@ impl Replica {
         }
         view.index.begin_sweep(view.head.snapshot())?;
         let is_done = sweeper.sweep(view)?;
-        if self.may_hold_erased_keys(view) && view.conceal_records()? {
-            *self.concealed.lock() = Some(view.generation);
+        if self.may_hold_erased_keys(view) && view.redact_records()? {
+            *self.redacted.lock() = Some(view.generation);
         }
         view.index.sync()?;
         if is_done {
@@ -236,9 +236,9 @@ impl Replica {
         *self.swept.lock() < view.head.state.last_discard || self.may_hold_erased_keys(view)
     }
 
-    /// Whether an erasure must wait for a sweep to [conceal](super::conceal) the keys of old records.
+    /// Whether an erasure must wait for a sweep to [redact](super::redact) the keys of old records.
     pub fn may_hold_erased_keys(&self, view: &View) -> bool {
-        *self.concealed.lock() != Some(view.generation) && view.must_conceal_records()
+        *self.redacted.lock() != Some(view.generation) && view.must_redact_records()
     }
 
     /// Deletes every index but this view's.

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     consensus::{Ballot, LogEntry, LogId},
-    rules::{Command, Eras, Landmark},
+    rules::{Command, LogPosition, TimelineHistory},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,22 +126,24 @@ impl Salvage {
         self.runs[self.hole?].previous
     }
 
-    /// The id of the entry at a landmark, if the log has it and a state with these eras has yet to apply it.
-    pub fn unapplied(&self, seen: Landmark, eras: &Eras) -> Option<LogId> {
+    /// The id of the entry at a log position, if the log has it and a state with these timelines
+    /// has yet to apply it.
+    pub fn unapplied(&self, seen: LogPosition, timeline_ids: &TimelineHistory) -> Option<LogId> {
         let position = |index| self.entries.position(index);
         let first = position(self.applied.next_index());
         let ahead =
             self.entries.kept.range(first..position(seen.snapshot.0.saturating_add(1)).max(first));
         let id = ahead.clone().next_back()?.log_id;
-        let era_begun = |entry: &LogEntry| {
+        let timeline_id_begun = |entry: &LogEntry| {
             let EntryPayload::Normal(commands) = &entry.payload else { return None };
             match frame::decode::<Vec<Command>>(&commands.0).ok()?.first()? {
-                Command::Era(era) => Some(*era),
+                Command::TimelineId(timeline_id) => Some(*timeline_id),
                 _ => None,
             }
         };
-        let era = ahead.rev().find_map(era_begun).unwrap_or(eras.newest().era);
-        (id.index == seen.snapshot.0 && era == seen.era).then_some(id)
+        let timeline_id =
+            ahead.rev().find_map(timeline_id_begun).unwrap_or(timeline_ids.newest().timeline_id);
+        (id.index == seen.snapshot.0 && timeline_id == seen.timeline_id).then_some(id)
     }
 
     /// Whether anything lies before the first hole.

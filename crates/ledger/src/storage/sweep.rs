@@ -23,7 +23,7 @@ const BUDGET_RECORDS: usize = 32 * PAGE_RECORDS;
 /// About how many blocks of the filter it folds, which is as many as those records can call for.
 const BUDGET_BLOCKS: usize = FOLDED_FOR_EACH_NEW * BUDGET_RECORDS;
 
-/// How far sweeping has come in this life.
+/// How far sweeping has come in this incarnation.
 #[derive(Default)]
 pub(super) struct Sweeper {
     /// The index that the progress is about. Another replica's may not have been swept as far.
@@ -111,10 +111,10 @@ impl ShardSweep<'_> {
         if self.progress.expiry >= status.ages.last_expiry || *self.budget == 0 {
             return Ok(0);
         }
-        let floor = view.head.state.floor(shard.table);
+        let watermark = view.head.state.watermark(shard.table);
         let closed = view.head.state.seals(shard).closed;
         let open = view.records(shard, Span { after: closed, through: status.ages.expired.last });
-        let is_live = |record: &Record| !floor.is_above(record.entry.extent.times);
+        let is_live = |record: &Record| !watermark.is_above(record.entry.zone_map.times);
         let mut expired = open.filter(|record| !record.as_ref().is_ok_and(is_live)).fuse();
         while let page @ [_, ..] = &self.next_page(&mut expired)?[..] {
             view.index.write(self.deletions(page))?;
@@ -124,7 +124,7 @@ impl ShardSweep<'_> {
         let mut batches = 0;
         for epoch in view.all_epochs(shard, Snapshot::EMPTY) {
             let epoch = epoch?;
-            if epoch.is_below(floor) {
+            if epoch.is_below(watermark) {
                 writes.insert(keys::epoch(shard, epoch.span.through), None);
                 writes.insert(keys::timeline(shard, epoch.span.through), None);
                 writes.insert(keys::resealing(shard, epoch.span.through), None);
@@ -146,13 +146,14 @@ impl ShardSweep<'_> {
         if self.progress.sealed >= sealed {
             return Ok(0);
         }
-        let floor = view.head.state.floor(shard.table);
+        let watermark = view.head.state.watermark(shard.table);
         let span = Span { after: self.progress.sealed, through: sealed };
         let mut records = view.records(shard, span).fuse();
         let mut blocks = 0;
         while let page @ [_, ..] = &self.next_page(&mut records)?[..] {
             let mut writes = self.deletions(page);
-            let live = page.iter().filter(|record| !floor.is_above(record.entry.extent.times));
+            let live =
+                page.iter().filter(|record| !watermark.is_above(record.entry.zone_map.times));
             blocks += view.identities(shard.table).add(shard, live, &mut writes)?;
             view.index.write(writes)?;
         }

@@ -17,7 +17,7 @@ use crate::{
     Commit, Step, Storage,
     consensus::{Ballot, Commands, LogEntry, LogId},
     rules::{Change, Command, Record, Retraction, Staged, founding_layout},
-    sealing::{closing, digest, prove},
+    sealing::{closing, digest, verify},
 };
 
 fn id((term, index): (u64, u64)) -> LogId {
@@ -144,7 +144,7 @@ fn with_old_tombstone(is_closed: bool) -> (Replica, View) {
         attempt: Attempt { writer: WriterId(1), serial: 0 },
         digest: Digest([1; 16]),
         rows: 1,
-        extent: Extent { times: None, keys },
+        zone_map: ZoneMap { times: None, keys },
     };
     apply(view, Command::Commit(commit));
     let tombstone = Tombstone::of(&records(view, shard)[0].entry, 0);
@@ -176,17 +176,17 @@ fn an_erasure_waits_until_no_tombstone_of_format_3_spells_out_a_value() {
 }
 
 #[test]
-fn closed_tombstones_that_were_passed_over_are_concealed_and_keep_their_manifest() {
+fn closed_tombstones_that_were_passed_over_are_redacted_and_keep_their_manifest() {
     let (_, view) = with_old_tombstone(true);
     let epoch = view.pending_epochs(tombstones()).unwrap()[0];
-    // The second round is that of a life which has stopped short of the note.
+    // The second round is that of an incarnation which has stopped short of the note.
     for _round in 0..2 {
-        view.index.write([(keys::CONCEALED.into(), Some(Bytes::new()))].into()).unwrap();
-        assert!(view.conceal_records().unwrap() && !spells_out_value(&view));
+        view.index.write([(keys::REDACTED.into(), Some(Bytes::new()))].into()).unwrap();
+        assert!(view.redact_records().unwrap() && !spells_out_value(&view));
         let kept = view.resealing(tombstones(), epoch.span.through).unwrap().unwrap();
         assert_eq!(kept.epoch, epoch);
         let tombstone = records(&view, tombstones()).remove(0).entry;
-        assert_eq!(prove(&epoch, &kept.manifest).unwrap(), [tombstone]);
+        assert_eq!(verify(&epoch, &kept.manifest).unwrap(), [tombstone]);
     }
 }
 

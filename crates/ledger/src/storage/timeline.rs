@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Entry, Floor, Result, Snapshot, Table};
+use tallyfold_model::{Entry, Result, RetentionWatermark, Snapshot, Table};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::encode;
@@ -22,15 +22,16 @@ use crate::rules::Epoch;
 pub(crate) struct Mark {
     pub snapshot: Snapshot,
     pub rows: u32,
-    /// The highest floor under which it has not expired, whatever retention its table is given.
-    /// Format 3 kept only the floor of its cohort.
-    pub outlasts: Floor,
+    /// The highest watermark under which it has not expired, whatever retention its table is given.
+    /// Format 3 kept only the watermark of its TTL bucket.
+    pub outlasts: RetentionWatermark,
 }
 
 impl Mark {
     pub fn of(table: &Table, entry: &Entry) -> Self {
-        let second = entry.extent.times.map(|times| Floor::under(times.last, Duration::ZERO));
-        let outlasts = table.last_floor_of(entry).max(second.unwrap_or_default());
+        let second =
+            entry.zone_map.times.map(|times| RetentionWatermark::under(times.last, Duration::ZERO));
+        let outlasts = table.last_watermark_of(entry).max(second.unwrap_or_default());
         Self { snapshot: entry.snapshot, rows: entry.rows, outlasts }
     }
 }
@@ -44,7 +45,7 @@ pub(crate) fn fingerprint(entry: &Entry) -> Fingerprint {
 
 /// The batches of an epoch, in order.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Timeline {
+pub(crate) struct EpochTimeline {
     pub marks: Vec<Mark>,
     /// One for each mark, or none if the epoch was closed before they were kept.
     pub fingerprints: Vec<Fingerprint>,
@@ -52,7 +53,7 @@ pub(crate) struct Timeline {
     pub is_rounded: bool,
 }
 
-impl Timeline {
+impl EpochTimeline {
     /// `after` is where the epoch begins.
     pub fn encode(marks: &[Mark], fingerprints: &[Fingerprint], after: Snapshot) -> Bytes {
         let mut previous = after;
@@ -74,11 +75,11 @@ impl Timeline {
         let mut input = Reader::new(bytes);
         let steps = input.ints(count)?;
         let rows = input.ints(count)?;
-        let floors = input.ints(count)?;
+        let watermarks = input.ints(count)?;
         let mut snapshot = epoch.span.after;
         let marks = (0..count).map(|at| {
             snapshot.0 = snapshot.0.wrapping_add(steps[at] as u64);
-            Mark { snapshot, rows: rows[at] as u32, outlasts: Floor(floors[at]) }
+            Mark { snapshot, rows: rows[at] as u32, outlasts: RetentionWatermark(watermarks[at]) }
         });
         let rest = input.raw(input.remaining())?;
         let fingerprints = rest.get(1..).unwrap_or_default().as_chunks().0.to_vec();

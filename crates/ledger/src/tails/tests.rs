@@ -11,7 +11,7 @@ use super::*;
 use crate::{
     Commit, Config, Cursor, Follower, Inventory, Ledger, Step, Storage, TakeInventory,
     rules::Command,
-    sealing::{closing, prove},
+    sealing::{closing, verify},
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -73,7 +73,7 @@ impl Story {
                 attempt: Attempt { writer, serial: seq },
                 digest: Digest([seq as u8; 16]),
                 rows: 1,
-                extent: Extent::default(),
+                zone_map: ZoneMap::default(),
             };
             ledger.commit(commit).await.unwrap();
         }
@@ -82,8 +82,8 @@ impl Story {
         let view = ledger.0.view().unwrap();
         let records = Vec::from_iter(view.live_records(shard, all).map(Result::unwrap));
         let mut closing = closing(&view.head.state, shard, Snapshot::EMPTY, &records).unwrap();
-        let marks = Timeline::decode(&closing.epoch, &closing.timeline).unwrap().marks;
-        closing.timeline = Timeline::encode(&marks, &[], Snapshot::EMPTY);
+        let marks = EpochTimeline::decode(&closing.epoch, &closing.timeline).unwrap().marks;
+        closing.timeline = EpochTimeline::encode(&marks, &[], Snapshot::EMPTY);
         let through = closing.epoch.span.through;
         ledger.0.submit(vec![Command::Close(closing)]).await.unwrap();
         workers[2].1.next(&Cursor::new()).await.unwrap();
@@ -214,7 +214,7 @@ async fn a_list_with_the_first_digest_goes_before_one_with_a_forgotten_batch() {
         ledger.newest().await.unwrap();
         let made =
             ledger.0.view().unwrap().resealing(shard, ledger.sealed(shard)).unwrap().unwrap();
-        assert_eq!(prove(&made.epoch, &made.manifest).unwrap(), story.saved);
+        assert_eq!(verify(&made.epoch, &made.manifest).unwrap(), story.saved);
     }
 }
 

@@ -123,7 +123,7 @@ async fn a_leader_whose_disk_hangs_is_replaced_and_is_not_caught_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn disks_that_rows_have_filled_still_have_room_for_the_ledger() {
+async fn disks_that_rows_have_filled_still_have_space_for_the_ledger() {
     let mut cluster = Cluster::new(6, 3, 3, |config| config.reserved_bytes = Some(100_000)).await;
     for Node { machine, .. } in cluster.nodes.values() {
         machine.set_capacity(Some(1 << 20));

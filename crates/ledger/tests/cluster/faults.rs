@@ -62,7 +62,7 @@ async fn a_voter_that_is_deaf_or_restarts_costs_no_election() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_voter_that_returns_out_of_the_leader_s_reach_does_not_unseat_it() {
+async fn a_voter_that_returns_out_of_the_leader_s_reach_does_not_depose_it() {
     let mut cluster = Cluster::new(1, 6, 6, |_| {}).await;
     let before = cluster.ledger(0).elections();
     cluster.network.cut(NodeId(0), NodeId(5));
@@ -188,7 +188,7 @@ async fn failing_disks_acknowledge_nothing_and_recover() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_request_of_a_gateway_s_last_life_does_not_fence_its_writer() {
+async fn a_late_request_of_a_gateway_s_last_incarnation_does_not_fence_its_writer() {
     // Whatever the gateway sends in its last 20 ms is held up. At some of these times, that is the request.
     for lived_ms in (0..150).step_by(10) {
         let mut cluster = Cluster::new(1, 3, 3, |_| {}).await;

@@ -85,7 +85,7 @@ async fn a_page_is_bounded_in_bytes_however_long_its_entries_and_many_its_partit
         let mut request = writer.request(seq);
         request.batch.producer = "p".repeat(1024);
         let keys = (0..16).map(|key| ClusterKey::Text(format!("{key:128}")));
-        request.extent.keys = KeySet::Only(keys.collect());
+        request.zone_map.keys = KeySet::Only(keys.collect());
         writer.ledger.commit(request)
     };
     for first in (0..600).step_by(20) {

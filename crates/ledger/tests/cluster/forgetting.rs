@@ -64,7 +64,7 @@ async fn a_single_node_whose_log_is_cut_stops_until_it_has_it_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_witness_that_cannot_be_read_is_not_taken_for_none() {
+async fn a_high_water_mark_that_cannot_be_read_is_not_taken_for_none() {
     let mut cluster = Cluster::new(1, 1, 1, |_| {}).await;
     cluster.save(0, 0..40).await;
     sleep(ms(2000)).await;
@@ -84,7 +84,7 @@ async fn a_witness_that_cannot_be_read_is_not_taken_for_none() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_does_not_speak_for_a_worker_whose_witness_it_cannot_read() {
+async fn a_replica_does_not_speak_for_a_worker_whose_high_water_mark_it_cannot_read() {
     let mut cluster = Cluster::new(1, 1, 1, |_| {}).await;
     cluster.save(0, 0..40).await;
     follow(&cluster, 0).await;
@@ -121,7 +121,7 @@ async fn voters_that_forget_together_are_stopped_by_a_worker_until_one_is_restor
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_witness_that_comes_late_obeys_no_ledger_that_has_reused_its_snapshots() {
+async fn a_high_water_mark_that_comes_late_obeys_no_ledger_that_has_reused_its_snapshots() {
     let mut cluster = Cluster::new(3, 4, 3, |_| {}).await;
     let (cursor, _) = forget(&mut cluster, true).await;
     cluster.save(0, 100..140).await;
@@ -221,7 +221,7 @@ async fn a_cluster_that_has_shrunk_to_one_waits_only_for_the_seeds_that_it_is_gi
 }
 
 #[tokio::test(start_paused = true)]
-async fn once_a_loss_is_accepted_its_witnesses_give_way() {
+async fn once_a_loss_is_accepted_its_high_water_marks_give_way() {
     let mut cluster = Cluster::new(7, 4, 3, |_| {}).await;
     assert_eq!(cluster.ledger(1).accept_loss().await.unwrap_err().code, Code::BadRequest);
     let (cursor, _) = forget(&mut cluster, false).await;
@@ -230,9 +230,9 @@ async fn once_a_loss_is_accepted_its_witnesses_give_way() {
     assert!(cluster.nodes[&3].follower.outdated().is_some(), "it could still answer queries");
     cluster.settle().await;
 
-    let witness = cluster.nodes[&3].follower.clone();
-    assert_eq!(soon(witness.next(&cursor)).await.unwrap_err().code, Code::Expired);
-    assert_eq!(witness.outdated(), Some(Outdated::Rows));
+    let high_water_mark = cluster.nodes[&3].follower.clone();
+    assert_eq!(soon(high_water_mark.next(&cursor)).await.unwrap_err().code, Code::Expired);
+    assert_eq!(high_water_mark.outdated(), Some(Outdated::Rows));
     cluster.acknowledged.retain(|&seq, _| seq < 5);
     for i in 0..4 {
         cluster.restart(i).await;
@@ -243,9 +243,9 @@ async fn once_a_loss_is_accepted_its_witnesses_give_way() {
     assert!(matches!(&table.losses[..], [loss] if loss.is_of_unknown_size()));
 }
 
-/// The worker n3 has followed entries that are forgotten, and starts without its witness once the ledger
-/// has passed them. It is down or only idle while the loss is accepted.
-async fn return_without_witness(is_down: bool) {
+/// The worker n3 has followed entries that are forgotten, and starts without its high-water mark
+/// once the ledger has passed them. It is down or only idle while the loss is accepted.
+async fn return_without_high_water_mark(is_down: bool) {
     let mut cluster = Cluster::new(16, 5, 3, |_| {}).await;
     cluster.save(0, 0..5).await;
     sleep(ms(1000)).await;
@@ -276,7 +276,8 @@ async fn return_without_witness(is_down: bool) {
     assert!(fed.is_err(), "its forgotten batches pass for the new ones of their snapshots");
     assert_eq!(worker.outdated(), Some(Outdated::Rows));
 
-    // Once its rows are set aside it is fed, and its witness vouches for what it then follows.
+    // Once its rows are quarantined it is fed, and its high-water mark vouches for what it then
+    // follows.
     cluster.restart(3).await;
     let cursor = follow(&cluster, 3).await;
     cluster.restart(3).await;
@@ -284,26 +285,26 @@ async fn return_without_witness(is_down: bool) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rows_that_no_witness_vouches_for_do_not_outlast_an_accepted_loss() {
-    return_without_witness(true).await;
+async fn rows_that_no_high_water_mark_vouches_for_do_not_outlast_an_accepted_loss() {
+    return_without_high_water_mark(true).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_news_of_an_accepted_loss_vouches_for_no_rows() {
-    return_without_witness(false).await;
+    return_without_high_water_mark(false).await;
 }
 
 /// Stands for any call that names snapshots or tables.
 #[derive(Serialize, Deserialize)]
-struct Question;
+struct AnyCall;
 
-impl Request for Question {
+impl Request for AnyCall {
     type Reply = ();
     const METHOD: Method = Method { id: 64, purpose: Purpose::Query, cancellable: true };
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_witness_that_has_slept_through_an_accepted_loss_is_asked_nothing() {
+async fn a_high_water_mark_that_has_slept_through_an_accepted_loss_is_asked_nothing() {
     let mut cluster = Cluster::new(15, 4, 3, |_| {}).await;
     forget(&mut cluster, false).await;
     has_stopped(cluster.ledger(1)).await;
@@ -312,8 +313,8 @@ async fn a_witness_that_has_slept_through_an_accepted_loss_is_asked_nothing() {
     sleep(ms(10_000)).await;
     cluster.network.heal();
 
-    cluster.nodes.values().for_each(|node| node.net.serve(|_, Question| async { Ok(()) }));
-    let ask = |from, to| cluster.nodes[&from].net.call(NodeId(to), &Question, ms(1000));
+    cluster.nodes.values().for_each(|node| node.net.serve(|_, AnyCall| async { Ok(()) }));
+    let ask = |from, to| cluster.nodes[&from].net.call(NodeId(to), &AnyCall, ms(1000));
     assert_eq!(cluster.nodes[&3].follower.outdated(), None);
     for (from, to) in [(0, 3), (3, 0)] {
         assert_eq!(ask(from, to).await.unwrap_err().code, Code::Unavailable);
@@ -336,7 +337,7 @@ async fn a_voter_whose_place_another_process_has_taken_confirms_nothing() {
 }
 
 /// Any of the voters go back to older disks, lose their ledgers or have bits flipped in them, all at
-/// once. One node that saw everything keeps its witness.
+/// once. One node that saw everything keeps its high-water mark.
 async fn amnesia(seed: u64) {
     let mut chance = SmallRng::seed_from_u64(seed);
     let voters = [1, 3, 3, 5][seed as usize % 4];
@@ -376,7 +377,7 @@ fn whatever_the_voters_forget_together_no_snapshot_lacks_an_acknowledged_batch()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_worker_s_rows_testify_when_its_witness_is_as_old_as_the_ledger() {
+async fn a_worker_s_rows_testify_when_its_high_water_mark_is_as_old_as_the_ledger() {
     let mut cluster = Cluster::new(9, 1, 1, |_| {}).await;
     cluster.save(0, 0..5).await;
     let old = cluster.nodes[&0].machine.image();
@@ -498,7 +499,7 @@ async fn waits_for(ledger: Ledger, names: &str) {
 }
 
 #[test]
-fn old_disks_wait_for_the_true_log_if_every_witness_is_away_with_it() {
+fn old_disks_wait_for_the_true_log_if_every_high_water_mark_is_away_with_it() {
     for_seeds(async |seed| {
         let mut cluster = fork(seed, true).await;
         waits_for(cluster.ledger(1), "n0, n4, n6").await;
@@ -509,7 +510,8 @@ fn old_disks_wait_for_the_true_log_if_every_witness_is_away_with_it() {
     });
 }
 
-/// An operator has the four go on, with or without the witness, and they confirm other batches.
+/// An operator has the four go on, with or without the high-water mark, and they confirm other
+/// batches.
 async fn chosen_fork(seed: u64, is_worker_away: bool) -> Cluster {
     let mut cluster = fork(seed, is_worker_away).await;
     soon(cluster.ledger(1).newest()).await.unwrap_err();
@@ -631,7 +633,7 @@ async fn a_voter_returns_that_has_heard_of_forgotten_lives_of_the_others() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn voters_that_may_have_forgotten_wait_for_their_witnesses_without_limit() {
+async fn voters_that_may_have_forgotten_wait_for_their_high_water_marks_without_limit() {
     let mut cluster = Cluster::new(11, 5, 3, |_| {}).await;
     cluster.network.isolate(NodeId(4));
     forget(&mut cluster, true).await;
@@ -644,7 +646,7 @@ async fn voters_that_may_have_forgotten_wait_for_their_witnesses_without_limit()
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_operator_can_end_the_wait_for_witnesses_that_are_gone() {
+async fn an_operator_can_end_the_wait_for_high_water_marks_that_are_gone() {
     let mut cluster = Cluster::new(12, 5, 3, |_| {}).await;
     cluster.save(0, 0..5).await;
     (0..5).for_each(|i| cluster.kill(i));
@@ -678,7 +680,7 @@ async fn a_sound_cluster_returns_from_a_power_loss_without_one_node_or_one_site(
 }
 
 #[tokio::test(start_paused = true)]
-async fn voters_that_keep_running_wait_for_no_witness() {
+async fn voters_that_keep_running_wait_for_no_high_water_mark() {
     let mut cluster = Cluster::new(14, 9, 3, |_| {}).await;
     (3..9).for_each(|worker| cluster.kill(worker));
     for i in 0..3 {
@@ -687,7 +689,7 @@ async fn voters_that_keep_running_wait_for_no_witness() {
         cluster.settle().await;
     }
 
-    // Their lives end all at once, but each next one finds all that the last had.
+    // Their incarnations end all at once, but each next one finds all that the last had.
     let writer = Writer::open(cluster.ledger(0)).await;
     (0..3).for_each(|i| cluster.nodes[&i].machine.fail_syncs(true));
     let _ = timeout(ms(3000), writer.save(5)).await;
@@ -701,7 +703,7 @@ async fn voters_that_keep_running_wait_for_no_witness() {
 /// Shows an open bug: journal/bugs/ledger/only-witnesses-share-an-absent-site.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "batch 5")]
-async fn no_snapshot_lacks_a_batch_whose_only_witness_is_away() {
+async fn no_snapshot_lacks_a_batch_whose_only_high_water_mark_is_away() {
     let mut cluster = Cluster::new(16, 4, 3, |_| {}).await;
     forget(&mut cluster, true).await;
     if let Ok(Ok(_)) = timeout(ms(30_000), cluster.ledger(0).newest()).await {
@@ -742,7 +744,7 @@ fn one_voter_with_the_true_log_is_enough_for_the_ledger_to_go_on() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn witnesses_that_have_moved_during_a_power_loss_are_heard_at_their_new_addresses() {
+async fn high_water_marks_that_have_moved_during_a_power_loss_are_heard_at_their_new_addresses() {
     let mut cluster = Cluster::new(18, 5, 3, |_| {}).await;
     cluster.enrol_workers().await;
     cluster.save(0, 0..5).await;

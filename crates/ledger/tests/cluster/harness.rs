@@ -101,7 +101,7 @@ impl Writer {
             attempt: Attempt { writer: self.id, serial: seq },
             digest: Digest(u128::from(seq).to_le_bytes()),
             rows: 200,
-            extent: Extent { times: Some(TimeSpan { first: time, last: time }), keys },
+            zone_map: ZoneMap { times: Some(TimeSpan { first: time, last: time }), keys },
         }
     }
 

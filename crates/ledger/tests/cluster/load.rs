@@ -190,7 +190,7 @@ async fn a_log_of_few_large_entries_is_purged_by_its_bytes() {
     cluster.save(0, 0..10).await;
     let old_disk = cluster.nodes[&2].machine.image();
     let writer = Writer::open(cluster.ledger(0)).await;
-    // A replay takes room in the log and none in the state. These take about 4 MB, in 200 entries.
+    // A replay takes space in the log and none in the state. These take about 4 MB, in 200 entries.
     let replay =
         Commit { batch: BatchId { producer: "p".repeat(1000), seq: 10 }, ..writer.request(10) };
     for _ in 0..200 {

@@ -11,7 +11,7 @@ mod harness;
 mod load;
 mod members;
 mod on_disk;
-mod reseating;
+mod reconfiguration;
 mod retention;
 mod sealing;
 mod starved;

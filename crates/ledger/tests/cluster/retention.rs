@@ -1,4 +1,4 @@
-//! Floors rise with time and no faster, and what falls below them leaves every replica.
+//! Watermarks rise with time and no faster, and what falls below them leaves every replica.
 
 use tallyfold_host::Machine;
 use tallyfold_ledger::{Commit, Outcome, Step};
@@ -47,7 +47,7 @@ impl Story {
             shard: self.shard,
             epoch: self.altered.max(self.writer.request(seq).epoch),
             digest: Digest(i128::from(seconds).to_le_bytes()),
-            extent: Extent { times, ..Extent::default() },
+            zone_map: ZoneMap { times, ..ZoneMap::default() },
             ..self.writer.request(seq)
         };
         soon(self.writer.ledger.commit(commit)).await

@@ -77,9 +77,9 @@ impl Story {
             shard: self.shard,
             batch: BatchId { producer: format!("p{}", seq % 3), seq },
             rows: 1 + seq as u32 % 7,
-            extent: Extent {
+            zone_map: ZoneMap {
                 times: Some(TimeSpan { first: time, last: time }),
-                ..Extent::default()
+                ..ZoneMap::default()
             },
             ..self.writer.request(seq)
         }
@@ -94,8 +94,8 @@ impl Story {
                 soon(join_all(commits)).await.into_iter().zip(requests.clone())
             {
                 let Ok(Outcome::Saved(snapshot)) = outcome else { panic!("{outcome:?}") };
-                let Commit { batch, attempt, digest, rows, extent, .. } = request;
-                self.saved.push(Entry { batch, snapshot, attempt, digest, rows, extent });
+                let Commit { batch, attempt, digest, rows, zone_map, .. } = request;
+                self.saved.push(Entry { batch, snapshot, attempt, digest, rows, zone_map });
             }
         }
     }
@@ -117,11 +117,11 @@ impl Story {
 
     /// Those of the saved batches that have not expired.
     fn live(&self) -> Vec<Entry> {
-        let floor = self.cluster.ledger(0).catalog().tables[&self.shard.table].floor;
-        self.saved.iter().filter(|it| !floor.is_above(it.extent.times)).cloned().collect()
+        let watermark = self.cluster.ledger(0).catalog().tables[&self.shard.table].watermark;
+        self.saved.iter().filter(|it| !watermark.is_above(it.zone_map.times)).cloned().collect()
     }
 
-    /// Checks a replica's counts and outlines at every snapshot. They need no holder.
+    /// Checks a replica's counts and zone maps at every snapshot. They need no holder.
     fn check_counts(&self, node: u32) {
         let ledger = self.cluster.ledger(node);
         let live = self.live();
@@ -133,11 +133,11 @@ impl Story {
             assert!(status.changed <= at && then.iter().all(|it| it.snapshot <= status.changed));
 
             let just_then = Span { after: Snapshot(at.0.saturating_sub(1)), through: at };
-            let extents = ledger.extents(self.shard, just_then, usize::MAX).unwrap();
+            let zone_maps = ledger.zone_maps(self.shard, just_then, usize::MAX).unwrap();
             let new = Vec::from_iter(then.iter().filter(|entry| entry.snapshot == at));
-            assert_eq!(extents.is_empty(), new.is_empty(), "at {at}");
-            let is_outlined = |times| extents.iter().any(|it| it.times.unwrap().overlaps(times));
-            assert!(new.iter().all(|entry| is_outlined(entry.extent.times.unwrap())));
+            assert_eq!(zone_maps.is_empty(), new.is_empty(), "at {at}");
+            let has_zone_map = |times| zone_maps.iter().any(|it| it.times.unwrap().overlaps(times));
+            assert!(new.iter().all(|entry| has_zone_map(entry.zone_map.times.unwrap())));
         }
     }
 
@@ -318,7 +318,7 @@ async fn batches_from_before_a_shorter_retention_expire_by_its_steps() {
         let due = story.cluster.nodes[&0].machine.wall_clock_micros() - 10 * SECOND;
         let live = story.live();
         for entry in &story.saved {
-            let overdue = due - entry.extent.times.unwrap().last;
+            let overdue = due - entry.zone_map.times.unwrap().last;
             assert!(if live.contains(entry) { overdue < 2 * SECOND } else { overdue > 0 });
         }
         story.check_counts(0);
@@ -343,7 +343,7 @@ async fn a_dropped_table_takes_its_manifests_along() {
 
 /// The ledger has forgotten that the partition had moved to this node, whose manifests may be the last.
 #[tokio::test(start_paused = true)]
-async fn manifests_stay_for_as_long_as_rows_are_set_aside() {
+async fn manifests_stay_for_as_long_as_rows_are_quarantined() {
     let mut story = Story::new(None).await;
     story.save(0..30, |_| 0).await;
     sleep(ms(5000)).await;
@@ -353,8 +353,8 @@ async fn manifests_stay_for_as_long_as_rows_are_set_aside() {
     files.extend(story.cluster.nodes[&other].machine.image().files);
     assert!(story.manifests(holder) > 0);
 
-    for (has_set_aside, kept) in [(true, story.manifests(holder)), (false, 0)] {
-        story.cluster.nodes.get_mut(&other).unwrap().config.has_set_aside = has_set_aside;
+    for (has_quarantined, kept) in [(true, story.manifests(holder)), (false, 0)] {
+        story.cluster.nodes.get_mut(&other).unwrap().config.has_quarantined = has_quarantined;
         story.cluster.restart_from(other, DiskImage { files: files.clone() }).await;
         story.follow(other);
         sleep(ms(5000)).await;
@@ -396,11 +396,11 @@ async fn manifests_that_cannot_be_read_make_no_batch_lost_that_a_store_holds() {
     };
     let table = ledger.catalog().tables[&story.shard.table].clone();
     let lost = ledger.find_lost(&table, story.shard.partition, holds_all_but_one).await.unwrap();
-    assert_eq!(lost.loss.amount(table.floor).batches, 1);
+    assert_eq!(lost.loss.amount(table.watermark).batches, 1);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_manifest_that_cannot_be_read_does_not_count_as_concealed() {
+async fn a_manifest_that_cannot_be_read_does_not_count_as_redacted() {
     let mut story = Story::new(None).await;
     story.save(0..20, |_| 0).await;
     sleep(ms(5000)).await;
@@ -415,12 +415,12 @@ async fn a_manifest_that_cannot_be_read_does_not_count_as_concealed() {
     let follower = &story.cluster.nodes[&holder].follower;
     machine.halt_after(200);
     sleep(ms(5000)).await;
-    assert!(!follower.are_manifests_concealed());
+    assert!(!follower.are_manifests_redacted());
     assert!(!machine.has_halted(), "the manifests are written again and again");
 
     machine.fail_reads(None);
     sleep(ms(5000)).await;
-    assert!(follower.are_manifests_concealed());
+    assert!(follower.are_manifests_redacted());
 }
 
 #[tokio::test(start_paused = true)]
@@ -437,7 +437,10 @@ async fn very_many_scattered_batches_are_given_up_in_parts() {
     for expected in [(50_000, true), (9, false)] {
         let table = ledger.catalog().tables[&shard.table].clone();
         let lost = ledger.find_lost(&table, shard.partition, holds_one).await.unwrap();
-        assert_eq!((lost.loss.amount(Floor::NONE).batches, lost.may_be_more), expected);
+        assert_eq!(
+            (lost.loss.amount(RetentionWatermark::NONE).batches, lost.may_be_more),
+            expected
+        );
         soon(ledger.give_up(&table, vec![lost.loss])).await.unwrap();
     }
     assert_eq!(ledger.shards(shard.table, ledger.applied()).unwrap()[0].batches, 1);
@@ -534,7 +537,7 @@ async fn a_tail_without_a_manifest_is_found_out_by_a_batch_that_it_lacks() {
     let mut story = story_with_expired_batches().await;
     // What it has in that place has expired, and so is not compared.
     let is_fed = is_fed_with_tail(&mut story, |other| {
-        other.extent.times = Some(TimeSpan { first: 0, last: 0 });
+        other.zone_map.times = Some(TimeSpan { first: 0, last: 0 });
         other.attempt.serial += 1000;
     });
     assert!(!is_fed.await);

@@ -158,7 +158,9 @@ impl Connection {
             request = Err(Error::new(Code::Overloaded, "too many replies are waiting to be sent"));
         }
         match request {
-            Err(error) => self.send(|session| session.reply(id, Purpose::Upkeep, refusal(error))),
+            Err(error) => {
+                self.send(|session| session.reply(id, Purpose::Maintenance, refusal(error)))
+            }
             Ok(Message { body, charge }) => {
                 let (method, work) = endpoint.handle(self.peer, method, body);
                 let connection = self.clone();

@@ -6,15 +6,15 @@
 //! ```
 //!
 //! Each checksum continues the one before, so a packet that is lost or repeated is caught as surely
-//! as one that is damaged. A small call costs 8 bytes of framing there and 7 back. The length
-//! is the body's own; a small one is written as an [echo](super::echo) of earlier ones.
+//! as one that is damaged. A small call costs 8 bytes of framing there and 7 back. The length is
+//! the body's own; a small one is written as an [echo](super::header_compression) of earlier ones.
 
 use std::io::{Error, ErrorKind, Result};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::echo::{Echoes, Kind, MAX_GROWTH_BYTES};
+use super::header_compression::{HeaderCompressor, Kind, MAX_GROWTH_BYTES};
 
 /// The most that the frames of one packet may take. It fits one segment of a loopback interface.
 pub const MAX_PACKET_BYTES: usize = 59_000;
@@ -66,7 +66,7 @@ impl Frame {
     /// `method_of` knows the other side's open calls.
     pub fn write(
         &self,
-        said: &mut Echoes,
+        said: &mut HeaderCompressor,
         method_of: impl FnOnce(CallId) -> Option<u8>,
         out: &mut Vec<u8>,
     ) {
@@ -92,7 +92,7 @@ impl Frame {
 
     /// Takes the next frame off the front of a packet. `method_of` knows this side's open calls.
     pub fn read(
-        heard: &mut Echoes,
+        heard: &mut HeaderCompressor,
         method_of: impl FnOnce(CallId) -> Option<u8>,
         packet: &mut Bytes,
     ) -> Result<Self> {
@@ -208,7 +208,7 @@ mod tests {
         #[test]
         fn whatever_is_read_survives_a_round_trip(noise: Vec<u8>) {
             let mut packet = Bytes::from(noise);
-            let [mut first, mut said, mut heard] = [(); 3].map(|()| Echoes::default());
+            let [mut first, mut said, mut heard] = [(); 3].map(|()| HeaderCompressor::default());
             while let Ok(frame) = Frame::read(&mut first, |_| None, &mut packet) {
                 let mut bytes = Vec::new();
                 frame.write(&mut said, |_| None, &mut bytes);

@@ -75,11 +75,11 @@ impl Outbox {
 
     /// The next frame for a packet that already holds `used_bytes`, if one fits.
     pub fn pop(&mut self, used_bytes: usize) -> Option<(Purpose, Frame)> {
-        let room = MAX_PACKET_BYTES.checked_sub(used_bytes + MAX_FRAME_OVERHEAD_BYTES)?;
+        let space = MAX_PACKET_BYTES.checked_sub(used_bytes + MAX_FRAME_OVERHEAD_BYTES)?;
         let (purpose, frame) = match self.small.front() {
-            Some((_, Frame::Piece { body, .. })) if body.len() > room => return None,
+            Some((_, Frame::Piece { body, .. })) if body.len() > space => return None,
             Some(_) => self.small.pop_front()?,
-            None => self.cut_large(room)?,
+            None => self.cut_large(space)?,
         };
         if let Frame::Piece { body, .. } = &frame {
             self.queued_bytes -= body.len();
@@ -87,9 +87,9 @@ impl Outbox {
         Some((purpose, frame))
     }
 
-    fn cut_large(&mut self, room: usize) -> Option<(Purpose, Frame)> {
-        let mut large = self.large.pop_front_if(|_| room > 0)?;
-        let body = large.rest.split_to(room.min(large.rest.len()));
+    fn cut_large(&mut self, space: usize) -> Option<(Purpose, Frame)> {
+        let mut large = self.large.pop_front_if(|_| space > 0)?;
+        let body = large.rest.split_to(space.min(large.rest.len()));
         let Large { call, leg, purpose, .. } = large;
         let last = large.rest.is_empty();
         if !last {

@@ -165,7 +165,7 @@ impl Pool {
             is_ours.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
             let serial = if is_dialling { ours.serial } else { theirs.serial };
             let site = theirs.site.into();
-            self.endpoint.traffic.lock().count(Purpose::Upkeep, &site, sent_bytes);
+            self.endpoint.traffic.lock().count(Purpose::Maintenance, &site, sent_bytes);
             let is_provisional = ours.cluster_id.is_none();
             Ok(Greeted {
                 stream,

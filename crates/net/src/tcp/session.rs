@@ -13,8 +13,8 @@ use tallyfold_model::{Code, Error, Result};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    echo::Echoes,
     frame::{CallId, Frame, Leg, MAX_CALLS, SMALL_BYTES, violation},
+    header_compression::HeaderCompressor,
     outbox::Outbox,
     pulse::Pulse,
 };
@@ -25,8 +25,8 @@ pub struct Session {
     outbox: Outbox,
     /// When the outbox must be written, if it holds anything.
     due: Option<Instant>,
-    said: Echoes,
-    heard: Echoes,
+    said: HeaderCompressor,
+    heard: HeaderCompressor,
     /// Our calls, by their numbers.
     calls: Vec<Option<Call>>,
     /// How many of them should be answered soon.
@@ -55,8 +55,8 @@ impl Session {
             pulse: Pulse::new(now),
             outbox: Outbox::default(),
             due: None,
-            said: Echoes::default(),
-            heard: Echoes::default(),
+            said: HeaderCompressor::default(),
+            heard: HeaderCompressor::default(),
             calls: Vec::new(),
             urgent_calls: 0,
             serving: BTreeMap::new(),
@@ -131,7 +131,7 @@ impl Session {
     /// Ends the lingering of our open calls, there and back.
     pub fn hurry(&mut self) {
         if self.calls.iter().any(Option::is_some) {
-            self.signal(Purpose::Upkeep, Frame::Hurry);
+            self.signal(Purpose::Maintenance, Frame::Hurry);
         }
     }
 
@@ -143,12 +143,12 @@ impl Session {
 
     pub fn ping(&mut self, now: Instant) {
         if self.pulse.ping(now) {
-            self.signal(Purpose::Upkeep, Frame::Ping);
+            self.signal(Purpose::Maintenance, Frame::Ping);
         }
     }
 
     pub fn pong(&mut self) {
-        self.signal(Purpose::Upkeep, Frame::Pong);
+        self.signal(Purpose::Maintenance, Frame::Pong);
     }
 
     /// When the next packet should leave, if there is anything to put in it.

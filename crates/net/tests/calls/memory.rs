@@ -59,7 +59,7 @@ async fn a_paused_node_answers_when_it_resumes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_is_attached_again_is_a_new_life() {
+async fn a_node_that_is_attached_again_is_a_new_incarnation() {
     let (network, caller, waits) = pair(0);
     let call = tokio::spawn(caller.call(NodeId(1), &Wait, LONG));
     one(&waits.begun).await;

@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use tallyfold_host::aside;
 use tallyfold_ledger::{Epoch, Lost};
 use tallyfold_model::{
-    Amount, ClusterKey, ColumnType, Entry, Extent, Loss, PartitionId, Result, Snapshot, Table,
+    Amount, ClusterKey, ColumnType, Entry, Loss, PartitionId, Result, Snapshot, Table, ZoneMap,
 };
 use tallyfold_query::{Answer, CachedRows, Edge, Missing, Stats};
 use tallyfold_sql::{Accuracy, Caveat, OutputColumn, batch_bytes};
@@ -32,7 +32,7 @@ use crate::{
     encoded,
 };
 
-/// The pieces of an answer's JSON. `asked` is when its question arrived, and `trace` adds the tree.
+/// The pieces of an answer's JSON. `asked` is when its query arrived, and `trace` adds the tree.
 pub fn answer(
     answer: Answer,
     asked: Instant,
@@ -195,7 +195,7 @@ fn text(value: &impl Serialize) -> String {
 
 pub(crate) fn gap(missing: &Missing) -> Value {
     let amount = Amount { batches: missing.batches, rows: missing.rows };
-    let mut gap = outline(&missing.table, missing.partition, amount, &missing.extent);
+    let mut gap = describe_gap(&missing.table, missing.partition, amount, &missing.zone_map);
     gap["after"] = json!(missing.after);
     if let Some(fields) = gap.as_object_mut().filter(|_| missing.may_have_fewer_rows) {
         fields.remove("rows");
@@ -210,11 +210,15 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
     // The ledger may have served for a while before it learnt that it had forgotten something.
     let felt = losses.filter(|(table, it)| {
         it.is_of_unknown_size()
-            || it.snapshot <= snapshot && it.counted_amount(table.floor).batches > 0
+            || it.snapshot <= snapshot && it.counted_amount(table.watermark).batches > 0
     });
     let describe = |(table, loss): (&Arc<Table>, &Arc<Loss>)| {
-        let mut described =
-            outline(table, loss.partition, loss.counted_amount(table.floor), &loss.extent);
+        let mut described = describe_gap(
+            table,
+            loss.partition,
+            loss.counted_amount(table.watermark),
+            &loss.zone_map,
+        );
         described["since"] = json!(loss.snapshot);
         if loss.partition == Loss::BEFORE_RESTORE {
             described["partition"] = Value::Null;
@@ -231,29 +235,34 @@ pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> 
 
 /// The batches of a partition that could be given up.
 pub fn lost(table: &Table, lost: &Lost) -> Value {
-    let Lost { loss, entries, unlisted, files_set_aside, may_be_more, .. } = lost;
+    let Lost { loss, entries, unlisted, files_quarantined, may_be_more, .. } = lost;
     let batch = |Entry { batch, rows, snapshot, .. }: &Entry| json!({"producer": batch.producer, "seq": batch.seq, "rows": rows, "snapshot": snapshot});
     let epoch = |Epoch { span, batches, .. }: &Epoch| json!({"after": span.after, "through": span.through, "batches": batches});
     let mut described =
-        outline(table, loss.partition, loss.counted_amount(table.floor), &loss.extent);
+        describe_gap(table, loss.partition, loss.counted_amount(table.watermark), &loss.zone_map);
     described["listed"] = entries.iter().map(batch).collect();
     described["unlisted"] = unlisted.iter().map(epoch).collect();
-    described["files_set_aside"] = json!(files_set_aside);
+    described["files_set_aside"] = json!(files_quarantined);
     described["may_be_more"] = json!(may_be_more);
     described
 }
 
-/// `cluster_by` is null if the values are too many to list or an erasure has concealed one, and `times` if there are none.
-fn outline(table: &Table, partition: PartitionId, amount: Amount, extent: &Extent) -> Value {
+/// `cluster_by` is null if the values are too many to list or an erasure has redacted one, and `times` if there are none.
+fn describe_gap(
+    table: &Table,
+    partition: PartitionId,
+    amount: Amount,
+    zone_map: &ZoneMap,
+) -> Value {
     let spec = &table.spec;
-    let keys = match (extent.keys.values(), spec.cluster_by) {
+    let keys = match (zone_map.keys.values(), spec.cluster_by) {
         (Some(keys), Some(at)) => {
             keys.iter().map(|key| value::key(key, spec.columns[at].column_type)).collect()
         }
         _ => Value::Null,
     };
     let time = |micros: i64| value::key(&ClusterKey::Number(micros.into()), ColumnType::Timestamp);
-    let times = extent.times.map(|it| json!({"first": time(it.first), "last": time(it.last)}));
+    let times = zone_map.times.map(|it| json!({"first": time(it.first), "last": time(it.last)}));
     json!({
         "table": spec.name,
         "partition": partition,

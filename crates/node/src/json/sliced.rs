@@ -1,7 +1,7 @@
 //! Large rows as JSON, a slice at a time.
 //!
-//! One text may swell to six times its size. Written in one go, it would take seconds in which nothing
-//! can stop the work, and all of it would be in memory at once.
+//! One text may expand to six times its size. Written in one go, it would take seconds in which
+//! nothing can stop the work, and all of it would be in memory at once.
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;

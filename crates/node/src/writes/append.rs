@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use tallyfold_ledger::{Advance, Step};
 use tallyfold_model::{Result, Snapshot};
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 
 use super::{PendingRows, Writes};
 use crate::Front;
@@ -28,8 +28,8 @@ pub struct Append {
 }
 
 impl Front {
-    /// Commits all of it or nothing, with a question's rights and timeout.
-    pub async fn append(&self, append: Append, question: &Question) -> Result<Snapshot> {
+    /// Commits all of it or nothing, with a query's rights and timeout.
+    pub async fn append(&self, append: Append, request: &QueryRequest) -> Result<Snapshot> {
         let Append { table: name, table_version, producer, offsets, bodies } = append;
         let catalog = self.catalog().await?;
         let table = catalog.table(&name)?;
@@ -39,7 +39,7 @@ impl Front {
         let mut writes = Writes::default();
         writes.steps.push(Step::Advance { advance, name, alterations })?;
         for (name, body) in bodies {
-            question.rights.require_table(&name)?;
+            request.rights.require_table(&name)?;
             let table = catalog.table(&name)?;
             let staged = self.intake.stage_stream(table, &body).await;
             let staged = staged.map_err(|error| error.at(format_args!("table {name:?}")))?;
@@ -48,6 +48,6 @@ impl Front {
                 writes.rows.entry(table.id).or_insert_with(|| PendingRows::new(table.clone()));
             rows.staged.push(Arc::new(staged));
         }
-        self.commit(writes, question).await
+        self.commit(writes, request).await
     }
 }

@@ -18,7 +18,7 @@ const SMALL_PIECE_BYTES: usize = 64 << 10;
 pub(super) struct Buffer {
     pieces: Vec<Arc<Piece>>,
     bytes: usize,
-    /// Whether it has rows for which the gateway's budget had no room.
+    /// Whether it has rows for which the gateway's budget had no space.
     is_over_budget: bool,
 }
 

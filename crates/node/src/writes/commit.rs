@@ -5,19 +5,19 @@ use std::{sync::Arc, time::Duration};
 use futures::future::try_join_all;
 use tallyfold_ledger::{Staged, Step, conflict};
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
-use tallyfold_query::{Question, authorize_step, check_renames};
+use tallyfold_query::{QueryRequest, authorize_step, check_renames};
 
 use super::{PendingRows, Writes};
 use crate::{Front, ask::before};
 
 impl Front {
-    /// Commits a transaction, with a question's rights and timeout. After `InDoubt` it may yet take
+    /// Commits a transaction, with a query's rights and timeout. After `InDoubt` it may yet take
     /// effect, as a whole. After any other error it never will.
-    pub async fn commit(&self, mut writes: Writes, question: &Question) -> Result<Snapshot> {
+    pub async fn commit(&self, mut writes: Writes, request: &QueryRequest) -> Result<Snapshot> {
         writes.guard_later_batches(self.ledger.catalog())?;
         let steps = writes.steps.steps();
-        steps.iter().try_for_each(|step| authorize_step(&question.rights, step))?;
-        let deadline = question.deadline();
+        steps.iter().try_for_each(|step| authorize_step(&request.rights, step))?;
+        let deadline = request.deadline();
         before(deadline, self.stage_all(&mut writes)).await?;
         loop {
             check_renames(&self.ledger, writes.steps.steps())?;

@@ -11,7 +11,7 @@ use tallyfold_host::aside;
 use tallyfold_ingest::conform;
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Result, Right, Table};
-use tallyfold_query::{Answer, Question};
+use tallyfold_query::{Answer, QueryRequest};
 use tallyfold_sql::{Insert, InsertSource, batch_bytes, table_to_write};
 
 use super::{MOST_BATCHES, PendingRows, Writes, too_many_batches};
@@ -28,15 +28,15 @@ const QUICK_BYTES: usize = 64 << 10;
 
 impl Front {
     /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it.
-    pub async fn table_to_write(&self, name: &str, question: &Question) -> Result<Arc<Table>> {
-        question.require_writable()?;
-        question.rights.require(Right::Write)?;
-        let committed = before(question.deadline(), self.catalog()).await?;
-        table_to_write(&*question.catalog(committed)?, name).cloned()
+    pub async fn table_to_write(&self, name: &str, request: &QueryRequest) -> Result<Arc<Table>> {
+        request.require_writable()?;
+        request.rights.require(Right::Write)?;
+        let committed = before(request.deadline(), self.catalog()).await?;
+        table_to_write(&*request.catalog(committed)?, name).cloned()
     }
 
     /// Adds rows to a transaction, and says how many. Their columns are matched to the table's by
-    /// name, as those of a batch are. The question's timeout applies to each batch that is staged.
+    /// name, as those of a batch are. The query's timeout applies to each batch that is staged.
     ///
     /// After an error the transaction has some of the rows, so it must be rolled back.
     pub async fn add_rows(
@@ -44,9 +44,9 @@ impl Front {
         writes: &mut Writes,
         table: &Arc<Table>,
         rows: impl Stream<Item = Result<RecordBatch>>,
-        question: &Question,
+        request: &QueryRequest,
     ) -> Result<u64> {
-        let mut room = MOST_BATCHES.saturating_sub(writes.staged_batches());
+        let mut reservation = MOST_BATCHES.saturating_sub(writes.staged_batches());
         let pending = writes.pending_rows(table)?;
         let mut slices = pin!(rows.map_ok(|rows| slices_of(rows, table)).try_flatten().fuse());
         let mut staging = FuturesOrdered::new();
@@ -73,9 +73,9 @@ impl Front {
             }
             let is_too_large_to_keep = is_last && pending.buffer.bytes() > IDLE_BUFFER_BYTES;
             if pending.buffer.is_full() || is_too_large_to_keep {
-                room = room.checked_sub(1).ok_or_else(too_many_batches)?;
-                let batch = before(question.deadline(), pending.take_batch(self)).await?;
-                staging.push_back(before(question.deadline(), batch));
+                reservation = reservation.checked_sub(1).ok_or_else(too_many_batches)?;
+                let batch = before(request.deadline(), pending.take_batch(self)).await?;
+                staging.push_back(before(request.deadline(), batch));
             }
         }
         Ok(count as u64)
@@ -88,14 +88,14 @@ impl Front {
         writes: &mut Writes,
         table: &Arc<Table>,
         insert: &Insert,
-        question: &Question,
+        request: &QueryRequest,
         outcome: &mut Answer,
     ) -> Result<u64> {
         let rows = match insert.source()? {
             InsertSource::Constants(rows) => stream::iter([Ok(rows)]).left_stream(),
             InsertSource::Query(select) => {
-                let on_unreachable = question.on_unreachable.never_partial();
-                let select = Question { sql: select.into(), on_unreachable, ..question.clone() };
+                let on_unreachable = request.on_unreachable.never_partial();
+                let select = QueryRequest { sql: select.into(), on_unreachable, ..request.clone() };
                 let answer = Box::pin(self.gateway.ask(select)).await?;
                 outcome.tables = answer.tables;
                 outcome.names = answer.names;
@@ -106,7 +106,7 @@ impl Front {
                 answer.rows.and_then(assign).right_stream()
             }
         };
-        self.add_rows(writes, table, rows.boxed(), question).await
+        self.add_rows(writes, table, rows.boxed(), request).await
     }
 }
 

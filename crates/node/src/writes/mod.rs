@@ -22,7 +22,7 @@ use std::{
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{AlterTable, Step, Transaction};
 use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId};
-use tallyfold_query::{Answer, Question};
+use tallyfold_query::{Answer, QueryRequest};
 use tokio::time::Instant;
 
 pub use self::append::Append;
@@ -87,7 +87,7 @@ impl Front {
         &self,
         answer: &mut Answer,
         open: Option<&mut Writes>,
-        question: &Question,
+        request: &QueryRequest,
         deadline: Instant,
     ) -> Result<()> {
         let mut own = Writes::default();
@@ -105,12 +105,13 @@ impl Front {
         }
         if let Some(insert) = answer.insert.take() {
             let table = answer.tables.pop().ok_or_else(Error::met_a_bug)?;
-            let inserting = self.insert(writes, &table, &insert, question, answer);
+            let inserting = self.insert(writes, &table, &insert, request, answer);
             answer.rows_affected = Some(before(deadline, inserting).await?);
         }
         if commits {
             let timeout = deadline.saturating_duration_since(Instant::now());
-            answer.snapshot = self.commit(own, &Question { timeout, ..question.clone() }).await?;
+            answer.snapshot =
+                self.commit(own, &QueryRequest { timeout, ..request.clone() }).await?;
         }
         Ok(())
     }

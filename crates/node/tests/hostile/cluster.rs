@@ -1,4 +1,4 @@
-//! A small cluster in one thread, and a life in which it sends every kind of message.
+//! A small cluster in one thread, and an incarnation in which it sends every kind of message.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tallyfold_ledger::Storage;
 use tallyfold_model::{BatchId, Code, Error, Member, NodeId, Result, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tallyfold_node::{Caller, Config, Front, Node, json};
-use tallyfold_query::{Question, RoundsConfig};
+use tallyfold_query::{QueryRequest, RoundsConfig};
 use tokio::{
     runtime::{Builder, Runtime},
     time::{Instant, sleep, timeout},
@@ -102,15 +102,15 @@ impl Cluster {
     }
 
     pub async fn ask(&self, sql: &str, session: Option<String>) -> Result<Vec<u8>> {
-        let question = Question { session, timeout: PATIENCE / 4, ..Question::new(sql) };
-        let asking = async {
+        let query = QueryRequest { session, timeout: PATIENCE / 4, ..QueryRequest::new(sql) };
+        let querying = async {
             let caller = Caller::plain("test");
-            json::answer(self.front().ask(question, caller).await?.0, Instant::now(), false)
+            json::answer(self.front().ask(query, caller).await?.0, Instant::now(), false)
                 .map_ok(Vec::from)
                 .try_concat()
                 .await
         };
-        timeout(PATIENCE, asking).await.expect("a question ends by its timeout")
+        timeout(PATIENCE, querying).await.expect("a question ends by its timeout")
     }
 
     async fn save(&self, seq: u64) -> Result<()> {
@@ -159,7 +159,7 @@ impl Cluster {
             self.front().list("t", Default::default(), None).await?.1.try_concat().await
         })
         .await?;
-        patiently(async { Ok(self.front().steward.status().await) }).await?;
+        patiently(async { Ok(self.front().controller.status().await) }).await?;
         self.ask(QUERIES[2], None).await.map(drop)
     }
 

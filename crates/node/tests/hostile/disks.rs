@@ -43,8 +43,8 @@ fn a_node_starts_from_a_forged_log_ballot_checkpoint_index_or_card() {
     for_cases(24, MOST_BYTES, |mut mutator| {
         let (mut disks, &(path, file)) = (sound.clone(), mutator.pick(&files));
         disks[0].files.insert(path.clone(), forge(path, file, &mut mutator));
-        let life = async { Cluster::on(disks).await?.work().await };
-        excusing(is_in_raft, || runtime().block_on(life)).ok();
+        let incarnation = async { Cluster::on(disks).await?.work().await };
+        excusing(is_in_raft, || runtime().block_on(incarnation)).ok();
     });
 }
 
@@ -67,12 +67,12 @@ fn a_node_starts_from_a_forged_manifest_page_dictionary_or_directory() {
         forged.extend(crc32c_append(crc32c(name.as_bytes()), &forged).to_le_bytes());
         let mut disks = sound.clone();
         disks[0].files.insert(path.clone(), forged);
-        let life = async {
+        let incarnation = async {
             let cluster = Cluster::on(disks).await?;
             cluster.work().await?;
             sleep(Duration::from_secs(4)).await;
             cluster.ask(COUNTS, None).await
         };
-        runtime().block_on(life).ok();
+        runtime().block_on(incarnation).ok();
     });
 }

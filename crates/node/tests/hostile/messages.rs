@@ -27,7 +27,7 @@ fn forge(
 
 #[test]
 fn forged_fragments_and_partials_are_run_merged_and_finished() {
-    forge_questions(Cluster::filled(), QUERIES);
+    forge_queries(Cluster::filled(), QUERIES);
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn forged_rounds_are_led_and_answered() {
         "SELECT ok, median(x), percentile_disc(0.9) WITHIN GROUP (ORDER BY word) FROM t GROUP BY 1",
         "SELECT ok, count(DISTINCT x) FROM t GROUP BY 1",
     ];
-    forge_questions(Cluster::filled_for_rounds(), IN_ROUNDS);
+    forge_queries(Cluster::filled_for_rounds(), IN_ROUNDS);
 }
 
 #[test]
@@ -48,10 +48,10 @@ fn forged_lookups_and_states_are_joined() {
         "SELECT id FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE b.n = a.n AND b.word <> a.word)",
         "SELECT n, avg(x), median(x) FROM (SELECT n, x FROM t UNION ALL SELECT n, -x FROM t) u GROUP BY 1",
     ];
-    forge_questions(Cluster::filled(), JOINS);
+    forge_queries(Cluster::filled(), JOINS);
 }
 
-fn forge_questions<const N: usize>(cluster: impl Future<Output = Cluster>, queries: [&str; N]) {
+fn forge_queries<const N: usize>(cluster: impl Future<Output = Cluster>, queries: [&str; N]) {
     let runtime = runtime();
     let cluster = runtime.block_on(cluster);
     let ask_all = || queries.map(|sql| runtime.block_on(cluster.ask(sql, None)).expect(sql));
@@ -66,7 +66,7 @@ fn forge_questions<const N: usize>(cluster: impl Future<Output = Cluster>, queri
 }
 
 #[test]
-fn every_other_message_is_forged_in_the_life_of_a_cluster() {
+fn every_other_message_is_forged_in_the_incarnation_of_a_cluster() {
     let heard = Arc::new(Mutex::new(BTreeMap::new()));
     runtime().block_on(async {
         let (mut cluster, heard) = (Cluster::on_empty_disks().await, heard.clone());
@@ -81,12 +81,12 @@ fn every_other_message_is_forged_in_the_life_of_a_cluster() {
     assert!(methods.len() >= 12, "the life has left out some methods: {methods:?}");
     for_cases(24, MOST_BYTES, |mut mutator| {
         let (victim, purpose) = *mutator.pick(&methods);
-        let life = async {
+        let incarnation = async {
             let mut cluster = Cluster::on_empty_disks().await;
             forge(&cluster, mutator, move |method| method.id == victim);
             cluster.live().await.ok();
         };
         let is_excused = |place: &str| purpose == Purpose::Ledger && is_in_raft(place);
-        excusing(is_excused, || runtime().block_on(life));
+        excusing(is_excused, || runtime().block_on(incarnation));
     });
 }

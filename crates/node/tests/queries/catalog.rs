@@ -7,7 +7,7 @@ use futures::{FutureExt, TryStreamExt};
 use serde_json::json;
 use tallyfold_model::{BatchId, Code, NodeId, Snapshot};
 use tallyfold_node::{Caller, Writes};
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
 
 use crate::{
@@ -33,14 +33,14 @@ async fn begin(cluster: &Cluster, gateway: usize, statements: &[&str]) -> Result
     let mut writes = Writes::default();
     for &sql in statements {
         let front = cluster.nth_front(gateway);
-        front.ask_in(&mut writes, Question::new(sql), Caller::plain("test")).await?;
+        front.ask_in(&mut writes, QueryRequest::new(sql), Caller::plain("test")).await?;
     }
     Ok(writes)
 }
 
 async fn transact(cluster: &Cluster, gateway: usize, statements: &[&str]) -> Result<()> {
     let writes = begin(cluster, gateway, statements).await?;
-    cluster.nth_front(gateway).commit(writes, &Question::new("COMMIT")).await?;
+    cluster.nth_front(gateway).commit(writes, &QueryRequest::new("COMMIT")).await?;
     Ok(())
 }
 
@@ -84,7 +84,7 @@ async fn rival_views() -> Result<()> {
         )
         .await?;
         cluster.ask(&numbered(rival), None).await?;
-        let outcome = cluster.nth_front(0).commit(writes, &Question::new("COMMIT")).await;
+        let outcome = cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await;
         let code = outcome.err().map(|error| error.code);
         ensure!(code == clash.then_some(Code::SerializationFailure), "{open}; {rival}: {code:?}");
     }
@@ -105,7 +105,8 @@ async fn lone_rivals() -> Result<()> {
     let cluster = Cluster::start(&THREE).await;
     for round in 0..6 {
         cluster.ask(&format!("CREATE TABLE t{round} (a INT)"), None).await?;
-        let ask = |nth: usize, sql: String| cluster.put_at((round + nth) % 3, Question::new(sql));
+        let ask =
+            |nth: usize, sql: String| cluster.put_at((round + nth) % 3, QueryRequest::new(sql));
         let (made, dropped) = tokio::join!(
             ask(0, format!("CREATE VIEW v{round} AS SELECT a FROM t{round}")),
             ask(1, format!("DROP TABLE t{round}")),
@@ -132,16 +133,17 @@ async fn swapped_while_queueing() -> Result<()> {
         ];
         let writes = begin(&cluster, 1, &swap).await?;
         // An answer that nobody reads keeps the only place, so the query waits after it has begun.
-        let unread = cluster.gateway(0).ask(Question::new("SELECT 1")).await?;
+        let unread = cluster.gateway(0).ask(QueryRequest::new("SELECT 1")).await?;
         let swapping = async {
             sleep(Duration::from_millis(100)).await;
-            let committed = cluster.nth_front(1).commit(writes, &Question::new("COMMIT")).await?;
+            let committed =
+                cluster.nth_front(1).commit(writes, &QueryRequest::new("COMMIT")).await?;
             cluster.ledger.reached(committed).await;
             drop(unread);
             Ok(committed)
         };
-        let asking = cluster.put_at(0, Question { cache, ..Question::new(sql) });
-        let (reply, committed) = tokio::try_join!(asking, swapping)?;
+        let querying = cluster.put_at(0, QueryRequest { cache, ..QueryRequest::new(sql) });
+        let (reply, committed) = tokio::try_join!(querying, swapping)?;
         let version = u64::from(reply.snapshot >= committed);
         ensure!(reply.rows == [[version; 2]], "{:?} at {}", reply.rows, reply.snapshot);
     }
@@ -157,7 +159,7 @@ async fn renamed_during_a_recall() -> Result<()> {
         let producers =
             homes.table(&format!("{table} (kwh INT, wh INT)"), "kwh,wh\n1,1000").await?;
         let sql = format!("SELECT count(*), sum(kwh) FROM {table}");
-        cluster.put_at(gateway, Question::new(&sql)).await?;
+        cluster.put_at(gateway, QueryRequest::new(&sql)).await?;
         cluster.save(&table, &producers.far, 1, "kwh,wh\n1,1000").await?;
         let swap = ["kwh TO spare", "wh TO kwh", "spare TO wh"];
         let swap = swap.map(|names| format!("ALTER TABLE {table} RENAME {names}"));
@@ -171,12 +173,13 @@ async fn renamed_during_a_recall() -> Result<()> {
             cluster.wires.pause(NodeId(gateway as u32));
             homes.far_nodes.iter().for_each(|&node| cluster.wires.resume(node));
             sleep(Duration::from_millis(100)).await;
-            cluster.nth_front(gateway + 1).commit(writes, &Question::new("COMMIT")).await?;
+            cluster.nth_front(gateway + 1).commit(writes, &QueryRequest::new("COMMIT")).await?;
             sleep(Duration::from_millis(600)).await;
             cluster.wires.resume(NodeId(gateway as u32));
             Ok(())
         };
-        let (reply, ()) = tokio::try_join!(cluster.put_at(gateway, Question::new(sql)), swapping)?;
+        let (reply, ()) =
+            tokio::try_join!(cluster.put_at(gateway, QueryRequest::new(sql)), swapping)?;
         ensure!(reply.rows[0][0] == reply.rows[0][1], "{:?}", reply.rows);
     }
     Ok(())
@@ -189,8 +192,10 @@ async fn pinned() -> Result<()> {
         cluster.ask(&format!("INSERT INTO {table} VALUES ({price}, 1)"), None).await?;
     }
     let sql = "SELECT sum(price) FROM prices";
-    let question =
-        Question { pinned: Some(cluster.ask(sql, None).await?.snapshot), ..Question::new(sql) };
+    let query = QueryRequest {
+        pinned: Some(cluster.ask(sql, None).await?.snapshot),
+        ..QueryRequest::new(sql)
+    };
     let swap = ["ALTER TABLE prices RENAME TO old", "ALTER TABLE next RENAME TO prices"];
 
     // A transaction knows what its own renames mean.
@@ -198,14 +203,14 @@ async fn pinned() -> Result<()> {
         ["ALTER TABLE prices RENAME price TO x", "ALTER TABLE prices RENAME net TO price"];
     for (renames, sum) in [(swap, 99), (columns, 1)] {
         let transaction = Some(begin(&cluster, 0, &renames).await?.steps().clone());
-        let reply = cluster.put_at(0, Question { transaction, ..question.clone() }).await?;
+        let reply = cluster.put_at(0, QueryRequest { transaction, ..query.clone() }).await?;
         ensure!(reply.rows == [[sum]], "{:?}", reply.rows);
     }
 
     transact(&cluster, 1, &swap).await?;
-    let listing = cluster.nth_front(0).list("prices", Snapshot::EMPTY, question.pinned).await;
+    let listing = cluster.nth_front(0).list("prices", Snapshot::EMPTY, query.pinned).await;
     ensure!(listing.is_err_and(|error| error.code == Code::UnknownTable));
-    let outcome = cluster.put_at(0, question).await;
+    let outcome = cluster.put_at(0, query).await;
     ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::SerializationFailure), "{outcome:?}");
     Ok(())
 }
@@ -250,7 +255,7 @@ async fn own_sides() -> Result<()> {
     for name in ["ann", "bob"] {
         let insert = format!("INSERT INTO customers VALUES (1, '{name}')");
         let mut writes = begin(&cluster, 0, &[&insert]).await?;
-        let rows = json!(cluster.put_in(0, &mut writes, Question::new(sql)).await?.rows);
+        let rows = json!(cluster.put_in(0, &mut writes, QueryRequest::new(sql)).await?.rows);
         ensure!(rows == json!([[name, 1000]]), "{name} is shown {rows}");
     }
     Ok(())

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use serde_json::json;
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 
 use crate::{Story, two_homes::TwoHomes};
 
@@ -14,8 +14,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("no_query_fails_on_one_partitions_part_of_a_group", || part_of_a_group().boxed_local()),
 ];
 
-fn partial(sql: &str) -> Question {
-    Question { on_unreachable: OnUnreachable::Partial, ..Question::new(sql) }
+fn partial(sql: &str) -> QueryRequest {
+    QueryRequest { on_unreachable: OnUnreachable::Partial, ..QueryRequest::new(sql) }
 }
 
 async fn by_estimate() -> Result<()> {
@@ -29,7 +29,7 @@ async fn by_estimate() -> Result<()> {
         // The second answer comes from the result cache.
         for _ in 0..2 {
             let sql = format!("SELECT district, tallyfold_bounds() FROM t GROUP BY 1 {clause}");
-            let reply = homes.cluster.put_at(0, Question::new(sql)).await?;
+            let reply = homes.cluster.put_at(0, QueryRequest::new(sql)).await?;
             ensure!(json!(reply.caveats) == caveats, "{clause}: {:?}", reply.caveats);
             ensure!((reply.rows[0][1] == "exact") == reply.caveats.is_empty(), "{:?}", reply.rows);
         }
@@ -103,9 +103,12 @@ async fn part_of_a_group() -> Result<()> {
         let csv = |meter, kwh, cost| format!("meter,kwh,cost\n{meter},{kwh},{cost}");
         let producers = homes.table("t (meter INT, kwh INT, cost INT)", &csv(1, 1, 1)).await?;
         cluster.save("t", &producers.near, 1, &csv(7, first, 30)).await?;
-        cluster.put_at(0, Question::new("SELECT meter, count(*) FROM t GROUP BY 1")).await?;
+        cluster.put_at(0, QueryRequest::new("SELECT meter, count(*) FROM t GROUP BY 1")).await?;
         cluster.save("t", &producers.far, 1, &csv(7, second, 0)).await?;
-        ensure!(cluster.put_at(0, Question { cache, ..Question::new(sql) }).await?.rows == [[7]]);
+        ensure!(
+            cluster.put_at(0, QueryRequest { cache, ..QueryRequest::new(sql) }).await?.rows
+                == [[7]]
+        );
     }
     Ok(())
 }

@@ -13,13 +13,13 @@ use futures::TryStreamExt;
 use serde::Deserialize;
 use serde_json::Value;
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
-use tallyfold_ingest::{Format, Intake, Receipt, Steward};
+use tallyfold_ingest::{Format, Intake, PlacementController, Receipt};
 use tallyfold_ledger::{Ledger, Storage};
 use tallyfold_model::{BatchId, Layout, Member, NodeId, PartitionId, Result, Roles, Snapshot};
 use tallyfold_net::MemoryNetwork;
 use tallyfold_node::{Caller, Config, Front, Node, Writes, json};
 use tallyfold_query::{
-    Answer, Gateway, Passing, Question, RoundsConfig, ScanConfig, SummaryConfig,
+    AggregationBypass, Answer, Gateway, QueryRequest, RoundsConfig, ScanConfig, SummaryConfig,
 };
 use tallyfold_store::Store;
 use tokio::time::{Instant, sleep, timeout};
@@ -66,7 +66,12 @@ pub const SETUPS: &[Setup] = &[
     Setup { name: "three_sites", nodes: 9, sites: 3, tune: |it| it.store.segment_batches = 2 },
     Setup { name: "sealed", nodes: 4, sites: 2, tune: |it| it.ledger.epoch_batches = 1 },
     Setup { name: "deep_tree", nodes: 12, sites: 1, tune: |it| it.query.fan_in = 2 },
-    Setup { name: "only_rows", nodes: 3, sites: 1, tune: |it| it.query.passing = Passing::Always },
+    Setup {
+        name: "only_rows",
+        nodes: 3,
+        sites: 1,
+        tune: |it| it.query.aggregation_bypass = AggregationBypass::Always,
+    },
     SHUFFLED,
     IN_ROUNDS,
     Setup {
@@ -82,7 +87,7 @@ pub const SETUPS: &[Setup] = &[
         sites: 1,
         tune: |it| {
             fork_every_scan(it);
-            it.query.passing = Passing::Always;
+            it.query.aggregation_bypass = AggregationBypass::Always;
         },
     },
 ];
@@ -100,7 +105,7 @@ pub const IN_ROUNDS: Setup = Setup {
     tune: |it| (it.query.rounds, it.query.fan_in) = (RoundsConfig::EAGER, 3),
 };
 
-/// Every fold spills after each batch, and every question is merged a few groups at a time.
+/// Every fold spills after each batch, and every query is merged a few groups at a time.
 pub const SHUFFLED: Setup = Setup {
     name: "shuffled",
     nodes: 8,
@@ -117,7 +122,7 @@ pub const PLAIN: Setup = Setup {
         it.query.rollups_budget_bytes = 0;
         it.query.dictionaries_budget_bytes = 0;
         it.query.cache_budget_bytes = 0;
-        it.query.passing = Passing::Never;
+        it.query.aggregation_bypass = AggregationBypass::Never;
         it.store.quiet_segment_bytes = u64::MAX;
     },
 };
@@ -209,15 +214,15 @@ impl Cluster {
 
     /// Kills a node, and starts it again on its disk.
     pub async fn restart(&mut self, node: NodeId) {
-        self.begin_life(node, MemoryMachine::restart).await;
+        self.begin_incarnation(node, MemoryMachine::restart).await;
     }
 
     /// Kills a node, and starts it again on another disk.
     pub async fn restart_from(&mut self, node: NodeId, disk: DiskImage) {
-        self.begin_life(node, |machine| machine.restart_from(disk)).await;
+        self.begin_incarnation(node, |machine| machine.restart_from(disk)).await;
     }
 
-    async fn begin_life(
+    async fn begin_incarnation(
         &mut self,
         NodeId(id): NodeId,
         next: impl FnOnce(&MemoryMachine) -> MemoryMachine,
@@ -248,15 +253,15 @@ impl Cluster {
     }
 
     pub async fn ask(&self, sql: &str, as_of: Option<Snapshot>) -> Result<Reply> {
-        self.put(Question { as_of, ..Question::new(sql) }).await
+        self.put(QueryRequest { as_of, ..QueryRequest::new(sql) }).await
     }
 
-    pub async fn put(&self, question: Question) -> Result<Reply> {
-        self.put_at(self.requests.fetch_add(1, Ordering::Relaxed), question).await
+    pub async fn put(&self, query: QueryRequest) -> Result<Reply> {
+        self.put_at(self.requests.fetch_add(1, Ordering::Relaxed), query).await
     }
 
-    pub async fn put_at(&self, gateway: usize, question: Question) -> Result<Reply> {
-        let (answer, _) = self.nth_front(gateway).ask(question, Caller::plain("test")).await?;
+    pub async fn put_at(&self, gateway: usize, query: QueryRequest) -> Result<Reply> {
+        let (answer, _) = self.nth_front(gateway).ask(query, Caller::plain("test")).await?;
         Reply::of(answer).await
     }
 
@@ -265,10 +270,10 @@ impl Cluster {
         &self,
         gateway: usize,
         writes: &mut Writes,
-        question: Question,
+        query: QueryRequest,
     ) -> Result<Reply> {
         let front = self.nth_front(gateway);
-        Reply::of(front.ask_in(writes, question, Caller::plain("test")).await?.0).await
+        Reply::of(front.ask_in(writes, query, Caller::plain("test")).await?.0).await
     }
 
     pub fn nth_front(&self, nth: usize) -> &Front {
@@ -279,8 +284,8 @@ impl Cluster {
         &self.fronts[nth % self.fronts.len()].gateway
     }
 
-    pub fn steward(&self) -> &Steward {
-        &self.front().steward
+    pub fn controller(&self) -> &PlacementController {
+        &self.front().controller
     }
 
     pub fn intake(&self, nth: usize) -> &Intake {

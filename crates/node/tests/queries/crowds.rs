@@ -1,4 +1,4 @@
-//! Crowds whose questions differ only in the clock, or in one constant, while late batches come.
+//! Crowds whose queries differ only in the clock, or in one constant, while late batches come.
 //!
 //! Every answer is recomputed from the rows of its snapshot, and every crowd is held to a budget.
 
@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use tallyfold_host::Host;
 use tallyfold_model::Snapshot;
 use tallyfold_net::{Purpose, Weather};
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -63,7 +63,7 @@ fn of_store(store: i64, sum: &str) -> String {
 
 impl Trial {
     /// A minute and a half of rows, ten milliseconds apart. Slow wires let batches be committed
-    /// between the steps of one question.
+    /// between the steps of one query.
     async fn start() -> Result<Self> {
         let trial = Self { cluster: Cluster::start(&SETUP).await, saved: RefCell::default() };
         let table = "CREATE TABLE t (store INT, ts TIMESTAMP, n INT) \
@@ -95,35 +95,35 @@ impl Trial {
         Host::new(self.cluster.machines[0].clone()).wall_clock_micros() / 1000 % (60 * MINUTE)
     }
 
-    /// Asks a question every 10 ms while batches come, and says how many bytes each took.
+    /// Asks a query every 10 ms while batches come, and says how many bytes each took.
     async fn crowd(
         &self,
-        askers: u32,
-        question: impl Fn(i64) -> Question,
+        queriers: u32,
+        query: impl Fn(i64) -> QueryRequest,
         batch: impl Fn(i64) -> Vec<Row>,
     ) -> Result<(u64, Vec<Reply>)> {
         let moved = || self.cluster.wires.traffic().bytes_for(Purpose::Query);
         let (before, gap) = (moved(), Duration::from_millis(10));
-        let asker = async |nth| {
+        let querier = async |nth| {
             sleep(gap * nth).await;
             let (asked, acknowledged) =
                 (self.clock_ms(), self.saved.borrow().last().map(|it| it.0));
-            let reply = self.cluster.put_at(0, question(nth.into())).await?;
+            let reply = self.cluster.put_at(0, query(nth.into())).await?;
             ensure!(acknowledged <= Some(reply.snapshot), "an answer is stale");
             let is_timely = |now| (asked..=self.clock_ms()).contains(&now);
             ensure!(now_of(&reply).is_none_or(is_timely), "{reply:?} was asked at {asked}");
             Ok(reply)
         };
         let writer = async {
-            let end = Instant::now() + gap * askers;
+            let end = Instant::now() + gap * queriers;
             while Instant::now() < end {
                 let seq = self.saved.borrow().len() as i64;
                 self.save(batch(seq)).await?;
             }
             Ok(())
         };
-        let (replies, ()) = try_join(try_join_all((0..askers).map(asker)), writer).await?;
-        Ok(((moved() - before) / u64::from(askers), replies))
+        let (replies, ()) = try_join(try_join_all((0..queriers).map(querier)), writer).await?;
+        Ok(((moved() - before) / u64::from(queriers), replies))
     }
 
     /// Recomputes a count, a sum and a distinct count for each group of the rows that have one.
@@ -154,27 +154,29 @@ impl Trial {
         self.check(reply, |row| (row.store == store).then_some((row.ms / MINUTE + 59) % 60))
     }
 
-    /// The bytes of each of a crowd of questions about one of the first so many stores.
+    /// The bytes of each of a crowd of queries about one of the first so many stores.
     async fn stores(
         &self,
-        (askers, stores): (u32, i64),
+        (queriers, stores): (u32, i64),
         sum: &str,
         batch: impl Fn(i64) -> Vec<Row>,
     ) -> Result<u64> {
-        let question = |nth| Question::new(of_store(nth % stores, sum));
-        let (bytes, replies) = self.crowd(askers, question, batch).await?;
+        let query = |nth| QueryRequest::new(of_store(nth % stores, sum));
+        let (bytes, replies) = self.crowd(queriers, query, batch).await?;
         (0..).zip(&replies).try_for_each(|(nth, reply)| self.check_store(reply, nth % stores))?;
         Ok(bytes)
     }
 
     /// The same once each has a partial, for a crowd that is too varied to share one.
     async fn never_widened(&self, stores: i64, batch: impl Fn(i64) -> Vec<Row>) -> Result<u64> {
-        let question = |nth| {
+        let query = |nth| {
             let store = nth % stores;
-            Question::new(of_store(store, "n").replace("WHERE", &format!("WHERE n > -{store} AND")))
+            QueryRequest::new(
+                of_store(store, "n").replace("WHERE", &format!("WHERE n > -{store} AND")),
+            )
         };
-        self.crowd(80, question, &batch).await?;
-        Ok(self.crowd(80, question, &batch).await?.0)
+        self.crowd(80, query, &batch).await?;
+        Ok(self.crowd(80, query, &batch).await?.0)
     }
 }
 
@@ -193,39 +195,39 @@ fn late(seq: i64) -> Vec<Row> {
 async fn one_clock() -> Result<()> {
     let trial = Trial::start().await?;
     let at_the_edge = |seq| rows(seq, (trial.clock_ms()..).step_by(7).take(40));
-    let uncached = |_| Question { cache: false, ..Question::new(SLIDING) };
+    let uncached = |_| QueryRequest { cache: false, ..QueryRequest::new(SLIDING) };
     let (alone, _) = trial.crowd(10, uncached, at_the_edge).await?;
-    let (shared, replies) = trial.crowd(200, |_| Question::new(SLIDING), at_the_edge).await?;
+    let (shared, replies) = trial.crowd(200, |_| QueryRequest::new(SLIDING), at_the_edge).await?;
     replies.iter().try_for_each(|reply| trial.check_window(reply))?;
     ensure!(shared * 5 < alone, "{shared} B each, where one asking takes {alone}");
 
     // Those who look back, in the midst of such a crowd, get their own snapshot.
     let as_of = |nth: i64| (nth % 5 == 0).then(|| replies[nth as usize].snapshot);
-    let question = |nth| Question { as_of: as_of(nth), ..Question::new(SLIDING) };
-    let asker = async |nth: i64| {
+    let query = |nth| QueryRequest { as_of: as_of(nth), ..QueryRequest::new(SLIDING) };
+    let querier = async |nth: i64| {
         sleep(Duration::from_millis(10) * nth as u32).await;
-        let reply = trial.cluster.put_at(0, question(nth)).await?;
+        let reply = trial.cluster.put_at(0, query(nth)).await?;
         ensure!(as_of(nth).is_none_or(|at| at == reply.snapshot), "it has not looked back");
         trial.check_window(&reply)
     };
-    try_join_all((0..50).map(asker)).await.map(drop)
+    try_join_all((0..50).map(querier)).await.map(drop)
 }
 
 async fn no_waiting() -> Result<()> {
     let trial = Trial::start().await?;
     trial.cluster.wires.set_weather(Weather::default());
-    let slow_ones = async |sql: &str, timeout, askers| {
+    let slow_ones = async |sql: &str, timeout, queriers| {
         let client = async |_| {
             let mut slow = 0;
             for _ in 0..40 {
                 sleep(Duration::from_millis(10)).await;
                 let asked = Instant::now();
-                trial.cluster.put_at(0, Question { timeout, ..Question::new(sql) }).await?;
+                trial.cluster.put_at(0, QueryRequest { timeout, ..QueryRequest::new(sql) }).await?;
                 slow += u32::from(asked.elapsed() > Duration::from_millis(50));
             }
             anyhow::Ok(slow)
         };
-        anyhow::Ok(try_join_all((0..askers).map(client)).await?.iter().sum::<u32>())
+        anyhow::Ok(try_join_all((0..queriers).map(client)).await?.iter().sum::<u32>())
     };
     let (long, short) = (Duration::from_secs(30), Duration::from_millis(200));
     ensure!(slow_ones(SLIDING, long, 1).await? <= 4, "a client on its own is kept waiting");
@@ -269,7 +271,7 @@ async fn others_faults() -> Result<()> {
     trial.stores((200, 20), sum, late).await?;
     trial.save(vec![Row { store: 39, ms: 0, n: 0 }]).await?;
     trial.stores((200, 20), sum, late).await?;
-    let fault = trial.cluster.put_at(0, Question::new(of_store(39, sum))).await;
+    let fault = trial.cluster.put_at(0, QueryRequest::new(of_store(39, sum))).await;
     ensure!(fault.is_err(), "a division by zero has gone unseen");
     Ok(())
 }

@@ -1,11 +1,11 @@
-//! What standing questions do while all the replicas of one partition are out of reach.
+//! What cached queries do while all the replicas of one partition are out of reach.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, TryStreamExt};
 use tallyfold_model::NodeId;
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -18,7 +18,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("an_unfinished_wave_counts_against_the_budget", || unfinished().boxed_local()),
 ];
 
-/// Enough partitions that a question about all but one would rather wait than go its own way.
+/// Enough partitions that a query about all but one would rather wait than go its own way.
 const WIDE: Setup = Setup { name: "wide", nodes: 36, sites: 3, tune: |_| {} };
 const PRODUCERS: u64 = 36;
 
@@ -60,8 +60,8 @@ impl Dusk {
     }
 }
 
-fn since(hour: u64) -> Question {
-    Question::new(format!(
+fn since(hour: u64) -> QueryRequest {
+    QueryRequest::new(format!(
         "SELECT count(*) FROM t WHERE ts >= '2026-12-31 0{hour}:00:00' \
          GROUP BY date_trunc('hour', ts)"
     ))
@@ -84,17 +84,17 @@ async fn held_up() -> Result<()> {
 
 async fn unfinished() -> Result<()> {
     const CRAMPED: Setup = Setup { tune: |it| it.query.cache_budget_bytes = 1, ..WIDE };
-    for (setup, has_room) in [(&WIDE, true), (&CRAMPED, false)] {
+    for (setup, has_capacity) in [(&WIDE, true), (&CRAMPED, false)] {
         let dusk = Dusk::start(setup).await?;
         dusk.fall();
-        let refused = Question { on_unreachable: OnUnreachable::Refuse, ..since(1) };
+        let refused = QueryRequest { on_unreachable: OnUnreachable::Refuse, ..since(1) };
         ensure!(dusk.cluster.put_at(0, refused).await.is_err());
         dusk.cluster.wires.heal();
         catch_up().await;
         // What it has to scan now is what the gateway has not kept.
         let answer = dusk.cluster.gateway(0).ask(since(1)).await?;
         answer.rows.try_collect::<Vec<_>>().await?;
-        let due = if has_room { dusk.dark_rows } else { 2 * PRODUCERS - dusk.dark_rows };
+        let due = if has_capacity { dusk.dark_rows } else { 2 * PRODUCERS - dusk.dark_rows };
         let scanned = answer.stats.rows_scanned();
         ensure!(scanned == due, "{scanned} rows were scanned, and not {due}");
     }

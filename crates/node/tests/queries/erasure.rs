@@ -9,7 +9,7 @@ use serde_json::json;
 use tallyfold_codec::Writer;
 use tallyfold_ledger::ErasureStep;
 use tallyfold_model::{Code, NodeId};
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -105,7 +105,7 @@ async fn directory() -> Result<()> {
                 break;
             }
         }
-        let by_meter = || cluster.put_at(0, Question::new("SELECT meter FROM t GROUP BY 1"));
+        let by_meter = || cluster.put_at(0, QueryRequest::new("SELECT meter FROM t GROUP BY 1"));
         let before = by_meter().await?.rows.len();
         sleep(IDLE).await;
         ensure!(!options.is_empty() || !files_with(cluster, "directories", &STORED).is_empty());
@@ -132,21 +132,22 @@ async fn overtaken_look_back() -> Result<()> {
         let name = format!("t{head_start_ms}");
         let producers = homes.table(&format!("{name} (meter INT, v INT)"), "meter,v\n1,0").await?;
         cluster.save(&name, &producers.near, 1, "meter,v\n7,0").await?;
-        let question = Question::new(format!("SELECT count(DISTINCT meter) FROM {name}"));
-        cluster.put_at(0, question.clone()).await?;
+        let query = QueryRequest::new(format!("SELECT count(DISTINCT meter) FROM {name}"));
+        cluster.put_at(0, query.clone()).await?;
         let as_of = cluster.save(&name, &producers.far, 1, "meter,v\n7,1").await?.snapshot;
         let deleted = cluster.ask(&format!("DELETE FROM {name} WHERE v = 1"), None).await?.snapshot;
         let removals = cluster.ledger.removals(cluster.ledger.catalog().table(&name)?.id);
         removals.erase(ErasureStep::Schedule(cluster.ledger.steady_micros().await)).await?;
 
-        let mut asking = Box::pin(cluster.put_at(0, Question { as_of: Some(as_of), ..question }));
-        if let Ok(reply) = timeout(Duration::from_millis(head_start_ms), &mut asking).await {
+        let mut querying =
+            Box::pin(cluster.put_at(0, QueryRequest { as_of: Some(as_of), ..query }));
+        if let Ok(reply) = timeout(Duration::from_millis(head_start_ms), &mut querying).await {
             ensure!(reply?.rows == [[2]]);
             break;
         }
         removals.erase(ErasureStep::Begin(deleted)).await?;
         sleep(Duration::from_millis(50)).await;
-        match asking.await {
+        match querying.await {
             Ok(reply) => ensure!(reply.rows == [[2]], "{name} has {:?}", reply.rows),
             Err(error) => ensure!(error.code == Code::Expired, "{name}: {error}"),
         }
@@ -202,7 +203,7 @@ async fn outvoted() -> Result<()> {
     ];
     for is_outvoted in [false, true] {
         for (sql, right) in queries.iter().chain(&queries) {
-            let reply = cluster.put_at(0, Question::new(*sql)).await?;
+            let reply = cluster.put_at(0, QueryRequest::new(*sql)).await?;
             ensure!((json!(reply.rows) == *right) == is_outvoted, "{sql}: {reply:?}");
             ensure!(reply.given_up.is_empty());
         }

@@ -13,7 +13,7 @@ use futures::{
     future::{join, join3},
 };
 use tallyfold_model::NodeId;
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, SETUPS, catch_up};
@@ -22,8 +22,8 @@ const FOLD: u8 = 64;
 
 /// The other nodes that answered the first gateway.
 async fn ask(cluster: &Cluster) -> Vec<NodeId> {
-    let question = Question { cache: false, ..Question::new("SELECT sum(v) FROM t") };
-    let answer = cluster.gateway(0).ask(question).await.unwrap();
+    let query = QueryRequest { cache: false, ..QueryRequest::new("SELECT sum(v) FROM t") };
+    let answer = cluster.gateway(0).ask(query).await.unwrap();
     answer.rows.try_collect::<Vec<_>>().await.unwrap();
     let edges = answer.stats.tree().into_iter();
     edges.filter(|edge| edge.child != edge.parent).map(|edge| edge.child).collect()

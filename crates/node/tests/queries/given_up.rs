@@ -20,7 +20,7 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("manifests_are_made_again_after_removals_and_expiry", || manifests().boxed_local()),
     ("old_disks_keep_their_part_of_an_epoch", || old_disks().boxed_local()),
-    ("files_that_are_set_aside_are_named", || set_aside().boxed_local()),
+    ("files_that_are_set_aside_are_named", || quarantine().boxed_local()),
     ("copies_that_have_missed_an_erasure_can_be_given_up", || stale_copies().boxed_local()),
     ("removed_batches_stay_removed", || removed(&OPEN).boxed_local()),
     ("removed_batches_stay_removed_without_manifests", || removed(&SEALED).boxed_local()),
@@ -36,10 +36,10 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_restored_loss_is_named_under_a_shorter_retention", || restored(false).boxed_local()),
     ("a_loss_from_an_older_backup_is_named_too", || restored(true).boxed_local()),
     ("a_backup_tells_a_correction_from_a_loss", || overtaken().boxed_local()),
-    ("a_batch_that_expires_during_an_outline_is_below_its_floor", || outlined().boxed_local()),
+    ("a_batch_that_expires_during_an_outline_is_below_its_floor", || mapped().boxed_local()),
     ("an_outline_outlasts_a_purge_and_begins_with_the_youngest_table", || purged().boxed_local()),
-    ("no_cohort_of_an_older_backup_ends_early", || cohorts(true, [2, 2]).boxed_local()),
-    ("each_cohort_of_a_backup_ends_in_time", || cohorts(false, [2, 1]).boxed_local()),
+    ("no_cohort_of_an_older_backup_ends_early", || ttl_buckets(true, [2, 2]).boxed_local()),
+    ("each_cohort_of_a_backup_ends_in_time", || ttl_buckets(false, [2, 1]).boxed_local()),
     ("a_replacement_outlives_the_batch_that_it_replaced", || outlived().boxed_local()),
     ("a_retraction_names_the_first_truncation", || truncations().boxed_local()),
 ];
@@ -122,13 +122,13 @@ impl Scene {
     }
 
     async fn give_up(&self, batches: u64) -> Result<()> {
-        self.0.steward().give_up("t", batches).await?;
+        self.0.controller().give_up("t", batches).await?;
         settle().await;
         self.is_healthy().await
     }
 
     async fn is_healthy(&self) -> Result<()> {
-        let status = self.0.steward().status().await;
+        let status = self.0.controller().status().await;
         ensure!(status.healthy, "{status:?}");
         Ok(())
     }
@@ -162,7 +162,7 @@ async fn manifests() -> Result<()> {
     }
     sleep(Duration::from_secs(60)).await;
     scene.put_back(&["manifests/"], Default::default()).await;
-    ensure!(scene.0.steward().lost("t").await?.1.is_empty());
+    ensure!(scene.0.controller().lost("t").await?.1.is_empty());
     scene.is_healthy().await?;
     let first = scene.0.save("t", "p", 0, "n\n0\n77").await?;
     ensure!(first.duplicate && first.rows == 2 && scene.save(11).await?.duplicate);
@@ -186,14 +186,14 @@ async fn old_disks() -> Result<()> {
     scene.expect(0..9).await
 }
 
-async fn set_aside() -> Result<()> {
+async fn quarantine() -> Result<()> {
     let mut scene = Scene::with(&SEALED, 0..8).await?;
     settle().await;
     let mut cut = scene.0.machines[1].image();
     cut.files.retain(|path, _| path.ends_with(".segment"));
     cut.files.values_mut().for_each(|bytes| bytes.truncate(9));
     scene.put_back(&["shards/"], [DiskImage::default(), cut, DiskImage::default()]).await;
-    let (table, lost) = scene.0.steward().lost("t").await?;
+    let (table, lost) = scene.0.controller().lost("t").await?;
     let listed = tallyfold_node::json::lost(&table, &lost[0]);
     ensure!(listed["files_set_aside"].as_u64() > Some(0), "{listed}");
     Ok(())
@@ -277,7 +277,7 @@ async fn dropped() -> Result<()> {
     scene.run("CREATE TABLE t (n INT)").await?;
     scene.run("CREATE TABLE other (n INT)").await?;
     scene.destroy_rows().await;
-    let status = json!(scene.0.steward().status().await);
+    let status = json!(scene.0.controller().status().await);
     ensure!(status["partitions"][0]["incomplete_tables"] == json!(["t"]), "{status}");
     scene.give_up(3).await
 }
@@ -321,7 +321,7 @@ async fn shortened() -> Result<()> {
     scene.0.save("t", "p", 99, &timed(99, 900)).await?;
     let lost = || {
         let table = scene.0.ledger.catalog().table("t")?.clone();
-        anyhow::Ok(table.losses[0].counted_amount(table.floor).batches)
+        anyhow::Ok(table.losses[0].counted_amount(table.watermark).batches)
     };
     for lost_by_then in [8, 0] {
         sleep(Duration::from_secs(150)).await;
@@ -331,7 +331,7 @@ async fn shortened() -> Result<()> {
     Ok(())
 }
 
-/// Two losses, which share their cohort with batches that survive.
+/// Two losses, which share their TTL bucket with batches that survive.
 async fn split(setup: &'static Setup) -> Result<()> {
     let mut scene = Scene::with(setup, 0..0).await?;
     for seqs in [0..8, 8..16] {
@@ -354,7 +354,7 @@ async fn split(setup: &'static Setup) -> Result<()> {
         sleep(Duration::from_secs(280)).await;
         scene.expect(kept.iter().copied()).await?;
         let table = ledger.catalog().table("t")?.clone();
-        let amounts = table.losses.iter().map(|loss| loss.counted_amount(table.floor).batches);
+        let amounts = table.losses.iter().map(|loss| loss.counted_amount(table.watermark).batches);
         ensure!(amounts.sum::<u64>() == lost, "{:?}", table.losses);
         ensure!(table.losses.iter().map(|it| it.is_correction()).eq([false, false, true]));
         ensure!(!table.losses.iter().any(|it| it.is_of_unknown_size()));
@@ -363,16 +363,17 @@ async fn split(setup: &'static Setup) -> Result<()> {
     scene.is_healthy().await
 }
 
-/// Nothing can count a restored loss again, and no floor waits for it.
+/// Nothing can count a restored loss again, and no watermark waits for it.
 async fn restored(is_old: bool) -> Result<()> {
     let mut scene = Scene::with(&OPEN, 0..0).await?;
     scene.0.save("t", "p", 0, &timed(0, 600)).await?;
     scene.destroy_rows().await;
     scene.give_up(1).await?;
     let backups = &scene.0.nth_front(0).backups;
-    let mut losses = backups.outline().await?.manifest.tables.remove(0).losses;
+    let mut losses = backups.inventory().await?.manifest.tables.remove(0).losses;
     if is_old {
-        losses[0].cohorts = scene.0.ledger.catalog().table("t")?.losses[0].counted_cohorts();
+        losses[0].ttl_buckets =
+            scene.0.ledger.catalog().table("t")?.losses[0].counted_ttl_buckets();
     }
     scene.run("DROP TABLE t").await?;
     scene.run("CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts')").await?;
@@ -392,11 +393,11 @@ async fn restored(is_old: bool) -> Result<()> {
 
 async fn overtaken() -> Result<()> {
     let mut scene = Scene::with(&OPEN, 0..1).await?;
-    let outline = scene.0.nth_front(0).backups.outline().await?;
-    let shard = outline.shards[0].shard;
+    let inventory = scene.0.nth_front(0).backups.inventory().await?;
+    let shard = inventory.shards[0].shard;
     let request = PartRequest {
         location: Location::of_argument("s3://never-reached")?,
-        snapshot: outline.manifest.snapshot,
+        snapshot: inventory.manifest.snapshot,
         table_name: "t".into(),
         shard,
         after: Position::default(),
@@ -425,31 +426,33 @@ async fn overtaken() -> Result<()> {
     ends_with(&scene, "a loss").await
 }
 
-/// The outline is held up at each of its waits in turn, until the table's only batch has expired.
-async fn outlined() -> Result<()> {
+/// The inventory is held up at each of its waits in turn, until the table's only batch has expired.
+async fn mapped() -> Result<()> {
     for mut waits in 1.. {
         let scene = Scene::with(&OPEN, 0..0).await?;
         scene.run("ALTER TABLE t SET (retention = '10 seconds')").await?;
         scene.0.save("t", "p", 0, &timed(0, 20)).await?;
         scene.0.machines.iter().for_each(|it| it.slow_disk(Duration::from_millis(2)));
-        let mut outline = pin!(scene.0.nth_front(0).backups.outline());
+        let mut inventory = pin!(scene.0.nth_front(0).backups.inventory());
         let is_done = poll_fn(|task| {
             waits -= 1;
-            let is_done = outline.as_mut().poll(task).is_ready();
+            let is_done = inventory.as_mut().poll(task).is_ready();
             if is_done || waits == 0 { Poll::Ready(is_done) } else { Poll::Pending }
         });
         if is_done.await {
             break;
         }
         sleep(Duration::from_secs(60)).await;
-        let outline = outline.await?;
-        let floor = scene.0.ledger.catalog().table("t")?.floor;
-        ensure!(!outline.shards.is_empty() || outline.manifest.tables[0].floor == floor);
+        let inventory = inventory.await?;
+        let watermark = scene.0.ledger.catalog().table("t")?.watermark;
+        ensure!(
+            !inventory.shards.is_empty() || inventory.manifest.tables[0].watermark == watermark
+        );
     }
     Ok(())
 }
 
-/// The outline is held up at each of its waits in turn, while a table is purged.
+/// The inventory is held up at each of its waits in turn, while a table is purged.
 async fn purged() -> Result<()> {
     for mut waits in 1.. {
         let scene = Scene::with(&OPEN, 0..1).await?;
@@ -458,26 +461,26 @@ async fn purged() -> Result<()> {
             scene.0.save(table, "p", 0, "n\n1").await?;
         }
         scene.0.machines.iter().for_each(|it| it.slow_disk(Duration::from_millis(2)));
-        let mut outline = pin!(scene.0.nth_front(0).backups.outline());
+        let mut inventory = pin!(scene.0.nth_front(0).backups.inventory());
         let is_done = poll_fn(|task| {
             waits -= 1;
-            let is_done = outline.as_mut().poll(task).is_ready();
+            let is_done = inventory.as_mut().poll(task).is_ready();
             if is_done || waits == 0 { Poll::Ready(is_done) } else { Poll::Pending }
         });
         if is_done.await {
             break;
         }
         scene.run("DROP TABLE scratch PURGE").await?;
-        let outline = outline.await?;
-        let tables = outline.manifest.tables.iter().map(|it| it.id);
+        let inventory = inventory.await?;
+        let tables = inventory.manifest.tables.iter().map(|it| it.id);
         ensure!(tables.clone().is_sorted() && tables.len() >= 2);
-        ensure!(tables.rev().eq(outline.shards.iter().map(|it| it.shard.table)));
+        ensure!(tables.rev().eq(inventory.shards.iter().map(|it| it.shard.table)));
     }
     Ok(())
 }
 
 /// `counts` are the batches that answers name after 5 and 13 minutes.
-async fn cohorts(is_old: bool, counts: [u64; 2]) -> Result<()> {
+async fn ttl_buckets(is_old: bool, counts: [u64; 2]) -> Result<()> {
     let mut scene = Scene::with(&OPEN, 0..0).await?;
     scene.run("ALTER TABLE t SET (retention = '6 hours')").await?;
     for (seq, seconds) in [(0, 600), (1, 1080)] {
@@ -486,10 +489,11 @@ async fn cohorts(is_old: bool, counts: [u64; 2]) -> Result<()> {
     scene.destroy_rows().await;
     scene.give_up(2).await?;
     let backups = &scene.0.nth_front(0).backups;
-    let back_up = async || anyhow::Ok(backups.outline().await?.manifest.tables.remove(0).losses);
+    let back_up = async || anyhow::Ok(backups.inventory().await?.manifest.tables.remove(0).losses);
     let mut losses = back_up().await?;
     if is_old {
-        losses[0].cohorts = scene.0.ledger.catalog().table("t")?.losses[0].counted_cohorts();
+        losses[0].ttl_buckets =
+            scene.0.ledger.catalog().table("t")?.losses[0].counted_ttl_buckets();
     }
     scene.run("DROP TABLE t").await?;
     scene.run("CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts')").await?;

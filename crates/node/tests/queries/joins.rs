@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, TryStreamExt};
 use tallyfold_model::{Code, NodeId};
 use tallyfold_net::Purpose;
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 
 use crate::{
     Story,
@@ -98,7 +98,7 @@ impl Utility {
     /// The rows, and the bytes that went between nodes for them.
     async fn ask(&self, sql: &str) -> Result<(Vec<Vec<String>>, u64)> {
         let before = self.0.wires.traffic().bytes_for(Purpose::Query);
-        let reply = self.0.put_at(0, Question::new(sql)).await?;
+        let reply = self.0.put_at(0, QueryRequest::new(sql)).await?;
         let rows = reply.rows.iter().map(|row| row.iter().map(text).collect()).collect();
         Ok((rows, self.0.wires.traffic().bytes_for(Purpose::Query) - before))
     }
@@ -213,8 +213,8 @@ async fn a_partial_answer() -> Result<()> {
     replicas(dark).iter().for_each(|&node| cluster.wires.isolate(node));
 
     let sql = "SELECT count(*) FROM readings JOIN customers USING (meter)";
-    let question = Question { on_unreachable: OnUnreachable::Partial, ..Question::new(sql) };
-    let reply = cluster.put_at(0, question).await?;
+    let query = QueryRequest { on_unreachable: OnUnreachable::Partial, ..QueryRequest::new(sql) };
+    let reply = cluster.put_at(0, query).await?;
     let lacks = |table: &str, partition: u64| {
         reply.missing.iter().any(|it| it["table"] == table && it["partition"] == partition)
     };
@@ -240,7 +240,7 @@ async fn restarts() -> Result<()> {
     let mut utility = Utility::start(&OWN_KEYS).await?;
     utility.compare().await?;
     let sql = "SELECT wh, segment FROM readings JOIN customers USING (meter)";
-    let mut stream = utility.0.gateway(0).ask(Question::new(sql)).await?.rows;
+    let mut stream = utility.0.gateway(0).ask(QueryRequest::new(sql)).await?.rows;
     let mut streamed = stream.try_next().await?.map_or(0, |batch| batch.num_rows());
     for node in 3..OWN_KEYS.nodes {
         utility.0.restart(NodeId(node)).await;

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use tallyfold_ingest::Format;
 use tallyfold_model::{BatchId, NodeId};
 use tallyfold_net::Weather;
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Cluster, SETUPS, Setup, catch_up};
@@ -51,11 +51,14 @@ pub async fn fast_again() -> Result<()> {
     let mut held = Vec::new();
     cluster.machines[0].slow_cores(Duration::from_millis(300));
     for head_start_ms in (500..3000).step_by(500) {
-        let question =
-            Question { cache: false, timeout: Duration::from_secs(100), ..Question::new(sql) };
-        let mut asking = Box::pin(cluster.put_at(0, question));
-        let outcome = timeout(Duration::from_millis(head_start_ms), &mut asking).await;
-        held.extend(outcome.is_err().then_some(asking));
+        let query = QueryRequest {
+            cache: false,
+            timeout: Duration::from_secs(100),
+            ..QueryRequest::new(sql)
+        };
+        let mut querying = Box::pin(cluster.put_at(0, query));
+        let outcome = timeout(Duration::from_millis(head_start_ms), &mut querying).await;
+        held.extend(outcome.is_err().then_some(querying));
     }
     cluster.wires.set_weather(Weather::default());
     let has_stopped = async {
@@ -114,8 +117,8 @@ async fn request(cluster: &Cluster, number: u32) -> Result<(Kind, Duration)> {
         cluster.intake(gateway).save("t", batch, Format::Csv, "v\n1".into()).await?;
     } else {
         let cache = kind == Kind::Dashboard;
-        let question = Question { cache, ..Question::new("SELECT sum(v) FROM t") };
-        ensure!(cluster.put_at(gateway, question).await?.missing.is_empty());
+        let query = QueryRequest { cache, ..QueryRequest::new("SELECT sum(v) FROM t") };
+        ensure!(cluster.put_at(gateway, query).await?.missing.is_empty());
     }
     Ok((kind, start.elapsed()))
 }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tallyfold_host::{Disk, DiskImage};
 use tallyfold_model::{BatchId, Code, NodeId, PartitionId};
 use tallyfold_node::{Caller, Writes};
-use tallyfold_query::{OnUnreachable, Question, SummaryConfig};
+use tallyfold_query::{OnUnreachable, QueryRequest, SummaryConfig};
 use tokio::time::sleep;
 
 use crate::{
@@ -98,29 +98,31 @@ impl Scene {
     }
 
     async fn give_up_all(&self) -> Result<()> {
-        let (table, lost) = self.cluster.steward().lost("t").await?;
-        let batches = lost.iter().map(|it| it.loss.counted_amount(table.floor).batches).sum();
-        self.cluster.steward().give_up("t", batches).await?;
+        let (table, lost) = self.cluster.controller().lost("t").await?;
+        let batches = lost.iter().map(|it| it.loss.counted_amount(table.watermark).batches).sum();
+        self.cluster.controller().give_up("t", batches).await?;
         catch_up().await;
         Ok(())
     }
 
     /// An open transaction at the first gateway, which has deleted so many rows.
     async fn deleting(&self, rows: u64) -> Result<Writes> {
-        let (mut writes, delete) = (Writes::default(), Question::new("DELETE FROM t WHERE n >= 0"));
-        let asking = self.cluster.nth_front(0).ask_in(&mut writes, delete, Caller::plain("test"));
-        ensure!(asking.await?.0.rows_affected == Some(rows));
+        let (mut writes, delete) =
+            (Writes::default(), QueryRequest::new("DELETE FROM t WHERE n >= 0"));
+        let querying = self.cluster.nth_front(0).ask_in(&mut writes, delete, Caller::plain("test"));
+        ensure!(querying.await?.0.rows_affected == Some(rows));
         Ok(writes)
     }
 
     async fn commit(&self, writes: Writes) -> Result<(), Code> {
-        let committed = self.cluster.nth_front(0).commit(writes, &Question::new("COMMIT")).await;
+        let committed =
+            self.cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await;
         committed.map(drop).map_err(|error| error.code)
     }
 
     async fn becomes_healthy(&self) -> Result<()> {
         sleep(Duration::from_secs(10)).await;
-        let status = self.cluster.steward().status().await;
+        let status = self.cluster.controller().status().await;
         ensure!(status.healthy, "{status:?}");
         Ok(())
     }
@@ -135,7 +137,7 @@ async fn rot() -> Result<()> {
     scene.save(0..120).await?;
     ensure!(scene.expect(0..120).await?.is_empty());
     let before = scene.cluster.ask(SUMS, None).await?.snapshot;
-    ensure!(scene.cluster.steward().lost("t").await?.1.is_empty());
+    ensure!(scene.cluster.controller().lost("t").await?.1.is_empty());
 
     // Each replica loses its oldest segment, and one of them is down besides.
     let backup = scene.cluster.machines[scene.replicas[0].0 as usize].image();
@@ -149,18 +151,23 @@ async fn rot() -> Result<()> {
     }
     catch_up().await;
     scene.cluster.wires.isolate(scene.replicas[2]);
-    let doubt =
-        scene.cluster.steward().lost("t").await.err().context("a silent holder was passed over")?;
+    let doubt = scene
+        .cluster
+        .controller()
+        .lost("t")
+        .await
+        .err()
+        .context("a silent holder was passed over")?;
     ensure!(doubt.code == Code::Unavailable, "{doubt}");
     scene.cluster.wires.heal();
     catch_up().await;
 
-    let (_, lost) = scene.cluster.steward().lost("t").await?;
+    let (_, lost) = scene.cluster.controller().lost("t").await?;
     let lost = Vec::from_iter(lost.iter().flat_map(|it| &it.entries).map(|it| it.batch.seq));
     ensure!((2..30).contains(&lost.len()), "{lost:?}");
-    let wrong_count = scene.cluster.steward().give_up("t", lost.len() as u64 + 1).await;
+    let wrong_count = scene.cluster.controller().give_up("t", lost.len() as u64 + 1).await;
     ensure!(wrong_count.is_err_and(|error| error.code == Code::Conflict));
-    scene.cluster.steward().give_up("t", lost.len() as u64).await?;
+    scene.cluster.controller().give_up("t", lost.len() as u64).await?;
 
     let left = (0..120).filter(|seq| !lost.contains(seq));
     let given_up = scene.expect(left.clone()).await?;
@@ -175,9 +182,9 @@ async fn rot() -> Result<()> {
     scene.becomes_healthy().await?;
     scene.replicas[1..].iter().for_each(|&replica| scene.cluster.wires.isolate(replica));
     catch_up().await;
-    let afresh = Question {
+    let afresh = QueryRequest {
         as_of: Some(scene.cluster.ask(SUMS, None).await?.snapshot),
-        ..Question::new(SUMS)
+        ..QueryRequest::new(SUMS)
     };
     ensure!(scene.cluster.put(afresh).await?.rows[0][0] == left.count());
     scene.cluster.wires.heal();
@@ -199,16 +206,16 @@ async fn wipe() -> Result<()> {
     }
     catch_up().await;
     scene.save(120..200).await?;
-    let refused = Question { on_unreachable: OnUnreachable::Refuse, ..Question::new(SUMS) };
+    let refused = QueryRequest { on_unreachable: OnUnreachable::Refuse, ..QueryRequest::new(SUMS) };
     ensure!(scene.cluster.put(refused).await.is_err_and(|error| error.code == Code::Unavailable));
     let replay = scene.save(doomed[0]..doomed[0] + 1).await;
     ensure!(replay.is_err(), "a sealed identity cannot be judged");
 
-    let (table, lost) = scene.cluster.steward().lost("t").await?;
+    let (table, lost) = scene.cluster.controller().lost("t").await?;
     let [lost] = &lost[..] else { anyhow::bail!("{lost:?}") };
-    let batches = lost.loss.amount(table.floor).batches;
+    let batches = lost.loss.amount(table.watermark).batches;
     ensure!(batches == doomed.len() as u64 && !lost.unlisted.is_empty(), "{lost:?}");
-    scene.cluster.steward().give_up("t", batches).await?;
+    scene.cluster.controller().give_up("t", batches).await?;
     ensure!(
         scene.expect((0..200).filter(|seq| !doomed.contains(seq))).await?[0]["rows"] == batches
     );
@@ -216,7 +223,7 @@ async fn wipe() -> Result<()> {
 
     ensure!(scene.save(0..200).await? == doomed.len());
     scene.expect(0..200).await?;
-    ensure!(scene.cluster.steward().lost("t").await?.1.is_empty());
+    ensure!(scene.cluster.controller().lost("t").await?.1.is_empty());
     Ok(())
 }
 
@@ -235,7 +242,7 @@ async fn lost_manifest() -> Result<()> {
     }
     catch_up().await;
     ensure!(scene.expect(0..120).await?.is_empty());
-    ensure!(scene.cluster.steward().lost("t").await?.1.is_empty(), "every row is there");
+    ensure!(scene.cluster.controller().lost("t").await?.1.is_empty(), "every row is there");
     scene.becomes_healthy().await?;
     ensure!(scene.cluster.partitions_of("t").await? == listed);
     ensure!(scene.save(0..120).await? == 0);
@@ -251,9 +258,9 @@ async fn waiting_query() -> Result<()> {
     catch_up().await;
     let give_up = async {
         sleep(Duration::from_secs(2)).await;
-        let (table, lost) = scene.cluster.steward().lost("t").await?;
-        let batches = lost[0].loss.amount(table.floor).batches;
-        scene.cluster.steward().give_up("t", batches).await?;
+        let (table, lost) = scene.cluster.controller().lost("t").await?;
+        let batches = lost[0].loss.amount(table.watermark).batches;
+        scene.cluster.controller().give_up("t", batches).await?;
         anyhow::Ok(batches)
     };
     let (reply, batches) = tokio::join!(scene.cluster.ask(SUMS, None), give_up);
@@ -279,7 +286,7 @@ async fn retracted() -> Result<()> {
     }
     catch_up().await;
     let counted = doomed.len() - retracted.len();
-    scene.cluster.steward().give_up("t", counted as u64).await?;
+    scene.cluster.controller().give_up("t", counted as u64).await?;
     scene.becomes_healthy().await?;
 
     let mut new = 0;
@@ -297,7 +304,8 @@ async fn retracted() -> Result<()> {
     let listed = scene.cluster.partitions_of("t").await?;
     let held = listed.values().filter(|&&partition| partition == scene.partition).count();
     scene.replicas.iter().for_each(|&replica| scene.cluster.wires.isolate(replica));
-    let partial = Question { on_unreachable: OnUnreachable::Partial, ..Question::new(SUMS) };
+    let partial =
+        QueryRequest { on_unreachable: OnUnreachable::Partial, ..QueryRequest::new(SUMS) };
     let missing = scene.cluster.gateway(0).ask(partial).await?.missing;
     ensure!(missing.len() == 1 && missing[0].batches == held as u64);
     Ok(())
@@ -362,7 +370,7 @@ async fn overtaken(truncates: bool) -> Result<()> {
     let mut scene = Scene::start().await?;
     scene.save(0..12).await?;
     scene.wipe_partition().await;
-    let (table, lost) = scene.cluster.steward().lost("t").await?;
+    let (table, lost) = scene.cluster.controller().lost("t").await?;
     let ledger = &scene.cluster.ledger;
     match truncates {
         true => drop(scene.cluster.ask("TRUNCATE t", None).await?),
@@ -377,7 +385,8 @@ async fn overtaken(truncates: bool) -> Result<()> {
     let listed = scene.cluster.partitions_of("t").await?;
     let held = listed.values().filter(|&&partition| partition == scene.partition).count();
     scene.replicas.iter().for_each(|&replica| scene.cluster.wires.isolate(replica));
-    let partial = Question { on_unreachable: OnUnreachable::Partial, ..Question::new(SUMS) };
+    let partial =
+        QueryRequest { on_unreachable: OnUnreachable::Partial, ..QueryRequest::new(SUMS) };
     let missing = scene.cluster.put(partial).await?.missing;
     ensure!(missing.len() == 1 && missing[0]["batches"] == held, "{held} are not {missing:?}");
     Ok(())

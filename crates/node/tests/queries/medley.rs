@@ -1,4 +1,4 @@
-//! All the shortcuts at once: standing questions, sieves, rounds, shuffles and rows passed through,
+//! All the shortcuts at once: cached queries, pushdowns, rounds, shuffles and rows passed through,
 //! while meters roam, batches expire, nodes drop out, and clients overlap, look back and hang up.
 //!
 //! Every answer is compared with one worked out here from the batches that it says it covers.
@@ -14,7 +14,7 @@ use futures::future::join_all;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use tallyfold_model::{Code, NodeId, PartitionId, Snapshot};
 use tallyfold_net::Weather;
-use tallyfold_query::{OnUnreachable, Passing, Question, RoundsConfig};
+use tallyfold_query::{AggregationBypass, OnUnreachable, QueryRequest, RoundsConfig};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, Setup, text};
@@ -23,7 +23,11 @@ const USUAL: Setup = Setup { name: "usual", nodes: 12, sites: 3, tune: |it| it.q
 const SETUPS: &[Setup] = &[
     USUAL,
     Setup { name: "in_rounds", tune: |it| it.query.rounds = RoundsConfig::EAGER, ..USUAL },
-    Setup { name: "only_rows", tune: |it| it.query.passing = Passing::Always, ..USUAL },
+    Setup {
+        name: "only_rows",
+        tune: |it| it.query.aggregation_bypass = AggregationBypass::Always,
+        ..USUAL
+    },
     // Small answers stand, and larger ones are shuffled.
     Setup {
         name: "cramped",
@@ -69,7 +73,7 @@ const MEASURES: [Measure; 3] = [
     }),
 ];
 
-/// A question whose columns are its keys, `sum(wh)` and one more measure.
+/// A query whose columns are its keys, `sum(wh)` and one more measure.
 struct Ask {
     key: Key,
     measure: Measure,
@@ -201,24 +205,24 @@ pub async fn run(seed: u64) -> Result<()> {
         });
         let saves = join_all(saves.collect::<Vec<_>>());
         let earlier = sent.values().map(|(snapshot, _)| *snapshot).collect::<Vec<Snapshot>>();
-        let questions = (0..8).map(|_| {
+        let queries = (0..8).map(|_| {
             let ask = &asks[chance.random_range(0..asks.len())];
-            let mut question = Question { on_unreachable, ..Question::new(ask.sql()) };
+            let mut query = QueryRequest { on_unreachable, ..QueryRequest::new(ask.sql()) };
             match chance.random_range(0..8) {
-                0 => question.as_of = earlier.get(chance.random_range(0..=earlier.len())).copied(),
-                1 => question.timeout = Duration::from_millis(chance.random_range(5..40)),
-                2 => question.cache = false,
+                0 => query.as_of = earlier.get(chance.random_range(0..=earlier.len())).copied(),
+                1 => query.timeout = Duration::from_millis(chance.random_range(5..40)),
+                2 => query.cache = false,
                 _ => {}
             }
             let (pause, gateway) = (pause(&mut chance), chance.random_range(0..2));
             async move {
                 pause.await;
-                let may_fail = question.as_of.is_some() || question.timeout.as_secs() == 0;
-                (ask, may_fail, cluster.put_at(gateway, question).await)
+                let may_fail = query.as_of.is_some() || query.timeout.as_secs() == 0;
+                (ask, may_fail, cluster.put_at(gateway, query).await)
             }
         });
         let before = live(cluster).await?;
-        let (saved, replies) = tokio::join!(saves, join_all(questions));
+        let (saved, replies) = tokio::join!(saves, join_all(queries));
         sent.extend(saved.into_iter().collect::<Result<Vec<_>>>()?);
         cluster.wires.heal();
 

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tallyfold_model::{BatchId, Code, Snapshot};
 use tallyfold_net::Weather;
 use tallyfold_node::{Caller, Writes};
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::{Duration, sleep, timeout};
 
 use crate::{
@@ -59,13 +59,13 @@ impl<'a> Open<'a> {
     }
 
     async fn run(&mut self, sql: &str) -> tallyfold_model::Result<Option<u64>> {
-        let asking =
-            self.0.nth_front(0).ask_in(&mut self.1, Question::new(sql), Caller::plain("test"));
-        Ok(asking.await?.0.rows_affected)
+        let querying =
+            self.0.nth_front(0).ask_in(&mut self.1, QueryRequest::new(sql), Caller::plain("test"));
+        Ok(querying.await?.0.rows_affected)
     }
 
     async fn commit(self) -> tallyfold_model::Result<Snapshot> {
-        self.0.nth_front(0).commit(self.1, &Question::new("COMMIT")).await
+        self.0.nth_front(0).commit(self.1, &QueryRequest::new("COMMIT")).await
     }
 
     async fn meets_a_rival(self) -> bool {
@@ -167,8 +167,8 @@ async fn rivals() -> Result<()> {
     }
 
     let delete = async |nth| {
-        let question = Question::new("DELETE FROM t WHERE n = 3");
-        cluster.nth_front(nth).ask(question, Caller::plain("test")).await
+        let query = QueryRequest::new("DELETE FROM t WHERE n = 3");
+        cluster.nth_front(nth).ask(query, Caller::plain("test")).await
     };
     let mut counted = 0;
     for outcome in join_all((0..6).map(delete)).await {
@@ -187,8 +187,9 @@ async fn partial() -> Result<()> {
     let layout = cluster.layout();
     let apart = layout.partitions.values().find(|it| it.holders().all(|node| node.0 > 2));
     apart.context("every partition is on a gateway")?.holders().for_each(|it| cluster.kill(it));
-    let delete = Question::new("DELETE FROM t WHERE n = 1");
-    let outcome = cluster.put(Question { on_unreachable: OnUnreachable::Partial, ..delete }).await;
+    let delete = QueryRequest::new("DELETE FROM t WHERE n = 1");
+    let outcome =
+        cluster.put(QueryRequest { on_unreachable: OnUnreachable::Partial, ..delete }).await;
     ensure!(outcome.is_err_and(|error| error.code == Code::Unavailable));
     Ok(())
 }
@@ -222,7 +223,7 @@ async fn truncation() -> Result<()> {
 async fn purge() -> Result<()> {
     let cluster = with_rows("1,1").await?;
     let purge = ["DROP TABLE t PURGE"];
-    let rival = async |sql| cluster.put_at(1, Question::new(sql)).await;
+    let rival = async |sql| cluster.put_at(1, QueryRequest::new(sql)).await;
     let open = Open::with(&cluster, &purge).await?;
     cluster.save("t", "p", 1, "k,n\n1,2").await?;
     rival("DROP TABLE t").await?;
@@ -249,7 +250,7 @@ async fn held_up_purge() -> Result<()> {
     let cluster = with_rows("1,1").await?;
     let run = async |statements: &[&str]| {
         for sql in statements {
-            cluster.put_at(1, Question::new(*sql)).await?;
+            cluster.put_at(1, QueryRequest::new(*sql)).await?;
         }
         anyhow::Ok(())
     };
@@ -297,7 +298,7 @@ async fn held_up_purge() -> Result<()> {
 async fn purged_insert() -> Result<()> {
     let cluster = with_rows("1,1").await?;
     let open = Open::with(&cluster, &["INSERT INTO t VALUES (1, 2)"]).await?;
-    cluster.put_at(1, Question::new("DROP TABLE t PURGE")).await?;
+    cluster.put_at(1, QueryRequest::new("DROP TABLE t PURGE")).await?;
     let outcome = open.commit().await.map_err(|error| error.code);
     ensure!(outcome == Err(Code::SerializationFailure), "{outcome:?}");
     Ok(())
@@ -337,7 +338,7 @@ async fn renamed() -> Result<()> {
 async fn identities() -> Result<()> {
     let cluster = with_rows("1,0").await?;
     let insert = async |table: &str| {
-        cluster.put_at(0, Question::new(format!("INSERT INTO {table} VALUES (1, 1)"))).await
+        cluster.put_at(0, QueryRequest::new(format!("INSERT INTO {table} VALUES (1, 1)"))).await
     };
     insert("t").await?;
     let (producer, _) = cluster.partitions_of("t").await?.into_keys().last().context("no batch")?;
@@ -395,6 +396,6 @@ async fn beside_resends() -> Result<()> {
     tokio::select! {
         biased;
         failure = is_always_refused => failure,
-        _ = timeout(Duration::from_secs(3), cluster.put_at(0, Question::new("TRUNCATE t"))) => Ok(()),
+        _ = timeout(Duration::from_secs(3), cluster.put_at(0, QueryRequest::new("TRUNCATE t"))) => Ok(()),
     }
 }

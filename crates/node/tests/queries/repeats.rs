@@ -1,6 +1,6 @@
 //! Tries to fool the gaps and the repeated results, and holds them to their budgets.
 //!
-//! Every answer must be what the same question gives at the same snapshot with no cache.
+//! Every answer must be what the same query gives at the same snapshot with no cache.
 
 use std::{cell::Cell, time::Duration};
 
@@ -12,7 +12,7 @@ use futures::{
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use tallyfold_model::NodeId;
 use tallyfold_net::{Purpose, Weather};
-use tallyfold_query::{OnUnreachable, Question, RoundsConfig};
+use tallyfold_query::{OnUnreachable, QueryRequest, RoundsConfig};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -26,7 +26,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("those_who_will_not_wait_share_the_cache", || impatient().boxed_local()),
     ("late_rows_fill_gaps_and_edges_under_questions", || late_rows().boxed_local()),
     ("an_idle_end_counts_again_once_rows_lie_beyond_it", || an_idle_end().boxed_local()),
-    ("a_slow_question_is_not_given_a_later_result", || a_slow_question().boxed_local()),
+    ("a_slow_question_is_not_given_a_later_result", || a_slow_query().boxed_local()),
     ("a_crowd_outlasts_a_dark_partition", || darkness().boxed_local()),
 ];
 
@@ -91,7 +91,7 @@ impl Trial {
     }
 
     async fn ask(&self, sql: String) -> Result<(String, Reply)> {
-        let reply = self.0.put_at(0, Question::new(&sql)).await?;
+        let reply = self.0.put_at(0, QueryRequest::new(&sql)).await?;
         Ok((sql, reply))
     }
 
@@ -101,16 +101,16 @@ impl Trial {
         Ok(())
     }
 
-    /// Asks some questions at once, checks their answers, and says how many bytes they took.
-    async fn cost(&self, questions: impl IntoIterator<Item = String>) -> Result<u64> {
+    /// Asks some queries at once, checks their answers, and says how many bytes they took.
+    async fn cost(&self, queries: impl IntoIterator<Item = String>) -> Result<u64> {
         let before = self.moved();
-        let answers = try_join_all(questions.into_iter().map(|sql| self.ask(sql))).await?;
+        let answers = try_join_all(queries.into_iter().map(|sql| self.ask(sql))).await?;
         let bytes = self.moved() - before;
         try_join_all(answers.iter().map(|answer| self.check(answer))).await?;
         Ok(bytes)
     }
 
-    /// Sets off a question every few milliseconds while batches keep coming, so that many wait for
+    /// Sets off a query every few milliseconds while batches keep coming, so that many wait for
     /// others and meanwhile fall behind. `nth` is also given the latest time that has been saved.
     async fn rush(&self, nth: impl Fn(u64, u64) -> String) -> Result<()> {
         let delay = Duration::from_millis(1)..=Duration::from_millis(30);
@@ -168,13 +168,12 @@ async fn a_crowd() -> Result<()> {
 
 async fn impatient() -> Result<()> {
     let trial = Trial::start().await?;
-    let cost = async |on_unreachable, shape, askers| {
+    let cost = async |on_unreachable, shape, queriers| {
         let before = trial.moved();
-        let question = Question { on_unreachable, ..Question::new(since(shape, 0)) };
-        let replies =
-            try_join_all((0..askers).map(|_| trial.0.put_at(0, question.clone()))).await?;
+        let query = QueryRequest { on_unreachable, ..QueryRequest::new(since(shape, 0)) };
+        let replies = try_join_all((0..queriers).map(|_| trial.0.put_at(0, query.clone()))).await?;
         let bytes = trial.moved() - before;
-        let truth = Question { as_of: Some(replies[0].snapshot), ..question };
+        let truth = QueryRequest { as_of: Some(replies[0].snapshot), ..query };
         let truth = trial.0.put_at(0, truth).await?;
         ensure!(replies.iter().all(|it| it.rows == truth.rows && it.missing == truth.missing));
         anyhow::Ok(bytes)
@@ -198,7 +197,7 @@ async fn impatient() -> Result<()> {
     Ok(())
 }
 
-/// Slow wires let batches be committed between the steps of one question.
+/// Slow wires let batches be committed between the steps of one query.
 async fn late_rows() -> Result<()> {
     let trial = &Trial::start().await?;
     let delay = Duration::from_millis(1)..=Duration::from_millis(30);
@@ -217,7 +216,7 @@ async fn late_rows() -> Result<()> {
         let (mut chance, mut answers) = (Chance::seed_from_u64(seed), Vec::new());
         for _ in 0..24 {
             sleep(Duration::from_millis(chance.random_range(0..200))).await;
-            let acknowledged = trial.0.put_at(1, Question::new("SELECT 1")).await?.snapshot;
+            let acknowledged = trial.0.put_at(1, QueryRequest::new("SELECT 1")).await?.snapshot;
             let is_sliding = seed < 5 || chance.random_bool(0.3);
             let start = 120_000 + if is_sliding { chance.random_range(1..15_000) } else { 0 };
             let sql = since(seed as usize % SHAPES.len(), start);
@@ -241,22 +240,22 @@ async fn late_rows() -> Result<()> {
     Ok(())
 }
 
-/// A window's end is dropped while no row lies beyond it, so such a question must not move on to a
-/// snapshot at which one does: neither to that of a wave, nor to that of another's rounds.
+/// A window's end is dropped while no row lies beyond it, so such a query must not move on to a
+/// snapshot at which one does: neither to that of a delta refresh, nor to that of another's rounds.
 async fn an_idle_end() -> Result<()> {
     for shape in [0, 4] {
         let until =
             |ms| since(shape, 0).replace("WHERE", &format!("WHERE ts <= '{}' AND", time(ms)));
         let trial = Trial::start().await?;
-        // So that a wave outlasts several commits.
+        // So that a delta refresh outlasts several commits.
         trial.0.machines[3..].iter().for_each(|it| it.slow_cores(Duration::from_millis(100)));
         trial.rush(|_, latest_ms| until(latest_ms)).await?;
     }
     Ok(())
 }
 
-/// Subqueries fix a question's snapshot, and take so long that others leave a result of a later one.
-async fn a_slow_question() -> Result<()> {
+/// Subqueries fix a query's snapshot, and take so long that others leave a result of a later one.
+async fn a_slow_query() -> Result<()> {
     let nth = |number, _| {
         let depth = if number % 8 == 0 { 6 } else { 0 };
         let one = (0..depth).fold("1".to_owned(), |one, level| {
@@ -275,7 +274,8 @@ async fn darkness() -> Result<()> {
     let meanwhile = async {
         catch_up().await;
         let (asked, on_unreachable) = (Instant::now(), OnUnreachable::Partial);
-        let partial = trial.0.put_at(0, Question { on_unreachable, ..Question::new(since(4, 0)) });
+        let partial =
+            trial.0.put_at(0, QueryRequest { on_unreachable, ..QueryRequest::new(since(4, 0)) });
         ensure!(!partial.await?.missing.is_empty(), "a partition is dark");
         ensure!(asked.elapsed() < Duration::from_secs(2), "it has waited for the crowd");
         trial.0.wires.heal();

@@ -7,7 +7,7 @@ use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{Code, Rights};
 use tallyfold_net::Weather;
-use tallyfold_query::{EncodedRows, Question};
+use tallyfold_query::{EncodedRows, QueryRequest};
 use tokio::time::sleep;
 
 use crate::{
@@ -38,13 +38,13 @@ async fn started() -> Result<Cluster> {
 }
 
 /// The first value that the first gateway gives.
-async fn value(cluster: &Cluster, question: Question) -> Result<String> {
-    Ok(text(&cluster.put_at(0, question).await?.rows[0][0]))
+async fn value(cluster: &Cluster, query: QueryRequest) -> Result<String> {
+    Ok(text(&cluster.put_at(0, query).await?.rows[0][0]))
 }
 
-/// Whether a question's rows have to be written out again.
+/// Whether a query's rows have to be written out again.
 async fn is_written(cluster: &Cluster, sql: &str) -> Result<bool> {
-    let cached = cluster.gateway(0).ask(Question::new(sql)).await?.cached.expect("it is kept");
+    let cached = cluster.gateway(0).ask(QueryRequest::new(sql)).await?.cached.expect("it is kept");
     let is_written = std::cell::Cell::new(false);
     let write = |rows: &arrow::array::RecordBatch| {
         is_written.set(true);
@@ -60,59 +60,64 @@ async fn batches() -> Result<()> {
     cluster.save("u", "p", 0, "n\n5\n").await?;
     let below = "SELECT count(*) FROM u WHERE n > (SELECT sum(n) FROM t WHERE k = 'a')";
     ensure!(is_written(&cluster, SUM).await? && !is_written(&cluster, SUM).await?);
-    ensure!(value(&cluster, Question::new(below)).await? == "1");
+    ensure!(value(&cluster, QueryRequest::new(below)).await? == "1");
 
     for (seq, row) in [(1, "b,2026-12-31 10:00:00,2"), (2, "a,2026-12-30 10:00:00,2")] {
         let saved = cluster.save("t", "p", seq, &format!("k,ts,n\n{row}\n")).await?;
-        let answer = cluster.gateway(0).ask(Question::new(SUM)).await?;
+        let answer = cluster.gateway(0).ask(QueryRequest::new(SUM)).await?;
         ensure!(answer.snapshot >= saved.snapshot && answer.stats.bytes_moved() == 0);
         ensure!(!is_written(&cluster, SUM).await?);
     }
-    ensure!(value(&cluster, Question::new(below)).await? == "1");
+    ensure!(value(&cluster, QueryRequest::new(below)).await? == "1");
     cluster.save("u", "p", 1, "n\n4\n").await?;
-    ensure!(value(&cluster, Question::new(below)).await? == "2", "the second stage is stale");
+    ensure!(value(&cluster, QueryRequest::new(below)).await? == "2", "the second stage is stale");
     cluster.save("t", "p", 3, "k,ts,n\na,2026-12-31 00:00:00,1\n").await?;
-    ensure!(value(&cluster, Question::new(below)).await? == "1", "the first stage is stale");
-    ensure!(is_written(&cluster, SUM).await? && value(&cluster, Question::new(SUM)).await? == "2");
+    ensure!(value(&cluster, QueryRequest::new(below)).await? == "1", "the first stage is stale");
+    ensure!(
+        is_written(&cluster, SUM).await? && value(&cluster, QueryRequest::new(SUM)).await? == "2"
+    );
     Ok(())
 }
 
 async fn names() -> Result<()> {
     let cluster = started().await?;
-    ensure!(value(&cluster, Question::new(SUM)).await? == "1");
+    ensure!(value(&cluster, QueryRequest::new(SUM)).await? == "1");
 
     let mut transaction = Transaction::default();
-    let within = |sql: &str, transaction: &Transaction| Question {
+    let within = |sql: &str, transaction: &Transaction| QueryRequest {
         transaction: Some(transaction.clone()),
-        ..Question::new(sql)
+        ..QueryRequest::new(sql)
     };
     for sql in ["DROP TABLE t", TABLE] {
         let step = cluster.gateway(0).ask(within(sql, &transaction)).await?.uncommitted;
         transaction.push(step.expect("it changes the catalog"))?;
     }
     ensure!(value(&cluster, within(SUM, &transaction)).await? == "NULL");
-    ensure!(value(&cluster, Question::new(SUM)).await? == "1", "an open transaction shows");
+    ensure!(value(&cluster, QueryRequest::new(SUM)).await? == "1", "an open transaction shows");
 
-    cluster.put_at(1, Question::new("DROP TABLE t")).await?;
-    let gone = cluster.put_at(0, Question::new(SUM)).await;
+    cluster.put_at(1, QueryRequest::new("DROP TABLE t")).await?;
+    let gone = cluster.put_at(0, QueryRequest::new(SUM)).await;
     ensure!(gone.is_err_and(|error| error.code == Code::UnknownTable));
-    cluster.put_at(1, Question::new(TABLE.replace("n INT", "n DECIMAL(5,2)"))).await?;
+    cluster.put_at(1, QueryRequest::new(TABLE.replace("n INT", "n DECIMAL(5,2)"))).await?;
     cluster.save("t", "p", 0, "k,ts,n\na,2026-12-31 10:00:00,7\n").await?;
-    ensure!(value(&cluster, Question::new(SUM)).await? == "7.00");
+    ensure!(value(&cluster, QueryRequest::new(SUM)).await? == "7.00");
     Ok(())
 }
 
 async fn others() -> Result<()> {
     let cluster = started().await?;
-    let before = cluster.put_at(0, Question::new(SUM)).await?.snapshot;
+    let before = cluster.put_at(0, QueryRequest::new(SUM)).await?.snapshot;
     cluster.save("t", "p", 1, "k,ts,n\na,2026-12-31 10:00:00,2\n").await?;
-    ensure!(value(&cluster, Question::new(SUM)).await? == "3");
-    ensure!(value(&cluster, Question { as_of: Some(before), ..Question::new(SUM) }).await? == "1");
-    ensure!(value(&cluster, Question::new(SUM)).await? == "3");
+    ensure!(value(&cluster, QueryRequest::new(SUM)).await? == "3");
+    ensure!(
+        value(&cluster, QueryRequest { as_of: Some(before), ..QueryRequest::new(SUM) }).await?
+            == "1"
+    );
+    ensure!(value(&cluster, QueryRequest::new(SUM)).await? == "3");
 
-    let stranger = Question { rights: Rights::new(&[], None)?, ..Question::new(SUM) };
+    let stranger = QueryRequest { rights: Rights::new(&[], None)?, ..QueryRequest::new(SUM) };
     ensure!(cluster.put_at(0, stranger).await.is_err_and(|error| error.code == Code::Forbidden));
-    let uncached = Question { cache: false, ..Question::new(SUM) };
+    let uncached = QueryRequest { cache: false, ..QueryRequest::new(SUM) };
     ensure!(cluster.gateway(0).ask(uncached).await?.cached.is_none());
     Ok(())
 }
@@ -124,11 +129,11 @@ async fn a_crowd() -> Result<()> {
     let sql = "SELECT now(), sum(n) FROM t WHERE ts > now() - INTERVAL '1 day'";
     let ask = async |nth: u32| {
         sleep(millisecond * nth / 10).await;
-        value(&cluster, Question::new(sql)).await
+        value(&cluster, QueryRequest::new(sql)).await
     };
     let times = BTreeSet::from_iter(try_join_all((0..200).map(ask)).await?);
     ensure!(times.len() <= 5, "there were {} runs", times.len());
-    let later = value(&cluster, Question::new(sql)).await?;
+    let later = value(&cluster, QueryRequest::new(sql)).await?;
     ensure!(!times.contains(&later), "a question was given a time from before it was asked");
     Ok(())
 }
@@ -138,7 +143,7 @@ async fn the_clock() -> Result<()> {
     let sql = "SELECT date_trunc('second', now()), count(*) FROM t";
     let mut times = BTreeSet::new();
     for _ in 0..4 {
-        times.insert(value(&cluster, Question::new(sql)).await?);
+        times.insert(value(&cluster, QueryRequest::new(sql)).await?);
         sleep(Duration::from_secs(1)).await;
     }
     ensure!(times.len() == 4, "{times:?}");
@@ -148,13 +153,13 @@ async fn the_clock() -> Result<()> {
 async fn beyond_the_limit() -> Result<()> {
     let cluster = started().await?;
     let ask = async |nth| {
-        let question = Question::new(format!("{SUM} AND n < {nth}"));
-        cluster.gateway(0).ask(question).await?.rows.try_collect::<Vec<_>>().await
+        let query = QueryRequest::new(format!("{SUM} AND n < {nth}"));
+        cluster.gateway(0).ask(query).await?.rows.try_collect::<Vec<_>>().await
     };
     try_join_all((0..40).map(ask)).await?;
 
-    // Answers that nobody reads keep their places, and then a question is refused.
-    let unread = (0..8).map(|_| cluster.gateway(0).ask(Question::new("SELECT 1")));
+    // Answers that nobody reads keep their places, and then a query is refused.
+    let unread = (0..8).map(|_| cluster.gateway(0).ask(QueryRequest::new("SELECT 1")));
     let _unread = try_join_all(unread).await?;
     ensure!(ask(40).await.is_err_and(|error| error.code == Code::Overloaded));
     ask(39).await?;

@@ -1,4 +1,4 @@
-//! Tries to fool the sieve and the rounds, and holds them to their budgets.
+//! Tries to fool the pushdown and the rounds, and holds them to their budgets.
 //!
 //! Every answer must have the same bits as that of one node that takes no shortcut.
 
@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use tallyfold_net::Purpose;
-use tallyfold_query::{Question, RoundsConfig};
+use tallyfold_query::{QueryRequest, RoundsConfig};
 
 use crate::{
     Story,
@@ -15,7 +15,7 @@ use crate::{
 
 pub const STORIES: &[(&str, Story)] = &[
     ("awkward_values_do_not_fool_the_bounds", || awkward_values().boxed_local()),
-    ("a_standing_top_follows_groups_in_and_out", || a_standing_top().boxed_local()),
+    ("a_standing_top_follows_groups_in_and_out", || a_cached_top().boxed_local()),
     ("thresholds_keep_their_budgets", || thresholds().boxed_local()),
     ("a_long_tail_stays_home", || a_long_tail().boxed_local()),
     ("dear_rounds_come_to_stand", || dear_rounds().boxed_local()),
@@ -68,12 +68,12 @@ impl Trial {
     }
 
     /// Checks each setup's answer, and says how many bytes each moved.
-    async fn put(&self, question: Question) -> Result<Vec<u64>> {
-        let (mut truth, mut moved, sql) = (None, Vec::new(), &question.sql);
+    async fn put(&self, query: QueryRequest) -> Result<Vec<u64>> {
+        let (mut truth, mut moved, sql) = (None, Vec::new(), &query.sql);
         for cluster in &self.clusters {
             let bytes = || cluster.wires.traffic().bytes_for(Purpose::Query);
             let (before, name) = (bytes(), cluster.setup.name);
-            let reply = cluster.put_at(0, question.clone()).await;
+            let reply = cluster.put_at(0, query.clone()).await;
             let rows = reply.with_context(|| format!("{name}: {sql}"))?.rows;
             let rows: Vec<Vec<_>> = rows.iter().map(|row| row.iter().map(text).collect()).collect();
             let truth = truth.get_or_insert_with(|| rows.clone());
@@ -84,7 +84,7 @@ impl Trial {
     }
 
     async fn ask_anew(&self, sql: &str) -> Result<Vec<u64>> {
-        self.put(Question { cache: false, ..Question::new(sql) }).await
+        self.put(QueryRequest { cache: false, ..QueryRequest::new(sql) }).await
     }
 
     /// Holds the first setup to so many percent of the second's bytes.
@@ -164,7 +164,7 @@ async fn awkward_values() -> Result<()> {
     Ok(())
 }
 
-async fn a_standing_top() -> Result<()> {
+async fn a_cached_top() -> Result<()> {
     const TOP: &str = "SELECT k, sum(n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 5";
     const OTHERS: [&str; 4] = [
         "SELECT k, sum(n) FROM t GROUP BY k HAVING sum(n) > 996 ORDER BY 1",
@@ -177,17 +177,17 @@ async fn a_standing_top() -> Result<()> {
         trial.save(producer, (0..1000).map(|n| format!("{},{n},", producer * 1000 + n))).await?;
     }
     catch_up().await;
-    trial.put(Question::new(TOP)).await?;
+    trial.put(QueryRequest::new(TOP)).await?;
     for step in 0..12 {
         // The leaders fall back, so groups that have had no new row come in. One key also roams.
         let (producer, n) = (step % 6, 999 - step / 6);
         let mut lines = vec![format!("{},-500,", producer * 1000 + n)];
         lines.extend((step == 8).then(|| "7,5000,".to_owned()));
         trial.save(producer, lines.into_iter()).await?;
-        let moved = trial.put(Question::new(TOP)).await?[0];
+        let moved = trial.put(QueryRequest::new(TOP)).await?[0];
         ensure!(step == 8 || moved < 300, "step {step} moved {moved} bytes");
         for sql in OTHERS.iter().chain(&OTHERS) {
-            trial.put(Question::new(*sql)).await?;
+            trial.put(QueryRequest::new(*sql)).await?;
         }
     }
     let moved = trial.ask_anew(TOP).await?[0];
@@ -272,7 +272,7 @@ async fn dear_rounds() -> Result<()> {
     }
     for step in 0..12 {
         trial.save(0, [format!("{},{step},", step % 4)].into_iter()).await?;
-        moved.push(trial.put(Question::new(TOP)).await?[0]);
+        moved.push(trial.put(QueryRequest::new(TOP)).await?[0]);
     }
     ensure!(moved[1] > 50_000 && moved[11] < 1000, "{moved:?}");
     Ok(())
@@ -300,11 +300,11 @@ async fn resumed() -> Result<()> {
         trial.save(0, (step..levels.len()).step_by(97).map(&mut line)).await?;
         for (sql, rounds) in QUERIES.iter().zip(&mut rounds) {
             for (cache, rounds) in [true, false].into_iter().zip(rounds) {
-                let question = Question { cache, ..Question::new(*sql) };
-                let calls = trial.clusters[1].gateway(0).ask(question).await?.stats.tree().len();
+                let query = QueryRequest { cache, ..QueryRequest::new(*sql) };
+                let calls = trial.clusters[1].gateway(0).ask(query).await?.stats.tree().len();
                 *rounds += if step > 0 { calls / PARTITIONS as usize } else { 0 };
             }
-            trial.put(Question::new(*sql)).await?;
+            trial.put(QueryRequest::new(*sql)).await?;
         }
     }
     ensure!(rounds.iter().all(|[resumed, afresh]| resumed * 3 <= afresh * 2), "{rounds:?}");
@@ -318,7 +318,7 @@ async fn resumed() -> Result<()> {
     for upset in upsets {
         trial.save(0, levels.iter().enumerate().map(|(k, &level)| upset(k, level))).await?;
         for sql in QUERIES {
-            trial.put(Question::new(sql)).await?;
+            trial.put(QueryRequest::new(sql)).await?;
         }
     }
     Ok(())
@@ -334,8 +334,8 @@ async fn uncached_rounds() -> Result<()> {
     // The first query is narrowed in rounds. The second has such small groups that its rounds are given up.
     for sql in ["SELECT median(x) FROM t", "SELECT median(x) FROM t GROUP BY k % 2000"] {
         for run in 0..2 {
-            let question = Question { cache: false, ..Question::new(sql) };
-            let scanned = trial.clusters[1].gateway(0).ask(question).await?.stats.rows_scanned();
+            let query = QueryRequest { cache: false, ..QueryRequest::new(sql) };
+            let scanned = trial.clusters[1].gateway(0).ask(query).await?.stats.rows_scanned();
             ensure!(
                 scanned == ROWS * u64::from(PARTITIONS),
                 "run {run} of {sql} read {scanned} rows"
@@ -385,7 +385,7 @@ async fn huge_sets() -> Result<()> {
 
     let sql = "SELECT k, count(DISTINCT n), sum(n), count(DISTINCT x) FROM t GROUP BY k ORDER BY k";
     trial.ask_anew(sql).await?;
-    let answer = trial.clusters[1].gateway(0).ask(Question::new(sql)).await?;
+    let answer = trial.clusters[1].gateway(0).ask(QueryRequest::new(sql)).await?;
     let at_gateway = answer.stats.tree().into_iter().filter(|edge| edge.level == 1);
     let bytes: u64 = at_gateway.map(|edge| edge.bytes).sum();
     ensure!(bytes < entropy * 3 / 2, "the gateway's own calls moved {bytes} bytes");

@@ -23,7 +23,7 @@ use std::{collections::BTreeMap, future::ready, path::Path, time::Duration};
 use anyhow::anyhow;
 use sqllogictest::{AsyncDB, DBOutput, DefaultColumnType, Runner};
 use tallyfold_model::{Result, Snapshot};
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, Column, PLAIN, Reply, Setup, catch_up, text};
@@ -76,7 +76,7 @@ impl Side {
             }
             ["AS", "OF", name] => rows(cluster.ask(rest, Some(self.marks[name])).await?),
             ["AFRESH"] => {
-                rows(cluster.put(Question { cache: false, ..Question::new(rest) }).await?)
+                rows(cluster.put(QueryRequest { cache: false, ..QueryRequest::new(rest) }).await?)
             }
             ["COLUMNS"] => cluster.ask(rest, None).await?.columns.iter().map(describe).collect(),
             _ => rows(cluster.ask(step, None).await?),

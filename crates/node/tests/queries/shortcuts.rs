@@ -1,6 +1,6 @@
 //! Tries to fool each way of saving bytes, and holds each to a budget.
 //!
-//! Every answer is compared with one worked out here from the rows that were sent. All questions go
+//! Every answer is compared with one worked out here from the rows that were sent. All queries go
 //! to one gateway, so that each meets whatever the last one left behind.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +12,7 @@ use futures::{
 };
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 
 use crate::{
     Story,
@@ -48,7 +48,7 @@ struct Reading {
     wh: u64,
 }
 
-/// A `GROUP BY`, and the same in Rust. A reading that the question leaves out has no key.
+/// A `GROUP BY`, and the same in Rust. A reading that the query leaves out has no key.
 struct Ask(&'static str, &'static str, fn(&Reading) -> Option<Vec<u64>>);
 
 const HOUR: &str = "extract(hour FROM ts)::int";
@@ -156,7 +156,8 @@ impl Grid {
             }
         }
         catch_up().await;
-        // A gateway takes its own censuses on whole seconds, and they are no question's cost.
+        // A gateway takes its own directory refreshes on whole seconds, and they are no query's
+        // cost.
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         Ok(grid)
     }
@@ -175,15 +176,15 @@ impl Grid {
         Ok(())
     }
 
-    /// Checks the answer, and says how many bytes of questions and partials it took.
+    /// Checks the answer, and says how many bytes of queries and partials it took.
     async fn ask(&self, ask: &Ask) -> Result<u64> {
-        self.put(ask, Question::new(ask.sql())).await
+        self.put(ask, QueryRequest::new(ask.sql())).await
     }
 
-    async fn put(&self, ask: &Ask, question: Question) -> Result<u64> {
+    async fn put(&self, ask: &Ask, query: QueryRequest) -> Result<u64> {
         let moved = || self.cluster.wires.traffic().bytes_for(Purpose::Query);
         let before = moved();
-        ask.check(&self.cluster.put_at(0, question).await?, self.sent.values().flatten())?;
+        ask.check(&self.cluster.put_at(0, query).await?, self.sent.values().flatten())?;
         Ok(moved() - before)
     }
 
@@ -195,8 +196,10 @@ impl Grid {
     }
 
     async fn explain(&self, ask: &Ask) -> Result<String> {
-        let reply =
-            self.cluster.put_at(0, Question::new(format!("EXPLAIN ANALYZE {}", ask.sql()))).await?;
+        let reply = self
+            .cluster
+            .put_at(0, QueryRequest::new(format!("EXPLAIN ANALYZE {}", ask.sql())))
+            .await?;
         Ok(reply.rows.iter().map(|row| text(&row[0]) + "\n").collect())
     }
 }
@@ -281,12 +284,9 @@ async fn a_partial_answer() -> Result<()> {
 
     for ask in [BY_BOTH, BY_HOUR, HOT_BY_HOUR] {
         let on_unreachable = OnUnreachable::Partial;
-        let question = Question { on_unreachable, cache: false, ..Question::new(ask.sql()) };
+        let query = QueryRequest { on_unreachable, cache: false, ..QueryRequest::new(ask.sql()) };
         let left = grid.sent.iter().filter(|(batch, _)| homes[*batch] != *lost);
-        ask.check(
-            &grid.cluster.put_at(0, question).await?,
-            left.flat_map(|(_, readings)| readings),
-        )?;
+        ask.check(&grid.cluster.put_at(0, query).await?, left.flat_map(|(_, readings)| readings))?;
         // What the gateway has kept is whole, since nothing has changed.
         grid.ask(&ask).await?;
     }
@@ -310,7 +310,7 @@ async fn no_avalanche() -> Result<()> {
     let before = moved();
     let meanwhile = async {
         catch_up().await;
-        // A question that does not need the partition is not kept waiting for it.
+        // A query that does not need the partition is not kept waiting for it.
         let elsewhere = grid.ask(&COLD_BY_HOUR).await;
         grid.cluster.wires.heal();
         elsewhere
@@ -340,7 +340,8 @@ async fn first_askings() -> Result<()> {
     for (ask, budget_bytes) in
         [(COLD_BY_HOUR, 250), (HOT_BY_HOUR, 4000), (LAST_HOUR, 2000), (BY_BOTH, 5500)]
     {
-        let bytes = grid.put(&ask, Question { cache: false, ..Question::new(ask.sql()) }).await?;
+        let bytes =
+            grid.put(&ask, QueryRequest { cache: false, ..QueryRequest::new(ask.sql()) }).await?;
         ensure!(bytes <= budget_bytes, "{bytes} B for {}", ask.sql());
     }
     Ok(())
@@ -358,7 +359,7 @@ async fn dashboards_share() -> Result<()> {
                 bytes.push(grid.ask(ask).await?);
             }
             catch_up().await;
-            // A worker's first wave also has it recall the question.
+            // A worker's first delta refresh also has it recall the query.
             let is_cheap = bytes[0] <= budget_bytes && bytes[1..].iter().all(|&bytes| bytes == 0);
             ensure!(is_cheap || level < 2, "{bytes:?} after batch {level}");
         }

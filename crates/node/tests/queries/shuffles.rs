@@ -7,7 +7,7 @@ use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
-use tallyfold_query::{Answer, OnUnreachable, Passing, Question};
+use tallyfold_query::{AggregationBypass, Answer, OnUnreachable, QueryRequest};
 use tokio::time::sleep;
 
 use crate::{
@@ -87,8 +87,8 @@ async fn read_some(answer: &mut Answer, got: &mut Vec<(i64, i64)>) -> Result<boo
 }
 
 /// An answer of which only the first slice has been read.
-async fn begun(cluster: &Cluster, question: Question) -> Result<(Answer, Vec<(i64, i64)>)> {
-    let (mut answer, mut got) = (cluster.gateway(0).ask(question).await?, Vec::new());
+async fn begun(cluster: &Cluster, query: QueryRequest) -> Result<(Answer, Vec<(i64, i64)>)> {
+    let (mut answer, mut got) = (cluster.gateway(0).ask(query).await?, Vec::new());
     read_some(&mut answer, &mut got).await?;
     ensure!((1..200).contains(&got.len()), "the answer does not come in slices");
     Ok((answer, got))
@@ -122,7 +122,7 @@ async fn many_ties() -> Result<()> {
 async fn a_hot_key() -> Result<()> {
     let cluster = filled(&SLICED, skewed).await?;
     let sql = "SELECT k, sum(v), approx_quantile(v, 0.5) FROM t GROUP BY k";
-    let answer = cluster.gateway(0).ask(Question::new(sql)).await?;
+    let answer = cluster.gateway(0).ask(QueryRequest::new(sql)).await?;
     let stats = answer.stats.clone();
     check_sums(answer, Vec::new(), skewed).await?;
     let mut received: BTreeMap<NodeId, u64> = BTreeMap::new();
@@ -139,7 +139,7 @@ async fn a_hot_key() -> Result<()> {
 async fn a_death() -> Result<()> {
     for (victim, hangs) in [(3, false), (9, true), (15, false)] {
         let cluster = filled(&SLICED, skewed).await?;
-        let (answer, got) = begun(&cluster, Question::new(SUMS)).await?;
+        let (answer, got) = begun(&cluster, QueryRequest::new(SUMS)).await?;
         let (stats, victim) = (answer.stats.clone(), NodeId(victim));
         let before = stats.rows_scanned();
         if hangs {
@@ -158,7 +158,7 @@ async fn a_death() -> Result<()> {
     Ok(())
 }
 
-/// Three questions have all their slices queued at a merger with few turns. The clock is simulated.
+/// Three queries have all their slices queued at a merger with few turns. The clock is simulated.
 async fn a_frozen_source() -> Result<()> {
     const NARROW: Setup = Setup {
         name: "narrow",
@@ -172,8 +172,8 @@ async fn a_frozen_source() -> Result<()> {
     let cluster = filled(&NARROW, |nth| nth % 1500).await?;
     let mut answers = Vec::new();
     for _ in 0..3 {
-        let question = Question { timeout: Duration::from_secs(1), ..Question::new(SUMS) };
-        answers.push(begun(&cluster, question).await?);
+        let query = QueryRequest { timeout: Duration::from_secs(1), ..QueryRequest::new(SUMS) };
+        answers.push(begun(&cluster, query).await?);
     }
     cluster.wires.pause(NodeId(3));
     let checks = answers.into_iter().map(|(it, got)| check_sums(it, got, |nth| nth % 1500));
@@ -183,7 +183,7 @@ async fn a_frozen_source() -> Result<()> {
 /// The cut is over before anyone is probed, so no node seems to be at fault.
 async fn lost_pulls() -> Result<()> {
     let cluster = filled(&SLICED, skewed).await?;
-    let (answer, got) = begun(&cluster, Question::new(SUMS)).await?;
+    let (answer, got) = begun(&cluster, QueryRequest::new(SUMS)).await?;
     cluster.wires.cut(NodeId(3), NodeId(6));
     let heal = async {
         sleep(Duration::from_millis(30)).await;
@@ -196,7 +196,7 @@ async fn darkness() -> Result<()> {
     for on_unreachable in [OnUnreachable::Partial, OnUnreachable::Wait] {
         let cluster = filled(&SLICED, skewed).await?;
         let (answer, got) =
-            begun(&cluster, Question { on_unreachable, ..Question::new(SUMS) }).await?;
+            begun(&cluster, QueryRequest { on_unreachable, ..QueryRequest::new(SUMS) }).await?;
         let layout = cluster.layout();
         let dark = layout.partitions.values().find(|it| it.holders().all(|node| node.0 > 2));
         dark.expect("not all are gateways").holders().for_each(|node| cluster.wires.isolate(node));
@@ -222,10 +222,10 @@ async fn abandoned() -> Result<()> {
         query_bytes() == before && cluster.spills() == 0
     };
     let timeout = Duration::from_secs(100);
-    let question = || Question { timeout, ..Question::new(SUMS) };
+    let query = || QueryRequest { timeout, ..QueryRequest::new(SUMS) };
 
     // A slow reader holds the slices back, and loses none of them.
-    let (answer, got) = begun(&cluster, question()).await?;
+    let (answer, got) = begun(&cluster, query()).await?;
     let stats = answer.stats.clone();
     sleep(timeout / 2).await;
     let (early, scanned) = (stats.bytes_moved(), stats.rows_scanned());
@@ -233,16 +233,16 @@ async fn abandoned() -> Result<()> {
     check_sums(answer, got, skewed).await?;
     ensure!(early < stats.bytes_moved() / 2 && scanned == stats.rows_scanned());
 
-    drop(begun(&cluster, question()).await?);
+    drop(begun(&cluster, query()).await?);
     sleep(Duration::from_millis(100)).await;
     ensure!(cluster.spills() == 0 && is_quiet().await, "the client hung up");
 
-    let (answer, got) = begun(&cluster, question()).await?;
+    let (answer, got) = begun(&cluster, query()).await?;
     sleep(timeout + Duration::from_secs(1)).await;
     ensure!(is_quiet().await, "the time is up");
     ensure!(check_sums(answer, got, skewed).await.is_err());
 
-    let _forgotten = begun(&cluster, question()).await?;
+    let _forgotten = begun(&cluster, query()).await?;
     cluster.wires.isolate(NodeId(0));
     sleep(Duration::from_secs(25)).await;
     ensure!(cluster.spills() <= 1, "the gateway is gone, and only its own is left");
@@ -255,7 +255,8 @@ async fn beyond_the_budget() -> Result<()> {
         ..PLAIN
     };
     let cluster = filled(&CRAMPED, |nth| -nth).await?;
-    let (mut answer, mut got) = (cluster.gateway(0).ask(Question::new(SUMS)).await?, Vec::new());
+    let (mut answer, mut got) =
+        (cluster.gateway(0).ask(QueryRequest::new(SUMS)).await?, Vec::new());
     ensure!(read_some(&mut answer, &mut got).await? && cluster.spills() == 1);
     check_sums(answer, got, |nth| -nth).await
 }
@@ -265,12 +266,12 @@ async fn recurring_keys() -> Result<()> {
     const SPILLING: Setup =
         Setup { tune: |it| (it.query.gather_bytes, it.query.slice_bytes) = (0, 10_000), ..PLAIN };
     let cluster = filled(&SPILLING, |nth| nth % 1000).await?;
-    let (answer, got) = begun(&cluster, Question::new(SUMS)).await?;
+    let (answer, got) = begun(&cluster, QueryRequest::new(SUMS)).await?;
     ensure!(got.len() >= 1000 / 32, "a slice has only {} groups", got.len());
     check_sums(answer, got, |nth| nth % 1000).await
 }
 
-/// There is room for the fingerprints of a partition's keys, but not for the keys.
+/// There is space for the fingerprints of a partition's keys, but not for the keys.
 async fn private_groups() -> Result<()> {
     const BARE: Setup = Setup {
         name: "bare",
@@ -292,7 +293,7 @@ async fn private_groups() -> Result<()> {
     }
     let heavy = async |least: i64| {
         let sql = format!("SELECT k, sum(v) FROM t GROUP BY k HAVING sum(v) >= {least}");
-        let mut answer = cluster.gateway(0).ask(Question::new(sql)).await?;
+        let mut answer = cluster.gateway(0).ask(QueryRequest::new(sql)).await?;
         let mut got = Vec::new();
         while read_some(&mut answer, &mut got).await? {}
         anyhow::Ok((got, answer.stats.bytes_moved()))
@@ -316,8 +317,8 @@ async fn the_better() -> Result<()> {
         Setup { name: "passing", nodes: 6, sites: 3, tune }
     }
     const RULES: &[Setup; 3] = &[
-        under(|it| it.query.passing = Passing::Never),
-        under(|it| it.query.passing = Passing::Always),
+        under(|it| it.query.aggregation_bypass = AggregationBypass::Never),
+        under(|it| it.query.aggregation_bypass = AggregationBypass::Always),
         under(|_| {}),
     ];
     let mix = "sum(v), min(v), max(v), var_pop(v), sum(v) FILTER (WHERE v > 0)";
@@ -328,8 +329,9 @@ async fn the_better() -> Result<()> {
         let mut bytes = Vec::new();
         for rule in RULES {
             let cluster = filled(rule, key).await?;
-            let answer =
-                cluster.gateway(0).ask(Question::new(format!("SELECT k, {mix} FROM t GROUP BY k")));
+            let answer = cluster
+                .gateway(0)
+                .ask(QueryRequest::new(format!("SELECT k, {mix} FROM t GROUP BY k")));
             let answer = answer.await?;
             let stats = answer.stats.clone();
             check_sums(answer, Vec::new(), key).await?;

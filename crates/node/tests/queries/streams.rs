@@ -8,7 +8,7 @@ use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::{FutureExt, TryStreamExt};
 use tallyfold_model::{Code, NodeId};
 use tallyfold_net::Purpose;
-use tallyfold_query::{Answer, OnUnreachable, Question};
+use tallyfold_query::{Answer, OnUnreachable, QueryRequest};
 use tokio::time::sleep;
 
 use crate::{
@@ -85,8 +85,8 @@ async fn filled(placement: &str) -> Result<Cluster> {
 }
 
 /// The result cache would read ahead of the client.
-fn question(sql: &str) -> Question {
-    Question { cache: false, timeout: Duration::from_secs(100), ..Question::new(sql) }
+fn query(sql: &str) -> QueryRequest {
+    QueryRequest { cache: false, timeout: Duration::from_secs(100), ..QueryRequest::new(sql) }
 }
 
 async fn read_some(answer: &mut Answer, got: &mut Vec<Row>) -> Result<bool> {
@@ -97,8 +97,8 @@ async fn read_some(answer: &mut Answer, got: &mut Vec<Row>) -> Result<bool> {
 }
 
 /// An answer of which only the first batch has been read.
-async fn begun(cluster: &Cluster, question: Question) -> Result<(Answer, Vec<Row>)> {
-    let mut answer = cluster.gateway(0).ask(question).await?;
+async fn begun(cluster: &Cluster, query: QueryRequest) -> Result<(Answer, Vec<Row>)> {
+    let mut answer = cluster.gateway(0).ask(query).await?;
     let mut got = Vec::new();
     read_some(&mut answer, &mut got).await?;
     Ok((answer, got))
@@ -119,7 +119,7 @@ async fn a_death() -> Result<()> {
     for (sql, placement) in cases {
         for (victim, hangs) in [(NodeId(3), false), (NodeId(6), true)] {
             let cluster = filled(placement).await?;
-            let begun = begun(&cluster, question(sql)).await?;
+            let begun = begun(&cluster, query(sql)).await?;
             let stats = begun.0.stats.clone();
             if sql == JOINED && hangs {
                 // The small side must outlast a client that takes its time.
@@ -151,7 +151,7 @@ fn darken(cluster: &Cluster) {
 async fn darkness() -> Result<()> {
     for on_unreachable in [OnUnreachable::Partial, OnUnreachable::Wait] {
         let cluster = filled("scattered").await?;
-        let begun = begun(&cluster, Question { on_unreachable, ..question(IN_ORDER) }).await?;
+        let begun = begun(&cluster, QueryRequest { on_unreachable, ..query(IN_ORDER) }).await?;
         darken(&cluster);
         let heal = async {
             sleep(Duration::from_secs(25)).await;
@@ -168,9 +168,9 @@ async fn darkness() -> Result<()> {
 
 async fn ledger_fails() -> Result<()> {
     let cluster = filled("packed").await?;
-    let begun = begun(&cluster, question(ROWS)).await?;
+    let begun = begun(&cluster, query(ROWS)).await?;
     cluster.machines[0].fail_syncs(true);
-    cluster.put_at(1, Question::new("CREATE TABLE other (k INT)")).await?;
+    cluster.put_at(1, QueryRequest::new("CREATE TABLE other (k INT)")).await?;
     sleep(Duration::from_secs(2)).await;
     let heal = async {
         sleep(Duration::from_secs(5)).await;
@@ -183,10 +183,10 @@ async fn dark_at_first() -> Result<()> {
     let cluster = filled("packed").await?;
     darken(&cluster);
     for sql in [ROWS, IN_ORDER, STEPS] {
-        let asking =
-            |on_unreachable| cluster.put_at(0, Question { on_unreachable, ..question(sql) });
-        ensure!(asking(OnUnreachable::Refuse).await.is_err());
-        let reply = asking(OnUnreachable::Partial).await?;
+        let querying =
+            |on_unreachable| cluster.put_at(0, QueryRequest { on_unreachable, ..query(sql) });
+        ensure!(querying(OnUnreachable::Refuse).await.is_err());
+        let reply = querying(OnUnreachable::Partial).await?;
         let lacking: i64 = reply.missing.iter().filter_map(|it| it["rows"].as_i64()).sum();
         ensure!(lacking > 0 && reply.rows.len() as i64 + lacking == METERS * TICKS, "{sql}");
     }
@@ -201,10 +201,10 @@ async fn abandoned() -> Result<()> {
         sleep(Duration::from_secs(12)).await;
         query_bytes() == before && cluster.spills() == 0
     };
-    let timeout = question(ROWS).timeout;
+    let timeout = query(ROWS).timeout;
 
     for sql in [ROWS, IN_ORDER] {
-        let slow = begun(&cluster, question(sql)).await?;
+        let slow = begun(&cluster, query(sql)).await?;
         sleep(timeout / 2).await;
         let stats = slow.0.stats.clone();
         let early = stats.bytes_moved();
@@ -213,18 +213,18 @@ async fn abandoned() -> Result<()> {
         ensure!(stats.rows_scanned() == (METERS * TICKS) as u64, "some rows were read twice");
     }
 
-    let dropped = begun(&cluster, question(IN_ORDER)).await?;
+    let dropped = begun(&cluster, query(IN_ORDER)).await?;
     ensure!(cluster.spills() == 4, "each partition spills to one file");
     drop(dropped);
     sleep(Duration::from_millis(100)).await;
     ensure!(cluster.spills() == 0 && is_quiet().await, "the client hung up");
 
-    let late = begun(&cluster, question(IN_ORDER)).await?;
+    let late = begun(&cluster, query(IN_ORDER)).await?;
     sleep(timeout + Duration::from_secs(1)).await;
     ensure!(is_quiet().await, "the time is up");
     ensure!(check(IN_ORDER, late).await.is_err());
 
-    let _forgotten = begun(&cluster, question(IN_ORDER)).await?;
+    let _forgotten = begun(&cluster, query(IN_ORDER)).await?;
     cluster.wires.isolate(NodeId(0));
     sleep(Duration::from_secs(25)).await;
     ensure!(cluster.spills() <= 1, "the gateway is gone, and only its own is left");
@@ -255,14 +255,14 @@ async fn only_strays() -> Result<()> {
     for (sql, expected) in cases {
         let mut bytes = Vec::new();
         for cluster in [&packed, &scattered] {
-            let (mut answer, mut got) = begun(cluster, question(&sql)).await?;
+            let (mut answer, mut got) = begun(cluster, query(&sql)).await?;
             while read_some(&mut answer, &mut got).await? {}
             ensure!(!got.is_empty() && got == expected, "{sql}");
             bytes.push(answer.stats.bytes_moved());
         }
         ensure!(bytes[0] * 8 < bytes[1], "{sql}: {bytes:?} bytes, packed and scattered");
     }
-    let plan = packed.put_at(0, question(&format!("EXPLAIN {STEPS}"))).await?;
+    let plan = packed.put_at(0, query(&format!("EXPLAIN {STEPS}"))).await?;
     ensure!(format!("{:?}", plan.rows).contains("where each meter lives, but for"), "{plan:?}");
     Ok(())
 }
@@ -270,15 +270,15 @@ async fn only_strays() -> Result<()> {
 async fn only_first_rows() -> Result<()> {
     for placement in ["packed", "scattered"] {
         let cluster = filled(placement).await?;
-        let all = check(IN_ORDER, begun(&cluster, question(IN_ORDER)).await?).await?;
-        let last = check(LAST, begun(&cluster, question(LAST)).await?).await?;
+        let all = check(IN_ORDER, begun(&cluster, query(IN_ORDER)).await?).await?;
+        let last = check(LAST, begun(&cluster, query(LAST)).await?).await?;
         ensure!(last * 7 < all, "{placement}: {last} bytes for the last rows, and {all} for all");
         let ranked = "SELECT *, rank() OVER (PARTITION BY meter ORDER BY tick DESC) AS r FROM t";
         for one in [
             format!("SELECT * FROM ({LAST}) l WHERE meter = 77"),
             format!("SELECT meter, tick, v FROM ({ranked}) l WHERE r = 1 AND meter = 77"),
         ] {
-            let (answer, got) = begun(&cluster, question(&one)).await?;
+            let (answer, got) = begun(&cluster, query(&one)).await?;
             ensure!(got == [truth(LAST)[77]] && answer.stats.bytes_moved() * 3 < last, "{one}");
         }
     }
@@ -295,7 +295,7 @@ async fn huge_partition() -> Result<()> {
     cluster.save("t", "p", 0, &format!("k,n,padding\n{rows}")).await?;
     let sql = "SELECT n, lag(n, 1, -1) OVER w, count(padding) OVER w FROM t \
         WINDOW w AS (PARTITION BY k ORDER BY n) ORDER BY n";
-    let (mut answer, mut got) = begun(&cluster, question(sql)).await?;
+    let (mut answer, mut got) = begun(&cluster, query(sql)).await?;
     while read_some(&mut answer, &mut got).await? {}
     let row = |n| {
         let first = [0, 10, COUNT - 10][key(n) as usize];
@@ -320,11 +320,11 @@ async fn large_rows() -> Result<()> {
         cluster.save("t", &format!("p{id}"), 0, &format!("id,s\n{id},{}\n", text(id))).await?;
     }
     catch_up().await;
-    let table = cluster.gateway(0).ask(question("SELECT count(*) FROM t")).await?;
+    let table = cluster.gateway(0).ask(query("SELECT count(*) FROM t")).await?;
     ensure!(table.stats.tree().len() > 1, "one partition has all the rows");
 
     let ids = async |sql: &str| {
-        let mut answer = cluster.gateway(0).ask(question(sql)).await?;
+        let mut answer = cluster.gateway(0).ask(query(sql)).await?;
         let mut ids = Vec::new();
         while let Some(rows) = answer.rows.try_next().await? {
             let texts = rows.column(1).as_string::<i32>();

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use futures::FutureExt;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use tallyfold_net::Purpose;
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 
 use crate::{
     Story,
@@ -50,7 +50,8 @@ async fn overlapping_hours() -> Result<()> {
             let sql =
                 format!("SELECT district, hour, {count} FROM {table} GROUP BY 1, 2 ORDER BY 1, 2");
             let before = cluster.wires.traffic().bytes_for(Purpose::Query);
-            let reply = cluster.put(Question { cache: false, ..Question::new(sql) }).await?;
+            let reply =
+                cluster.put(QueryRequest { cache: false, ..QueryRequest::new(sql) }).await?;
             anyhow::Ok((reply.rows, cluster.wires.traffic().bytes_for(Purpose::Query) - before))
         };
         let (whole_rows, whole_bytes) = ask("plain").await?;

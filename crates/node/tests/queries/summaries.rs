@@ -16,7 +16,7 @@ use tallyfold_host::Disk;
 use tallyfold_model::NodeId;
 use tallyfold_net::Purpose;
 use tallyfold_node::json;
-use tallyfold_query::{Question, SummaryConfig};
+use tallyfold_query::{QueryRequest, SummaryConfig};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
@@ -109,8 +109,11 @@ impl Meters {
             "SELECT sum(v), count(DISTINCT meter) FROM t WHERE ts >= '{}'",
             timestamp(first)
         );
-        let answer =
-            self.cluster.gateway(0).ask(Question { cache: false, ..Question::new(&sql) }).await?;
+        let answer = self
+            .cluster
+            .gateway(0)
+            .ask(QueryRequest { cache: false, ..QueryRequest::new(&sql) })
+            .await?;
         let stats = answer.stats.clone();
         let body: Vec<u8> =
             json::answer(answer, Instant::now(), false).map_ok(Vec::from).try_concat().await?;
@@ -213,7 +216,7 @@ async fn any_file_may_be_lost() -> Result<()> {
     Ok(())
 }
 
-/// The two lives number their new meters differently, so their pages must never be mixed.
+/// The two incarnations number their new meters differently, so their pages must never be mixed.
 async fn old_and_new_files() -> Result<()> {
     let mut meters = Meters::with_history(&PAGED).await?;
     let old = meters.files()?;

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use tallyfold_query::{Question, ScanConfig};
+use tallyfold_query::{QueryRequest, ScanConfig};
 use tokio::time::sleep;
 
 use crate::{
@@ -165,7 +165,7 @@ async fn any_query_gives_what_it_gives_over_the_rows(
         let over_rows = format!("WITH readings AS ({formula}) {sql}");
         let expected = clusters[0].ask(&over_rows, None).await.unwrap().rows;
         for cluster in &clusters {
-            let found = cluster.put(Question { cache: false, ..Question::new(&sql) }).await;
+            let found = cluster.put(QueryRequest { cache: false, ..QueryRequest::new(&sql) }).await;
             assert!(found.unwrap().rows == expected, "{sql} on {}", cluster.setup.name);
         }
     }
@@ -176,7 +176,7 @@ async fn stored_totals_and_one_meter_read_little_of_the_disk() -> anyhow::Result
     let cluster = filled(&SETUPS[0], METERS).await;
     let read_bytes = async |sql: &str| {
         let before = cluster.read_bytes();
-        cluster.put(Question { cache: false, ..Question::new(sql) }).await.unwrap();
+        cluster.put(QueryRequest { cache: false, ..QueryRequest::new(sql) }).await.unwrap();
         cluster.read_bytes() - before
     };
     let all = read_bytes("SELECT tariff, sum(kwh) FROM readings WHERE kwh > 0 GROUP BY 1").await;

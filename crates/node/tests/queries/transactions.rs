@@ -9,7 +9,7 @@ use serde_json::json;
 use tallyfold_host::DiskImage;
 use tallyfold_model::{Code, NodeId};
 use tallyfold_node::{Caller, Writes};
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tokio::time::sleep;
 
 use crate::{
@@ -46,13 +46,16 @@ async fn begin(cluster: &Cluster) -> Result<Writes> {
     let create = "CREATE TABLE t (n INT, padding TEXT) WITH (placement = 'scattered')".to_owned();
     let inserts = (0..BATCHES).map(|n| format!("INSERT INTO t SELECT {n}, repeat('x', 1100000)"));
     for sql in [create].into_iter().chain(inserts) {
-        cluster.nth_front(0).ask_in(&mut writes, Question::new(sql), Caller::plain("test")).await?;
+        cluster
+            .nth_front(0)
+            .ask_in(&mut writes, QueryRequest::new(sql), Caller::plain("test"))
+            .await?;
     }
     Ok(writes)
 }
 
 async fn commit(cluster: &Cluster, writes: Writes) -> tallyfold_model::Result<()> {
-    cluster.nth_front(0).commit(writes, &Question::new("COMMIT")).await.map(drop)
+    cluster.nth_front(0).commit(writes, &QueryRequest::new("COMMIT")).await.map(drop)
 }
 
 async fn expect_all_rows(cluster: &Cluster) -> Result<()> {
@@ -71,7 +74,7 @@ fn plain_workers(cluster: &Cluster) -> Result<Vec<NodeId>> {
 async fn wipe(cluster: &mut Cluster, node: NodeId) -> Result<()> {
     cluster.restart_from(node, DiskImage::default()).await;
     sleep(Duration::from_secs(10)).await;
-    ensure!(cluster.steward().status().await.healthy);
+    ensure!(cluster.controller().status().await.healthy);
     Ok(())
 }
 
@@ -132,9 +135,11 @@ async fn hurried() -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
     sleep(Duration::from_secs(5)).await;
     cluster.machines.iter().for_each(|it| it.slow_disk(Duration::from_secs(3)));
-    let question =
-        Question { timeout: Duration::from_secs(1), ..Question::new("CREATE TABLE t (n INT)") };
-    let outcome = cluster.put(question).await;
+    let query = QueryRequest {
+        timeout: Duration::from_secs(1),
+        ..QueryRequest::new("CREATE TABLE t (n INT)")
+    };
+    let outcome = cluster.put(query).await;
     ensure!(outcome.as_ref().is_err_and(|it| it.code == Code::InDoubt), "{outcome:?}");
     Ok(())
 }
@@ -146,7 +151,10 @@ async fn refilled() -> Result<()> {
     cluster.ask("INSERT INTO prices VALUES (-99)", None).await?;
     let mut writes = Writes::default();
     let mut ask = async |sql: &str| {
-        cluster.nth_front(0).ask_in(&mut writes, Question::new(sql), Caller::plain("test")).await
+        cluster
+            .nth_front(0)
+            .ask_in(&mut writes, QueryRequest::new(sql), Caller::plain("test"))
+            .await
     };
     ask("TRUNCATE prices").await?;
     ask("INSERT INTO prices VALUES (-1), (5)").await?;
@@ -159,12 +167,12 @@ async fn refilled() -> Result<()> {
 async fn piled_up() -> Result<()> {
     let cluster = Cluster::start(&SETUP).await;
     let sql = format!("SELECT 1 /* {} */", "x".repeat(1_000_000));
-    let outcomes = join_all((0..40).map(|_| cluster.put_at(0, Question::new(&sql)))).await;
+    let outcomes = join_all((0..40).map(|_| cluster.put_at(0, QueryRequest::new(&sql)))).await;
     let is_shed = |outcome: &&tallyfold_model::Result<_>| {
         outcome.as_ref().is_err_and(|it| it.code == Code::Overloaded)
     };
     ensure!(outcomes.iter().filter(is_shed).count() == 7);
-    ensure!(cluster.put_at(0, Question::new(sql)).await.is_ok());
+    ensure!(cluster.put_at(0, QueryRequest::new(sql)).await.is_ok());
     Ok(())
 }
 

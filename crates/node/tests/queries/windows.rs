@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use tallyfold_net::Purpose;
-use tallyfold_query::{Question, RoundsConfig};
+use tallyfold_query::{QueryRequest, RoundsConfig};
 
 use crate::{
     Story,
@@ -91,7 +91,7 @@ impl Trial {
     async fn cost(&self, sql: String, exact: usize) -> Result<u64> {
         let moved = || self.cluster.wires.traffic().bytes_for(Purpose::Query);
         let before = moved();
-        let reply = self.cluster.put_at(0, Question::new(&sql)).await?;
+        let reply = self.cluster.put_at(0, QueryRequest::new(&sql)).await?;
         let bytes = moved() - before;
         let truth = self.cluster.ask(&sql, Some(reply.snapshot)).await?;
         ensure!(reply.rows.len() == truth.rows.len(), "{sql}: {reply:?} is not {truth:?}");
@@ -112,7 +112,7 @@ impl Trial {
             let producer = step % PRODUCERS;
             self.save(producer, producer, rows, SPAN_MS - 1000..SPAN_MS).await?;
             if step < 52 {
-                self.cluster.put_at(0, Question::new(sql(step))).await?;
+                self.cluster.put_at(0, QueryRequest::new(sql(step))).await?;
             } else {
                 bytes += self.cost(sql(step), 3).await?;
             }
@@ -149,7 +149,7 @@ async fn every_shape() -> Result<()> {
         }
         let sql = format!("SELECT {} FROM t WHERE ts >= '{}'", SHAPES[0].0, time(127_777));
         let lines =
-            trial.cluster.put_at(0, Question::new(format!("EXPLAIN ANALYZE {sql}"))).await?;
+            trial.cluster.put_at(0, QueryRequest::new(format!("EXPLAIN ANALYZE {sql}"))).await?;
         let lines = Vec::from_iter(lines.rows.iter().map(|row| text(&row[0])));
         let ran = |line: &String| line.contains("ExtendPartial") && line.contains("(1 rows, ");
         ensure!(lines.iter().any(ran), "{lines:#?}");
@@ -164,7 +164,7 @@ async fn budgets() -> Result<()> {
     };
     let aligned = trial.cost_under_ingest(50, |_| sql(60_000)).await?;
     let unaligned = trial.cost_under_ingest(50, |step| sql(61_001 + step * 31)).await?;
-    let uncached = Question { cache: false, ..Question::new(sql(61_001)) };
+    let uncached = QueryRequest { cache: false, ..QueryRequest::new(sql(61_001)) };
     let uncached = trial.cluster.gateway(0).ask(uncached).await?.stats.bytes_moved();
     ensure!(unaligned * 8 < uncached, "{unaligned} B, {aligned} aligned and {uncached} uncached");
     Ok(())
@@ -187,8 +187,8 @@ async fn rows_covered() -> Result<()> {
     }
     tokio::time::sleep(Duration::from_secs(1)).await;
     for (start, rows) in [(time(0), 8000), (time(SPAN_MS / 4), 6000), ("2026-12-01".into(), 8008)] {
-        let question = Question::new(format!("SELECT max(n) FROM t WHERE ts >= '{start}'"));
-        let answer = trial.cluster.gateway(0).ask(question).await?;
+        let query = QueryRequest::new(format!("SELECT max(n) FROM t WHERE ts >= '{start}'"));
+        let answer = trial.cluster.gateway(0).ask(query).await?;
         answer.rows.try_collect::<Vec<_>>().await?;
         let covered = answer.stats.rows_covered();
         ensure!(covered.abs_diff(rows) * 100 < rows, "{covered} rows since {start}, not {rows}");

@@ -4,7 +4,7 @@ use futures::FutureExt;
 use pgwire::messages::response::TransactionStatus;
 use tallyfold_model::{Code, Error};
 use tallyfold_node::{Caller, Front, Writes};
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 use tokio::time::Instant;
 
 use super::{Session, completion};
@@ -169,20 +169,20 @@ impl Session {
         lone_write: Option<Write>,
         count: Count,
     ) -> Result<Option<Rows>> {
-        let question = self.question(link, "COMMIT").await?;
+        let request = self.request(link, "COMMIT").await?;
         let front = &self.door.front;
         let writes =
             self.transaction.take_writes(self.settings.isolation(), &front.last_catalog())?;
         let committing = async {
-            match (front.commit(writes, &question).await, lone_write) {
+            match (front.commit(writes, &request).await, lone_write) {
                 (Err(Error { code: Code::SerializationFailure, .. }), Some(write)) => {
                     let told = write.rows_affected.filter(|_| count == Count::Told);
-                    let alone = Question {
+                    let alone = QueryRequest {
                         sql: write.sql,
                         as_of: write.as_of,
                         transaction: None,
                         pinned: None,
-                        ..question
+                        ..request
                     };
                     let rows_affected = write_again(front, alone, told).await?;
                     Ok::<_, Error>(Some(completion(&write.tag, rows_affected)))
@@ -205,25 +205,25 @@ impl Session {
 /// it has seen of the first try, so only a try with the same count may commit.
 async fn write_again(
     front: &Front,
-    mut question: Question,
+    mut request: QueryRequest,
     told: Option<u64>,
 ) -> tallyfold_model::Result<Option<u64>> {
     let caller = || Caller::plain(super::PROTOCOL);
     if told.is_none() {
-        return Ok(front.ask(question, caller()).await?.0.rows_affected);
+        return Ok(front.ask(request, caller()).await?.0.rows_affected);
     }
-    let deadline = question.deadline();
+    let deadline = request.deadline();
     loop {
         let mut writes = Writes::default();
-        let (answer, _) = front.ask_in(&mut writes, question.clone(), caller()).await?;
+        let (answer, _) = front.ask_in(&mut writes, request.clone(), caller()).await?;
         if answer.rows_affected != told {
             let message = "another transaction has changed the rows that this one has counted";
             return Err(Error::new(Code::SerializationFailure, message));
         }
-        match front.commit(writes, &question).await {
+        match front.commit(writes, &request).await {
             Err(Error { code: Code::SerializationFailure, .. }) if Instant::now() < deadline => {}
             outcome => return outcome.map(|_| told),
         }
-        question.timeout = deadline.saturating_duration_since(Instant::now());
+        request.timeout = deadline.saturating_duration_since(Instant::now());
     }
 }

@@ -30,15 +30,15 @@ impl Session {
         columns: &[String],
         options: CopyOptions,
     ) -> Result<u64> {
-        let question = self.question(link, sql).await?;
+        let request = self.request(link, sql).await?;
         let front = &self.door.front;
-        let table = self.cancel.or(link, front.table_to_write(table, &question)).await??;
+        let table = self.cancel.or(link, front.table_to_write(table, &request)).await??;
         let reader = copy::begin_in(link, options, listed_columns(&table, columns)?).await?;
         self.transaction.statements_run += 1;
 
         let mut failure = None;
         let rows = copy::incoming(link, reader, &mut failure);
-        let adding = front.add_rows(&mut self.transaction.writes, &table, rows, &question);
+        let adding = front.add_rows(&mut self.transaction.writes, &table, rows, &request);
         let added = self.cancel.or_requested(Box::pin(adding)).await?;
         added.map_err(|error| failure.unwrap_or_else(|| error.into()))
     }
@@ -53,8 +53,8 @@ impl Session {
             return Err(Report::error("0A000", "COPY (...) TO takes a query"));
         }
         // A position in the query would be taken for one in the whole statement.
-        let asking = self.ask(link, select, select).await;
-        let (answer, notice) = asking.map_err(Report::without_position)?;
+        let querying = self.ask(link, select, select).await;
+        let (answer, notice) = querying.map_err(Report::without_position)?;
         if let Some(notice) = notice {
             link.send(notice.into()).await?;
         }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use futures::{FutureExt, future::BoxFuture};
 use tallyfold_node::{Cadence, Caller, Facts};
-use tallyfold_query::{Answer, Question};
+use tallyfold_query::{Answer, QueryRequest};
 use tallyfold_sql::{Fact, OutputColumn, query_keyword, words};
 
 pub use self::cursors::Cursor;
@@ -131,7 +131,7 @@ impl Session {
         if words.first().is_some_and(|verb| WRITING_VERBS.contains(verb)) {
             self.transaction.last_write = Some(Write {
                 sql: sql.into(),
-                as_of: self.settings.question("")?.as_of,
+                as_of: self.settings.request("")?.as_of,
                 tag: tag_of(&words),
                 rows_affected: answer.rows_affected,
                 is_last: true,
@@ -165,13 +165,17 @@ impl Session {
         let is_serializable = self.settings.isolation() == Isolation::Serializable;
         let reads = (is_serializable && !self.settings.looks_back()).then(Arc::default);
         let begun_reads = reads.clone();
-        let question =
-            Question { is_looping, began_micros, begun_reads, ..self.question(link, sql).await? };
+        let request = QueryRequest {
+            is_looping,
+            began_micros,
+            begun_reads,
+            ..self.request(link, sql).await?
+        };
         let Self { door, settings, last, transaction, cancel, .. } = self;
         let caller = Caller { protocol: PROTOCOL, settings: &|| all_settings(settings, last) };
-        let asking =
-            cancel.or(link, Box::pin(door.front.ask_in(&mut transaction.writes, question, caller)));
-        let outcome = asking.await?;
+        let querying =
+            cancel.or(link, Box::pin(door.front.ask_in(&mut transaction.writes, request, caller)));
+        let outcome = querying.await?;
         if let (Err(_), Some(reads)) = (&outcome, reads) {
             reads.lock().drain(..).for_each(|read| self.transaction.note_failed(read));
         }
@@ -215,7 +219,7 @@ impl Session {
                     protocol: PROTOCOL,
                     settings: &|| all_settings(&self.settings, &self.last),
                 };
-                let planning = self.door.front.columns(self.question(link, sql).await?, caller);
+                let planning = self.door.front.columns(self.request(link, sql).await?, caller);
                 let columns = self.cancel.or(link, planning).await?;
                 columns.map_err(|error| Report::located(error, sql, original))
             }
@@ -227,18 +231,25 @@ impl Session {
         link: &mut Link,
         sql: &str,
     ) -> Result<Vec<Option<DataType>>> {
-        let planning = self.door.front.parameter_types(self.question(link, sql).await?);
+        let planning = self.door.front.parameter_types(self.request(link, sql).await?);
         Ok(self.cancel.or(link, planning).await??)
     }
 
-    async fn question(&self, link: &mut Link, sql: &str) -> Result<Question> {
+    async fn request(&self, link: &mut Link, sql: &str) -> Result<QueryRequest> {
         link.allowance.work_on_text(sql)?;
         let rights = (self.door.rights)(self.token.clone()).await.map_err(Report::of_token)?;
         let token = self.cancel.bearer.digest();
         let session = self.last.as_ref().map(|last| last.session.clone());
         let transaction = Some(self.transaction.writes.steps().clone());
         let pinned = self.transaction.pinned;
-        Ok(Question { session, rights, token, transaction, pinned, ..self.settings.question(sql)? })
+        Ok(QueryRequest {
+            session,
+            rights,
+            token,
+            transaction,
+            pinned,
+            ..self.settings.request(sql)?
+        })
     }
 
     /// `None` if the statement is for the gateway.

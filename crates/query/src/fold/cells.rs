@@ -1,4 +1,4 @@
-//! A table of groups: for each key, one state of each kind that the question needs.
+//! A table of groups: for each key, one state of each kind that the query needs.
 
 use arrow::{
     array::{ArrayRef, UInt64Array},
@@ -16,7 +16,7 @@ use crate::error::OrModelError;
 /// So many groups are worth merging with a core for each column of states.
 const SPREAD_FROM_GROUPS: usize = 1 << 15;
 
-/// The types of a table of groups. Both ends of the wire derive it from the question.
+/// The types of a table of groups. Both ends of the wire derive it from the query.
 #[derive(Clone, Debug)]
 pub struct CellTypes {
     pub keys: Vec<DataType>,

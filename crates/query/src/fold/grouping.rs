@@ -1,4 +1,4 @@
-//! From the statistics that a question names to the states that it needs.
+//! From the statistics that a query names to the states that it needs.
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::{Expr, lit};
@@ -47,7 +47,7 @@ pub fn identifying_column(expr: &Expr, table: &TableSpec) -> Option<usize> {
 /// A `GROUP BY` and its aggregates. `sum(x)`, `avg(x)` and `var_samp(x)` share one state.
 #[derive(Clone)]
 pub struct Grouping {
-    /// Never none: a question without `GROUP BY` is grouped by a constant.
+    /// Never none: a query without `GROUP BY` is grouped by a constant.
     pub keys: Vec<Expr>,
     pub needs: Vec<Need>,
     /// Each statistic, with the position of its state in `needs`.

@@ -3,7 +3,7 @@
 //! Every plan passes through [`authorize`] before it is carried out, and every commit through
 //! [`authorize_step`]. Neither match has a default arm, so a new statement does not compile until it
 //! has a right. Which *tables* a token may use needs no check here, since a statement is planned
-//! against [a catalog](super::Question::catalog) that has no others.
+//! against [a catalog](super::QueryRequest::catalog) that has no others.
 
 use tallyfold_ledger::{Ledger, Step};
 use tallyfold_model::{Result, Right, Rights};
@@ -40,7 +40,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         | Step::CreateView { .. }
         | Step::DropView { .. }
         | Step::CreatePlainView { .. }
-        | Step::InheritFloor { .. }
+        | Step::InheritWatermark { .. }
         | Step::CatalogWithin(_)
         | Step::DropPlainView(_) => Right::Admin,
         Step::Delete { .. } | Step::DeleteCounted(_) | Step::Truncate { .. } => Right::Remove,

@@ -11,15 +11,15 @@ use tallyfold_ledger::{CountedRows, Step, Transaction};
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table};
 use tallyfold_sql::{Delete, Fragment, Planned, PlannedQuery, Shape, Weight};
 
-use super::{Answer, Question, statement::Statement, validity::Footprint};
+use super::{Answer, QueryRequest, statement::Statement, validity::Footprint};
 use crate::predicate::{mismatch, predicate_of};
 
 pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> Result<Answer> {
-    let Statement { question, catalog, session, stats, .. } = statement;
+    let Statement { request, catalog, session, stats, .. } = statement;
     let table = &catalog.tables[&table];
     let name = table.spec.name.clone();
-    let earlier = question.transaction.clone().unwrap_or_default();
-    if question.as_of.is_some() {
+    let earlier = request.transaction.clone().unwrap_or_default();
+    if request.as_of.is_some() {
         return Err(Error::new(
             Code::BadRequest,
             "rows cannot be removed as_of an earlier snapshot",
@@ -45,7 +45,7 @@ pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> 
             (rows.map(Step::DeleteCounted), Some((count, through)))
         }
         None => {
-            let since = question.transaction.is_some().then_some(newest);
+            let since = request.transaction.is_some().then_some(newest);
             (Some(Step::Truncate { id: table.id, name, since }), None)
         }
     };
@@ -96,8 +96,8 @@ struct Counter<'a> {
 impl Counter<'_> {
     /// How many rows some earlier `DELETE`s of the transaction have left, and at which snapshot.
     async fn count_after(&self, earlier: &[&CountedRows]) -> Result<(u64, Snapshot)> {
-        let Statement { gateway, question, .. } = self.statement;
-        let (unmatched, newest) = self.count(earlier, question.pinned).await?;
+        let Statement { gateway, request, .. } = self.statement;
+        let (unmatched, newest) = self.count(earlier, request.pinned).await?;
         let Some(first) = earlier.first() else { return Ok((unmatched, newest)) };
         let since_first = Span { after: first.through, through: newest };
         let count = async |earlier, at| match self.count(earlier, Some(at)).await {
@@ -135,7 +135,7 @@ impl Counter<'_> {
         others: &[&CountedRows],
         pinned: Option<Snapshot>,
     ) -> Result<(u64, Snapshot)> {
-        let Statement { gateway, question, session, .. } = self.statement;
+        let Statement { gateway, request, session, .. } = self.statement;
         if others.iter().any(|other| other.are_all) {
             return Ok((0, pinned.unwrap_or_else(|| self.statement.newest())));
         }
@@ -148,10 +148,10 @@ impl Counter<'_> {
 
         let mut run = self.statement.start(&query)?;
         run.may_cache = false;
-        run.on_unreachable = question.on_unreachable.never_partial();
+        run.on_unreachable = request.on_unreachable.never_partial();
         run.snapshot = pinned.unwrap_or(run.snapshot);
-        let question = Question { pinned, ..Question::clone(question) };
-        let Answer { rows, snapshot, .. } = run.answer(&query, &question, session.clone()).await?;
+        let request = QueryRequest { pinned, ..QueryRequest::clone(request) };
+        let Answer { rows, snapshot, .. } = run.answer(&query, &request, session.clone()).await?;
         let rows: Vec<_> = rows.try_collect().await?;
         let counts = rows.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values());
         Ok((counts.sum::<i64>() as u64, snapshot))

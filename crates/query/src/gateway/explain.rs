@@ -10,7 +10,7 @@ use tallyfold_sql::{Explanation, Fragment, OutputColumn, PlannedQuery};
 use tokio::time::timeout_at;
 
 use super::{
-    Answer, Question, Shared, Stats,
+    Answer, QueryRequest, Shared, Stats,
     directory::Directory,
     execute::{Actual, Stop},
     gathering::Scope,
@@ -29,7 +29,7 @@ impl Run<'_> {
         mut self,
         query: &PlannedQuery,
         explanation: &Explanation,
-        question: &Question,
+        request: &QueryRequest,
         session: Session,
     ) -> Result<Answer> {
         let analyzes = explanation.analyze;
@@ -37,16 +37,16 @@ impl Run<'_> {
         let mut placed = None;
         if !query.join_inputs().is_empty() {
             let statistics = timeout_at(deadline, join_statistics(&mut self, query)).await;
-            let placing = query.place_joins(statistics.map_err(|_| question.too_late())??, true);
-            placed = Some(timeout_at(deadline, placing).await.map_err(|_| question.too_late())??);
+            let placing = query.place_joins(statistics.map_err(|_| request.too_late())??, true);
+            placed = Some(timeout_at(deadline, placing).await.map_err(|_| request.too_late())??);
         }
         let explanation = placed.as_ref().and_then(|(_, it)| it.as_ref()).unwrap_or(explanation);
         let (mut answer, lines) = if analyzes {
             self.stats.costs().profile = Some(Vec::new());
-            let mut answer = self.answer(query, question, session).await?;
+            let mut answer = self.answer(query, request, session).await?;
             let count =
                 answer.rows.by_ref().try_fold(0, async |rows, batch| Ok(rows + batch.num_rows()));
-            let rows = timeout_at(deadline, count).await.map_err(|_| question.too_late())??;
+            let rows = timeout_at(deadline, count).await.map_err(|_| request.too_late())??;
             let mut lines = answer.stats.costs().profile.take().unwrap_or_default();
             lines.extend(rest(explanation).into_iter().chain(costs(&answer.stats, rows)));
             (answer, lines)
@@ -171,9 +171,9 @@ fn costs(stats: &Stats, rows: usize) -> Vec<String> {
 }
 
 fn dropped(plan: &Plan) -> &'static str {
-    match plan.groups().and_then(|groups| groups.sieve.as_ref()) {
+    match plan.groups().and_then(|groups| groups.pushdown.as_ref()) {
         None => "nothing",
-        Some(sieve) if sieve.is_by_keys => "all but each partition's first keys",
+        Some(pushdown) if pushdown.is_by_keys => "all but each partition's first keys",
         Some(_) => "the groups that HAVING or LIMIT does not need, wherever they are finished",
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! The first time and the hundredth are the same steps; the first merely lacks everything.
 //!
-//! 1. Pass over partitions whose new batches lie outside the question.
+//! 1. Pass over partitions whose new batches lie outside the query.
 //! 2. Ask the others for their new batches, and those with new strays for what that changes.
-//! 3. If any held values that a directory had not seen, take a census, and go back to 2. If any
-//!    failed on a value, take a census of all, and go back to 2 once.
+//! 3. If any held values that a directory had not seen, take a directory refresh, and go back to 2.
+//!    If any failed on a value, take a directory refresh of all, and go back to 2 once.
 //!
 //! If rows that it may have are removed, it begins again from nothing.
 
@@ -89,7 +89,7 @@ pub struct Changes {
     pub are_all: bool,
 }
 
-/// The shards that a question must ask, and the terms on which.
+/// The shards that a query must ask, and the terms on which.
 pub struct Scope {
     pub all: Vec<ShardStatus>,
     pub asked: Vec<ShardStatus>,
@@ -105,7 +105,7 @@ impl Scope {
     ) -> Result<Self> {
         let all = gateway.shards(&plan.table, at)?;
         let asked = all.iter().filter(|shard| {
-            plan.region.meets(&shard.extent) && !left_out.contains(&shard.partition)
+            plan.region.meets(&shard.zone_map) && !left_out.contains(&shard.partition)
         });
         let asked: Vec<_> = asked.cloned().collect();
         let directories =
@@ -114,7 +114,7 @@ impl Scope {
     }
 
     /// Has the partitions that are due register their values, and returns those out of reach.
-    pub async fn take_census(
+    pub async fn refresh_directory(
         &self,
         Shared { tree, ledger, directories, .. }: &Shared,
         is_due: impl Fn(&Directory, PartitionId) -> bool,
@@ -123,8 +123,10 @@ impl Scope {
         for directory in &self.directories {
             let due: Vec<_> =
                 self.asked.iter().filter(|it| is_due(directory, it.partition)).collect();
-            let unreached =
-                directory.take_census(tree, ledger, &due, stats).await.inspect_err(|error| {
+            let unreached = directory
+                .refresh_directory(tree, ledger, &due, stats)
+                .await
+                .inspect_err(|error| {
                     if error.code == Code::Conflict {
                         directories.give_up(directory, &self.all);
                     }
@@ -165,7 +167,7 @@ impl Scope {
                 after: held.map_or(Snapshot::EMPTY, |held| held.through),
                 through: shard.changed,
             };
-            // A worker may lose its memo or have no room for it, so it is asked ever more seldom.
+            // A worker may lose its memo or have no space for it, so it is asked ever more seldom.
             let wants_memo =
                 held.is_some_and(|it| it.folds >= FOLDS_BEFORE_MEMO && it.folds.is_power_of_two());
             Piece {
@@ -243,7 +245,7 @@ impl Gathering {
                 self.privacy = scope.privacy();
             }
             let unreached = match self.round(fanout, &scope, extensions, registers_all).await {
-                // A worker or a census has found some directory not worth its keep.
+                // A worker or a directory refresh has found some directory not worth its keep.
                 Err(error) if error.code == Code::Conflict && !scope.directories.is_empty() => {
                     continue;
                 }
@@ -271,14 +273,14 @@ impl Gathering {
     /// The groups that have changed since the last call.
     pub fn take_changes(&mut self) -> Result<Changes> {
         let rows = self.partial.as_mut().expect(HAS_FAILED).take_changes(&self.expected)?;
-        let are_all = std::mem::take(&mut self.is_anew) || !self.plan.fragment.sieve.is_open();
+        let are_all = std::mem::take(&mut self.is_anew) || !self.plan.fragment.pushdown.is_open();
         Ok(Changes { rows, are_all })
     }
 
     /// What the nth extension of the last [`Self::cover`] would change, after [`Self::take_changes`].
     pub fn extended(&self, nth: usize) -> Result<Changes> {
         let rows = self.partial().extended(&self.notes(nth)?, &self.expected)?;
-        Ok(Changes { rows, are_all: !self.plan.fragment.sieve.is_open() })
+        Ok(Changes { rows, are_all: !self.plan.fragment.pushdown.is_open() })
     }
 
     /// The nth note of each partition that was asked in the last [`Self::cover`].
@@ -313,9 +315,10 @@ impl Gathering {
                 || directory.lacks(partition)
                 || self.held.get(&partition).is_some_and(|it| it.is_unregistered)
         };
-        let census = cutoff.run_until_cancelled(scope.take_census(gateway, is_due, stats));
+        let directory_refresh =
+            cutoff.run_until_cancelled(scope.refresh_directory(gateway, is_due, stats));
         let all = || Ok(scope.asked.iter().map(|shard| (shard.partition, cut_off())).collect());
-        let unreached = census.await.unwrap_or_else(all)?;
+        let unreached = directory_refresh.await.unwrap_or_else(all)?;
         if !unreached.is_empty() {
             return Ok(unreached);
         }

@@ -1,4 +1,4 @@
-//! A gateway's side of a question: from SQL text to an answer that names its snapshot.
+//! A gateway's side of a query: from SQL text to an answer that names its snapshot.
 
 mod access;
 mod cache;
@@ -8,14 +8,13 @@ mod delete;
 mod directory;
 mod execute;
 mod explain;
-mod floors;
 mod gathering;
 mod joins;
 mod names;
 mod own_writes;
-mod places;
+mod permits;
 mod planner;
-mod question;
+mod request;
 mod results;
 mod rounds;
 mod run;
@@ -24,6 +23,7 @@ mod shuffle;
 mod statement;
 mod stream;
 mod validity;
+mod watermarks;
 
 use std::sync::{Arc, atomic::AtomicU32};
 
@@ -36,8 +36,8 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::access::{authorize_step, check_renames};
 pub use self::own_writes::OwnRows;
-pub use self::places::Places;
-pub use self::question::{Answer, BegunRead, Missing, OnUnreachable, Question, Stats};
+pub use self::permits::Permits;
+pub use self::request::{Answer, BegunRead, Missing, OnUnreachable, QueryRequest, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 use self::{
     cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions,
@@ -51,7 +51,7 @@ use crate::{
     tree::Tree,
 };
 
-/// Answers clients' questions. Cheap to clone.
+/// Answers clients' queries. Cheap to clone.
 #[derive(Clone)]
 pub struct Gateway(Arc<Shared>);
 
@@ -60,7 +60,7 @@ struct Shared {
     ledger: Ledger,
     tree: Tree,
     planner: Arc<Planner>,
-    running: Places,
+    running: Permits,
     directories: Directories,
     is_warm: watch::Sender<bool>,
     cache: Cache,
@@ -83,22 +83,22 @@ impl Gateway {
     ) -> Self {
         let results_bytes = config.cache_budget_bytes / 4;
         let shared = Arc::new(Shared {
-            origin: Origin { gateway: net.me(), life: host.random().to_le_bytes() },
-            running: Places::new(config.most_running),
+            origin: Origin { gateway: net.me(), incarnation: host.random().to_le_bytes() },
+            running: Permits::new(config.most_running),
             directories: Directories::default(),
             is_warm: watch::Sender::new(false),
             results: ResultCache::new(results_bytes),
             sides: SideVersions::default(),
             clock: SharedClock::default(),
             log: Log::new(),
-            // So that ids differ from those of its last life.
+            // So that ids differ from those of its last incarnation.
             asked: AtomicU32::new(host.random() as u32),
             cache: Cache::new(config.cache_budget_bytes - results_bytes),
             tree: Tree::new(host.clone(), net.clone(), config, memory),
             ledger,
             planner,
         });
-        host.spawn(directory::upkeep::run(shared.clone()));
+        host.spawn(directory::maintenance::run(shared.clone()));
         let [lister, recaller] = [(); 2].map(|()| shared.clone());
         net.serve(move |_, request: Strays| {
             std::future::ready(
@@ -125,7 +125,8 @@ impl Gateway {
         let gateway = self.0.clone();
         // In a task of its own, so that it ends even if it takes longer than its asker waits.
         self.0.tree.host.spawn(async move {
-            done.send(contained(directory::upkeep::erase(&gateway, table)).await.flatten()).ok();
+            done.send(contained(directory::maintenance::erase(&gateway, table)).await.flatten())
+                .ok();
         });
         outcome.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_sql::{FormerColumns, NamesRead, PlannedQuery};
 
-use super::{Question, Shared};
+use super::{QueryRequest, Shared};
 
 impl Shared {
     /// Whether a plan holds at every snapshot that this gateway has had since its catalog's.
@@ -23,13 +23,13 @@ pub fn plan_again() -> Error {
     Error::unavailable("the catalog has changed under this statement")
 }
 
-/// Fails if the question reads an earlier snapshot, at which one of its names stood for something else.
+/// Fails if the query reads an earlier snapshot, at which one of its names stood for something else.
 /// The catalog is the committed one, since a transaction knows what its own renames mean.
-pub fn check_names(question: &Question, committed: &Catalog, names: &NamesRead) -> Result<()> {
-    let Some(at) = snapshot_before_ddl(question, committed) else { return Ok(()) };
+pub fn check_names(request: &QueryRequest, committed: &Catalog, names: &NamesRead) -> Result<()> {
+    let Some(at) = snapshot_before_ddl(request, committed) else { return Ok(()) };
     let passed = |code, what: &str, name: &str| {
         let message = format!("the name {name:?} has passed to another {what} since snapshot {at}");
-        Err(refusal(question, code, message))
+        Err(refusal(request, code, message))
     };
     if let Some(name) = names.relations.iter().find(|it| committed.names.has_passed_since(it, at)) {
         return passed(Code::UnknownTable, "table or view", name);
@@ -42,13 +42,13 @@ pub fn check_names(question: &Question, committed: &Catalog, names: &NamesRead) 
     Ok(())
 }
 
-/// Fails if the question reads an earlier snapshot, at which its text was bound to other columns.
+/// Fails if the query reads an earlier snapshot, at which its text was bound to other columns.
 pub async fn check_bindings(
-    question: &Question,
+    request: &QueryRequest,
     committed: &Catalog,
     query: &PlannedQuery,
 ) -> Result<()> {
-    let Some(at) = snapshot_before_ddl(question, committed) else { return Ok(()) };
+    let Some(at) = snapshot_before_ddl(request, committed) else { return Ok(()) };
     let mut former = FormerColumns::new();
     let mut changed = BTreeSet::new();
     for table in query.names.tables.iter().filter_map(|id| committed.tables.get(id)) {
@@ -69,14 +69,14 @@ pub async fn check_bindings(
         "the query meant something else at snapshot {at}, before the names {changed:?} were added or \
          renamed: name each column with its table, and write no NATURAL join"
     );
-    Err(refusal(question, Code::BadRequest, message))
+    Err(refusal(request, Code::BadRequest, message))
 }
 
-fn snapshot_before_ddl(question: &Question, committed: &Catalog) -> Option<Snapshot> {
-    question.as_of.or(question.pinned).filter(|&at| at < committed.last_ddl)
+fn snapshot_before_ddl(request: &QueryRequest, committed: &Catalog) -> Option<Snapshot> {
+    request.as_of.or(request.pinned).filter(|&at| at < committed.last_ddl)
 }
 
 /// A transaction that has only kept its snapshot can begin again.
-fn refusal(question: &Question, code: Code, message: String) -> Error {
-    Error::new(if question.as_of.is_some() { code } else { Code::SerializationFailure }, message)
+fn refusal(request: &QueryRequest, code: Code, message: String) -> Error {
+    Error::new(if request.as_of.is_some() { code } else { Code::SerializationFailure }, message)
 }

@@ -42,7 +42,7 @@ impl Statement<'_> {
         }
         if let Some(all) = transaction.deletions(table.id).filter(|it| it.are_all).last() {
             let rows = Footprint { table: table.clone(), region: Region::of(&[], &table.spec) };
-            let through = self.question.pinned.unwrap_or_else(|| self.newest());
+            let through = self.request.pinned.unwrap_or_else(|| self.newest());
             return match self
                 .gateway
                 .may_have_gained(&rows, Span { after: all.through, through })?
@@ -67,7 +67,7 @@ impl Statement<'_> {
         query: &PlannedQuery,
     ) -> Result<Option<Arc<Catalog>>> {
         let (Some(transaction), Some(own_rows)) =
-            (&self.question.transaction, &self.question.own_rows)
+            (&self.request.transaction, &self.request.own_rows)
         else {
             return Ok(None);
         };
@@ -77,7 +77,7 @@ impl Statement<'_> {
         for id in BTreeSet::from_iter(first_tables.chain(query.later_tables().iter().copied())) {
             let table = &self.catalog.tables[&id];
             // A look back shows that snapshot's rows, with NULL in the columns that were added since.
-            let transaction = if self.question.as_of.is_some() { &unwritten } else { transaction };
+            let transaction = if self.request.as_of.is_some() { &unwritten } else { transaction };
             let is_truncated = self.has_emptied(transaction, table)?;
             let committed_width = (!is_truncated).then(|| self.committed_width(table));
             if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {

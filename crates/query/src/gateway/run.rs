@@ -14,10 +14,10 @@ use tallyfold_sql::{
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    Answer, Missing, OnUnreachable, Question, Shared, Stats,
+    Answer, Missing, OnUnreachable, QueryRequest, Shared, Stats,
     joins::{holding, join_statistics, small_side},
     session::Session,
-    stream::PageRoom,
+    stream::PageReservation,
     validity::Footprint,
 };
 use crate::{
@@ -37,7 +37,7 @@ pub struct Run<'a> {
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
-    pub page_room: PageRoom,
+    pub page_reservation: PageReservation,
     /// The partitions that a partial answer does without, in every fragment alike.
     pub left_out: BTreeSet<PartitionId>,
     /// The partitions that some fragment has counted.
@@ -55,13 +55,13 @@ pub struct Run<'a> {
 impl<'a> Run<'a> {
     pub fn new(
         gateway: &'a Arc<Shared>,
-        question: &Question,
+        request: &QueryRequest,
         catalog: Arc<Catalog>,
         newest: Snapshot,
         deadline: Instant,
         stats: Stats,
     ) -> Result<Self> {
-        let snapshot = question.as_of.or(question.pinned).unwrap_or(newest);
+        let snapshot = request.as_of.or(request.pinned).unwrap_or(newest);
         if newest < snapshot {
             let message = format!("as_of: the newest snapshot is {newest}, not {snapshot}");
             return Err(Error::new(Code::BadRequest, message));
@@ -70,12 +70,12 @@ impl<'a> Run<'a> {
             gateway,
             catalog,
             snapshot,
-            may_cache: question.may_cache(),
-            sees_all_tables: question.rights.scope().is_none(),
-            on_unreachable: question.on_unreachable,
+            may_cache: request.may_cache(),
+            sees_all_tables: request.rights.scope().is_none(),
+            on_unreachable: request.on_unreachable,
             deadline,
             stats,
-            page_room: PageRoom::new(&gateway.tree.memory, deadline),
+            page_reservation: PageReservation::new(&gateway.tree.memory, deadline),
             left_out: BTreeSet::new(),
             counted: BTreeSet::new(),
             tables: BTreeSet::new(),
@@ -88,17 +88,17 @@ impl<'a> Run<'a> {
     pub async fn answer(
         mut self,
         query: &PlannedQuery,
-        question: &Question,
+        request: &QueryRequest,
         session: Session,
     ) -> Result<Answer> {
         // A look back is held to nothing that the session has seen, and adds nothing to it.
-        let is_look_back = question.as_of.is_some();
+        let is_look_back = request.as_of.is_some();
         let seen = if is_look_back { Session::default() } else { session.clone() };
-        let keeps_snapshot = is_look_back || question.pinned.is_some();
+        let keeps_snapshot = is_look_back || request.pinned.is_some();
         let outcome =
-            timeout_at(self.deadline, self.under_one_floor(query, &seen, keeps_snapshot)).await;
+            timeout_at(self.deadline, self.under_one_watermark(query, &seen, keeps_snapshot)).await;
         let (rows, missing) = outcome
-            .map_err(|_| self.waiting_for.take().unwrap_or_else(|| question.too_late()))??;
+            .map_err(|_| self.waiting_for.take().unwrap_or_else(|| request.too_late()))??;
         let session = match is_look_back || self.tables.is_empty() {
             true => session,
             false => session.after(self.snapshot, self.left_out.iter().copied()),
@@ -251,7 +251,7 @@ impl<'a> Run<'a> {
                     continue;
                 }
                 let seen = Span::through(session.covered(partition));
-                if !ledger.extents(Shard { table: *table, partition }, seen, 1)?.is_empty() {
+                if !ledger.zone_maps(Shard { table: *table, partition }, seen, 1)?.is_empty() {
                     let message = format!(
                         "partition {partition} is out of reach, and this session has seen its \
                          batches; ask without a session to accept an answer that lacks them"
@@ -265,7 +265,7 @@ impl<'a> Run<'a> {
                     batches: shard.batches - removed.batches,
                     rows: shard.rows.saturating_sub(removed.rows),
                     may_have_fewer_rows: has_deleted,
-                    extent: shard.extent,
+                    zone_map: shard.zone_map,
                 });
             }
         }

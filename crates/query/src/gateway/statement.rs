@@ -10,10 +10,10 @@ use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    Answer, BegunRead, Gateway, OnUnreachable, Question, Shared, Stats,
+    Answer, BegunRead, Gateway, OnUnreachable, QueryRequest, Shared, Stats,
     access::{authorize, authorize_query, check_renames},
     names::{check_bindings, check_names, plan_again},
-    places::Place,
+    permits::Permit,
     run::Run,
     session::Session,
 };
@@ -24,19 +24,19 @@ use crate::{
 
 impl Gateway {
     /// Runs one statement. Dropping the future, or the answer's rows, stops the work on every node.
-    pub async fn ask(&self, question: Question) -> Result<Answer> {
+    pub async fn ask(&self, request: QueryRequest) -> Result<Answer> {
         let [_, serial @ ..] = self.0.asked.fetch_add(1, Ordering::Relaxed).to_be_bytes();
         let query = QueryId { gateway: self.0.origin.gateway, serial };
-        let mut line = self.0.log.begin(query, "query", Some(&question.sql));
-        let deadline = question.deadline();
+        let mut line = self.0.log.begin(query, "query", Some(&request.sql));
+        let deadline = request.deadline();
         let answering = async {
             loop {
-                let statement = Statement::begin(&self.0, &question, deadline, Stats::of(query));
+                let statement = Statement::begin(&self.0, &request, deadline, Stats::of(query));
                 match statement.await?.answer().await {
                     // A change that commits by itself has lost to a rival, and is planned again.
                     Err(Error { code: Code::SerializationFailure, .. })
-                        if question.transaction.is_none()
-                            && question.pinned.is_none()
+                        if request.transaction.is_none()
+                            && request.pinned.is_none()
                             && Instant::now() < deadline => {}
                     Err(error) if error == plan_again() && Instant::now() < deadline => {}
                     // A replica also restarts when nothing is amiss, to take another lease.
@@ -57,7 +57,7 @@ impl Gateway {
 /// A statement that has learned how fresh its answer must be.
 pub struct Statement<'a> {
     pub gateway: &'a Arc<Shared>,
-    pub question: &'a Question,
+    pub request: &'a QueryRequest,
     pub session: Session,
     pub stats: Stats,
     pub deadline: Instant,
@@ -68,28 +68,28 @@ pub struct Statement<'a> {
     pub required: Snapshot,
     pub now_micros: i64,
     /// Its place among the running statements. One that the result cache answers needs none.
-    place: Option<Place>,
+    permit: Option<Permit>,
 }
 
 impl<'a> Statement<'a> {
     async fn begin(
         gateway: &'a Arc<Shared>,
-        question: &'a Question,
+        request: &'a QueryRequest,
         deadline: Instant,
         stats: Stats,
     ) -> Result<Self> {
         let session: Session =
-            question.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
+            request.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
         // Only the places bound the memory of long texts, and the pile that grows in an outage.
-        let place = (question.sql.len() > LONG_TEXT_BYTES || gateway.ledger.leader().is_none())
-            .then(|| gateway.running.try_take(question).ok_or_else(overloaded))
+        let permit = (request.sql.len() > LONG_TEXT_BYTES || gateway.ledger.leader().is_none())
+            .then(|| gateway.running.try_take(request).ok_or_else(overloaded))
             .transpose()?;
         let arrival = gateway.clock.mark();
 
-        // Read only now, after the question has arrived: the answer must hold all that was
+        // Read only now, after the query has arrived: the answer must hold all that was
         // acknowledged before then, and see every table that was made before then.
-        let may_give_up = question.on_unreachable != OnUnreachable::Wait;
-        let reading = match question.is_looping {
+        let may_give_up = request.on_unreachable != OnUnreachable::Wait;
+        let reading = match request.is_looping {
             true => gateway.ledger.newest_at_once().left_future(),
             false => gateway.ledger.newest().right_future(),
         };
@@ -101,36 +101,36 @@ impl<'a> Statement<'a> {
         let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
         let applied = gateway.ledger.applied();
         let committed = gateway.ledger.catalog();
-        let catalog = question.catalog(committed.clone())?;
+        let catalog = request.catalog(committed.clone())?;
         if applied.max(catalog.version) < session.snapshot {
             return Err(Error::new(Code::BadRequest, "session: it is from another cluster"));
         }
         Ok(Self {
             required: heard.max(catalog.version).max(session.snapshot),
-            now_micros: question.now_micros(gateway.clock.read_since(arrival, &gateway.tree.host)),
+            now_micros: request.now_micros(gateway.clock.read_since(arrival, &gateway.tree.host)),
             gateway,
-            question,
+            request,
             session,
             stats,
             deadline,
             catalog,
             committed,
-            place,
+            permit,
         })
     }
 
     async fn answer(mut self) -> Result<Answer> {
-        match self.gateway.results.entry(self.question) {
+        match self.gateway.results.entry(self.request) {
             Some(entry) => entry.answer(self).await,
             None => {
                 let mut planned = self.plan().await?;
                 if let Planned::Query(query) | Planned::Explain(query, _) = &planned {
                     let reading = timeout_at(self.deadline, async {
-                        check_bindings(self.question, &self.committed, query).await?;
+                        check_bindings(self.request, &self.committed, query).await?;
                         self.catalog_with_own_writes(query).await
                     });
                     if let Some(catalog) =
-                        Box::pin(reading).await.map_err(|_| self.question.too_late())??
+                        Box::pin(reading).await.map_err(|_| self.request.too_late())??
                     {
                         self.catalog = catalog;
                         planned = self.plan().await?;
@@ -151,15 +151,15 @@ impl<'a> Statement<'a> {
     /// Fails if the asker lacks the right to what was planned.
     pub async fn plan(&mut self) -> Result<Planned> {
         self.take_place().await?;
-        let Question { sql, .. } = self.question;
+        let QueryRequest { sql, .. } = self.request;
         let sandboxed = self.gateway.planner.sandboxed();
-        let planning = sandboxed.plan(sql, &self.catalog, self.now_micros, self.question.cache);
+        let planning = sandboxed.plan(sql, &self.catalog, self.now_micros, self.request.cache);
         let outcome = timeout_at(self.deadline, Box::pin(planning)).await;
-        let planned = outcome.map_err(|_| self.question.too_late())??;
+        let planned = outcome.map_err(|_| self.request.too_late())??;
         if matches!(planned, Planned::Change(_)) {
-            self.question.require_writable()?;
+            self.request.require_writable()?;
         }
-        authorize(&self.question.rights, &planned)?;
+        authorize(&self.request.rights, &planned)?;
         Ok(planned)
     }
 
@@ -169,7 +169,7 @@ impl<'a> Statement<'a> {
             Planned::Query(query) => return self.run(&query).await,
             Planned::Explain(query, explanation) => {
                 let run = self.start(&query)?;
-                Box::pin(run.explain(&query, &explanation, self.question, session)).await?
+                Box::pin(run.explain(&query, &explanation, self.request, session)).await?
             }
             Planned::Change(tallyfold_sql::Statement::Insert(insert)) => Answer {
                 tables: vec![self.catalog.tables[&insert.table].clone()],
@@ -179,7 +179,7 @@ impl<'a> Statement<'a> {
             Planned::Change(tallyfold_sql::Statement::Delete(delete)) => {
                 let deleting =
                     timeout_at(self.deadline, Box::pin(super::delete::run(&self, delete)));
-                deleting.await.map_err(|_| self.question.too_late())??
+                deleting.await.map_err(|_| self.request.too_late())??
             }
             Planned::Change(change) => {
                 let grace = self.gateway.ledger.undrop_grace();
@@ -192,7 +192,7 @@ impl<'a> Statement<'a> {
                 }
             }
         };
-        if let Some(step) = answer.uncommitted.take_if(|_| self.question.transaction.is_none()) {
+        if let Some(step) = answer.uncommitted.take_if(|_| self.request.transaction.is_none()) {
             let mut change = Transaction::from(step);
             change.depend_on(std::mem::take(&mut answer.dependencies));
             answer.snapshot = Box::pin(self.commit(change)).await?;
@@ -204,7 +204,7 @@ impl<'a> Statement<'a> {
     async fn commit(&self, change: Transaction) -> Result<Snapshot> {
         check_renames(&self.gateway.ledger, change.steps())?;
         let outcome = timeout_at(self.deadline, self.gateway.ledger.transact(change)).await;
-        outcome.unwrap_or_else(|_| Err(self.question.too_late())).map_err(Error::at_commit)
+        outcome.unwrap_or_else(|_| Err(self.request.too_late())).map_err(Error::at_commit)
     }
 
     /// Answers a query from the tables, at the newest snapshot.
@@ -213,7 +213,7 @@ impl<'a> Statement<'a> {
         self.gateway.ledger.news_sent().await;
         // A run's future is large, and a statement that the result cache answers need not carry it.
         let running =
-            Box::pin(self.start(query)?.answer(query, self.question, self.session.clone()));
+            Box::pin(self.start(query)?.answer(query, self.request, self.session.clone()));
         let answer = running.await?;
         Ok(self.hand_over(answer))
     }
@@ -221,9 +221,9 @@ impl<'a> Statement<'a> {
     /// Every read of a table begins here. It needs the right to read even within a statement that has
     /// another, since a `DELETE` that is rolled back would otherwise tell what the rows hold.
     pub fn start(&self, query: &PlannedQuery) -> Result<Run<'a>> {
-        authorize_query(&self.question.rights, query)?;
-        check_names(self.question, &self.committed, &query.names)?;
-        if let Some(reads) = &self.question.begun_reads {
+        authorize_query(&self.request.rights, query)?;
+        check_names(self.request, &self.committed, &query.names)?;
+        if let Some(reads) = &self.request.begun_reads {
             let ids = query.fragments.iter().map(|it| &it.table).chain(query.later_tables());
             let tables = ids.filter_map(|id| self.catalog.tables.get(id)).cloned().collect();
             let names = query.names.relations.clone();
@@ -231,30 +231,30 @@ impl<'a> Statement<'a> {
         }
         let catalog = self.catalog.clone();
         let stats = self.stats.clone();
-        Run::new(self.gateway, self.question, catalog, self.newest(), self.deadline, stats)
+        Run::new(self.gateway, self.request, catalog, self.newest(), self.deadline, stats)
     }
 
     async fn take_place(&mut self) -> Result<()> {
-        if self.place.is_none() {
+        if self.permit.is_none() {
             let until = self.deadline.min(Instant::now() + LONGEST_QUEUEING);
-            let place = timeout_at(until, self.gateway.running.take(self.question)).await;
-            self.place = Some(place.ok().flatten().ok_or_else(overloaded)?);
+            let permit = timeout_at(until, self.gateway.running.take(self.request)).await;
+            self.permit = Some(permit.ok().flatten().ok_or_else(overloaded)?);
         }
         Ok(())
     }
 
     /// Lets others run while this statement waits for one of them.
     pub fn leave_place(&mut self) {
-        self.place = None;
+        self.permit = None;
     }
 
     /// The statement keeps its place, and its deadline, until the last row has been taken.
     fn hand_over(&mut self, answer: Answer) -> Answer {
         let deadline = self.deadline;
-        let state = (answer.rows, self.place.take(), self.question.too_late());
-        let rows = stream::try_unfold(state, move |(mut rows, place, late)| async move {
+        let state = (answer.rows, self.permit.take(), self.request.too_late());
+        let rows = stream::try_unfold(state, move |(mut rows, permit, late)| async move {
             let next = timeout_at(deadline, rows.try_next()).await.map_err(|_| late.clone())??;
-            Ok(next.map(|batch| (batch, (rows, place, late))))
+            Ok(next.map(|batch| (batch, (rows, permit, late))))
         });
         Answer { rows: rows.boxed(), ..answer }
     }

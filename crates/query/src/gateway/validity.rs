@@ -45,14 +45,14 @@ impl Shared {
         for shard in self.shards(table, one.max(other))? {
             let span = Span { after: one.min(other), through: shard.changed };
             if span.after < span.through
-                && region.meets(&shard.extent)
+                && region.meets(&shard.zone_map)
                 && (self.may_have_rows(table, region, shard.partition, span)?
                     || self.may_have_removals(table, region, shard.partition, span)?)
             {
                 return Ok(false);
             }
         }
-        self.check_floor(table).map(|()| true)
+        self.check_watermark(table).map(|()| true)
     }
 
     /// Whether the batches of a span may have a row within a footprint.
@@ -98,9 +98,9 @@ impl Shared {
         span: Span,
     ) -> Result<bool> {
         let shard = Shard { table: table.id, partition };
-        let extents = self.ledger.extents(shard, span, MOST_BATCHES_LOOKED_AT)?;
-        Ok(extents.len() >= MOST_BATCHES_LOOKED_AT
-            || extents.iter().any(|extent| region.meets(extent)))
+        let zone_maps = self.ledger.zone_maps(shard, span, MOST_BATCHES_LOOKED_AT)?;
+        Ok(zone_maps.len() >= MOST_BATCHES_LOOKED_AT
+            || zone_maps.iter().any(|zone_map| region.meets(zone_map)))
     }
 
     /// Whether the removals in a span may have taken a row of a region from a partition. Nothing can
@@ -113,8 +113,8 @@ impl Shared {
         span: Span,
     ) -> Result<bool> {
         let removals = self.ledger.removals(table.id);
-        let extents = removals.extents(partition, span, MOST_BATCHES_LOOKED_AT)?;
-        Ok(extents.iter().any(|extent| region.meets(extent)))
+        let zone_maps = removals.zone_maps(partition, span, MOST_BATCHES_LOOKED_AT)?;
+        Ok(zone_maps.iter().any(|zone_map| region.meets(zone_map)))
     }
 }
 

@@ -24,7 +24,7 @@ pub struct Doubts {
 
 struct Doubt {
     health: Health,
-    /// What was last asked of it. A fit node may lack a question's newest batch, but has these by now.
+    /// What was last asked of it. A fit node may lack a query's newest batch, but has these by now.
     probe: Probe,
     probed: Instant,
 }

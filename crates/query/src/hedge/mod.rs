@@ -50,7 +50,7 @@ impl Hedger {
     }
 
     /// The same, but quick to take a silent node for lost.
-    pub fn hasty(&self) -> Self {
+    pub fn impatient(&self) -> Self {
         Self { silence: SHORT_SILENCE, ..self.clone() }
     }
 
@@ -59,7 +59,7 @@ impl Hedger {
     }
 
     /// How fit a node is thought to be for what a probe asks about. A node in doubt is probed now and
-    /// then as a result, where no question waits for it.
+    /// then as a result, where no query waits for it.
     pub fn health(&self, node: NodeId, probe: Probe) -> Health {
         if let Some(probe) = self.doubts.take_due(node, probe) {
             let hedger = self.clone();

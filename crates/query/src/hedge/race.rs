@@ -123,7 +123,7 @@ mod tests {
     }
 
     #[test]
-    fn a_frozen_node_is_hedged_once_by_the_first_to_show_life() {
+    fn a_frozen_node_is_hedged_once_by_the_first_to_show_incarnation() {
         let mut race = after(None);
         race.note(2, pulse(Health::Fit));
         assert_eq!(steps(&mut race), [Step::Ask(2)]);

@@ -4,8 +4,9 @@
 //! where it is. But n, Σx and Σx² take about six bytes, and the sum, mean and variance that come of
 //! them twenty, so those are finished at the gateway.
 //!
-//! Under a sieve a group may stop being needed, or start, without a row of its own having changed.
-//! So a partition then sends all its needed groups each time, and they replace all that it sent.
+//! Under a pushdown a group may stop being needed, or start, without a row of its own having
+//! changed. So a partition then sends all its needed groups each time, and they replace all that it
+//! sent.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -41,7 +42,7 @@ pub fn write(
     let (small, groups) =
         &groups.iter().partition::<Vec<_>, _>(|&&it| cells.is_small(it, most_rows));
     let mut out = Writer::new();
-    if plan.sieve.is_some() {
+    if plan.pushdown.is_some() {
         out.varint(by.0.into());
     }
     out.varint(groups.len() as u64);
@@ -79,17 +80,17 @@ pub fn statistic(
     }
 }
 
-/// The positions in `groups` of those that the plan's sieve keeps.
+/// The positions in `groups` of those that the plan's pushdown keeps.
 pub fn needed(plan: &GroupPlan, cells: &Cells, groups: &[usize]) -> Result<Vec<usize>> {
-    let Some(sieve) = &plan.sieve else { return Ok((0..groups.len()).collect()) };
+    let Some(pushdown) = &plan.pushdown else { return Ok((0..groups.len()).collect()) };
     let keys = cells.keys().columns(groups)?;
-    sieve.choose(groups.len(), |at| match keys.get(at) {
+    pushdown.choose(groups.len(), |at| match keys.get(at) {
         Some(key) => Ok(key.clone()),
         None => statistic(plan, cells, groups, at - keys.len()),
     })
 }
 
-/// Forgets what was written under a sieve and has since been replaced.
+/// Forgets what was written under a pushdown and has since been replaced.
 pub fn keep_latest(written: &mut Vec<Bytes>) -> Result<()> {
     let by_partition = written.drain(..).map(|groups| Ok((Reader::new(&groups).varint()?, groups)));
     let mut latest = BTreeMap::new();
@@ -99,7 +100,7 @@ pub fn keep_latest(written: &mut Vec<Bytes>) -> Result<()> {
 }
 
 pub fn read(plan: &GroupPlan, mut input: Reader) -> Result<RecordBatch> {
-    if plan.sieve.is_some() {
+    if plan.pushdown.is_some() {
         input.varint()?;
     }
     let count = input.count()?;

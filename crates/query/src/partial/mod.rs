@@ -122,7 +122,7 @@ impl Partial {
         }
     }
 
-    /// Takes in batches that have no row for this question.
+    /// Takes in batches that have no row for this query.
     pub fn pass_over(&mut self, coverage: &Coverage) -> Result<()> {
         self.coverage = self.coverage.join(coverage)?;
         Ok(())
@@ -209,7 +209,7 @@ impl Partial {
 
     /// The finished rows that have changed since the last call, provided that the partial covers
     /// exactly what the ledger expects. A later row of a group replaces an earlier one. Under a
-    /// sieve they are all the needed rows, changed or not.
+    /// pushdown they are all the needed rows, changed or not.
     pub fn take_changes(&mut self, expected: &Coverage) -> Result<Vec<RecordBatch>> {
         self.check_covers(expected)?;
         match &mut self.body {
@@ -217,12 +217,12 @@ impl Partial {
                 let read = |bytes: Bytes| {
                     finished::read(plan, Reader::with_limit(&bytes, self.limit_bytes))
                 };
-                if plan.sieve.is_none() {
+                if plan.pushdown.is_none() {
                     return finished.drain(..).map(read).chain([open.take_changes()]).collect();
                 }
                 finished::keep_latest(finished)?;
                 let all = finished.iter().cloned().map(read).chain([open.take_all()]);
-                Ok(vec![plan.sifted(&all.collect::<Result<Vec<_>>>()?)?])
+                Ok(vec![plan.pruned(&all.collect::<Result<Vec<_>>>()?)?])
             }
             Body::Rows(first) => Ok(vec![first.best()?]),
         }

@@ -28,7 +28,7 @@ pub struct RoundsConfig {
     pub from_entries: usize,
     /// Rounds go on only while they can be expected to move this many times less than a full merge.
     pub least_gain: usize,
-    /// The chance that any percentile of a question lies outside its first brackets.
+    /// The chance that any percentile of a query lies outside its first brackets.
     pub miss_chance: f64,
     /// Whether distinct values are counted by mergers even where a gateway could hold the sets.
     pub splits_every_set: bool,
@@ -67,7 +67,7 @@ pub enum Focus {
     Within(Bytes),
 }
 
-/// The kind of rounds that could answer a question.
+/// The kind of rounds that could answer a query.
 pub enum Method {
     Thresholds(Goal),
     /// The position of each state that is a histogram, with the percentiles taken of it.
@@ -76,7 +76,7 @@ pub enum Method {
 
 impl Method {
     pub fn of(fragment: &Fragment, plan: &GroupPlan) -> Option<Self> {
-        if plan.sieve.as_ref().is_some_and(|sieve| sieve.is_by_keys) {
+        if plan.pushdown.as_ref().is_some_and(|pushdown| pushdown.is_by_keys) {
             return None;
         }
         let taken_of = |state| {
@@ -89,7 +89,7 @@ impl Method {
         // The mode may lie anywhere, and a state that is merged later needs all its values.
         histograms.retain(|(_, statistics)| statistics.iter().all(Statistic::is_exact_percentile));
         let narrowing = (!histograms.is_empty()).then_some(Self::Narrowing(histograms));
-        Goal::of(&fragment.sieve, plan).map(Self::Thresholds).or(narrowing)
+        Goal::of(&fragment.pushdown, plan).map(Self::Thresholds).or(narrowing)
     }
 }
 

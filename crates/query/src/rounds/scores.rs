@@ -1,6 +1,6 @@
 //! Scores: how far ahead a group is in one partition, and what that says of the whole group.
 //!
-//! A score is the statistic that the question ranks by, as a double, turned so that higher is
+//! A score is the statistic that the query ranks by, as a double, turned so that higher is
 //! better. NULL and NaN are infinite, on the side where they sort. Scores only ever *rule groups
 //! out*, so they may be rounded up at will: what is answered always comes from exact states.
 
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, utils::split_conjunction};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
-use tallyfold_sql::{Sieve, Statistic};
+use tallyfold_sql::{GroupPushdown, Statistic};
 
 use super::{read_keys, write_keys};
 use crate::{error::OrModelError, plan::GroupPlan};
@@ -27,7 +27,7 @@ const ROUNDING: f64 = 1.0 + 1e-9;
 /// The estimate of a union exceeds the sum of its parts' by so much only if one errs by twice its bound.
 const ESTIMATING: f64 = 1.085;
 
-/// Which groups a question is after.
+/// Which groups a query is after.
 #[derive(Clone, Debug)]
 pub struct Goal {
     /// The position of the statistic among the plan's.
@@ -55,11 +55,11 @@ pub enum Wanted {
 }
 
 impl Goal {
-    pub fn of(sieve: &Sieve, plan: &GroupPlan) -> Option<Self> {
-        let first = sieve.order.first().zip(sieve.limit.filter(|&limit| limit > 0));
+    pub fn of(pushdown: &GroupPushdown, plan: &GroupPlan) -> Option<Self> {
+        let first = pushdown.order.first().zip(pushdown.limit.filter(|&limit| limit > 0));
         let first = first
             .and_then(|((by, options), limit)| Self::on(by, *options, Wanted::First(limit), plan));
-        let mut tests = sieve.having.iter().flat_map(split_conjunction);
+        let mut tests = pushdown.having.iter().flat_map(split_conjunction);
         let passing = tests.find_map(|test| Self::passing(test, plan));
         // The highest means are of the smallest groups, which is why a `HAVING` rules those out.
         let is_by_mean = |it: &Self| plan.grouping.statistics[it.statistic].0 == Statistic::Avg;
@@ -128,57 +128,57 @@ impl Goal {
     }
 }
 
-/// Where each partition is to put its floor, in terms of the one that it surveyed with.
+/// Where each partition is to put its watermark, in terms of the one that it surveyed with.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub enum Bar {
     Times(f64),
     At(f64),
 }
 
-/// One partition's note: every score above a floor.
+/// One partition's note: every score above a watermark.
 pub struct Scores {
     /// How many groups the partition has.
     pub groups: usize,
     /// No group that is not listed has a higher score here. Under [`Bound::Sum`] it is never
     /// negative, since a group may have no rows here at all.
-    pub floor: f64,
+    pub watermark: f64,
     pub keys: Vec<ArrayRef>,
     /// One for each key. Under [`Bound::Sum`] the wire rounds them up.
     pub scores: Vec<f64>,
 }
 
 impl Scores {
-    /// The floor for all of a partition's scores, and the positions of those to be listed.
+    /// The watermark for all of a partition's scores, and the positions of those to be listed.
     pub fn choose(goal: &Goal, scores: &[f64], bar: Option<Bar>) -> (f64, Vec<usize>) {
         let (mut listed, mut rest): (Vec<_>, Vec<_>) =
             (0..scores.len()).partition(|&at| scores[at] == f64::INFINITY);
-        let mut floor = f64::NEG_INFINITY;
+        let mut watermark = f64::NEG_INFINITY;
         if goal.shortlist() < rest.len() {
             let higher_first = |a: &usize, b: &usize| scores[*b].total_cmp(&scores[*a]);
-            floor = scores[*rest.select_nth_unstable_by(goal.shortlist(), higher_first).1];
+            watermark = scores[*rest.select_nth_unstable_by(goal.shortlist(), higher_first).1];
         }
         let least = if goal.bound == Bound::Sum { 0.0 } else { f64::NEG_INFINITY };
-        let floor = match bar {
-            None => floor.max(least),
-            Some(Bar::Times(factor)) => floor.max(least) * factor,
-            Some(Bar::At(floor)) => floor,
+        let watermark = match bar {
+            None => watermark.max(least),
+            Some(Bar::Times(factor)) => watermark.max(least) * factor,
+            Some(Bar::At(watermark)) => watermark,
         };
         match bar {
             // Whichever of some ties are listed, there are then enough to set a mark.
             None => rest.truncate(goal.shortlist()),
-            Some(_) => rest.retain(|&at| scores[at] > floor),
+            Some(_) => rest.retain(|&at| scores[at] > watermark),
         }
         listed.extend(rest);
-        (floor, listed)
+        (watermark, listed)
     }
 
     pub fn encode(&self, goal: &Goal) -> Result<Bytes> {
         let mut out = Writer::new();
         out.varint(self.groups as u64);
-        out.floats(&[self.floor]);
+        out.floats(&[self.watermark]);
         write_keys(&self.keys, &mut out)?;
         let excess = |score: &f64| {
-            let excess = if *score > self.floor { score - self.floor } else { 0.0 };
+            let excess = if *score > self.watermark { score - self.watermark } else { 0.0 };
             f64::from_bits((excess.to_bits() + DROPPED_BITS) & !DROPPED_BITS)
         };
         match goal.bound {
@@ -189,12 +189,12 @@ impl Scores {
     }
 
     pub fn decode(plan: &GroupPlan, goal: &Goal, mut input: Reader) -> Result<Self> {
-        let (groups, floor) = (input.varint()? as usize, input.floats(1)?[0]);
+        let (groups, watermark) = (input.varint()? as usize, input.floats(1)?[0]);
         let keys = read_keys(plan, &mut input)?;
         let mut scores = input.floats(keys[0].len())?;
         if goal.bound == Bound::Sum {
-            scores.iter_mut().for_each(|excess| *excess += floor);
+            scores.iter_mut().for_each(|excess| *excess += watermark);
         }
-        input.finish().map(|()| Self { groups, floor, keys, scores })
+        input.finish().map(|()| Self { groups, watermark, keys, scores })
     }
 }

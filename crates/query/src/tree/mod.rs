@@ -28,7 +28,7 @@ use crate::{
     tuning::tree::{DELTA_FAN_IN_FACTOR, MERGERS_TRIED},
 };
 
-/// One node's part in the trees of all questions.
+/// One node's part in the trees of all queries.
 #[derive(Clone)]
 pub struct Tree {
     pub host: Host,
@@ -37,7 +37,7 @@ pub struct Tree {
     pub memory: Arc<Memory>,
 }
 
-/// As much of a question as could be reached.
+/// As much of a query as could be reached.
 pub struct Gathered {
     pub partial: Partial,
     /// See [`Folded::notes`].
@@ -50,7 +50,7 @@ pub struct Gathered {
     pub edges: Vec<Edge>,
 }
 
-/// Whether an error says that a partition is out of reach, rather than that the question must end.
+/// Whether an error says that a partition is out of reach, rather than that the query must end.
 /// A node that is merely busy is within reach, and is not helped by being asked again.
 pub fn is_out_of_reach(error: &Error) -> bool {
     error.code.is_retryable() && error.code != Code::Overloaded
@@ -151,7 +151,7 @@ impl Tree {
         Ok(merged)
     }
 
-    /// A question's first fold of a piece may be a long scan, and goes to the nearest fit replica that
+    /// A query's first fold of a piece may be a long scan, and goes to the nearest fit replica that
     /// is not busy with one; or else to the last. A later one had better stay where its memo is.
     /// The call that was answered is listed first, and then any that were declined.
     async fn fold(&self, task: &Task, layout: &Layout, piece: &Piece) -> Result<Folded> {

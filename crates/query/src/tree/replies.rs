@@ -1,4 +1,4 @@
-//! The calls that one node has made for its shares of a question, and what has come of them.
+//! The calls that one node has made for its shares of a query, and what has come of them.
 
 use std::{mem, pin::pin};
 

@@ -7,7 +7,7 @@
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
 //! them. Its quantiles are sent as a sample, and its sets without what the asker has, or as the subsets that they share: see `venn`. And a group of either sort is sent as its rows
-//! if they are smaller: see `passing`.
+//! if they are smaller: see `aggregation_bypass`.
 
 use std::{cmp::min_by_key, sync::Arc};
 
@@ -17,7 +17,10 @@ use roaring::RoaringBitmap;
 use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
-use super::{Passing, folder::Folder, passing::Trials, strays::StraySet, venn::take_subsets};
+use super::{
+    AggregationBypass, aggregation_bypass::Trials, folder::Folder, strays::StraySet,
+    venn::take_subsets,
+};
 use crate::{
     fingerprint,
     fold::{CellTypes, Cells, Keys, Members, StateColumn},
@@ -222,20 +225,20 @@ impl Export {
             Some(whole) => whole.keys().find(&news.keys().columns(groups)?),
             None => Ok(groups.to_vec()),
         };
-        done = match whole.filter(|_| plan.sieve.is_some()) {
+        done = match whole.filter(|_| plan.pushdown.is_some()) {
             Some(whole) => self.private_and_open(whole)?.0,
             None => in_whole(&done)?,
         };
         let has_private = !done.is_empty();
         let whole = whole.unwrap_or(news);
-        if let Some(sieve) = &plan.sieve {
+        if let Some(pushdown) = &plan.pushdown {
             done = picked(&done, &finished::needed(plan, whole, &done)?);
             // A key that is not among the first here is not among the first of all, now or later.
-            if sieve.is_by_keys {
+            if pushdown.is_by_keys {
                 open = picked(&open, &finished::needed(plan, news, &open)?);
             }
         }
-        // Sorted keys compress well. They are sorted last, since a sieve may leave few of them.
+        // Sorted keys compress well. They are sorted last, since a pushdown may leave few of them.
         whole.keys().sort(&mut done);
         news.keys().sort(&mut open);
         let open_in_whole = in_whole(&open)?;
@@ -250,7 +253,10 @@ impl Export {
         let groups = open.0.iter().chain(done.into_iter().flatten());
         let passed = groups.clone().filter(|&&group| news.is_small(group, most_rows)).count();
         let is_certain = passed > TRIAL_ROWS as usize && passed == groups.count();
-        if self.folder.passing == Passing::Measured && passed > 0 && !is_certain {
+        if self.folder.aggregation_bypass == AggregationBypass::Measured
+            && passed > 0
+            && !is_certain
+        {
             bytes = min_by_key(self.encode((news, whole), open, done, 0, None)?, bytes, Bytes::len);
         }
         self.allowance.check_encoded(bytes.len()).map(|()| bytes)

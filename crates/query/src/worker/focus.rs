@@ -84,14 +84,14 @@ fn scores(
     let all: Vec<usize> = (0..cells.keys().len()).collect();
     let scores = finished::statistic(&export.folder.plan, cells, &all, goal.statistic)?;
     let scores = goal.scores(&scores)?;
-    let (floor, mut listed) = Scores::choose(goal, &scores, bar);
+    let (watermark, mut listed) = Scores::choose(goal, &scores, bar);
     let cost = listed.len().saturating_sub(goal.shortlist()) * ENTRIES_PER_SCORE;
     if cost > rounds.from_entries && !rounds.pays(cost, all.len()) {
         return Ok(None);
     }
     cells.keys().sort(&mut listed);
     let (keys, scores) = (cells.keys().columns(&listed)?, listed.iter().map(|&at| scores[at]));
-    Scores { groups: all.len(), floor, keys, scores: scores.collect() }.encode(goal).map(Some)
+    Scores { groups: all.len(), watermark, keys, scores: scores.collect() }.encode(goal).map(Some)
 }
 
 /// Samples of the open groups, unless `rounds` is given and says that they would not pay.

@@ -1,4 +1,4 @@
-//! Folds a shard's rows into cells, for a question or for a rollup.
+//! Folds a shard's rows into cells, for a query or for a rollup.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use tallyfold_model::{ColumnType, Result, Span, TableSpec, TimeSpan};
 use tallyfold_store::{Morsels, Scan, ShardReader};
 use tallyfold_summary::Kind;
 
-use super::{Passing, dictionary::KeyDictionary};
+use super::{AggregationBypass, dictionary::KeyDictionary};
 use crate::{
     error::OrModelError,
     fold::{Argument, Cells, Numbering, TEXT_BYTES_A_SLICE, TextMeter, TileFold},
@@ -30,22 +30,22 @@ pub struct Folder {
     /// For each state, the key dictionary whose numbers it is kept in, if it is.
     pub dictionaries: Vec<Option<Arc<KeyDictionary>>>,
     /// Unless this is `Never`, its cells have a tail.
-    pub passing: Passing,
+    pub aggregation_bypass: AggregationBypass,
 }
 
 impl Folder {
     pub fn new(groups: &Arc<GroupPlan>, dictionaries: Vec<Option<Arc<KeyDictionary>>>) -> Self {
-        Self { plan: groups.clone(), dictionaries, passing: Passing::Never }
+        Self { plan: groups.clone(), dictionaries, aggregation_bypass: AggregationBypass::Never }
     }
 
     pub fn empty(&self) -> Result<Cells> {
         let cells = Cells::new(&self.plan.types, |state| self.dictionaries[state].is_some())?;
         // A row that was sent in the place of one set's group would count in every set.
-        let has_tail = self.passing != Passing::Never
+        let has_tail = self.aggregation_bypass != AggregationBypass::Never
             && !self.plan.selection.reads.is_empty()
             && self.plan.sets.is_empty();
         let mut cells = if has_tail { cells.with_tail() } else { cells };
-        if self.passing == Passing::Measured {
+        if self.aggregation_bypass == AggregationBypass::Measured {
             let rows_of =
                 |(kind, _): &(Kind, _)| TAIL_ROWS_PER_STATE[usize::from(kind.holds_values())];
             cells.limit_tail(self.plan.types.states.iter().map(rows_of).sum::<u32>().max(1))?;
@@ -171,11 +171,11 @@ fn within(spec: &TableSpec, column: usize, TimeSpan { first, last }: TimeSpan) -
         }
         _ => first..=last,
     };
-    let passing = range.clone();
+    let aggregation_bypass = range.clone();
     let test = Expression::new(vec![column], move |columns, _| {
         let times = cast(&columns[0], &DataType::Int64).or_model()?;
         let times = times.as_primitive::<Int64Type>();
-        Ok(Arc::new(BooleanArray::from_unary(times, |time| passing.contains(&time))))
+        Ok(Arc::new(BooleanArray::from_unary(times, |time| aggregation_bypass.contains(&time))))
     });
     Condition { range: Some(range), ..Condition::new(test) }
 }

@@ -1,7 +1,7 @@
-//! What a question's scan makes of its rows: groups, or the first few rows in some order.
+//! What a query's scan makes of its rows: groups, or the first few rows in some order.
 //!
 //! Only the fold that the scan began with draws on the node's pool. So forks never make a
-//! question too large, be it this one or another.
+//! query too large, be it this one or another.
 
 use std::sync::Arc;
 
@@ -11,8 +11,8 @@ use tallyfold_sql::widest_bytes;
 
 use super::{
     export::Export,
-    parked::Room,
     scan::{Appetite, Fold},
+    spilled::GroupMemory,
 };
 use crate::{
     fold::{Cells, FirstRows, Selected, Tail},
@@ -25,18 +25,20 @@ pub struct GroupsFold {
     pub export: Arc<Export>,
     pub cells: Cells,
     /// A fork has none, unless it spills.
-    pub room: Option<Arc<Room>>,
+    pub group_memory: Option<Arc<GroupMemory>>,
     /// If so, it gives up as soon as its groups are too many to be sent.
     pub sends_every_group: bool,
 }
 
 impl GroupsFold {
     fn fit(&mut self) -> Result<()> {
-        if self.room.is_some() && self.sends_every_group {
+        if self.group_memory.is_some() && self.sends_every_group {
             self.export.check_groups(self.cells.keys().len())?;
         }
         self.export.review(&mut self.cells)?;
-        self.room.as_ref().map_or(Ok(()), |room| room.fit(&mut self.cells, &self.export.folder))
+        self.group_memory
+            .as_ref()
+            .map_or(Ok(()), |group_memory| group_memory.fit(&mut self.cells, &self.export.folder))
     }
 }
 
@@ -47,20 +49,24 @@ impl Fold for GroupsFold {
     }
 
     fn fork(&self, full_bytes: usize) -> Result<Option<Self>> {
-        let room = match self.room.as_deref() {
-            Some(Room::InMemory { .. }) => None,
+        let group_memory = match self.group_memory.as_deref() {
+            Some(GroupMemory::InMemory { .. }) => None,
             // Groups that spill are many, and a fork pays only if it can write runs of its own.
-            Some(Room::OnDisk { run_bytes, .. }) if *run_bytes <= full_bytes => self.room.clone(),
+            Some(GroupMemory::OnDisk { run_bytes, .. }) if *run_bytes <= full_bytes => {
+                self.group_memory.clone()
+            }
             _ => return Ok(None),
         };
         let mut cells = self.export.folder.empty()?;
         cells.limit_tail(self.cells.tail().map_or(0, Tail::most_rows))?;
-        Ok(Some(Self { export: self.export.clone(), cells, room, ..*self }))
+        Ok(Some(Self { export: self.export.clone(), cells, group_memory, ..*self }))
     }
 
     fn close(&mut self) -> Result<()> {
-        match &self.room {
-            Some(room) if room.has_spilled() => room.spill(&mut self.cells, &self.export.folder),
+        match &self.group_memory {
+            Some(group_memory) if group_memory.has_spilled() => {
+                group_memory.spill(&mut self.cells, &self.export.folder)
+            }
             _ => Ok(()),
         }
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_model::{Error, Floor, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span, TimeSpan};
 
 use super::{
     export::{Export, Sketches},
@@ -19,12 +19,12 @@ use super::{
 use crate::{
     fold::Cells,
     region::Region,
-    tuning::worker::{MEMO_BYTES, PLAN_SWELLING},
+    tuning::worker::{MEMO_BYTES, PLAN_EXPANSION},
 };
 
 pub struct Memo {
     folder: Folder,
-    floor: Floor,
+    watermark: RetentionWatermark,
     losses: usize,
     through: Snapshot,
     /// The fold of every batch through that snapshot.
@@ -53,12 +53,12 @@ impl Folding<'_> {
         let mut memo =
             self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
                 memo.through <= self.piece.span.through
-                    && memo.floor == self.reader.floor()
+                    && memo.watermark == self.reader.watermark()
                     && memo.losses == self.reader.losses()
                     && memo.folder.numbers_like(folder)
             })?;
         let removed = self.reader.removed_between(memo.through, self.piece.span.through);
-        let has_lost_rows = |region: &Region| removed.iter().any(|extent| region.meets(extent));
+        let has_lost_rows = |region: &Region| removed.iter().any(|zone_map| region.meets(zone_map));
         memo.margins.retain(|margin| !has_lost_rows(&self.plan.region.during(margin.times)));
         (!has_lost_rows(&self.plan.region)).then_some(memo)
     }
@@ -69,7 +69,7 @@ impl Folding<'_> {
             + memo.sketches.as_ref().map_or(0, Sketches::heap_bytes)
             + memo.margins.iter().map(Margin::heap_bytes).sum::<usize>()
             + MEMO_BYTES
-            + PLAN_SWELLING * key.1.len();
+            + PLAN_EXPANSION * key.1.len();
         self.worker.memos.put(key, memo, weight);
     }
 
@@ -85,7 +85,7 @@ impl Folding<'_> {
             None => Ok(Memo {
                 cells: self.whole(export).await?,
                 folder: export.folder.clone(),
-                floor: self.reader.floor(),
+                watermark: self.reader.watermark(),
                 losses: self.reader.losses(),
                 through,
                 sketches: None,
@@ -120,14 +120,14 @@ impl Folding<'_> {
         };
         let exporting = export.clone();
         let update = move |mut news: Cells| {
-            let is_what_asker_has = memo.through == span.after;
+            let is_what_caller_has = memo.through == span.after;
             memo.through = span.through;
             let (whole, sketches) = memo.prepare(&exporting)?;
-            if is_what_asker_has {
+            if is_what_caller_has {
                 news.discard_known(whole)?;
                 whole.merge(&news)?;
             }
-            let known = is_what_asker_has.then_some(sketches);
+            let known = is_what_caller_has.then_some(sketches);
             Ok((exporting.changes(news, whole, known)?, memo))
         };
         self.scan_then(export, export.folder.empty()?, Gap::of(span), update).await

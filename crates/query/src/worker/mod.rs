@@ -1,9 +1,10 @@
-//! A worker's side of a question: fold its own shards, and merge others' partials.
+//! A worker's side of a query: fold its own shards, and merge others' partials.
 //!
 //! All else that it keeps (rollups, key dictionaries, memos, plans, lists of strays) is a shortcut,
 //! and is made again from its rows or fetched again from the gateway. So any replica can take over a
 //! cached partial at any point.
 
+mod aggregation_bypass;
 mod cursors;
 mod dictionary;
 mod export;
@@ -12,13 +13,12 @@ mod folder;
 mod folds;
 mod margin;
 mod memo;
-mod parked;
-mod passing;
 mod piece;
 mod readiness;
 mod rollup;
 mod scan;
 mod sides;
+mod spilled;
 mod strays;
 mod summaries;
 mod venn;
@@ -36,26 +36,26 @@ use tallyfold_store::{ShardReader, Store};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub(crate) use self::rollup::RollupPlan;
+pub use self::{aggregation_bypass::AggregationBypass, scan::ScanConfig, summaries::SummaryConfig};
 use self::{
     cursors::Cursors,
     memo::Memo,
-    parked::{Lot, Room},
     piece::Folding,
     readiness::Readiness,
     scan::Scanner,
     sides::{ShardScan, SideShares, sides_for},
+    spilled::{GroupMemory, SpillStore},
     strays::StrayLists,
     summaries::{Maintenance, ShardSummaries, Summaries},
 };
-pub use self::{passing::Passing, scan::ScanConfig, summaries::SummaryConfig};
 use crate::{
     Memory, QueryConfig,
     error::contained,
     log::Log,
     merger::write_rows,
     messages::{
-        Census, Fold, Folded, Health, Merge, MergeSlice, Merged, OpenRows, Origin, Park, Piece,
-        Probe, Pulse, Recall, Task, Values, Wording,
+        DirectoryRefresh, Fold, Folded, Health, Merge, MergeSlice, Merged, OpenRows, Origin, Piece,
+        Probe, Pulse, Recall, SpillGroups, Task, Values, Wording,
     },
     plan::Plan,
     recent::Recent,
@@ -63,7 +63,7 @@ use crate::{
     tuning::worker::{BUSY_AFTER, HOUSEKEEPING, MOST_PLANS, PLANS_BYTES, RECALL_TIMEOUT},
 };
 
-/// Serves the parts of questions that gateways and other workers hand to this node.
+/// Serves the parts of queries that gateways and other workers hand to this node.
 pub struct Worker {
     tree: Tree,
     net: Net,
@@ -76,7 +76,7 @@ pub struct Worker {
     plans: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
     side_shares: SideShares,
-    lot: Lot,
+    lot: SpillStore,
     cursors: Cursors,
     running: Semaphore,
     /// The folds that no rollup serves.
@@ -109,7 +109,7 @@ impl Worker {
             plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone()),
             side_shares: SideShares::default(),
-            lot: Lot::default(),
+            lot: SpillStore::default(),
             cursors: Cursors::default(),
             running: Semaphore::new(config.most_running),
             scans: Backlog::default(),
@@ -131,11 +131,11 @@ impl Worker {
             let mut line = merger.log.begin(request.0.query(), "merge", None);
             merger.clone().merge(request).map(move |merged| line.note(merged))
         });
-        net.serve(move |_, request| counter.clone().census(request));
-        let [parker, keeper, server, slicer] = [(); 4].map(|()| worker.clone());
-        net.serve(move |_, request: Park| {
-            let mut line = parker.log.begin(request.1.query(), "park", None);
-            parker.clone().park(request).map(move |outline| line.note(outline))
+        net.serve(move |_, request| counter.clone().directory_refresh(request));
+        let [spiller, keeper, server, slicer] = [(); 4].map(|()| worker.clone());
+        net.serve(move |_, request: SpillGroups| {
+            let mut line = spiller.log.begin(request.1.query(), "park", None);
+            spiller.clone().spill_groups(request).map(move |metadata| line.note(metadata))
         });
         net.serve(move |_, request| {
             keeper.lot.keep(request);
@@ -154,7 +154,7 @@ impl Worker {
     }
 
     async fn keep_house(self: Arc<Self>) {
-        Lot::sweep(&self.tree.host).await;
+        SpillStore::sweep(&self.tree.host).await;
         loop {
             tokio::time::sleep(HOUSEKEEPING).await;
             let forgetting = async {
@@ -214,7 +214,7 @@ impl Worker {
         Ok(self.summaries.of(shard, reader, &catalog, &table).await)
     }
 
-    /// The asker's catalog may be newer than ours, so an unknown table is no fault of the question.
+    /// The asker's catalog may be newer than ours, so an unknown table is no fault of the query.
     fn table_in(&self, catalog: &Catalog, id: TableId) -> Result<Arc<Table>> {
         catalog.tables.get(&id).cloned().ok_or_else(|| {
             Error::unavailable(format!("{} does not know table {id}", self.net.me()))
@@ -266,15 +266,20 @@ impl Worker {
         Fold { task, piece, may_decline }: Fold,
     ) -> Result<Option<Folded>> {
         let _running = self.admit()?;
-        let room = Room::InMemory(self.tree.memory.grant());
-        let folding = Folding { may_decline, ..self.folding(&task, piece, room).await? };
+        let group_memory = GroupMemory::InMemory(self.tree.memory.grant());
+        let folding = Folding { may_decline, ..self.folding(&task, piece, group_memory).await? };
         match folding.run(&task).await {
             Err(error) if may_decline && error.code == Code::Overloaded => Ok(None),
             folded => folded.map(Some),
         }
     }
 
-    async fn folding(&self, task: &Task, piece: Piece, room: Room) -> Result<Folding<'_>> {
+    async fn folding(
+        &self,
+        task: &Task,
+        piece: Piece,
+        group_memory: GroupMemory,
+    ) -> Result<Folding<'_>> {
         let shard = Shard { table: task.table, partition: piece.partition };
         let reader = self.reader(shard, piece.span.through, piece.batches).await?;
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
@@ -297,7 +302,7 @@ impl Worker {
             summaries: self.summaries(shard, &reader).await?,
             reader,
             piece,
-            room: Arc::new(room),
+            group_memory: Arc::new(group_memory),
             notes: Vec::new(),
             rows_scanned: 0,
             is_unregistered: false,
@@ -323,9 +328,9 @@ impl Worker {
         Ok(Folded { coverage, states, notes, left_out, unregistered, rows_scanned, below })
     }
 
-    async fn census(
+    async fn directory_refresh(
         self: Arc<Self>,
-        Census { shard, column, span, batches, is_trial }: Census,
+        DirectoryRefresh { shard, column, span, batches, is_trial }: DirectoryRefresh,
     ) -> Result<Option<Values>> {
         let _running = self.admit()?;
         let reader = self.reader(shard, span.through, batches).await?;
@@ -339,12 +344,13 @@ impl Worker {
         let Some(keys) = summaries.dictionaries.keys(&table, column, &reader).await? else {
             return Ok(None);
         };
-        let mut values = self.tree.host.compute(move || keys.census(span.after, is_trial)).await?;
+        let mut values =
+            self.tree.host.compute(move || keys.directory_refresh(span.after, is_trial)).await?;
         // Only within the span is it proven that the asker's batches have not expired here.
         if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {
             values.through = span.through;
         }
-        // Others may have taken the dictionary on to a later erasure or floor meanwhile.
-        check_unerased().and(reader.check_floor()).map(|()| values)
+        // Others may have taken the dictionary on to a later erasure or watermark meanwhile.
+        check_unerased().and(reader.check_watermark()).map(|()| values)
     }
 }

@@ -1,4 +1,4 @@
-//! One piece of one question, from the rows and rollups of a shard to the reply.
+//! One piece of one query, from the rows and rollups of a shard to the reply.
 
 use std::sync::Arc;
 
@@ -9,13 +9,13 @@ use tallyfold_store::{Morsels, ShardReader};
 
 use super::{
     Worker,
+    aggregation_bypass::Trials,
     export::{Export, Known},
     focus,
     folder::{Folder, rows_for},
     folds::{GroupsFold, RowsFold},
-    parked::Room,
-    passing::Trials,
     rollup::{Gap, Taken},
+    spilled::GroupMemory,
     strays::StraySet,
     summaries::ShardSummaries,
 };
@@ -40,7 +40,7 @@ pub struct Folding<'a> {
     pub reader: ShardReader,
     pub summaries: Arc<ShardSummaries>,
     pub piece: Piece,
-    pub room: Arc<Room>,
+    pub group_memory: Arc<GroupMemory>,
     /// What it sends besides its groups.
     pub notes: Vec<Bytes>,
     pub rows_scanned: u64,
@@ -142,7 +142,7 @@ impl Folding<'_> {
         let (mut folder, salt) =
             (self.folder(groups, &known).await?, self.worker.tree.host.random());
         // Others grow the dictionaries too, and after an expiry or an erasure they hold other values.
-        self.reader.check_floor()?;
+        self.reader.check_watermark()?;
         self.reader.check_unerased()?;
         // A later refresh may send what replaces, and nobody has the rows that that was made of.
         // Nor has a merger the small sides, with which rows would have to be joined.
@@ -150,7 +150,7 @@ impl Folding<'_> {
             && task.extensions.is_empty()
             && self.sides.is_empty()
         {
-            folder.passing = self.worker.tree.config.passing;
+            folder.aggregation_bypass = self.worker.tree.config.aggregation_bypass;
         }
         let is_narrowing = matches!(
             (&task.fragment, &groups.rounds),
@@ -264,9 +264,9 @@ impl Folding<'_> {
     ) -> Result<T> {
         let plan = &export.folder.plan;
         let is_first = self.piece.span.after == Snapshot::EMPTY;
-        let sends_every_group = is_first && plan.sieve.is_none() && plan.rounds.is_none();
-        let room = Some(self.room.clone());
-        let fold = GroupsFold { export: export.clone(), cells, room, sends_every_group };
+        let sends_every_group = is_first && plan.pushdown.is_none() && plan.rounds.is_none();
+        let group_memory = Some(self.group_memory.clone());
+        let fold = GroupsFold { export: export.clone(), cells, group_memory, sends_every_group };
         let (finished, rows) =
             self.worker.scanner.fold(scheduled_as, fold, rows, |it| finish(it.cells)).await?;
         self.rows_scanned += rows;

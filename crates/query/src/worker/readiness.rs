@@ -1,4 +1,4 @@
-//! How fit this worker is to answer for each of its shards, and how long it lets a question wait.
+//! How fit this worker is to answer for each of its shards, and how long it lets a query wait.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,16 +11,16 @@ use tallyfold_store::{ShardReader, Store};
 
 use crate::messages::Health;
 
-/// How long a worker that is behind keeps a question waiting. The asker hedges long before.
+/// How long a worker that is behind keeps a query waiting. The asker hedges long before.
 const CATCH_UP: Duration = Duration::from_millis(1500);
-/// The same, if it has got no further since the last question gave up: nobody has what it lacks.
+/// The same, if it has got no further since the last query gave up: nobody has what it lacks.
 const CATCH_UP_AGAIN: Duration = Duration::from_millis(100);
 
 pub struct Readiness {
     store: Store,
     /// The shards whose rollups have been built.
     warm: Mutex<BTreeSet<Shard>>,
-    /// Where each shard stood when a question last gave up on it.
+    /// Where each shard stood when a query last gave up on it.
     given_up: Mutex<BTreeMap<Shard, Snapshot>>,
 }
 
@@ -38,7 +38,7 @@ impl Readiness {
     pub fn health(&self, shard: Shard, through: Snapshot) -> Health {
         match self.warm.lock().contains(&shard) {
             _ if self.store.followed(shard) < through => Health::Behind,
-            _ if self.store.is_in_first_audit(shard) || self.store.disputed(shard) > 0 => {
+            _ if self.store.is_in_first_deep_scrub(shard) || self.store.disputed(shard) > 0 => {
                 Health::Behind
             }
             false => Health::Cold,
@@ -59,7 +59,7 @@ impl Readiness {
         let wait = || tokio::time::timeout(patience, self.store.reader(shard, through, batches));
         let mut reader = wait().await;
         // That audit ends by itself, and the other replicas are likely to be in theirs.
-        while reader.is_err() && self.store.is_in_first_audit(shard) {
+        while reader.is_err() && self.store.is_in_first_deep_scrub(shard) {
             reader = wait().await;
         }
         if reader.is_err() {

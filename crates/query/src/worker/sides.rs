@@ -125,9 +125,11 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
         {
             return Ok(held.clone());
         }
-        let census =
-            worker.tree.host.compute(move || keys.census(known.unwrap_or(Snapshot::EMPTY), false));
-        if let Some(values) = census.await? {
+        let directory_refresh = worker
+            .tree
+            .host
+            .compute(move || keys.directory_refresh(known.unwrap_or(Snapshot::EMPTY), false));
+        if let Some(values) = directory_refresh.await? {
             lacking = Some(
                 RoaringBitmap::from_iter(fingerprint::decode(&values.fingerprints)?) - &share.keys,
             );

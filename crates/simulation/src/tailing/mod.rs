@@ -21,7 +21,7 @@ use tallyfold_ingest::Format;
 use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, NodeId, Snapshot};
 use tallyfold_node::{Append, Caller, Node};
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 use tallyfold_workload::{
     client::{self, Failure},
     faults::Gateways,
@@ -62,7 +62,7 @@ impl Tailing {
     /// Makes the tables.
     pub async fn start(world: &World) -> Result<Self> {
         for sql in SCHEMA {
-            world.ask(0, client::Question::new(sql)).await?;
+            world.ask(0, client::QueryRequest::new(sql)).await?;
         }
         Ok(Self { world: world.clone(), record: Mutex::default() })
     }
@@ -98,7 +98,7 @@ impl Tailing {
     where
         Reply: Future<Output = Result<Option<T>>>,
     {
-        let asking = async {
+        let querying = async {
             loop {
                 match request().await? {
                     Some(reply) => return Ok(reply),
@@ -106,7 +106,7 @@ impl Tailing {
                 }
             }
         };
-        timeout(audit::PATIENCE, asking).await.context("it is never answered")?
+        timeout(audit::PATIENCE, querying).await.context("it is never answered")?
     }
 
     async fn rest(&self, longest_ms: u64) {
@@ -142,10 +142,10 @@ impl Tailing {
 
     async fn offset(&self, log: u64) -> Result<Option<u64>> {
         let least = self.record.lock().least_offset(log);
-        let asking = self.world.visit(self.gateway(), async move |front| {
+        let querying = self.world.visit(self.gateway(), async move |front| {
             Ok(front.offsets("records").await?.get(&producer(log)).copied())
         });
-        match within(PATIENCE, asking).await {
+        match within(PATIENCE, querying).await {
             Ok(offset) => {
                 let (next, snapshot) = offset.map_or((0, 0), |it| (it.next, it.snapshot.0));
                 self.record.lock().note_offset(log, next, snapshot, least).map(|()| Some(next))
@@ -189,8 +189,9 @@ impl Tailing {
             self.rest(10_000).await;
             let after = self.record.lock().newest();
             self.record.lock().truncations.push(Truncation::InDoubt { after });
-            let asking = self.world.ask(self.gateway(), client::Question::new("TRUNCATE records"));
-            let outcome = within(self.patience(), asking).await.map(|answer| answer.snapshot);
+            let querying =
+                self.world.ask(self.gateway(), client::QueryRequest::new("TRUNCATE records"));
+            let outcome = within(self.patience(), querying).await.map(|answer| answer.snapshot);
             tracing::info!("a TRUNCATE after snapshot {after} gives {outcome:?}");
             let truncations = &mut self.record.lock().truncations;
             match outcome {
@@ -215,18 +216,18 @@ impl Tailing {
     /// `None` if it is refused, or breaks off.
     async fn read(&self, shape: Shape, as_of: Option<u64>) -> Result<Option<()>> {
         let on_unreachable = self.world.pick(&[OnUnreachable::Wait, OnUnreachable::Refuse]);
-        let question = Question {
+        let query = QueryRequest {
             as_of: as_of.map(Snapshot),
             on_unreachable: on_unreachable.unwrap_or_default(),
             // The result cache would read ahead of the client.
             cache: self.world.draw(3) == 0,
             timeout: PATIENCE,
-            ..Question::new(shape.sql())
+            ..QueryRequest::new(shape.sql())
         };
         let (world, mut pauses) = (self.world.clone(), self.world.draw(4));
         let least = as_of.unwrap_or(self.record.lock().newest());
         let reading = self.world.visit(self.gateway(), async move |front| {
-            let (mut answer, _) = front.ask(question, Caller::plain("simulation")).await?;
+            let (mut answer, _) = front.ask(query, Caller::plain("simulation")).await?;
             let mut rows = Vec::new();
             while let Some(piece) = answer.rows.try_next().await? {
                 let columns = [0, 1, 2].map(|at| piece.column(at).as_primitive::<Int64Type>());
@@ -271,7 +272,7 @@ async fn save(node: Node, stretch: Stretch) -> tallyfold_model::Result<Fate> {
         Kind::TwoTables => {
             let table = "records".into();
             let append = Append { table, table_version: None, producer, offsets: from..to, bodies };
-            (node.front()?.append(append, &Question::new("")).await?, true)
+            (node.front()?.append(append, &QueryRequest::new("")).await?, true)
         }
         Kind::Empty => (node.front()?.advance("records", producer, from..to).await?, false),
     };

@@ -45,7 +45,7 @@ pub use self::{
     builder::SideBuilder,
     parts::ExpressionParts,
     side::{SideVersion, SmallSide},
-    store::{SideRoom, SideStore},
+    store::{SidePool, SideStore},
 };
 use crate::{Fragment, error_of, scalar, types::canonical};
 

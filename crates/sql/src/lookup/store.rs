@@ -26,7 +26,7 @@ const IDLE_IF_ASKED_ONCE: Duration = Duration::from_secs(120);
 const IDLE_IF_LENT: Duration = Duration::from_secs(10);
 
 /// The memory that a node has for sides.
-pub struct SideRoom {
+pub struct SidePool {
     /// What is for them alone.
     pub own_bytes: usize,
     /// The most that they may take, with what they borrow.
@@ -37,7 +37,8 @@ pub struct SideRoom {
     pub lender_bytes: usize,
 }
 
-/// A side stays while anyone holds it. The others go when room is needed, least recently used first.
+/// A side stays while anyone holds it. The others go when space is needed, least recently used
+/// first.
 #[derive(Default)]
 pub struct SideStore {
     sides: Mutex<BTreeMap<SideVersion, Stored>>,
@@ -69,7 +70,7 @@ impl SideStore {
     }
 
     /// Keeps a side in the place of any part of it, and gives the one that is then kept.
-    pub fn insert(&self, mut side: SmallSide, room: &SideRoom) -> Result<Arc<SmallSide>> {
+    pub fn insert(&self, mut side: SmallSide, pool: &SidePool) -> Result<Arc<SmallSide>> {
         let version = side.version();
         if let Some(whole) = self.get(version).filter(|it| it.is_whole()) {
             return Ok(whole);
@@ -77,7 +78,7 @@ impl SideStore {
         self.forget_idle();
         let heap_bytes = side.heap_bytes();
         let mut sides = self.sides.lock();
-        let budget_bytes = room.budget_bytes;
+        let budget_bytes = pool.budget_bytes;
         let full = |code| {
             let limit = budget_bytes >> 20;
             Error::new(
@@ -90,12 +91,12 @@ impl SideStore {
         if heap_bytes > budget_bytes {
             return Err(full(Code::TooLarge));
         }
-        let mut loan = room.lender.empty_reservation();
+        let mut loan = pool.lender.empty_reservation();
         loop {
             let others = || sides.iter().filter(|(other, _)| **other != version);
             let all_bytes = others().map(|(_, it)| it.heap_bytes).sum::<usize>() + heap_bytes;
             let lent_bytes: usize = others().map(|(_, it)| it.loan.bytes()).sum();
-            let lacking_bytes = (all_bytes - lent_bytes).saturating_sub(room.own_bytes);
+            let lacking_bytes = (all_bytes - lent_bytes).saturating_sub(pool.own_bytes);
             if lacking_bytes == 0 && all_bytes <= budget_bytes {
                 break;
             }
@@ -107,7 +108,7 @@ impl SideStore {
             let returned_bytes = sides.get(&version).map_or(0, |part| part.loan.bytes());
             loan.set(lacking_bytes);
             if all_bytes > budget_bytes
-                || room.lender.reserved_bytes() - returned_bytes > room.lender_bytes
+                || pool.lender.reserved_bytes() - returned_bytes > pool.lender_bytes
             {
                 return Err(full(Code::Overloaded));
             }
@@ -160,14 +161,14 @@ mod tests {
     async fn sides_borrow_what_groups_leave_and_give_it_back() {
         let bytes = side(0).heap_bytes();
         let lender = Budget::new(bytes);
-        let room = SideRoom {
+        let pool = SidePool {
             own_bytes: bytes,
             budget_bytes: 3 * bytes,
             lender: lender.clone(),
             lender_bytes: 2 * bytes,
         };
         let store = SideStore::default();
-        let insert = |first_key| store.insert(side(first_key), &room).map_err(|error| error.code);
+        let insert = |first_key| store.insert(side(first_key), &pool).map_err(|error| error.code);
         insert(0).unwrap();
         let mut held = vec![insert(1).unwrap()];
         assert_eq!(lender.reserved_bytes(), 0, "an unused side goes first");

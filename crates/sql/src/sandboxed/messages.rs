@@ -114,7 +114,7 @@ pub(super) enum Supplied {
 
 /// A stage whose rows are the small side of a join.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct SideOutline {
+pub struct SideMetadata {
     /// How many of its columns are keys.
     pub keys: usize,
     /// Two stages with equal fragments and an equal digest have the same rows. Of one without a
@@ -143,7 +143,7 @@ pub(super) enum Reply {
     IsBoundAnew(bool),
     Change(Statement),
     /// The attached schema is that of the answer.
-    Query(Outline, Option<Explanation>),
+    Query(PlanMetadata, Option<Explanation>),
     Fragments(Vec<Bytes>),
     /// What follows the attached rows of an answer.
     Rows(Next),
@@ -151,7 +151,7 @@ pub(super) enum Reply {
 
 /// What the node needs to know of a query's plan.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Outline {
+pub(super) struct PlanMetadata {
     pub(super) fingerprint: u64,
     pub(super) bounds: Vec<Accuracy>,
     /// A schema with the [`crate::OutputColumn::sql_type`] of each column, unless that tells nothing new.
@@ -165,8 +165,8 @@ pub(super) struct Outline {
     pub(super) fragments: Vec<Bytes>,
     /// The tables that the other stages read.
     pub(super) later_tables: BTreeSet<TableId>,
-    /// For each prerequisite that is a small side, its outline and its encoded schema.
-    pub(super) sides: Vec<Option<(SideOutline, Bytes)>>,
+    /// For each prerequisite that is a small side, its metadata and its encoded schema.
+    pub(super) sides: Vec<Option<(SideMetadata, Bytes)>>,
     /// The parts of each [`crate::JoinInput`].
     pub(super) join_inputs: Vec<(Bytes, u64)>,
     /// How each join is run, for `EXPLAIN`.

@@ -35,7 +35,7 @@ use tokio::runtime::Handle;
 use self::messages::{Reply, Request, Source, SystemRows};
 pub(crate) use self::messages::{read_batch, write_batch};
 pub use self::{
-    messages::{Explanation, NamesRead, SideOutline},
+    messages::{Explanation, NamesRead, SideMetadata},
     pass::SandboxedPass,
     query::{PlannedQuery, rows_within},
     service::SqlService,
@@ -69,7 +69,7 @@ struct NumberedCatalog {
 
 /// A statement that a sandbox has planned.
 pub enum Planned {
-    /// A question.
+    /// A query.
     Query(PlannedQuery),
     /// `EXPLAIN`.
     Explain(PlannedQuery, Explanation),
@@ -145,11 +145,11 @@ impl Sandboxed {
                 self.check_views(&statement, &catalog.catalog).await?;
                 Ok(Planned::Change(statement))
             }
-            (Reply::Query(outline, explanation), columns) => {
+            (Reply::Query(metadata, explanation), columns) => {
                 let slot = sandbox.slot();
                 drop(sandbox);
                 let query =
-                    PlannedQuery::new(self.clone(), source, catalog, slot, outline, columns)
+                    PlannedQuery::new(self.clone(), source, catalog, slot, metadata, columns)
                         .await?;
                 Ok(match explanation {
                     Some(explanation) => Planned::Explain(query, explanation),

@@ -23,8 +23,8 @@ use tallyfold_sandbox::{Sandbox, Slot};
 use super::{
     NumberedCatalog, Sandboxed, call, call_with,
     messages::{
-        Explanation, NamesRead, Next, Outline, PIECE_BYTES, Piece, PlanRef, Reply, Request,
-        SideOutline, Source, Supplied, read_rows, write_batch, write_rows,
+        Explanation, NamesRead, Next, PIECE_BYTES, Piece, PlanMetadata, PlanRef, Reply, Request,
+        SideMetadata, Source, Supplied, read_rows, write_batch, write_rows,
     },
 };
 use crate::{
@@ -81,8 +81,8 @@ pub struct PlannedQuery {
 struct Joins {
     inputs: Vec<JoinInput>,
     steps: Vec<String>,
-    /// For each stage that is a small side, its outline and its columns.
-    sides: Vec<Option<(SideOutline, SchemaRef)>>,
+    /// For each stage that is a small side, its metadata and its columns.
+    sides: Vec<Option<(SideMetadata, SchemaRef)>>,
     /// The last plans that were made from this one, and by which statistics.
     placed: Mutex<VecDeque<(JoinStatistics, PlannedQuery)>>,
     /// What each stage after the first last came to.
@@ -93,17 +93,17 @@ struct Joins {
 type FilledStage = (Vec<Supplied>, Vec<Fragment>);
 
 impl Joins {
-    async fn of(outline: &Outline, catalog: &NumberedCatalog) -> Result<Option<Arc<Self>>> {
-        if outline.join_inputs.is_empty() {
+    async fn of(metadata: &PlanMetadata, catalog: &NumberedCatalog) -> Result<Option<Arc<Self>>> {
+        if metadata.join_inputs.is_empty() {
             return Ok(None);
         }
-        let (counts, widths): (Vec<_>, Vec<_>) = outline.join_inputs.iter().cloned().unzip();
+        let (counts, widths): (Vec<_>, Vec<_>) = metadata.join_inputs.iter().cloned().unzip();
         let inputs = decoded(&counts, catalog).await?.into_iter().zip(widths);
-        let side = |(outline, schema)| Ok((outline, read_rows(schema)?.0));
-        let sides = outline.sides.iter().cloned().map(|it| it.map(side).transpose());
+        let side = |(metadata, schema)| Ok((metadata, read_rows(schema)?.0));
+        let sides = metadata.sides.iter().cloned().map(|it| it.map(side).transpose());
         Ok(Some(Arc::new(Self {
             inputs: inputs.map(|(count, row_bytes)| JoinInput { count, row_bytes }).collect(),
-            steps: outline.join_steps.clone(),
+            steps: metadata.join_steps.clone(),
             sides: sides.collect::<Result<_>>()?,
             placed: Mutex::default(),
             filled: Mutex::default(),
@@ -117,34 +117,34 @@ impl PlannedQuery {
         source: Arc<Source>,
         catalog: NumberedCatalog,
         slot: Slot,
-        outline: Outline,
+        metadata: PlanMetadata,
         schema: Bytes,
     ) -> Result<Self> {
-        let joins = Joins::of(&outline, &catalog).await?;
+        let joins = Joins::of(&metadata, &catalog).await?;
         let (schema, _) = read_rows(schema)?;
-        let sql_types = outline.sql_types.map(read_rows).transpose()?;
+        let sql_types = metadata.sql_types.map(read_rows).transpose()?;
         let sql_types = sql_types.map_or_else(|| schema.clone(), |(types, _)| types);
-        let columns = outline.bounds.into_iter().enumerate().map(|(at, bound)| OutputColumn {
+        let columns = metadata.bounds.into_iter().enumerate().map(|(at, bound)| OutputColumn {
             name: schema.field(at).name().clone(),
             data_type: schema.field(at).data_type().clone(),
             sql_type: sql_types.field(at).data_type().clone(),
             bound,
         });
-        let validity = Readings::decode(&outline.readings)?.validity(source.now_micros)?;
+        let validity = Readings::decode(&metadata.readings)?.validity(source.now_micros)?;
         Ok(Self {
             columns: columns.collect(),
-            caveats: outline.caveats,
-            absence: outline.absence,
-            names: Arc::new(outline.names),
-            fragments: decoded(&outline.fragments, &catalog).await?,
+            caveats: metadata.caveats,
+            absence: metadata.absence,
+            names: Arc::new(metadata.names),
+            fragments: decoded(&metadata.fragments, &catalog).await?,
             sandboxed,
-            plan: PlanRef { source, fingerprint: outline.fingerprint },
+            plan: PlanRef { source, fingerprint: metadata.fingerprint },
             catalog,
             slot,
-            prerequisites: outline.prerequisites,
-            later_tables: outline.later_tables,
+            prerequisites: metadata.prerequisites,
+            later_tables: metadata.later_tables,
             validity: Arc::new(validity),
-            pipeline: outline.pipeline.map(Arc::new),
+            pipeline: metadata.pipeline.map(Arc::new),
             schema,
             supplied: Vec::new(),
             joins,
@@ -216,7 +216,7 @@ impl PlannedQuery {
         let request =
             Request::PlaceJoins { plan: self.plan.clone(), source: source.clone(), explains };
         let mut sandbox = self.lease().await?;
-        let (Reply::Query(outline, explanation), schema) =
+        let (Reply::Query(metadata, explanation), schema) =
             call_with(&mut sandbox, &request, &self.catalog).await?
         else {
             return Err(Error::met_a_bug());
@@ -224,12 +224,12 @@ impl PlannedQuery {
         let slot = sandbox.slot();
         drop(sandbox);
         let query =
-            Self::new(self.sandboxed.clone(), source, self.catalog.clone(), slot, outline, schema);
+            Self::new(self.sandboxed.clone(), source, self.catalog.clone(), slot, metadata, schema);
         Ok((query.await?, explanation))
     }
 
-    /// The outline and the columns of this stage, if its rows are for [`Self::supply_side`].
-    pub fn small_side(&self) -> Option<&(SideOutline, SchemaRef)> {
+    /// The metadata and the columns of this stage, if its rows are for [`Self::supply_side`].
+    pub fn small_side(&self) -> Option<&(SideMetadata, SchemaRef)> {
         self.joins.as_ref()?.sides.get(self.supplied.len())?.as_ref()
     }
 

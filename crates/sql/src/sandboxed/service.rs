@@ -23,7 +23,7 @@ use super::{
     MOST_CATALOGS,
     cursor::Cursor,
     messages::{
-        Explanation, NamesRead, Outline, Piece, PlanRef, Reply, Request, SideOutline, Source,
+        Explanation, NamesRead, Piece, PlanMetadata, PlanRef, Reply, Request, SideMetadata, Source,
         Supplied, read_batch, read_rows, write_batch, write_rows,
     },
 };
@@ -103,7 +103,7 @@ impl SqlService {
                 None => Reply::NeedsCatalog,
             },
             Request::Plan(source) => match self.catalog(source.catalog) {
-                Some(catalog) => return self.outline(&source, catalog),
+                Some(catalog) => return self.metadata(&source, catalog),
                 None => Reply::NeedsCatalog,
             },
             Request::IsBoundAnew(source, former) => match self.catalog(source.catalog) {
@@ -165,7 +165,7 @@ impl SqlService {
         self.planner.plan(sql, catalog, *now_micros)
     }
 
-    fn outline(&mut self, source: &Source, catalog: Arc<Catalog>) -> Result<Answer> {
+    fn metadata(&mut self, source: &Source, catalog: Arc<Catalog>) -> Result<Answer> {
         let (query, analyze) = match self.statement(source, &catalog)? {
             Statement::Query(query) => (query, None),
             Statement::Explain { analyze, query } => (query, Some(analyze)),
@@ -174,12 +174,12 @@ impl SqlService {
         self.describe(Plan::new(source, catalog, query)?, analyze)
     }
 
-    /// The outline of a plan, which is kept if the node will come back for it.
+    /// The metadata of a plan, which is kept if the node will come back for it.
     fn describe(&mut self, plan: Arc<Plan>, analyze: Option<bool>) -> Result<Answer> {
         let side = |stage: &Query| -> Result<_> {
             let Some(keys) = stage.side_keys else { return Ok(None) };
-            let outline = SideOutline { keys, digest_of_steps: stage.digest_of_steps() };
-            Ok(Some((outline, write_rows(&stage.schema(), &[])?.into())))
+            let metadata = SideMetadata { keys, digest_of_steps: stage.digest_of_steps() };
+            Ok(Some((metadata, write_rows(&stage.schema(), &[])?.into())))
         };
         let input = |JoinInput { count, row_bytes }: &JoinInput| {
             Ok((count.encode(&plan.catalog.tables[&count.table])?, *row_bytes))
@@ -190,7 +190,7 @@ impl SqlService {
             write_rows(&nameless(columns.iter().map(|it| it.sql_type.clone())), &[])
                 .map(Bytes::from)
         });
-        let outline = Outline {
+        let metadata = PlanMetadata {
             sql_types: sql_types.transpose()?,
             fingerprint: plan.fingerprint,
             bounds: plan.query.columns.iter().map(|column| column.bound).collect(),
@@ -209,13 +209,13 @@ impl SqlService {
         let explanation = analyze.map(|analyze| plan.explanation(analyze));
         let columns = write_rows(&plan.query.schema(), &[])?;
         // The node is unlikely to come back for a plan that it can finish by itself.
-        if outline.pipeline.is_none()
-            || outline.prerequisites > 0
-            || !outline.join_inputs.is_empty()
+        if metadata.pipeline.is_none()
+            || metadata.prerequisites > 0
+            || !metadata.join_inputs.is_empty()
         {
             self.keep(plan);
         }
-        Ok((Reply::Query(outline, explanation), columns))
+        Ok((Reply::Query(metadata, explanation), columns))
     }
 
     fn keep(&mut self, plan: Arc<Plan>) -> Arc<Plan> {

@@ -46,7 +46,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
 
 /// Digits after the point that a quotient keeps, and a product too wide for 38 digits.
 const ROUNDED_SCALE: i32 = 20;
-/// The same for a quotient that may need the room before the point.
+/// The same for a quotient that may need the space before the point.
 const LARGE_QUOTIENT_SCALE: i32 = 16;
 
 fn typed(op: Op, given: &[DataType]) -> Option<Typed> {

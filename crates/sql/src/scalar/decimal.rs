@@ -76,8 +76,8 @@ pub(crate) fn shortened(text: &str) -> Option<String> {
     cut(text, crate::types::MOST_DIGITS.into())
 }
 
-/// Such a number with 20 places after its leading zeros, so that a result has room for whole digits.
-/// `None` also if a decimal holds all of it.
+/// Such a number with 20 places after its leading zeros, so that a result has space for whole
+/// digits. `None` also if a decimal holds all of it.
 pub(crate) fn shortened_operand(text: &str) -> Option<String> {
     let digits = text.split(['e', 'E']).next()?.trim_start_matches(['0', '.']);
     let is_long =
@@ -98,14 +98,14 @@ fn cut(text: &str, places: i64) -> Option<String> {
     let before =
         digits.len() as i64 - fraction.len() as i64 + i64::from(exponent.parse::<i32>().ok()?);
     let mut digits = digits.trim_end_matches('0').to_owned();
-    let room = (MOST_DIGITS + before.min(0)).min(places + before.max(0));
+    let space = (MOST_DIGITS + before.min(0)).min(places + before.max(0));
     if digits.is_empty() {
         return Some("0.0".into());
-    } else if digits.len() as i64 > room {
+    } else if digits.len() as i64 > space {
         if !(-17..=MOST_DIGITS - 2).contains(&before) {
             return None;
         }
-        digits.truncate(room as usize);
+        digits.truncate(space as usize);
         let last = digits.pop()?;
         digits.push(match last {
             '0' => '1',

@@ -182,7 +182,7 @@ fn write_out_windows(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) -> Re
     }
 }
 
-/// Cuts the long constants that give their places to a result, which would have no room for more.
+/// Cuts the long constants that give their places to a result, which would have no space for more.
 fn shorten_operands(expr: &mut Expr) {
     use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
     let operands: Vec<&mut Expr> = match expr {

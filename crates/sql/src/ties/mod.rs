@@ -3,7 +3,7 @@
 //! Ties go to the smaller keys of the aggregate, NULL first, so that an answer does not depend on
 //! the order in which groups arrive. The keys are carried up to the sort as hidden columns, and
 //! become its last sort keys. Where rows have no such keys, as after a join or a union, the sort's
-//! own columns stand in. A [`crate::Sieve`] drops groups early by the same rule.
+//! own columns stand in. A [`crate::GroupPushdown`] drops groups early by the same rule.
 //!
 //! Other steps depend on the `order` of their rows too. `gateway` breaks their ties where rows may
 //! arrive in any order, and `copies` where the plan has the same step twice.

@@ -118,9 +118,9 @@ impl Typer<'_> {
     fn measured(&self, values: Vec<Expr>) -> Result<Vec<Expr>> {
         let mut shared = self.shared_type(&values)?;
         if let DataType::Decimal128(MOST_DIGITS, scale) = shared {
-            let room = i32::from(MOST_DIGITS) - i32::from(scale);
+            let space = i32::from(MOST_DIGITS) - i32::from(scale);
             let is_wider = |value| {
-                self.type_of(value).is_ok_and(|own| digits(&own).is_some_and(|own| own.0 > room))
+                self.type_of(value).is_ok_and(|own| digits(&own).is_some_and(|own| own.0 > space))
             };
             if values.iter().any(is_wider) {
                 shared = DataType::Decimal256(2 * MOST_DIGITS, scale);

@@ -54,7 +54,7 @@ impl Typer<'_> {
         for key in &mut params.partition_by {
             *key = self.comparable(key.clone())?;
         }
-        self.make_room_for_offsets(params)?;
+        self.make_space_for_offsets(params)?;
         self.count_peers(params)?;
         self.by_datafusion(Expr::WindowFunction(Box::new(window)))
     }
@@ -99,7 +99,7 @@ impl Typer<'_> {
     }
 
     /// A `RANGE` is reckoned in the type of its key, in which `0.25` or `'12 hours'` might be rounded.
-    fn make_room_for_offsets(&self, params: &mut WindowFunctionParams) -> Result<()> {
+    fn make_space_for_offsets(&self, params: &mut WindowFunctionParams) -> Result<()> {
         use WindowFrameBound::{Following, Preceding};
         let frame = &mut params.window_frame;
         let (WindowFrameUnits::Range, [key]) = (frame.units, &mut params.order_by[..]) else {

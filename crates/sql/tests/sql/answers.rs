@@ -1,4 +1,4 @@
-//! Questions and their answers, as PostgreSQL would give them.
+//! Queries and their answers, as PostgreSQL would give them.
 
 use tallyfold_sql::Planner;
 

@@ -38,7 +38,7 @@ async fn columns_have_names_types_and_bounds() {
 }
 
 #[test]
-fn a_dashboard_question_takes_few_bytes_and_always_the_same() {
+fn a_dashboard_query_takes_few_bytes_and_always_the_same() {
     let encoded = |sql: &str| {
         let database = Database::new();
         database.query(sql).fragments[0].encode(&database.table).unwrap()

@@ -71,7 +71,7 @@ impl Database {
             id: TableId(1),
             created: Snapshot(1),
             spec,
-            floor: Default::default(),
+            watermark: Default::default(),
             limit: Default::default(),
         });
         let view =
@@ -111,20 +111,20 @@ impl Database {
     pub async fn rows_of(&self, mut query: PlannedQuery) -> Result<String> {
         while !query.is_at_last_stage() {
             let rows = self.run(&query).await?;
-            let Some((outline, schema)) = query.small_side() else {
+            let Some((metadata, schema)) = query.small_side() else {
                 query.supply(rows).await?;
                 continue;
             };
             let types = Vec::from_iter(schema.fields().iter().map(|it| it.data_type().clone()));
-            let mut side = SideBuilder::new(&types, outline.keys, None)?;
+            let mut side = SideBuilder::new(&types, metadata.keys, None)?;
             rows.try_for_each(|batch| std::future::ready(side.push(batch.columns()))).await?;
-            let room = tallyfold_sql::SideRoom {
+            let space = tallyfold_sql::SidePool {
                 own_bytes: usize::MAX,
                 budget_bytes: usize::MAX,
                 lender: tallyfold_host::Budget::new(0),
                 lender_bytes: 0,
             };
-            let side = self.planner.sides().insert(side.finish()?, &room)?;
+            let side = self.planner.sides().insert(side.finish()?, &space)?;
             query.supply_side(&side).await?;
         }
         let batches: Vec<_> = self.run(&query).await?.try_collect().await?;

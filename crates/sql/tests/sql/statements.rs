@@ -1,4 +1,4 @@
-//! Statements that are not questions.
+//! Statements that are not queries.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,13 +1,15 @@
-//! The three frames of a segment's index: its outline, its directory and its contents.
+//! The three frames of a segment's index: its metadata, its directory and its contents.
 //!
 //! What is known only after the units are coded is written in fixed widths. The index thus has its
-//! size from the start, and the units can be written behind the room for it, one at a time.
+//! size from the start, and the units can be written behind the space for it, one at a time.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Attempt, Extent, Floor, KeySet, Result, Snapshot, Span, WriterId};
+use tallyfold_model::{
+    Attempt, KeySet, Result, RetentionWatermark, Snapshot, Span, WriterId, ZoneMap,
+};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
@@ -29,17 +31,18 @@ pub fn framing(path: &str) -> Framing {
 
 /// What a node remembers of a segment. Its size does not depend on the number of batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Outline {
+pub struct SegmentMetadata {
     pub span: Span,
-    pub extent: Extent,
+    pub zone_map: ZoneMap,
     pub batches: u64,
     /// The sum of its batches' weights. See [`Contents::weights`].
     pub weight: u64,
     /// The snapshot of its last batch.
     pub last_snapshot: Snapshot,
-    /// Under a floor above the first of these some batch has expired, and above the second all have.
-    pub first_expiry: Floor,
-    pub last_expiry: Floor,
+    /// Under a watermark above the first of these some batch has expired, and above the second all
+    /// have.
+    pub first_expiry: RetentionWatermark,
+    pub last_expiry: RetentionWatermark,
     /// For each writer, the first and the last serial among the attempts that it holds.
     serials: BTreeMap<WriterId, (u64, u64)>,
     directory_bytes: u32,
@@ -54,8 +57,8 @@ pub struct Outline {
     /// of earlier versions have none.
     #[serde(skip)]
     contents_checksum: Option<[u8; 4]>,
-    /// Given if the index was [proven](crate::index_proof) when it was written. It comes last, and is
-    /// followed by a hash of the whole outline.
+    /// Given if the index was [verified](crate::index_verification) when it was written. It comes
+    /// last, and is followed by a hash of the whole metadata.
     #[serde(skip)]
     pub seal: Option<Seal>,
 }
@@ -74,9 +77,9 @@ pub fn hash_of(bytes: &[u8]) -> IndexHash {
     xxh3_64(bytes).to_le_bytes()
 }
 
-impl Outline {
+impl SegmentMetadata {
     pub fn read(bytes: &[u8]) -> Option<Self> {
-        let (outline, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        let (metadata, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
         let contents_checksum = rest.first_chunk().copied();
         let seal = match rest.get(size_of::<u32>()..) {
             None | Some([]) => None,
@@ -85,7 +88,7 @@ impl Outline {
                 Some(postcard::from_bytes(seal).ok().filter(|_| hash_of(hashed) == *hash)?)
             }
         };
-        Some(Self { contents_checksum, seal, ..outline })
+        Some(Self { contents_checksum, seal, ..metadata })
     }
 
     fn write(&self) -> Vec<u8> {
@@ -98,8 +101,8 @@ impl Outline {
         bytes
     }
 
-    /// Whether a scan may pass over a segment and its units by this outline and this directory, given
-    /// that its list of batches is true.
+    /// Whether a scan may pass over a segment and its units by this metadata and this directory,
+    /// given that its list of batches is true.
     pub fn follows_from(&self, directory: &[&Unit], contents: &Contents) -> bool {
         let sizes = directory.iter().map(|unit| unit.batches as usize);
         if sizes.clone().sum::<usize>() != contents.stored_order.len() {
@@ -108,10 +111,10 @@ impl Outline {
         let due = Index::new(contents, sizes, false);
         let numbers =
             |it: &Self| (it.span, it.batches, it.last_snapshot, it.first_expiry, it.last_expiry);
-        numbers(self) == numbers(&due.outline)
-            && encloses(&self.extent, &due.outline.extent)
+        numbers(self) == numbers(&due.metadata)
+            && encloses(&self.zone_map, &due.metadata.zone_map)
             && directory.iter().zip(&due.directory).all(|(unit, due)| {
-                unit.snapshots == due.snapshots && encloses(&unit.extent, &due.extent)
+                unit.snapshots == due.snapshots && encloses(&unit.zone_map, &due.zone_map)
             })
     }
 
@@ -126,10 +129,10 @@ impl Outline {
         self.weight << u32::BITS | u64::from(crc32c::crc32c(&self.write()))
     }
 
-    /// Where the directory and the contents lie in an index whose outline takes so much.
-    pub fn frames_after(&self, outline_bytes: u64) -> [Range<u64>; 2] {
-        let middle = outline_bytes + u64::from(self.directory_bytes);
-        [outline_bytes..middle, middle..middle + u64::from(self.contents_bytes)]
+    /// Where the directory and the contents lie in an index whose metadata takes so much.
+    pub fn frames_after(&self, metadata_bytes: u64) -> [Range<u64>; 2] {
+        let middle = metadata_bytes + u64::from(self.directory_bytes);
+        [metadata_bytes..middle, middle..middle + u64::from(self.contents_bytes)]
     }
 }
 
@@ -139,10 +142,10 @@ pub struct Unit {
     pub batches: u32,
     /// The snapshots of its first and of its last batch.
     pub snapshots: (Snapshot, Snapshot),
-    pub extent: Extent,
+    pub zone_map: ZoneMap,
     pub storage: UnitStorage,
-    /// Given if its rows were [proven](crate::proof) when it was coded. The hashes follow the rest of
-    /// the directory, since segments of earlier versions have none.
+    /// Given if its rows were [verified](crate::verification) when it was coded. The hashes follow
+    /// the rest of the directory, since segments of earlier versions have none.
     #[serde(skip)]
     pub hash: Option<UnitHash>,
 }
@@ -234,7 +237,7 @@ impl Contents {
 
 /// An index while its segment is written.
 pub struct Index {
-    pub outline: Outline,
+    pub metadata: SegmentMetadata,
     pub directory: Vec<Unit>,
     contents: Vec<u8>,
 }
@@ -244,7 +247,7 @@ impl Index {
     pub fn new(
         contents: &Contents,
         unit_sizes: impl Iterator<Item = usize>,
-        is_proven: bool,
+        is_verified: bool,
     ) -> Self {
         let mut end = 0;
         let directory = unit_sizes.map(|size| {
@@ -254,15 +257,16 @@ impl Index {
             Unit {
                 batches: size as u32,
                 snapshots: snapshots().min().zip(snapshots().max()).unwrap_or_default(),
-                extent: extent_of(batches()),
+                zone_map: zone_map_of(batches()),
                 storage: UnitStorage::default(),
-                hash: is_proven.then(UnitHash::default),
+                hash: is_verified.then(UnitHash::default),
             }
         });
         let directory: Vec<Unit> = directory.collect();
         let Listing { span, batches } = &contents.listing;
-        let expiries =
-            batches.iter().map(|it| Floor(it.times.map_or(i64::MAX, |times| times.last)));
+        let expiries = batches
+            .iter()
+            .map(|it| RetentionWatermark(it.times.map_or(i64::MAX, |times| times.last)));
         let mut serials = BTreeMap::new();
         for Attempt { writer, serial } in batches.iter().map(|batch| batch.id.attempt) {
             let (first, last) = serials.entry(writer).or_insert((serial, serial));
@@ -270,14 +274,14 @@ impl Index {
             *last = serial.max(*last);
         }
         let written_contents = contents.write();
-        let outline = Outline {
+        let metadata = SegmentMetadata {
             span: *span,
-            extent: extent_of(batches.iter()),
+            zone_map: zone_map_of(batches.iter()),
             batches: batches.len() as u64,
             weight: contents.weights.iter().map(|&weight| u64::from(weight)).sum(),
             last_snapshot: batches.last().map_or(span.after, |batch| batch.id.snapshot),
-            first_expiry: expiries.clone().min().unwrap_or(Floor::NONE),
-            last_expiry: expiries.max().unwrap_or(Floor::NONE),
+            first_expiry: expiries.clone().min().unwrap_or(RetentionWatermark::NONE),
+            last_expiry: expiries.max().unwrap_or(RetentionWatermark::NONE),
             serials,
             directory_bytes: (OVERHEAD_BYTES + write_directory(&directory).len()) as u32,
             contents_bytes: (OVERHEAD_BYTES + written_contents.len()) as u32,
@@ -285,13 +289,13 @@ impl Index {
             key_index_buckets: 0,
             key_index_checksum: 0,
             contents_checksum: Some(crc32c::crc32c(&written_contents).to_le_bytes()),
-            seal: is_proven
+            seal: is_verified
                 .then(|| Seal { contents: hash_of(&written_contents), ..Seal::default() }),
         };
-        Self { outline, directory, contents: written_contents }
+        Self { metadata, directory, contents: written_contents }
     }
 
-    /// Whether its list reads back as the one against which the rows are proven.
+    /// Whether its list reads back as the one against which the rows are verified.
     pub fn lists(&self, contents: &Contents) -> bool {
         Contents::read(&self.contents).is_ok_and(|read| {
             read.listing == contents.listing && read.stored_order == contents.stored_order
@@ -300,7 +304,7 @@ impl Index {
 
     /// Completes its seal, if it has one, once all the units are written.
     pub fn seal(&mut self, key_index: &[u8]) {
-        if let Some(seal) = &mut self.outline.seal {
+        if let Some(seal) = &mut self.metadata.seal {
             seal.directory = hash_of(&write_directory(&self.directory));
             seal.key_index = hash_of(key_index);
         }
@@ -308,7 +312,7 @@ impl Index {
 
     pub fn write(&self, framing: Framing) -> Vec<u8> {
         let mut out = Vec::new();
-        for payload in [&self.outline.write(), &write_directory(&self.directory), &self.contents] {
+        for payload in [&self.metadata.write(), &write_directory(&self.directory), &self.contents] {
             framing.append(&mut out, 0, &[payload]);
         }
         out
@@ -316,23 +320,23 @@ impl Index {
 }
 
 /// Whether a scan that passes over the one would also pass over the other.
-pub fn encloses(outer: &Extent, inner: &Extent) -> bool {
+pub fn encloses(outer: &ZoneMap, inner: &ZoneMap) -> bool {
     let has_times = inner.times.is_none_or(|it| outer.times.is_some_and(|own| own.hull(it) == own));
     has_times
-        && match (outer.keys.concealed(), inner.keys.concealed()) {
+        && match (outer.keys.redacted(), inner.keys.redacted()) {
             (KeySet::Any, _) => true,
             (KeySet::Only(_), KeySet::Any) => false,
             (KeySet::Only(outer), KeySet::Only(inner)) => outer.is_superset(&inner),
         }
 }
 
-fn extent_of<'a>(batches: impl Iterator<Item = &'a Batch>) -> Extent {
-    let mut extent = Extent::default();
+fn zone_map_of<'a>(batches: impl Iterator<Item = &'a Batch>) -> ZoneMap {
+    let mut zone_map = ZoneMap::default();
     for batch in batches {
-        extent.include(&Extent { times: batch.times, ..Extent::default() });
-        extent.keys.include(&batch.keys);
+        zone_map.include(&ZoneMap { times: batch.times, ..ZoneMap::default() });
+        zone_map.keys.include(&batch.keys);
     }
-    extent
+    zone_map
 }
 
 fn serialize(value: &impl Serialize) -> Vec<u8> {
@@ -345,31 +349,31 @@ mod tests {
 
     use super::*;
 
-    fn outline(rows: u32) -> Outline {
+    fn metadata(rows: u32) -> SegmentMetadata {
         let entry = Entry {
             batch: BatchId { producer: "p".into(), seq: 1 },
             snapshot: Snapshot(1),
             attempt: Attempt { writer: WriterId(1), serial: 1 },
             digest: Digest([1; 16]),
             rows,
-            extent: Extent::default(),
+            zone_map: ZoneMap::default(),
         };
         let batches = Batch::from_entries([entry].iter());
         let listing = Listing { span: Span::through(Snapshot(1)), batches };
         let contents = Contents { listing, weights: vec![1000], stored_order: vec![0] };
-        Index::new(&contents, [1].into_iter(), true).outline
+        Index::new(&contents, [1].into_iter(), true).metadata
     }
 
     #[test]
     fn a_segment_with_fewer_rows_has_another_fingerprint_even_if_it_is_as_long_and_as_heavy() {
-        assert_ne!(outline(800).fingerprint(), outline(700).fingerprint());
+        assert_ne!(metadata(800).fingerprint(), metadata(700).fingerprint());
     }
 
     /// Open: journal/bugs/store/old-fingerprints-equal.md.
     #[test]
     #[should_panic(expected = "one passes for the other")]
     fn so_has_one_of_format_3() {
-        let old = |rows| Outline { contents_checksum: None, seal: None, ..outline(rows) };
+        let old = |rows| SegmentMetadata { contents_checksum: None, seal: None, ..metadata(rows) };
         assert_ne!(old(800).fingerprint(), old(700).fingerprint(), "one passes for the other");
     }
 }

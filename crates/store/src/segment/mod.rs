@@ -2,12 +2,12 @@
 //!
 //! ```text
 //! file:   index | unit | unit | ... | key index | index again | size of an index: u32
-//! index:  outline | directory of the units | list of the batches
+//! index:  metadata | directory of the units | list of the batches
 //! unit:   head | body | head again        (a block of tiles)
 //!         copy | copy | ...               (batches that do not make a block)
 //! ```
 //!
-//! A node keeps only the outline in memory, and reads only that when it starts. A scan reads the
+//! A node keeps only the metadata in memory, and reads only that when it starts. A scan reads the
 //! directory, and the list only if it wants some batches of a unit and not others. Indexes and heads
 //! are there twice, so one flaw costs at most a tile, or a block if it is in the series dictionary.
 //! The key index and the stored totals can be recomputed, and a flaw in them costs only time.
@@ -28,10 +28,10 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Floor, Result, Snapshot, Span};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span};
 
 pub use self::{
-    index::{Contents, Outline, Unit, UnitHash, encloses},
+    index::{Contents, SegmentMetadata, Unit, UnitHash, encloses},
     layout::units,
     open::{OpenSegment, UnitReader, WatchedUnit},
     writer::{CodedUnit, SegmentWriter},
@@ -47,45 +47,45 @@ pub const SUFFIX: &str = ".segment";
 /// What is known of a segment without reading it.
 pub struct Segment {
     pub path: String,
-    pub outline: Outline,
+    pub metadata: SegmentMetadata,
     /// The last count of its batches for which its list had to be read.
-    counted: Mutex<Option<(Snapshot, Floor, u64)>>,
+    counted: Mutex<Option<(Snapshot, RetentionWatermark, u64)>>,
     /// Its file, once it is about to be replaced, for the scans that began before.
     kept_open: OnceLock<Arc<dyn File>>,
-    /// Whether its rows have been [audited](crate::Audit) in this life.
-    pub is_audited: AtomicBool,
-    /// The units that have been [proven](crate::proof) in this life.
-    pub proven_units: Mutex<BTreeSet<usize>>,
-    /// Without a seal: the units whose part of the index has been [proven](crate::index_proof) in this
-    /// life, and whether all of the index has.
-    pub units_with_proven_index: Mutex<BTreeSet<usize>>,
-    pub is_index_proven: AtomicBool,
-    /// With a seal: whether its key index has been compared with that in this life.
+    /// Whether its rows have been [deep-scrubbed](crate::DeepScrub) in this incarnation.
+    pub is_deep_scrubbed: AtomicBool,
+    /// The units that have been [verified](crate::verification) in this incarnation.
+    pub verified_units: Mutex<BTreeSet<usize>>,
+    /// Without a seal: the units whose part of the index has been
+    /// [verified](crate::index_verification) in this incarnation, and whether all of the index has.
+    pub units_with_verified_index: Mutex<BTreeSet<usize>>,
+    pub is_index_verified: AtomicBool,
+    /// With a seal: whether its key index has been compared with that in this incarnation.
     pub is_key_index_hashed: AtomicBool,
-    /// The batches that their proof has shown to be trimmed, which format 3 did not list.
+    /// The batches that their verification has shown to be trimmed, which format 3 did not list.
     pub trimmed: Mutex<BTreeSet<Position>>,
     /// The batches that were found to be wrong, although their checksums hold.
-    pub refuted: Mutex<Vec<Batch>>,
-    /// The seqs and saved rows that an audit has learnt of its batches of format 3.
+    pub corrupt: Mutex<Vec<Batch>>,
+    /// The seqs and saved rows that a deep scrub has learnt of its batches of format 3.
     pub learnt_seqs: Mutex<BTreeMap<Position, (u64, u32)>>,
     /// The pages that its parity could not mend at the last try, until they are sought elsewhere.
     pub bad_pages: Mutex<Vec<Page>>,
 }
 
 impl Segment {
-    pub fn new(path: String, outline: Outline) -> Self {
+    pub fn new(path: String, metadata: SegmentMetadata) -> Self {
         Self {
             path,
-            outline,
+            metadata,
             counted: Default::default(),
             kept_open: Default::default(),
-            is_audited: Default::default(),
-            proven_units: Default::default(),
-            units_with_proven_index: Default::default(),
-            is_index_proven: Default::default(),
+            is_deep_scrubbed: Default::default(),
+            verified_units: Default::default(),
+            units_with_verified_index: Default::default(),
+            is_index_verified: Default::default(),
             is_key_index_hashed: Default::default(),
             trimmed: Default::default(),
-            refuted: Default::default(),
+            corrupt: Default::default(),
             bad_pages: Default::default(),
             learnt_seqs: Default::default(),
         }
@@ -105,26 +105,33 @@ impl Segment {
     }
 
     pub fn span(&self) -> Span {
-        self.outline.span
+        self.metadata.span
     }
 
     /// How many of its batches are committed by a snapshot and have not expired, if that is known
     /// without reading its list.
-    pub fn known_count(&self, through: Snapshot, floor: Floor) -> Option<u64> {
-        let Outline { last_snapshot, first_expiry, batches, .. } = self.outline;
-        if last_snapshot <= through && floor <= first_expiry {
+    pub fn known_count(&self, through: Snapshot, watermark: RetentionWatermark) -> Option<u64> {
+        let SegmentMetadata { last_snapshot, first_expiry, batches, .. } = self.metadata;
+        if last_snapshot <= through && watermark <= first_expiry {
             return Some(batches);
         }
-        let (counted_through, counted_floor, count) = (*self.counted.lock())?;
-        (counted_through == through.min(last_snapshot) && counted_floor == floor).then_some(count)
+        let (counted_through, counted_watermark, count) = (*self.counted.lock())?;
+        (counted_through == through.min(last_snapshot) && counted_watermark == watermark)
+            .then_some(count)
     }
 
     /// Counts those batches in its list, and remembers the result.
-    pub fn count(&self, contents: &Contents, through: Snapshot, floor: Floor) -> u64 {
+    pub fn count(
+        &self,
+        contents: &Contents,
+        through: Snapshot,
+        watermark: RetentionWatermark,
+    ) -> u64 {
         let batches = contents.listing.batches.iter();
-        let counted = batches.filter(|it| it.id.snapshot <= through && !floor.is_above(it.times));
+        let counted =
+            batches.filter(|it| it.id.snapshot <= through && !watermark.is_above(it.times));
         let count = counted.count() as u64;
-        *self.counted.lock() = Some((through.min(self.outline.last_snapshot), floor, count));
+        *self.counted.lock() = Some((through.min(self.metadata.last_snapshot), watermark, count));
         count
     }
 
@@ -135,9 +142,10 @@ impl Segment {
         }
     }
 
-    /// Its file, unless that is gone, has lost both outlines, or is another than it was.
+    /// Its file, unless that is gone, has lost both metadata, or is another than it was.
     pub fn open(&self, host: &Host) -> Result<Option<OpenSegment>> {
-        let is_ours = |open: &OpenSegment| open.outline.fingerprint() == self.outline.fingerprint();
+        let is_ours =
+            |open: &OpenSegment| open.metadata.fingerprint() == self.metadata.fingerprint();
         match (OpenSegment::open(host, &self.path)?.filter(is_ours), self.kept_open.get()) {
             (None, Some(file)) => OpenSegment::of(file.clone(), &self.path),
             (open, _) => Ok(open),

@@ -14,7 +14,7 @@ use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, Result};
 
 use super::{
-    Contents, Outline, Unit, UnitHash,
+    Contents, SegmentMetadata, Unit, UnitHash,
     index::{self, IndexHash},
     key_index::{self, KeyIndex},
 };
@@ -25,9 +25,9 @@ use crate::{
 
 const TRAILER_BYTES: u64 = size_of::<u32>() as u64;
 
-/// A segment's file, with its outline read. The rest of its index is read when it is first needed.
+/// A segment's file, with its metadata read. The rest of its index is read when it is first needed.
 pub struct OpenSegment {
-    pub outline: Outline,
+    pub metadata: SegmentMetadata,
     frames: Frames,
     /// Where the directory and the contents lie in an index.
     directory_frame: Range<u64>,
@@ -77,8 +77,8 @@ impl Frames {
     }
 }
 
-fn is_outline(payload: &[u8]) -> bool {
-    Outline::read(payload).is_some()
+fn is_metadata(payload: &[u8]) -> bool {
+    SegmentMetadata::read(payload).is_some()
 }
 
 /// A test of whether some bytes have the hash that a seal gives them, if there is a seal.
@@ -87,7 +87,7 @@ fn has_hash(hash: Option<IndexHash>) -> impl Fn(&[u8]) -> bool {
 }
 
 impl OpenSegment {
-    /// `None` if the file is gone, or both of its outlines are. An error says nothing of the file's
+    /// `None` if the file is gone, or both of its metadata are. An error says nothing of the file's
     /// health: the process may be out of descriptors, or the file of another version.
     pub fn open(host: &Host, path: &str) -> Result<Option<Self>> {
         match host.open(path) {
@@ -98,12 +98,12 @@ impl OpenSegment {
 
     pub(super) fn of(file: Arc<dyn File>, path: &str) -> Result<Option<Self>> {
         let frames = Frames { size_bytes: file.size()?, file, framing: index::framing(path) };
-        let found = frames.either(0, is_outline).map_err(|error| error.at(path))?;
+        let found = frames.either(0, is_metadata).map_err(|error| error.at(path))?;
         Ok(found.and_then(|(payload, frame_bytes)| {
-            let outline = Outline::read(&payload)?;
-            let [directory_frame, contents_frame] = outline.frames_after(frame_bytes);
+            let metadata = SegmentMetadata::read(&payload)?;
+            let [directory_frame, contents_frame] = metadata.frames_after(frame_bytes);
             let (units, contents) = Default::default();
-            Some(Self { outline, frames, directory_frame, contents_frame, units, contents })
+            Some(Self { metadata, frames, directory_frame, contents_frame, units, contents })
         }))
     }
 
@@ -111,15 +111,15 @@ impl OpenSegment {
         &self.frames.file
     }
 
-    /// Whether the file is as long as its outline says.
+    /// Whether the file is as long as its metadata says.
     pub fn has_its_length(&self) -> bool {
-        self.outline.size_bytes == self.frames.size_bytes
+        self.metadata.size_bytes == self.frames.size_bytes
     }
 
     /// Its units, unless both copies of the directory are damaged.
     pub fn units(&self) -> Option<&[UnitReader]> {
         let read = || {
-            let is_true = has_hash(self.outline.seal.map(|seal| seal.directory));
+            let is_true = has_hash(self.metadata.seal.map(|seal| seal.directory));
             let (payload, _) = self.frames.either(self.directory_frame.start, is_true).ok()??;
             let mut offset = self.contents_frame.end;
             let mut place = 0;
@@ -131,7 +131,7 @@ impl OpenSegment {
                 UnitReader { frames: self.frames.clone(), range, places, unit }
             });
             let units = units.collect();
-            (place as u64 == self.outline.batches).then_some(units)
+            (place as u64 == self.metadata.batches).then_some(units)
         };
         self.units.get_or_init(read).as_deref()
     }
@@ -139,53 +139,53 @@ impl OpenSegment {
     /// Its batches, unless both copies of their list are damaged.
     pub fn contents(&self) -> Option<&Contents> {
         let read = || {
-            let is_true = has_hash(self.outline.seal.map(|seal| seal.contents));
+            let is_true = has_hash(self.metadata.seal.map(|seal| seal.contents));
             let (payload, _) = self.frames.either(self.contents_frame.start, is_true).ok()??;
             let contents = Contents::read(&payload).ok()?;
-            (contents.weights.len() as u64 == self.outline.batches).then_some(contents)
+            (contents.weights.len() as u64 == self.metadata.batches).then_some(contents)
         };
         self.contents.get_or_init(read).as_ref()
     }
 
     fn key_index(&self) -> Option<Range<u64>> {
-        let end = self.outline.size_bytes.checked_sub(self.contents_frame.end + TRAILER_BYTES)?;
+        let end = self.metadata.size_bytes.checked_sub(self.contents_frame.end + TRAILER_BYTES)?;
         // A segment whose batches have all been given up has no unit.
         Some(self.units()?.last().map_or(self.contents_frame.end, |unit| unit.range.end)..end)
     }
 
     /// Its key index, unless that cannot be read.
     pub fn whole_key_index(&self) -> Option<KeyIndex> {
-        let sizes = (self.outline.key_index_buckets, self.units()?.len());
+        let sizes = (self.metadata.key_index_buckets, self.units()?.len());
         Some(KeyIndex::read(&self.frames.read(self.key_index()?)?, sizes))
     }
 
     /// Whether all of its key index is as it was written.
     pub fn has_its_key_index(&self) -> bool {
         self.key_index().and_then(|range| self.frames.read(range)).is_some_and(|bytes| {
-            crc32c(&bytes) == self.outline.key_index_checksum
-                && has_hash(self.outline.seal.map(|seal| seal.key_index))(&bytes)
+            crc32c(&bytes) == self.metadata.key_index_checksum
+                && has_hash(self.metadata.seal.map(|seal| seal.key_index))(&bytes)
         })
     }
 
-    /// Whether its outline and its directory are those that its list of batches calls for, unless
+    /// Whether its metadata and its directory are those that its list of batches calls for, unless
     /// they cannot be read.
     pub fn follows_from_its_list(&self) -> Option<bool> {
         let directory = Vec::from_iter(self.units()?.iter().map(|it| &it.unit));
-        Some(self.outline.follows_from(&directory, self.contents()?))
+        Some(self.metadata.follows_from(&directory, self.contents()?))
     }
 
     /// For each unit, whether it may have one of these values in a column. It is `None` if the key
     /// index is damaged.
     pub fn may_have(&self, column: usize, hashes: &[u64]) -> Option<Vec<bool>> {
         let units = self.units()?;
-        let bit = 1u32.checked_shl(column as u32).filter(|_| self.outline.key_index_buckets > 0);
+        let bit = 1u32.checked_shl(column as u32).filter(|_| self.metadata.key_index_buckets > 0);
         let is_unknown = |it: &UnitReader| it.unit.storage.indexed_columns & bit.unwrap_or(0) == 0;
         let mut may_have: Vec<bool> = units.iter().map(is_unknown).collect();
         if may_have.contains(&false) {
             let start = self.key_index()?.start;
             let read = |at: Range<u64>| self.frames.read(start + at.start..start + at.end);
             for &hash in hashes {
-                let sizes = (self.outline.key_index_buckets, units.len());
+                let sizes = (self.metadata.key_index_buckets, units.len());
                 key_index::look_up(hash, sizes, read)?
                     .into_iter()
                     .for_each(|it| may_have[it] = true);
@@ -258,14 +258,14 @@ impl UnitReader {
         self.places.clone().map(|_| Some(bytes.slice_ref(input.bytes().ok()?))).collect()
     }
 
-    /// Whether its bytes are those whose rows were proven when it was coded.
+    /// Whether its bytes are those whose rows were verified when it was coded.
     pub fn has_its_hash(&self) -> bool {
         self.unit.hash.is_some() && self.hash() == self.unit.hash
     }
 
-    /// Whether it was proven when it was coded, and has now been read and has other bytes.
+    /// Whether it was verified when it was coded, and has now been read and has other bytes.
     pub fn has_another_hash(&self) -> bool {
-        self.unit.hash.is_some_and(|proven| self.hash().is_some_and(|hash| hash != proven))
+        self.unit.hash.is_some_and(|verified| self.hash().is_some_and(|hash| hash != verified))
     }
 
     /// Whether both copies of a block's head pass their checksum, and differ all the same.
@@ -273,7 +273,7 @@ impl UnitReader {
         self.is_block() && self.heads().flatten().collect::<BTreeSet<_>>().len() > 1
     }
 
-    /// Whether it passes its checksums, and has other bytes than were proven.
+    /// Whether it passes its checksums, and has other bytes than were verified.
     pub fn is_altered(&self) -> bool {
         self.has_another_hash() && !self.check().0 || self.has_unequal_heads()
     }

@@ -9,7 +9,7 @@ use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, Result};
 
 use super::{
-    Contents, OpenSegment, Outline, Segment, UnitHash,
+    Contents, OpenSegment, Segment, SegmentMetadata, UnitHash,
     index::{self, Index, UnitStorage},
     key_index::{self, KeyIndex},
 };
@@ -41,7 +41,7 @@ pub struct SegmentWriter {
     units_written: usize,
     /// Each hash of the key index, with its unit.
     keys: Vec<(u64, u32)>,
-    /// What follows the first `written_bytes` of the file. At first it is the room for the index.
+    /// What follows the first `written_bytes` of the file. At first it is the space for the index.
     pending: Vec<u8>,
     written_bytes: u64,
     synced_bytes: u64,
@@ -53,16 +53,16 @@ impl SegmentWriter {
     }
 
     /// `unit_sizes` says how many batches of the stored order each unit will have. The units of a
-    /// segment that `is_proven` keep their hashes, and its index is read back and sealed.
+    /// segment that `is_verified` keep their hashes, and its index is read back and sealed.
     pub fn create(
         host: &Host,
         path: &str,
         contents: &Contents,
         unit_sizes: impl Iterator<Item = usize>,
-        is_proven: bool,
+        is_verified: bool,
     ) -> Result<Self> {
-        let index = Index::new(contents, unit_sizes, is_proven);
-        if is_proven && !index.lists(contents) {
+        let index = Index::new(contents, unit_sizes, is_verified);
+        if is_verified && !index.lists(contents) {
             return Err(wrong_index());
         }
         Ok(Self {
@@ -112,17 +112,17 @@ impl SegmentWriter {
     /// Makes the segment durable under its name. All units must have been appended.
     pub fn finish(
         mut self,
-        before_naming: impl FnOnce(&str, &Outline, &dyn File) -> Result<()>,
+        before_naming: impl FnOnce(&str, &SegmentMetadata, &dyn File) -> Result<()>,
     ) -> Result<Segment> {
         let framing = index::framing(&self.path);
         let (buckets, key_index) = key_index::write(&self.keys, self.units_written);
         self.index.seal(&key_index);
         self.pending.extend_from_slice(&key_index);
         let index_bytes = self.index.write(framing).len();
-        let outline = &mut self.index.outline;
-        outline.key_index_buckets = buckets;
-        outline.key_index_checksum = crc32c(&key_index);
-        outline.size_bytes =
+        let metadata = &mut self.index.metadata;
+        metadata.key_index_buckets = buckets;
+        metadata.key_index_checksum = crc32c(&key_index);
+        metadata.size_bytes =
             self.written_bytes + (self.pending.len() + index_bytes + size_of::<u32>()) as u64;
         let index = self.index.write(framing);
         self.pending.extend_from_slice(&index);
@@ -133,17 +133,17 @@ impl SegmentWriter {
         }
         self.draft.write_at(self.written_bytes, &self.pending)?;
         self.draft.sync()?;
-        let outline = self.proven_outline()?;
-        before_naming(&self.path, &outline, &*self.draft)?;
+        let metadata = self.verified_metadata()?;
+        before_naming(&self.path, &metadata, &*self.draft)?;
         self.host.rename(&Self::draft_path(&self.path), &self.path)?;
         self.host.sync_folder(self.path.rsplit_once('/').map_or("", |(folder, _)| folder))?;
-        Ok(Segment::new(self.path, outline))
+        Ok(Segment::new(self.path, metadata))
     }
 
     /// Reads a sealed index back from the draft, and fails unless it has all the batches and keys.
-    fn proven_outline(&self) -> Result<Outline> {
-        if self.index.outline.seal.is_none() {
-            return Ok(self.index.outline.clone());
+    fn verified_metadata(&self) -> Result<SegmentMetadata> {
+        if self.index.metadata.seal.is_none() {
+            return Ok(self.index.metadata.clone());
         }
         let has_all = |index: KeyIndex| {
             !self.keys.iter().any(|&(hash, unit)| index.leaves_out(hash, unit as usize))
@@ -153,7 +153,7 @@ impl SegmentWriter {
                 && open.whole_key_index().is_some_and(has_all)
         };
         let open = OpenSegment::of(self.draft.clone(), &self.path)?;
-        Ok(open.filter(is_true).ok_or_else(wrong_index)?.outline)
+        Ok(open.filter(is_true).ok_or_else(wrong_index)?.metadata)
     }
 
     fn write_pending(&mut self) -> Result<()> {

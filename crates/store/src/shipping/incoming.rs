@@ -15,8 +15,8 @@ use crate::{
     Erasure, Wanted,
     batch::Batch,
     folder::Folder,
-    holdings::is_given_up,
     segment::{OpenSegment, Segment},
+    shard_state::is_given_up,
     source::Source,
 };
 
@@ -85,7 +85,7 @@ impl Incoming {
     }
 
     /// Makes the first of the missing chunks durable. If the disk refuses it the whole file is
-    /// deleted, since new copies need the room more.
+    /// deleted, since new copies need the space more.
     pub async fn append(mut self, chunk: Bytes) -> Result<Self> {
         let expected_bytes = self.missing_chunks().next().map(|range| range.end - range.start);
         if expected_bytes != Some(chunk.len() as u64) {
@@ -127,10 +127,10 @@ impl Incoming {
         }
         // Compaction runs at a low priority, so repair waits for it only if their spans overlap.
         let mut claim = folder.span_in_compaction.lock().await;
-        let _turn;
+        let _permit;
         if claim.is_some_and(|claimed| claimed.overlaps(span)) {
             drop(claim);
-            _turn = around.compacting.lock().await;
+            _permit = around.compacting.lock().await;
             claim = folder.span_in_compaction.lock().await;
         }
         let arrival = around.host.io(move || checked.install()).await;
@@ -140,13 +140,13 @@ impl Incoming {
 
     fn check(self) -> Result<Checked> {
         let open = OpenSegment::open(&self.folder.around.host, &self.path)?;
-        let open = open.filter(|open| open.outline.span == self.id.span);
+        let open = open.filter(|open| open.metadata.span == self.id.span);
         let Some(((is_damaged, lost), open)) = open.as_ref().and_then(OpenSegment::check).zip(open)
         else {
             self.folder.delete(&self.path)?;
             return Err(Error::corrupt(format!("{} has no sound index", self.path)));
         };
-        let staged = Arc::new(Segment::new(self.path.clone(), open.outline.clone()));
+        let staged = Arc::new(Segment::new(self.path.clone(), open.metadata.clone()));
         Ok(Checked {
             unpacker: Unpacker::new(&self.folder, &staged, &lost)?,
             folder: self.folder,
@@ -179,8 +179,8 @@ impl Checked {
         }
         // A file in the trash may overlap this one, and a restart might keep that instead.
         folder.empty_trash()?;
-        let outline = self.open.outline;
-        let span = outline.span;
+        let metadata = self.open.metadata;
+        let span = metadata.span;
         let path = Segment::path(&folder.path, span);
         let host = &folder.around.host;
         // A new mark deletes the files that are on their way, which is no fault of the disk.
@@ -188,37 +188,38 @@ impl Checked {
             Err(error) if error.kind() == ErrorKind::NotFound => return Err(folder.overtaken()),
             file => file?,
         };
-        let prepared = folder.prepare_name(&path, &outline, &*file, self.erasure.clean);
+        let prepared = folder.prepare_name(&path, &metadata, &*file, self.erasure.clean);
         prepared.inspect_err(|_| folder.abandon(span))?;
         let renamed = host.rename(&self.path, &path).and_then(|()| host.sync_folder(&folder.path));
         renamed.inspect_err(|_| folder.abandon(span))?;
         tracing::debug!(path, "installed a shipped segment");
-        let entries_bytes = outline.batches * ENTRY_BYTES;
-        folder.put_to_use(Segment::new(path, outline), self.erasure.clean);
-        folder.holdings.lock().dead_bytes += entries_bytes;
-        folder.may_need_upkeep.notify_one();
+        let entries_bytes = metadata.batches * ENTRY_BYTES;
+        folder.put_to_use(Segment::new(path, metadata), self.erasure.clean);
+        folder.shard_state.lock().dead_bytes += entries_bytes;
+        folder.may_need_maintenance.notify_one();
         folder.delete_needless_incoming();
         Ok(Arrival::Installed)
     }
 
     /// Whether the file can take the place of all that the shard has in its span.
     ///
-    /// The two lists are compared under this node's floor. So the file may have batches that have
-    /// expired here, but is refused if its holder's floor is ahead and it has dropped some that have not.
+    /// The two lists are compared under this node's watermark. So the file may have batches that
+    /// have expired here, but is refused if its holder's watermark is ahead and it has dropped some
+    /// that have not.
     fn fits(&self) -> Result<bool> {
-        let span = self.open.outline.span;
-        let holdings = self.folder.holdings.lock();
-        if !holdings.knows(span)
-            || holdings.is_straddled(span)
-            || holdings.erasure().clean != self.erasure.clean
+        let span = self.open.metadata.span;
+        let shard_state = self.folder.shard_state.lock();
+        if !shard_state.knows(span)
+            || shard_state.is_straddled(span)
+            || shard_state.erasure().clean != self.erasure.clean
         {
             return Ok(false);
         }
-        let floor = holdings.floor();
-        let losses = holdings.losses().to_vec();
-        let segments = Vec::from_iter(holdings.segments(span).cloned());
-        let mut known = Vec::from_iter(holdings.loose(span).map(|(batch, _)| batch.clone()));
-        drop(holdings);
+        let watermark = shard_state.watermark();
+        let losses = shard_state.losses().to_vec();
+        let segments = Vec::from_iter(shard_state.segments(span).cloned());
+        let mut known = Vec::from_iter(shard_state.loose(span).map(|(batch, _)| batch.clone()));
+        drop(shard_state);
         for segment in segments {
             let source = Source::open(&self.folder, &segment)?;
             known.extend_from_slice(&source.contents()?.listing.batches);
@@ -227,11 +228,12 @@ impl Checked {
         // A batch that is damaged in its segment is loose as well.
         known.dedup_by_key(|batch| batch.id);
         let shipped = self.open.contents().into_iter().flat_map(|it| &it.listing.batches);
-        let counts = |batch: &&Batch| !floor.is_above(batch.times) && !is_given_up(&losses, batch);
+        let counts =
+            |batch: &&Batch| !watermark.is_above(batch.times) && !is_given_up(&losses, batch);
         // Erasure leaves a batch fewer rows and keys, and replicas do not erase in step.
         let comparable = |batch: &Batch| match self.erasure.may_have_trimmed(batch.id.snapshot) {
             true => Batch { rows: 0, keys: Arc::default(), ..batch.without_seq() },
-            false => Batch { keys: batch.keys.concealed().into(), ..batch.without_seq() },
+            false => Batch { keys: batch.keys.redacted().into(), ..batch.without_seq() },
         };
         Ok(shipped.filter(counts).map(comparable).eq(known.iter().filter(counts).map(comparable)))
     }
@@ -240,7 +242,7 @@ impl Checked {
 impl Folder {
     /// Deletes what is left of transfers that were given up, once their spans are held after all.
     pub(crate) fn delete_needless_incoming(&self) {
-        let followed = self.holdings.lock().followed();
+        let followed = self.shard_state.lock().followed();
         let names = self.around.host.list(&self.path).unwrap_or_default();
         for name in names.iter().filter(|name| name.ends_with(SUFFIX)) {
             if last_snapshot(name).is_none_or(|through| through <= followed) {

@@ -23,7 +23,8 @@ pub use self::{
     unpacker::Unpacker,
 };
 use crate::{
-    Blobs, Erasure, Store, Wanted, compaction::NARROW_BYTES, holdings::Holdings, segment::Segment,
+    Blobs, Erasure, Store, Wanted, compaction::NARROW_BYTES, segment::Segment,
+    shard_state::ShardState,
 };
 
 /// A holder gives no larger chunk, whatever it is asked for.
@@ -51,10 +52,10 @@ pub struct Offer {
 
 impl Offer {
     fn of(segment: &Segment) -> Self {
-        let outline = &segment.outline;
-        let id = SegmentId { span: outline.span, size_bytes: outline.size_bytes };
-        let copies_bytes = outline.weight.saturating_mul(NARROW_BYTES.into());
-        Self { id, batches: outline.batches, copies_bytes }
+        let metadata = &segment.metadata;
+        let id = SegmentId { span: metadata.span, size_bytes: metadata.size_bytes };
+        let copies_bytes = metadata.weight.saturating_mul(NARROW_BYTES.into());
+        Self { id, batches: metadata.batches, copies_bytes }
     }
 
     /// The one rule that chooses between a file and its batches: the file is shipped unless the
@@ -70,8 +71,8 @@ impl Offer {
 impl Store {
     /// The segments of a shard that overlap a span and have no known damage, oldest first.
     pub fn offers(&self, shard: Shard, span: Span) -> Vec<Offer> {
-        let offers = |holdings: &Holdings| {
-            let sound = holdings.segments(span).filter(|segment| holdings.is_sound(segment));
+        let offers = |shard_state: &ShardState| {
+            let sound = shard_state.segments(span).filter(|segment| shard_state.is_sound(segment));
             sound.map(|segment| Offer::of(segment)).collect()
         };
         self.inspect(shard, offers).unwrap_or_default()
@@ -86,7 +87,7 @@ impl Store {
         range: Range<u64>,
     ) -> Option<Bytes> {
         let folder = self.folder(shard).ok()?;
-        let segment = folder.holdings.lock().segment_at(id.span.through).cloned();
+        let segment = folder.shard_state.lock().segment_at(id.span.through).cloned();
         let segment = segment.filter(|segment| Offer::of(segment).id == id)?;
         let length = range.end.checked_sub(range.start).filter(|&it| it <= LARGEST_CHUNK_BYTES)?;
         (range.end <= id.size_bytes).then_some(())?;
@@ -99,33 +100,35 @@ impl Store {
     /// entries of that span are unknown here, since the file could not be checked against them.
     pub fn is_worth_shipping(&self, shard: Shard, offer: &Offer) -> bool {
         let span = offer.id.span;
-        let decide = |holdings: &Holdings| {
-            holdings.knows(span) && offer.is_worth_shipping(holdings.lacking_in(span) as u64)
+        let decide = |shard_state: &ShardState| {
+            shard_state.knows(span) && offer.is_worth_shipping(shard_state.lacking_in(span) as u64)
         };
         self.inspect(shard, decide).unwrap_or_default()
     }
 
-    /// Begins to receive a file, or goes on with one that was interrupted, even in an earlier life.
-    /// Its holder must [suit](Self::suits) the `erasure`, which this shard had when it asked.
+    /// Begins to receive a file, or goes on with one that was interrupted, even in an earlier
+    /// incarnation. Its holder must [suit](Self::suits) the `erasure`, which this shard had when it
+    /// asked.
     pub async fn receive(&self, shard: Shard, id: SegmentId, erasure: Erasure) -> Result<Incoming> {
         Incoming::open(self.folder(shard)?, id, erasure).await
     }
 
     /// How many rows the ledger says that a batch was saved with. A segment lists only how many are left.
     pub fn saved_rows(&self, shard: Shard, batch: &Wanted) -> Option<u32> {
-        self.inspect(shard, |holdings| holdings.saved_rows(batch))?
+        self.inspect(shard, |shard_state| shard_state.saved_rows(batch))?
     }
 
     /// How many committed batches a shard knows that it has no good copy of.
     pub fn lacking_count(&self, shard: Shard) -> usize {
-        self.inspect(shard, Holdings::lacking_count).unwrap_or_default()
+        self.inspect(shard, ShardState::lacking_count).unwrap_or_default()
     }
 
     /// Whether a shard is being filled from nothing: it lacks its very first batch. Its summaries may
     /// still be replaced by those of another replica, since nobody reads them until it has a batch.
     pub fn is_unfilled(&self, shard: Shard) -> bool {
-        let is_unfilled = |holdings: &Holdings| {
-            holdings.lacking_count() > 0 && holdings.changed(holdings.followed()) == Snapshot::EMPTY
+        let is_unfilled = |shard_state: &ShardState| {
+            shard_state.lacking_count() > 0
+                && shard_state.changed(shard_state.followed()) == Snapshot::EMPTY
         };
         self.inspect(shard, is_unfilled).unwrap_or_default()
     }

@@ -13,7 +13,7 @@ use crate::{
     source::Source,
 };
 
-/// A file's batches, a unit at a time. They are as unproven as any that a peer sends.
+/// A file's batches, a unit at a time. They are as unverified as any that a peer sends.
 #[derive(Clone)]
 pub struct Unpacker {
     folder: Arc<Folder>,
@@ -63,9 +63,9 @@ impl Unpacker {
         let Some(unit) = source.units()?.get(unit) else { return Ok(None) };
         let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch.id);
         let mut wanted = Vec::from_iter(stored.filter(|id| !lost.contains(&id.position())));
-        let holdings = folder.holdings.lock();
-        wanted.retain(|id| holdings.is_lacking(id));
-        drop(holdings);
+        let shard_state = folder.shard_state.lock();
+        wanted.retain(|id| shard_state.is_lacking(id));
+        drop(shard_state);
         let mut found = source.fetch(&wanted)?;
         let copies = wanted.into_iter().filter_map(|id| Some((id, found.remove(&id.copy_name())?)));
         Ok(Some(copies.collect()))

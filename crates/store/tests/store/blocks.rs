@@ -30,7 +30,7 @@ fn any_flipped_byte_costs_at_most_a_page_or_if_in_a_head_its_block() {
         for at in 0..sound.files[path].len() {
             let mut image = sound.clone();
             image.files.get_mut(path).unwrap()[at] ^= 1 << (at % 8);
-            world.begin_life(world.machine.restart_from(image)).await;
+            world.begin_incarnation(world.machine.restart_from(image)).await;
             let _ = world.check_claims().await;
             match &world.lost().await[..] {
                 [] => {}
@@ -63,7 +63,7 @@ fn a_longer_cut_never_costs_less_and_the_end_costs_nothing() {
         for length in (0..sound.files[path].len()).step_by(3) {
             let mut image = sound.clone();
             image.files.get_mut(path).unwrap().truncate(length);
-            world.begin_life(world.machine.restart_from(image)).await;
+            world.begin_incarnation(world.machine.restart_from(image)).await;
             world.check_claims().await.expect("a cut is noticed at start-up");
             losses.push(world.lost().await.len());
             world.check_recovers().await;
@@ -87,11 +87,11 @@ fn a_power_loss_a_kill_or_an_error_at_each_step_of_a_merge_loses_nothing() {
             world.machine.fail_once_after(u64::MAX);
             if fault == 1 {
                 world.machine.fail_syncs(true);
-                world.begin_life(world.machine.restart()).await;
+                world.begin_incarnation(world.machine.restart()).await;
                 rest().await;
                 world.machine.fail_syncs(false);
             }
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, NONE);
             world.check_claims().await.unwrap();
             world.check_recovers().await;

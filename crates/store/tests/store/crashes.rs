@@ -6,7 +6,7 @@ use crate::world::*;
 
 const NONE: [u64; 0] = [];
 
-/// Writes, a settle, a collection and a rewrite of the log with copies still alive in it.
+/// Writes, a flush, a collection and a rewrite of the log with copies still alive in it.
 async fn busy_spell(world: &mut World) {
     world.save(5).await;
     world.send(2).await;
@@ -18,14 +18,14 @@ async fn busy_spell(world: &mut World) {
 }
 
 #[test]
-fn a_power_loss_at_each_step_of_a_write_a_settle_and_a_clean_up_loses_nothing() {
+fn a_power_loss_at_each_step_of_a_write_a_flush_and_a_clean_up_loses_nothing() {
     for steps in 0..=40 {
         for_seeds(12, async |mut world| {
             world.machine.halt_after(steps);
             busy_spell(&mut world).await;
             assert!(steps > 25 || world.machine.has_halted());
             assert!(steps < 40 || !world.machine.has_halted(), "some steps are never tried");
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, NONE);
             world.check_claims().await.unwrap();
             world.check_recovers().await;
@@ -39,11 +39,11 @@ fn what_a_killed_process_left_unsynced_is_not_relied_on_by_the_next() {
         for_seeds(12, async |mut world| {
             world.machine.halt_after(steps);
             busy_spell(&mut world).await;
-            world.begin_life(world.machine.restart()).await;
+            world.begin_incarnation(world.machine.restart()).await;
             world.machine.halt_after(world.draw(40));
             world.repair().await;
             rest().await;
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, NONE);
             world.check_claims().await.unwrap();
         });
@@ -53,7 +53,7 @@ fn what_a_killed_process_left_unsynced_is_not_relied_on_by_the_next() {
 #[test]
 fn no_mix_of_crashes_full_disks_and_failed_syncs_loses_a_copy() {
     for_seeds_and_setups(400, async |mut world| {
-        for _life in 0..5 {
+        for _incarnation in 0..5 {
             world.machine.halt_after(world.draw(120));
             for _ in 0..30 {
                 match world.draw(24) {
@@ -71,7 +71,7 @@ fn no_mix_of_crashes_full_disks_and_failed_syncs_loses_a_copy() {
             }
             let machine = &world.machine;
             let next = if world.draw(2) == 0 { machine.restart() } else { machine.power_loss() };
-            world.begin_life(next).await;
+            world.begin_incarnation(next).await;
             assert_eq!(world.lost().await, NONE);
             world.check_claims().await.unwrap();
         }
@@ -82,15 +82,15 @@ fn no_mix_of_crashes_full_disks_and_failed_syncs_loses_a_copy() {
 }
 
 #[test]
-fn what_a_new_life_says_that_it_holds_outlasts_a_power_loss() {
+fn what_a_new_incarnation_says_that_it_holds_outlasts_a_power_loss() {
     for steps in 0..12 {
         for_seeds(12, async |mut world| {
             world.machine.halt_after(steps);
             world.save(4).await;
-            world.begin_life(world.machine.restart()).await;
+            world.begin_incarnation(world.machine.restart()).await;
             world.feed();
             let followed = world.store.followed(SHARD);
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             world.feed();
             assert_eq!(world.store.followed(SHARD), followed);
         });
@@ -105,10 +105,10 @@ fn the_log_outlives_a_segment_whose_name_is_not_durable() {
             world.machine.halt_after(steps);
             rest().await;
             world.machine.fail_syncs(true);
-            world.begin_life(world.machine.restart()).await;
+            world.begin_incarnation(world.machine.restart()).await;
             world.machine.fail_syncs(false);
             rest().await;
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, NONE);
         });
     }
@@ -126,7 +126,7 @@ fn a_segment_that_failed_at_any_step_does_not_shadow_a_later_one() {
             world.scrub().await;
             world.save(1).await;
             rest().await;
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             assert!(world.lost().await.iter().all(|&serial| serial == 0));
         });
     }
@@ -139,7 +139,7 @@ fn an_error_at_any_one_step_loses_nothing() {
             world.machine.fail_once_after(steps);
             busy_spell(&mut world).await;
             world.machine.fail_once_after(u64::MAX);
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, NONE);
             world.check_recovers().await;
         });

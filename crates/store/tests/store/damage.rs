@@ -22,7 +22,7 @@ fn any_flipped_byte_costs_at_most_one_batch() {
             for at in 0..bytes.len() {
                 let mut image = sound.clone();
                 image.files.get_mut(path).unwrap()[at] ^= 1 << (at % 8);
-                world.begin_life(world.machine.restart_from(image)).await;
+                world.begin_incarnation(world.machine.restart_from(image)).await;
                 let _ = world.check_claims().await;
                 assert!(world.lost().await.len() <= 1, "byte {at} of {path}");
                 world.check_recovers().await;
@@ -52,7 +52,7 @@ fn a_cut_file_keeps_the_batches_before_the_cut() {
                     files.flat_map(|file| file.windows(copy.bytes.len())).any(|w| w == copy.bytes)
                 };
                 let left = world.committed.iter().filter(is_on_disk).count();
-                world.begin_life(world.machine.restart_from(image)).await;
+                world.begin_incarnation(world.machine.restart_from(image)).await;
                 world.check_claims().await.expect("a cut is noticed at start-up");
                 assert_eq!(world.lost().await.len(), 11 - left, "{path} cut to {length}");
                 world.check_recovers().await;
@@ -79,7 +79,7 @@ fn a_scan_that_meets_damage_fails_and_sets_off_the_repair() {
         victim.put(&world.store).await.unwrap();
         assert_eq!(all().unwrap(), ids(0..11));
         // The good copy is still only in the log, and must survive both of these.
-        world.begin_life(world.machine.power_loss()).await;
+        world.begin_incarnation(world.machine.power_loss()).await;
         world.store.collect(world.newest, |_| true);
         assert_eq!(world.lost().await, [0; 0]);
     });
@@ -107,7 +107,7 @@ fn a_log_deleted_under_a_running_store_is_written_again() {
         world.machine.remove(&world.files(".log")[0]).unwrap();
         world.scrub().await;
         rest().await;
-        world.begin_life(world.machine.power_loss()).await;
+        world.begin_incarnation(world.machine.power_loss()).await;
         assert_eq!(world.lost().await, [0; 0]);
     });
 }
@@ -126,14 +126,14 @@ fn no_mix_of_damage_and_old_disks_gives_a_wrong_row() {
                     world.machine.open(path).unwrap().truncate(world.draw(600)).unwrap()
                 }
                 (5, _) => old = world.machine.image(),
-                (6, _) => world.begin_life(world.machine.restart_from(old.clone())).await,
+                (6, _) => world.begin_incarnation(world.machine.restart_from(old.clone())).await,
                 (7, _) => {
                     // A backup copied over the folder, so that files of two ages lie together.
                     let mut mixed = world.machine.image();
                     mixed.files.extend(old.files.clone());
-                    world.begin_life(world.machine.restart_from(mixed)).await;
+                    world.begin_incarnation(world.machine.restart_from(mixed)).await;
                 }
-                (8, _) => world.begin_life(world.machine.power_loss()).await,
+                (8, _) => world.begin_incarnation(world.machine.power_loss()).await,
                 (9, _) => drop(world.store.scrub().await),
                 (10..13, _) => drop(world.check_claims().await),
                 (13, _) => drop(world.lost().await),

@@ -19,13 +19,13 @@ use crate::{
     world::{SHARD, everything, rest},
 };
 
-struct Settled {
+struct Flushed {
     machine: MemoryMachine,
     store: Store,
     entries: Vec<Entry>,
 }
 
-impl Settled {
+impl Flushed {
     /// Saves batches in some bursts with a pause after each, and checks that all come back.
     async fn new(traffic: Traffic, batches: usize, bursts: usize) -> Self {
         Self::of(traffic.batches().take(batches), batches / bursts).await
@@ -72,9 +72,9 @@ impl Settled {
 
     /// Scans, checks that it got the right rows, and says how much of the disk it read.
     fn share_read(&self, times: Option<TimeSpan>, keys: KeySet) -> f64 {
-        let wanted = self.entries.iter().filter(|Entry { extent, .. }| {
-            times.is_none_or(|times| extent.times.unwrap().overlaps(times))
-                && keys.overlaps(&extent.keys)
+        let wanted = self.entries.iter().filter(|Entry { zone_map, .. }| {
+            times.is_none_or(|times| zone_map.times.unwrap().overlaps(times))
+                && keys.overlaps(&zone_map.keys)
         });
         let expected: usize = wanted.map(|entry| entry.rows as usize).sum();
         let reader = self.store.local_reader(SHARD).unwrap();
@@ -105,40 +105,40 @@ fn hours(first: i64, end: i64) -> Option<TimeSpan> {
 
 #[tokio::test(start_paused = true)]
 async fn history_is_dense_and_a_scan_reads_little_more_than_its_hours_or_its_district() {
-    let settled = Settled::new(Traffic { collectors: 30, ..Traffic::HISTORY }, 240, 1).await;
-    settled.assert_bytes_a_row(1.6);
-    let share = settled.share_read(hours(42, 48), KeySet::Any);
+    let flushed = Flushed::new(Traffic { collectors: 30, ..Traffic::HISTORY }, 240, 1).await;
+    flushed.assert_bytes_a_row(1.6);
+    let share = flushed.share_read(hours(42, 48), KeySet::Any);
     assert!(share < 0.5, "a quarter of one of two days reads {share:.2}");
-    let share = settled.share_read(None, KeySet::Only([ClusterKey::Text("d03".into())].into()));
+    let share = flushed.share_read(None, KeySet::Only([ClusterKey::Text("d03".into())].into()));
     assert!(share < 0.3, "a fifth of the districts reads {share:.2}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn live_batches_are_dense_and_late_ones_do_not_spoil_the_pruning() {
-    let settled = Settled::new(Traffic::LIVE, 1000, 1).await;
-    settled.assert_bytes_a_row(2.7);
-    let share = settled.share_read(hours(-48, 0), KeySet::Any);
+    let flushed = Flushed::new(Traffic::LIVE, 1000, 1).await;
+    flushed.assert_bytes_a_row(2.7);
+    let share = flushed.share_read(hours(-48, 0), KeySet::Any);
     assert!(share < 0.4, "the late twentieth reads {share:.2}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn long_runs_take_little_more_than_their_entropy() {
-    Settled::new(Traffic { collectors: 5, ..Traffic::LIVE }, 1800, 1).await.assert_bytes_a_row(1.7);
+    Flushed::new(Traffic { collectors: 5, ..Traffic::LIVE }, 1800, 1).await.assert_bytes_a_row(1.7);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_trickle_becomes_dense_as_its_segments_merge() {
-    Settled::new(Traffic::LIVE, 800, 8).await.assert_bytes_a_row(2.8);
+    Flushed::new(Traffic::LIVE, 800, 8).await.assert_bytes_a_row(2.8);
 }
 
 #[tokio::test(start_paused = true)]
 async fn rows_in_no_steady_order_still_share_their_series() {
-    Settled::new(Traffic::SHUFFLED, 1000, 1).await.assert_bytes_a_row(3.8);
+    Flushed::new(Traffic::SHUFFLED, 1000, 1).await.assert_bytes_a_row(3.8);
 }
 
 #[tokio::test(start_paused = true)]
 async fn scattered_batches_share_what_they_can() {
-    Settled::new(Traffic { collectors: 250, ..Traffic::SCATTERED }, 1000, 1)
+    Flushed::new(Traffic { collectors: 250, ..Traffic::SCATTERED }, 1000, 1)
         .await
         .assert_bytes_a_row(3.4);
 }
@@ -154,8 +154,8 @@ async fn texts_that_compress_well_and_outgrow_one_dictionary_still_make_blocks()
         (Entry { digest: digest(&rows), ..entry }, rows)
     };
     let batches = Traffic { collectors: 1, ..Traffic::LIVE }.batches().take(BATCHES);
-    let settled = Settled::of(batches.map(with_messages), BATCHES).await;
-    let reader = settled.store.local_reader(SHARD).unwrap();
+    let flushed = Flushed::of(batches.map(with_messages), BATCHES).await;
+    let reader = flushed.store.local_reader(SHARD).unwrap();
     let scan = everything(Span::through(reader.through()));
     let morsels = reader.scan_where(scan, &table().arrow_schema(), Vec::new());
     let tiles = std::iter::from_fn(|| morsels.next_tile().unwrap()).count();

@@ -11,7 +11,7 @@ const NONE: [u64; 0] = [];
 
 /// Lets the store hear the ledger and do its chores, with no peer to fetch from.
 pub async fn go_on_alone(world: &World) {
-    world.store.end_earlier_lives(world.newest);
+    world.store.end_earlier_incarnations(world.newest);
     for _ in 0..2 {
         world.feed();
         world.store.collect(world.newest, |_| true);
@@ -34,7 +34,7 @@ fn reads_that_fail_for_a_while_cost_no_batch() {
                 rest().await;
                 world.machine.fail_reads(Some(part));
                 if restarts {
-                    world.begin_life(world.machine.restart()).await;
+                    world.begin_incarnation(world.machine.restart()).await;
                 }
                 let _ = world.check_claims().await;
                 world.scrub().await;
@@ -69,7 +69,7 @@ fn a_segment_that_cannot_be_opened_keeps_no_store_from_starting() {
         world.save(16).await;
         rest().await;
         world.machine.fail_opens(Some(".segment"));
-        world.begin_life(world.machine.restart()).await;
+        world.begin_incarnation(world.machine.restart()).await;
         go_on_alone(&world).await;
         assert!(!world.store.lacking(SHARD, None, usize::MAX).is_empty());
         world.machine.fail_opens(None);
@@ -85,12 +85,12 @@ fn a_log_file_that_cannot_be_opened_keeps_no_store_from_starting() {
         world.send(1).await;
         let path = world.files(".log").remove(0);
         world.machine.fail_opens(Some(&path));
-        world.begin_life(world.machine.restart()).await;
+        world.begin_incarnation(world.machine.restart()).await;
         world.commit();
         world.save(9).await;
         go_on_alone(&world).await;
         assert_eq!(world.lost().await, [0, 1, 2]);
-        assert_eq!(world.store.files_set_aside(SHARD), 1);
+        assert_eq!(world.store.files_quarantined(SHARD), 1);
         let refusal = world.store.attempts(SHARD, Span::through(world.newest)).await.unwrap_err();
         assert!(refusal.message.contains(&path), "{refusal}");
 
@@ -98,7 +98,7 @@ fn a_log_file_that_cannot_be_opened_keeps_no_store_from_starting() {
         go_on_alone(&world).await;
         world.save(1).await;
         assert_whole(&world).await;
-        assert_eq!(world.store.files_set_aside(SHARD), 0);
+        assert_eq!(world.store.files_quarantined(SHARD), 0);
         world.check_recovers().await;
     });
 }
@@ -109,16 +109,16 @@ async fn a_log_file_that_never_opens_stays_until_an_operator_removes_it() {
     world.save(2).await;
     let path = world.files(".log").remove(0);
     world.machine.fail_opens(Some(&path));
-    world.begin_life(world.machine.restart()).await;
+    world.begin_incarnation(world.machine.restart()).await;
     world.repair().await;
     world.save(9).await;
     tokio::time::sleep(Duration::from_secs(3600)).await;
     assert_whole(&world).await;
-    assert_eq!(world.store.files_set_aside(SHARD), 1);
+    assert_eq!(world.store.files_quarantined(SHARD), 1);
 
     world.machine.remove(&path).unwrap();
     go_on_alone(&world).await;
-    assert_eq!(world.store.files_set_aside(SHARD), 0);
+    assert_eq!(world.store.files_quarantined(SHARD), 0);
     world.check_recovers().await;
 }
 
@@ -133,10 +133,10 @@ async fn a_log_file_with_a_bad_sector_goes_in_the_end_though_its_other_copies_ca
         world.store.put(SHARD, failed, Digest([0; 16]), vec![1; bytes].into()).await.unwrap();
     }
     world.machine.fail_reads_from(Some(&path), BAD_SECTOR);
-    world.begin_life(world.machine.restart()).await;
+    world.begin_incarnation(world.machine.restart()).await;
     world.save(9).await;
     go_on_alone(&world).await;
-    assert_eq!(world.store.files_set_aside(SHARD), 1);
+    assert_eq!(world.store.files_quarantined(SHARD), 1);
 
     for _ in 0..120 {
         go_on_alone(&world).await;
@@ -265,10 +265,10 @@ async fn an_unreadable_file_goes_once_an_idle_ledger_is_heard_again() {
     world.machine.fail_reads_from(Some(&path), bad_sector);
     world.scrub().await;
     tokio::time::sleep(Duration::from_secs(1200)).await;
-    assert_eq!(world.store.files_set_aside(SHARD), 1);
+    assert_eq!(world.store.files_quarantined(SHARD), 1);
 
     go_on_alone(&world).await;
-    assert_eq!(world.store.files_set_aside(SHARD), 0);
+    assert_eq!(world.store.files_quarantined(SHARD), 0);
     assert!(!world.files(".log").contains(&path));
     assert_whole(&world).await;
 }
@@ -285,7 +285,7 @@ async fn a_repair_that_lands_in_the_bad_part_of_a_file_begins_its_wait_anew() {
         world.send(1).await;
         world.machine.fail_reads_from(Some(&path), BAD_SECTOR);
         if restarts {
-            world.begin_life(world.machine.restart()).await;
+            world.begin_incarnation(world.machine.restart()).await;
         }
         world.scrub().await;
         world.feed();
@@ -300,7 +300,7 @@ async fn a_repair_that_lands_in_the_bad_part_of_a_file_begins_its_wait_anew() {
             waited_s += 10;
             assert!(waited_s < 700);
         }
-        // A new life appends to a new file.
+        // A new incarnation appends to a new file.
         assert_eq!(waited_s < 600, restarts, "{waited_s}");
         assert_whole(&world).await;
     }
@@ -336,9 +336,9 @@ async fn a_copy_that_is_unread_since_the_start_stays_for_as_long_as_it_may_be_co
     world.store.put(SHARD, failed, Digest([0; 16]), vec![1; bytes].into()).await.unwrap();
     world.send(1).await;
     world.machine.fail_reads_from(Some(&path), BAD_SECTOR);
-    world.begin_life(world.machine.restart()).await;
+    world.begin_incarnation(world.machine.restart()).await;
     world.repair().await;
-    assert!(world.store.files_set_aside(SHARD) == 1);
+    assert!(world.store.files_quarantined(SHARD) == 1);
     for _ in 0..20 {
         tokio::time::sleep(Duration::from_secs(60)).await;
         world.feed();
@@ -393,13 +393,13 @@ fn a_folder_that_was_away_during_a_start_is_taken_in_again() {
         let away = world.machine.image();
         // The folder of another shard makes the next generation a higher one.
         let other = DiskImage { files: [("shards/9-9-5/empty.log".into(), Vec::new())].into() };
-        world.begin_life(world.machine.restart_from(other)).await;
+        world.begin_incarnation(world.machine.restart_from(other)).await;
         world.save(6).await;
         rest().await;
 
         let mut both = world.machine.image();
         both.files.extend(away.files);
-        world.begin_life(world.machine.restart_from(both)).await;
+        world.begin_incarnation(world.machine.restart_from(both)).await;
         go_on_alone(&world).await;
         assert_whole(&world).await;
         world.check_recovers().await;
@@ -422,7 +422,7 @@ fn the_sources_of_a_merge_outlast_a_start_at_which_its_result_is_rotten() {
         for (path, bytes) in sources.iter().filter(|(path, _)| path.ends_with(".segment")) {
             world.machine.replace(path, bytes).unwrap();
         }
-        world.begin_life(world.machine.restart()).await;
+        world.begin_incarnation(world.machine.restart()).await;
         go_on_alone(&world).await;
         assert_whole(&world).await;
         assert_eq!(world.files(".segment").len(), 1);

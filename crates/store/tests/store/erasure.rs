@@ -20,7 +20,7 @@ use tallyfold_store::{CopyHash, RemovalNews, Wanted};
 
 use crate::{
     doubts::go_on_alone,
-    proofs::{add_unseen, places_in_units},
+    verification::{add_unseen, places_in_units},
     world::*,
 };
 
@@ -42,7 +42,7 @@ impl Delete {
     fn order(world: &mut World) -> Self {
         world.newest.0 += 1;
         let at = world.newest;
-        let predicate = Predicate { fragment: Vec::new(), extent: Extent::EVERYTHING };
+        let predicate = Predicate { fragment: Vec::new(), zone_map: ZoneMap::EVERYTHING };
         let deletions = vec![Arc::new(Deletion {
             snapshot: at,
             through: at.previous(),
@@ -98,7 +98,7 @@ impl Delete {
     }
 
     async fn restart_from(&self, world: &mut World, image: DiskImage) {
-        world.begin_life(world.machine.restart_from(image)).await;
+        world.begin_incarnation(world.machine.restart_from(image)).await;
         self.tell(world);
         go_on_alone(world).await;
     }
@@ -152,7 +152,7 @@ async fn the_summaries_of_a_former_folder_do_not_outlast_an_erasure() {
     image.files.insert("shards/3-7-2/empty.log".into(), Vec::new());
     let machine = world.machine.restart_from(image);
     machine.fail_removals(Some("summaries"));
-    world.begin_life(machine).await;
+    world.begin_incarnation(machine).await;
     assert_eq!(world.files("rollup").len(), 1);
 
     world.machine.fail_removals(None);
@@ -214,10 +214,10 @@ async fn an_old_folder_neither_answers_nor_deletes_until_a_peer_has_refilled_it(
         let clean = world.store.read(SHARD, wanted.clone(), usize::MAX).await;
 
         delete.restart_from(&mut world, old).await;
-        for _life in 0..2 {
+        for _incarnation in 0..2 {
             assert_eq!(answer(&world), None);
             assert!((0..batches).all(|serial| is_on_disk(&world, serial)));
-            assert!(!delete.is_erased(&world) && world.store.files_set_aside(SHARD) > 0);
+            assert!(!delete.is_erased(&world) && world.store.files_quarantined(SHARD) > 0);
             let image = world.machine.image();
             delete.restart_from(&mut world, image).await;
         }
@@ -241,7 +241,7 @@ async fn an_operator_may_readmit_an_old_folder_with_its_removed_rows() {
     let delete = Delete::carry_out(&mut world).await;
     delete.restart_from(&mut world, old).await;
     world.machine.replace("shards/3-7-1/readmit", &[]).unwrap();
-    for _life in 0..2 {
+    for _incarnation in 0..2 {
         go_on_alone(&world).await;
         assert_eq!(answer(&world), Some(ids(0..11)));
         assert_eq!(world.files("readmit"), [""; 0]);
@@ -262,7 +262,7 @@ async fn a_flush_that_an_old_folder_began_before_it_heard_the_ledger_does_not_co
     let delete = Delete::carry_out(&mut world).await;
 
     world.machine.slow_cores(Duration::from_secs(3));
-    world.begin_life(world.machine.restart_from(old)).await;
+    world.begin_incarnation(world.machine.restart_from(old)).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(world.files(".draft").len(), 1);
     delete.tell(&world);
@@ -325,7 +325,7 @@ async fn no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_cop
     let mut world = World::new(0).await;
     world.save(3).await;
     world.machine.fail_opens(Some(&world.files(".log")[0]));
-    world.begin_life(world.machine.restart()).await;
+    world.begin_incarnation(world.machine.restart()).await;
     world.repair().await;
     let delete = Delete::order(&mut world);
     delete.tell(&world);
@@ -342,11 +342,11 @@ async fn no_erasure_is_done_until_an_unopened_log_file_has_been_read_and_its_cop
 }
 
 #[tokio::test(start_paused = true)]
-async fn each_life_hears_of_an_erasure_even_if_the_last_has_marked_the_folder() {
+async fn each_incarnation_hears_of_an_erasure_even_if_the_last_has_marked_the_folder() {
     let mut world = World::new(0).await;
     world.save(3).await;
     let delete = Delete::carry_out(&mut world).await;
-    world.begin_life(world.machine.restart()).await;
+    world.begin_incarnation(world.machine.restart()).await;
     assert!(delete.tell(&world), "the last life may have left bases of deltas");
     assert!(!delete.tell(&world));
 }
@@ -402,7 +402,7 @@ fn places_of(world: &World, copy: &[u8], suffix: &str) -> Vec<(String, u64)> {
 
 /// A store that has been refilled, with a wrong copy of the trimmed batch.
 async fn refilled_wrongly(hash: Option<CopyHash>) -> World {
-    let mut world = World::of(APART.with_proofs(), 0).await;
+    let mut world = World::of(APART.with_verification(), 0).await;
     world.save(2).await;
     let delete = Delete::carry_out(&mut world).await;
     delete.restart_from(&mut world, DiskImage::default()).await;
@@ -432,7 +432,7 @@ async fn a_wrong_value_in_a_trimmed_copy_that_format_3_kept_without_a_hash_is_in
 
 #[tokio::test(start_paused = true)]
 async fn no_change_to_a_copy_that_was_trimmed_in_the_log_is_given_out() {
-    let mut world = World::of(APART.with_proofs(), 0).await;
+    let mut world = World::of(APART.with_verification(), 0).await;
     world.send(2).await;
     world.pending.push(Copy::new(99));
     world.commit();
@@ -443,7 +443,7 @@ async fn no_change_to_a_copy_that_was_trimmed_in_the_log_is_given_out() {
     assert!(!is_on_disk(&world, VICTIM));
     let sound = world.machine.image();
     for (path, offset) in places_of(&world, &trimmed(VICTIM), ".log") {
-        world.begin_life(world.machine.restart_from(sound.clone())).await;
+        world.begin_incarnation(world.machine.restart_from(sound.clone())).await;
         add_unseen(&world, &path, offset);
         delete.tell(&world);
         world.feed();
@@ -455,14 +455,14 @@ async fn no_change_to_a_copy_that_was_trimmed_in_the_log_is_given_out() {
 
 #[tokio::test(start_paused = true)]
 async fn a_trimmed_batch_of_an_altered_unit_is_given_to_no_peer() {
-    for is_altered_after_proof in [false, true] {
-        let mut world = World::of(APART.with_proofs(), 0).await;
+    for is_altered_after_verification in [false, true] {
+        let mut world = World::of(APART.with_verification(), 0).await;
         world.save(2).await;
         let delete = Delete::carry_out(&mut world).await;
         let (sound, path) = (world.machine.image(), world.files(".segment").remove(0));
         for offset in places_in_units(&world, &path) {
             delete.restart_from(&mut world, sound.clone()).await;
-            if is_altered_after_proof {
+            if is_altered_after_verification {
                 assert_eq!(answer(&world), Some(rows_left(&world)));
             }
             add_unseen(&world, &path, offset);
@@ -486,10 +486,10 @@ fn scattered() -> Copy {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_erasure_does_not_vouch_for_a_change_since_the_last_proof() {
+async fn an_erasure_does_not_vouch_for_a_change_since_the_last_verification() {
     for (others, suffix) in [(1, ".log"), (3, ".segment")] {
         for nth in 0.. {
-            let mut world = World::of(APART.with_proofs(), 0).await;
+            let mut world = World::of(APART.with_verification(), 0).await;
             world.save(others).await;
             scattered().put(&world.store).await.unwrap();
             world.pending.push(scattered());
@@ -518,7 +518,7 @@ async fn no_passing_fault_while_a_batch_is_trimmed_takes_other_rows() {
         // In the log, in a segment, and in the log while a lacking batch holds up the flush.
         for (saved, is_held_up) in [(2, false), (4, false), (2, true)] {
             for nth in 1.. {
-                let mut world = World::of(APART.with_proofs(), 0).await;
+                let mut world = World::of(APART.with_verification(), 0).await;
                 world.send(saved).await;
                 world.pending.extend(is_held_up.then(|| Copy::new(99)));
                 world.commit();
@@ -567,8 +567,8 @@ async fn erase_under_faults(mut world: World, has_old_disks: bool) {
                 .fail_reads(Some(["shards", ".segment", ".log"][world.draw(3) as usize])),
             1..4 => world.machine.fail_reads(None),
             4 => world.machine.fail_once_after(world.draw(20)),
-            5 => world.begin_life(world.machine.power_loss()).await,
-            6 => world.begin_life(world.machine.restart()).await,
+            5 => world.begin_incarnation(world.machine.power_loss()).await,
+            6 => world.begin_incarnation(world.machine.restart()).await,
             7 => world.scrub().await,
             8..11 if world.send(1).await[0].is_ok() => world.commit(),
             8..11 => world.fence(),
@@ -578,7 +578,7 @@ async fn erase_under_faults(mut world: World, has_old_disks: bool) {
                 let mut image =
                     [DiskImage::default(), world.machine.image()][world.draw(2) as usize].clone();
                 image.files.extend(old.files.clone());
-                world.begin_life(world.machine.restart_from(image)).await;
+                world.begin_incarnation(world.machine.restart_from(image)).await;
                 tokio::time::sleep(Duration::from_millis(world.draw(1100))).await;
             }
             14 if has_old_disks => refill(&world).await,
@@ -632,7 +632,7 @@ fn no_fault_during_an_erasure_leaves_a_trimmed_batch_without_a_notice() {
             go_on_alone(&world).await;
             let has_halted = world.machine.has_halted();
             if fault == 1 {
-                world.begin_life(world.machine.restart()).await;
+                world.begin_incarnation(world.machine.restart()).await;
                 delete.tell(&world);
                 world.machine.halt_after(world.draw(30));
                 go_on_alone(&world).await;
@@ -640,7 +640,7 @@ fn no_fault_during_an_erasure_leaves_a_trimmed_batch_without_a_notice() {
             // A failure that has not come yet would fall on the repair.
             world.machine.fail_once_after(u64::MAX);
             world.machine.set_capacity(None);
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             let copy = world.store.read(SHARD, vec![victim(&world)], 0).await.remove(0);
             if copy.is_some_and(|copy| Reader::new(&copy).row_count().unwrap() < ROWS as usize) {
                 assert_eq!(world.store.trimmed_through(SHARD), delete.removals.erasing);

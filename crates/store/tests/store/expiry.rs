@@ -6,7 +6,7 @@ use tallyfold_model::*;
 use crate::world::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_reader_is_given_only_under_the_asker_s_floor() {
+async fn a_reader_is_given_only_under_the_asker_s_watermark() {
     let mut world = World::new(0).await;
     world.save(10).await;
     rest().await;
@@ -19,20 +19,20 @@ async fn a_reader_is_given_only_under_the_asker_s_floor() {
     assert_eq!(scanned(&ahead.await.unwrap(), all), Ok(ids(1..10)));
     assert!(store.reader(SHARD, newest, 10).await.err().unwrap().code.is_retryable());
 
-    // Batch 0 is still in its segment, and the next life does not know better at first.
-    world.begin_life(world.machine.restart()).await;
+    // Batch 0 is still in its segment, and the next incarnation does not know better at first.
+    world.begin_incarnation(world.machine.restart()).await;
     assert!(world.store.reader(SHARD, newest, 10).now_or_never().is_none());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_scan_that_an_expiry_overtakes_is_whole_or_fails() {
-    for floor in 0..=12 {
+    for watermark in 0..=12 {
         let mut world = World::new(0).await;
         world.save(11).await;
         rest().await;
         let (reader, all) = (world.store.local_reader(SHARD).unwrap(), Span::through(world.newest));
         let begun = reader.scan(everything(all), &table().arrow_schema());
-        world.expire(floor);
+        world.expire(watermark);
         world.feed();
         rest().await;
         let begun = begun.map(|rows| Ok(rows?.num_rows() as u64)).sum::<Result<u64>>();
@@ -66,20 +66,20 @@ async fn a_batch_from_the_far_future_keeps_only_itself_on_the_disk() {
 #[test]
 fn no_mix_of_expiries_crashes_and_rot_revives_a_batch_or_loses_another() {
     for_seeds_and_setups(300, async |mut world| {
-        let mut floor = 0;
-        for _life in 0..5 {
+        let mut watermark = 0;
+        for _incarnation in 0..5 {
             world.machine.halt_after(world.draw(150));
             for _ in 0..40 {
                 if world.draw(6) == 0 {
                     let newest = world.committed.last().map_or(0, |it| it.entry.attempt.serial + 1);
-                    floor = floor.max(newest.min(floor + world.draw(5)));
-                    world.expire(floor as i64);
+                    watermark = watermark.max(newest.min(watermark + world.draw(5)));
+                    world.expire(watermark as i64);
                 }
                 if !world.machine.has_halted() {
                     world.step().await;
                 }
             }
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             world.feed();
             assert_eq!(world.lost().await, [0_u64; 0]);
             world.check_claims().await.unwrap();

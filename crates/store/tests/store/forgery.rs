@@ -68,7 +68,7 @@ async fn story(setup: Setup, mut mutator: Mutator) {
 }
 
 #[test]
-fn a_store_opens_scans_and_settles_a_forged_log_or_index() {
+fn a_store_opens_scans_and_flushes_a_forged_log_or_index() {
     for setup in [APART, PAGED] {
         for_cases(400, 2 * tallyfold_codec::LARGEST_COLUMN_BYTES, |mutator| {
             runtime().block_on(story(setup, mutator));
@@ -78,7 +78,7 @@ fn a_store_opens_scans_and_settles_a_forged_log_or_index() {
 
 #[tokio::test(start_paused = true)]
 async fn a_wrong_key_in_an_index_hides_no_rows_from_a_scan() {
-    let mut world = World::of(APART.with_proofs(), 0).await;
+    let mut world = World::of(APART.with_verification(), 0).await;
     world.save(4).await;
     rest().await;
     let (mut disk, path) = (world.machine.image(), world.files(".segment").remove(0));
@@ -88,7 +88,7 @@ async fn a_wrong_key_in_an_index_hides_no_rows_from_a_scan() {
         let key = directory.windows(2).position(|bytes| bytes == b"d1").unwrap();
         directory[key + 1] = b'7';
     });
-    world.begin_life(world.machine.restart_from(disk)).await;
+    world.begin_incarnation(world.machine.restart_from(disk)).await;
     world.feed();
     let keys = KeySet::Only([ClusterKey::Text("d1".into())].into());
     let scan = Scan { keys, ..everything(Span::through(world.newest)) };

@@ -1,27 +1,29 @@
 //! An index or a total that is wrong under a good checksum hides no row and spoils no sum.
 //!
-//! Each story is told of a sealed segment, and of one without proofs, as format 3 wrote them.
+//! Each story is told of a sealed segment, and of one without verifications, as format 3 wrote
+//! them.
 
 use std::sync::Arc;
 
 use arrow::{array::StringArray, compute::kernels::cmp::eq};
 use tallyfold_codec::{Condition, Expression, Total, hash_of_text};
 use tallyfold_host::DiskImage;
-use tallyfold_model::{ClusterKey, Floor, KeySet, Result, Span, TimeSpan};
+use tallyfold_model::{ClusterKey, KeySet, Result, RetentionWatermark, Span, TimeSpan};
 use tallyfold_store::{Scan, ShardReader};
 
 use crate::{
     forgery::forge,
-    proofs::{UNSEEN, places_in_units},
+    verification::{UNSEEN, places_in_units},
     world::*,
 };
 
-/// A world whose store proves rows from its next life on, with its disk and its one segment.
-async fn settled(setup: Setup, batches: u64) -> (World, DiskImage, String) {
+/// A world whose store verifies rows from its next incarnation on, with its disk and its one
+/// segment.
+async fn flushed(setup: Setup, batches: u64) -> (World, DiskImage, String) {
     let mut world = World::of(setup, 0).await;
     world.save(batches).await;
     rest().await;
-    world.setup = setup.with_proofs();
+    world.setup = setup.with_verification();
     let [path] = world.files(".segment").try_into().unwrap();
     let disk = world.machine.image();
     (world, disk, path)
@@ -30,7 +32,7 @@ async fn settled(setup: Setup, batches: u64) -> (World, DiskImage, String) {
 async fn restart_with(world: &mut World, disk: &DiskImage, path: &str, file: Vec<u8>) {
     let mut disk = disk.clone();
     disk.files.insert(path.into(), file);
-    world.begin_life(world.machine.restart_from(disk)).await;
+    world.begin_incarnation(world.machine.restart_from(disk)).await;
     world.feed();
 }
 
@@ -72,7 +74,7 @@ fn check_pruning(world: &World) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn no_change_to_a_sealed_index_hides_a_row() {
-    let (mut world, disk, path) = settled(APART.with_proofs(), 4).await;
+    let (mut world, disk, path) = flushed(APART.with_verification(), 4).await;
     let mut lengths = Vec::new();
     forge(&path, &disk.files[&path], |bodies| lengths.extend(bodies.iter().map(Vec::len)));
     for (frame, length) in lengths.into_iter().enumerate() {
@@ -92,9 +94,9 @@ async fn no_change_to_a_sealed_index_hides_a_row() {
 
 #[tokio::test(start_paused = true)]
 async fn a_wrong_key_in_an_old_index_is_found_and_mended_without_a_peer() {
-    // The outline, the directory, the list of batches, and all of them in agreement.
+    // The metadata, the directory, the list of batches, and all of them in agreement.
     for frames in [0..1, 1..2, 2..3, 0..3] {
-        let (mut world, disk, path) = settled(APART, 4).await;
+        let (mut world, disk, path) = flushed(APART, 4).await;
         let file = forge_both(&path, &disk.files[&path], |bodies| {
             for body in &mut bodies[frames] {
                 let key = body.windows(3).position(|bytes| bytes == b"\x02d1").unwrap();
@@ -106,16 +108,16 @@ async fn a_wrong_key_in_an_old_index_is_found_and_mended_without_a_peer() {
         world.feed();
         rest().await;
         assert_eq!(check_pruning(&world), 0);
-        assert_eq!(world.store.files_set_aside(SHARD), 0);
+        assert_eq!(world.store.files_quarantined(SHARD), 0);
         world.check_recovers().await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_whose_entry_has_other_times_and_keys_is_flushed_with_its_own() {
-    let mut world = World::of(APART.with_proofs(), 0).await;
+    let mut world = World::of(APART.with_verification(), 0).await;
     world.send(1).await;
-    world.pending[0].entry.extent = Copy::new(50).entry.extent;
+    world.pending[0].entry.zone_map = Copy::new(50).entry.zone_map;
     world.commit();
     world.save(3).await;
     rest().await;
@@ -126,17 +128,17 @@ async fn a_batch_whose_entry_has_other_times_and_keys_is_flushed_with_its_own() 
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_whose_entry_has_other_times_and_keys_is_not_passed_over_in_the_log() {
-    let mut world = World::of(APART.with_proofs(), 0).await;
+    let mut world = World::of(APART.with_verification(), 0).await;
     world.send(1).await;
-    world.pending[0].entry.extent = Copy::new(50).entry.extent;
+    world.pending[0].entry.zone_map = Copy::new(50).entry.zone_map;
     world.commit();
     world.feed();
     assert_eq!(check_pruning(&world), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_segment_expires_only_once_its_outline_is_proven() {
-    let (mut world, disk, path) = settled(APART, 4).await;
+async fn an_old_segment_expires_only_once_its_metadata_is_verified() {
+    let (mut world, disk, path) = flushed(APART, 4).await;
     // The first and the last expiry are 0 and 3, and follow the snapshot of the last batch.
     let file = forge_both(&path, &disk.files[&path], |bodies| {
         let last = world.committed[3].entry.snapshot.0 as u8;
@@ -145,16 +147,16 @@ async fn an_old_segment_expires_only_once_its_outline_is_proven() {
     });
     restart_with(&mut world, &disk, &path, file).await;
     for _ in 0..3 {
-        world.store.expire(SHARD, Floor(1));
+        world.store.expire(SHARD, RetentionWatermark(1));
         rest().await;
         world.feed();
     }
     let found = scanned(&reader(&world).unwrap(), everything(Span::through(world.newest)));
     assert_eq!(found, Ok(ids(1..4)));
 
-    // A sound one goes without a rewrite, for which a full disk would have no room.
+    // A sound one goes without a rewrite, for which a full disk would have no space.
     restart_with(&mut world, &disk, &path, disk.files[&path].clone()).await;
-    world.store.expire(SHARD, Floor(4));
+    world.store.expire(SHARD, RetentionWatermark(4));
     rest().await;
     assert!(world.files(".segment").is_empty());
     assert_eq!(world.store.written_bytes(), (0, 0));
@@ -194,8 +196,8 @@ fn totals(reader: &ShardReader) -> Result<(i64, i64)> {
 
 #[tokio::test(start_paused = true)]
 async fn no_change_to_the_totals_spoils_a_sum() {
-    for setup in [TOTALLED, TOTALLED.with_proofs()] {
-        let (mut world, disk, path) = settled(setup, 16).await;
+    for setup in [TOTALLED, TOTALLED.with_verification()] {
+        let (mut world, disk, path) = flushed(setup, 16).await;
         let sound = totals(&reader(&world).unwrap()).unwrap();
         for offset in places_in_units(&world, &path) {
             restart_with(&mut world, &disk, &path, with_unseen(&disk.files[&path], offset)).await;
@@ -207,8 +209,8 @@ async fn no_change_to_the_totals_spoils_a_sum() {
 
 #[tokio::test(start_paused = true)]
 async fn no_change_to_a_key_index_hides_a_row() {
-    for setup in [PAGED, PAGED.with_proofs()] {
-        let (mut world, disk, path) = settled(setup, 16).await;
+    for setup in [PAGED, PAGED.with_verification()] {
+        let (mut world, disk, path) = flushed(setup, 16).await;
         // The key index follows the units.
         for offset in places_in_units(&world, &path).rev().take(40) {
             restart_with(&mut world, &disk, &path, with_unseen(&disk.files[&path], offset)).await;
@@ -221,14 +223,14 @@ async fn no_change_to_a_key_index_hides_a_row() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_segment_that_rots_between_the_proofs_of_its_rows_and_its_index_is_mended() {
-    let (mut world, disk, path) = settled(APART, 4).await;
-    // Its rows are proven before this stray file is deleted, and its index is not.
+async fn an_old_segment_that_rots_between_the_verifications_of_its_rows_and_its_index_is_mended() {
+    let (mut world, disk, path) = flushed(APART, 4).await;
+    // Its rows are verified before this stray file is deleted, and its index is not.
     restart_with(&mut world, &disk, &path.replace("/0-", "/1-"), vec![0; 99]).await;
-    assert_eq!(world.store.files_set_aside(SHARD), 1);
+    assert_eq!(world.store.files_quarantined(SHARD), 1);
     world.scrub().await;
     rest().await;
-    assert_eq!(world.store.files_set_aside(SHARD), 0);
+    assert_eq!(world.store.files_quarantined(SHARD), 0);
 
     world.spoil(&world.committed[1], ".segment");
     world.check_recovers().await;

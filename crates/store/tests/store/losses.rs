@@ -11,7 +11,8 @@ use crate::world::*;
 fn lose(world: &mut World, serials: &[u64]) -> Vec<Arc<Loss>> {
     let is_lost = |copy: &mut Copy| serials.contains(&copy.entry.attempt.serial);
     let lost = world.committed.extract_if(.., is_lost).map(|copy| copy.entry);
-    let singles = lost.map(|it| ((it.snapshot, it.attempt), (it.rows, Floor::NONE))).collect();
+    let singles =
+        lost.map(|it| ((it.snapshot, it.attempt), (it.rows, RetentionWatermark::NONE))).collect();
     vec![Arc::new(Loss { singles, ..Loss::default() })]
 }
 
@@ -53,9 +54,9 @@ async fn a_sound_segment_is_not_read_until_it_is_rid_of_what_was_given_up() {
             let left = world.committed.len() as u64;
             world.store.reader(SHARD, world.newest, left).await.unwrap();
             world.check_claims().await.unwrap();
-            world.begin_life(world.machine.restart_from(old_disk.clone())).await;
+            world.begin_incarnation(world.machine.restart_from(old_disk.clone())).await;
         }
-        assert!(before.check_floor().is_err());
+        assert!(before.check_watermark().is_err());
         assert!(scanned(&before, everything(Span::through(world.newest))).is_err());
     }
 }

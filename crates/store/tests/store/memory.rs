@@ -36,7 +36,7 @@ async fn largest_tile(batches: &[Vec<ArrayRef>], segment_batches: usize) -> usiz
             batch: BatchId { producer: "p".into(), seq: serial },
             snapshot: Snapshot(serial),
             rows: rows as u32,
-            extent: Extent { times: None, keys: KeySet::Any },
+            zone_map: ZoneMap { times: None, keys: KeySet::Any },
             ..Copy::new(serial).entry
         };
         store.put(SHARD, entry.attempt, entry.digest, copy.into_bytes().into()).await.unwrap();

@@ -52,7 +52,7 @@ impl Traffic {
                 attempt: Attempt { writer: WriterId(1), serial },
                 digest: digest(&rows),
                 rows: rows.num_rows() as u32,
-                extent: Extent::of(&table(), &rows),
+                zone_map: ZoneMap::of(&table(), &rows),
             };
             (entry, rows)
         })

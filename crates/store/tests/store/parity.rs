@@ -27,7 +27,7 @@ fn a_flipped_bit_or_a_zeroed_sector_costs_no_batch_even_without_a_peer() {
                 0 => file[at] ^= 4,
                 _ => file[at..size_bytes.min(at + 4096)].fill(0),
             }
-            world.begin_life(world.machine.restart_from(image)).await;
+            world.begin_incarnation(world.machine.restart_from(image)).await;
             world.scrub().await;
             go_on_alone(&world).await;
             assert_eq!(world.store.followed(SHARD), world.newest, "byte {at}");
@@ -60,7 +60,7 @@ fn parity_that_is_missing_or_damaged_is_written_again_and_goes_with_its_segment(
 #[test]
 fn no_mix_of_crashes_and_errors_leaves_parity_without_its_segment_or_loses_a_copy() {
     PAGED.with_parity().for_seeds(100, async |mut world| {
-        for _life in 0..5 {
+        for _incarnation in 0..5 {
             world.machine.halt_after(world.draw(150));
             world.machine.fail_once_after(world.draw(150));
             for _ in 0..40 {
@@ -69,7 +69,7 @@ fn no_mix_of_crashes_and_errors_leaves_parity_without_its_segment_or_loses_a_cop
                 }
             }
             world.machine.fail_once_after(u64::MAX);
-            world.begin_life(world.machine.power_loss()).await;
+            world.begin_incarnation(world.machine.power_loss()).await;
             assert_eq!(world.lost().await, [0; 0]);
         }
         world.repair().await;

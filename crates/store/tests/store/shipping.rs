@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tallyfold_host::{Disk, Host, MemoryMachine};
-use tallyfold_model::{Error, Floor, Result, Snapshot, Span};
+use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
 use tallyfold_store::{Arrival, Flaw, SegmentId, Store, StoreConfig};
 use tokio::time::timeout;
 
@@ -46,7 +46,7 @@ impl Holder {
             copy.put(&self.store).await.unwrap();
             entries.push(copy.entry.clone());
         }
-        self.store.expire(SHARD, world.floor);
+        self.store.expire(SHARD, world.watermark);
         self.store.follow(SHARD, span, &entries).unwrap();
         rest().await;
     }
@@ -214,7 +214,7 @@ fn a_power_loss_a_kill_or_an_error_at_any_step_loses_nothing_and_the_transfer_re
                 world.machine.fail_once_after(u64::MAX);
                 let machine = &world.machine;
                 let next = if fault == 1 { machine.restart() } else { machine.power_loss() };
-                world.begin_life(next).await;
+                world.begin_incarnation(next).await;
                 assert_eq!(world.lost().await, NONE);
                 world.check_claims().await.unwrap();
                 world.feed();
@@ -224,7 +224,7 @@ fn a_power_loss_a_kill_or_an_error_at_any_step_loses_nothing_and_the_transfer_re
                 let moved_bytes = shipped.bytes + holder.repair(&mut world).await.bytes;
                 let files_bytes: u64 = files.iter().map(|id| id.size_bytes).sum();
                 assert!(fault == 0 || moved_bytes <= files_bytes + 2 * tiny().shipping_chunk_bytes);
-                world.begin_life(world.machine.power_loss()).await;
+                world.begin_incarnation(world.machine.power_loss()).await;
                 assert_eq!(world.lost().await, NONE);
                 world.check_recovers().await;
                 assert_eq!(world.files(".incoming"), [""; 0]);
@@ -250,7 +250,7 @@ fn a_file_with_any_flipped_byte_is_not_installed_and_gives_only_right_copies() {
                 let mut bytes = sound.to_vec();
                 bytes[at] ^= 1 << (at % 8);
                 holder.machine.replace(&path, &bytes).unwrap();
-                world.begin_life(world.machine.restart_from(empty.clone())).await;
+                world.begin_incarnation(world.machine.restart_from(empty.clone())).await;
                 let shipped = holder.repair(&mut world).await;
                 assert_eq!((shipped.bytes, shipped.installed), (id.size_bytes, 0), "byte {at}");
                 assert_eq!(world.lost().await.len() as u64, 10 - shipped.unpacked_copies);
@@ -292,7 +292,7 @@ fn a_file_whose_batches_are_not_the_ledgers_is_not_installed() {
 }
 
 #[test]
-fn lists_are_compared_under_the_receivers_floor() {
+fn lists_are_compared_under_the_receivers_watermark() {
     for_seeds(1, async |mut world| {
         world.miss(10);
         let holder = Holder::of(&world).await;
@@ -307,7 +307,7 @@ fn lists_are_compared_under_the_receivers_floor() {
         world.miss(10);
         world.feed();
         let holder = Holder::of(&world).await;
-        holder.store.expire(SHARD, Floor(6));
+        holder.store.expire(SHARD, RetentionWatermark(6));
         rest().await;
         let mut shipped = Shipped::default();
         holder.ship(holder.files()[0], &world.store, &mut shipped).await.unwrap();
@@ -357,7 +357,7 @@ fn a_file_that_is_compacted_away_in_a_transfer_leaves_nothing_behind() {
 fn no_mix_of_shipping_expiry_compaction_and_crashes_loses_a_copy() {
     for_seeds_and_setups(200, async |mut world| {
         let holder = Holder::of(&world).await;
-        for _life in 0..5 {
+        for _incarnation in 0..5 {
             world.machine.halt_after(world.draw(200));
             for _ in 0..20 {
                 match world.draw(16) {
@@ -376,7 +376,7 @@ fn no_mix_of_shipping_expiry_compaction_and_crashes_loses_a_copy() {
             world.machine.fail_once_after(u64::MAX);
             let machine = &world.machine;
             let next = if world.draw(2) == 0 { machine.restart() } else { machine.power_loss() };
-            world.begin_life(next).await;
+            world.begin_incarnation(next).await;
             assert_eq!(world.lost().await, NONE);
             world.feed();
             world.check_claims().await.unwrap();

@@ -58,7 +58,7 @@ async fn a_restart_resumes_where_the_feed_was_even_if_it_was_idle() {
         world.newest.0 += idle;
         world.feed();
         rest().await;
-        world.begin_life(world.machine.restart()).await;
+        world.begin_incarnation(world.machine.restart()).await;
         assert_eq!((world.status().followed, world.status().uncommitted), (world.newest, 0));
     }
 }
@@ -69,7 +69,7 @@ async fn a_scan_skips_by_span_time_and_key_and_outlives_a_rewrite() {
     world.save(10).await;
     let reader = world.store.local_reader(SHARD).unwrap();
     let begun = reader.scan(everything(span(0, 20)), &table().arrow_schema());
-    for _before_and_after_settling in 0..2 {
+    for _before_and_after_flushing in 0..2 {
         let times = Some(TimeSpan { first: 3, last: 8 });
         let keys = KeySet::Only([ClusterKey::Text("d1".into())].into());
         let all = everything(span(0, 20));
@@ -109,7 +109,7 @@ async fn readers_side_by_side_get_each_row_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_that_stays_lacking_does_not_keep_others_from_settling() {
+async fn a_batch_that_stays_lacking_does_not_keep_others_from_flushing() {
     let mut world = World::new(0).await;
     world.save(1).await;
     world.pending.push(Copy::new(99));
@@ -154,7 +154,7 @@ async fn a_failing_disk_refuses_and_then_recovers() {
         fault(&world.machine, false);
         assert_eq!(world.send(1).await, [Ok(())]);
     }
-    world.begin_life(world.machine.power_loss()).await;
+    world.begin_incarnation(world.machine.power_loss()).await;
     assert_eq!(world.lost().await, [0; 0]);
 }
 
@@ -208,7 +208,7 @@ async fn a_removed_shard_frees_its_files_but_not_those_of_its_successor() {
     assert_eq!(waiting.err().unwrap().code, Code::Unavailable);
     world.send(1).await;
     rest().await;
-    world.begin_life(world.machine.power_loss()).await;
+    world.begin_incarnation(world.machine.power_loss()).await;
     assert_eq!(world.files("").len(), 1);
     assert_eq!((world.status().uncommitted, world.status().cursor), (1, Snapshot::EMPTY));
 }

@@ -35,7 +35,7 @@ pub struct Setup {
     tile_rows: u64,
     copy: fn(u64) -> Copy,
     keeps_parity: bool,
-    proves_rows: bool,
+    verifies_rows: bool,
 }
 
 /// Each batch lies in its segment as the copy that it was.
@@ -44,7 +44,7 @@ pub const APART: Setup = Setup {
     tile_rows: ROWS,
     copy: Copy::new,
     keeps_parity: false,
-    proves_rows: false,
+    verifies_rows: false,
 };
 /// Blocks of up to eight batches that share their series, with a tile for each.
 pub const PAGED: Setup =
@@ -55,7 +55,7 @@ pub const CROWDED: Setup = Setup { block_rows: 200 * ROWS, tile_rows: 12 * ROWS,
 /// As that, with one text so long that a tile is read in several slices.
 pub const WORDY: Setup = Setup { block_rows: 1 << 20, copy: Copy::wordy, ..CROWDED };
 
-/// Tiles so large that they store totals, of ids so uneven that the totals take some room.
+/// Tiles so large that they store totals, of ids so uneven that the totals take some space.
 pub const TOTALLED: Setup = Setup { tile_rows: 200 * ROWS, copy: Copy::uneven, ..CROWDED };
 
 pub fn table() -> TableSpec {
@@ -131,7 +131,7 @@ impl Copy {
             attempt: Attempt { writer: WriterId(1), serial },
             digest: digest(&rows),
             rows: ROWS as u32,
-            extent: Extent::of(&table(), &rows),
+            zone_map: ZoneMap::of(&table(), &rows),
         };
         Self { entry, bytes: writer.into_bytes().into() }
     }
@@ -158,7 +158,7 @@ pub fn scanned(reader: &ShardReader, scan: Scan) -> Result<Vec<i64>> {
     Ok(ids)
 }
 
-/// Long enough for all upkeep that can be done.
+/// Long enough for all maintenance that can be done.
 pub async fn rest() {
     tokio::time::sleep(Duration::from_secs(5)).await;
 }
@@ -174,7 +174,7 @@ pub struct World {
     /// The serials that the store has acknowledged.
     pub acknowledged: BTreeSet<u64>,
     pub newest: Snapshot,
-    pub floor: Floor,
+    pub watermark: RetentionWatermark,
     /// The snapshots of the committed batches that have expired.
     expired: Vec<Snapshot>,
     serials: u64,
@@ -199,13 +199,13 @@ impl World {
             pending,
             acknowledged,
             newest: Snapshot(0),
-            floor: Floor::NONE,
+            watermark: RetentionWatermark::NONE,
             expired: Vec::new(),
             serials: 0,
         }
     }
 
-    pub async fn begin_life(&mut self, machine: MemoryMachine) {
+    pub async fn begin_incarnation(&mut self, machine: MemoryMachine) {
         self.host.stop();
         self.host = Host::new(machine.clone());
         self.machine = machine;
@@ -271,17 +271,17 @@ impl World {
         self.store.collect(self.newest, |_| true);
     }
 
-    /// Raises the floor, without telling the store.
-    pub fn expire(&mut self, floor: i64) {
-        self.floor = self.floor.max(Floor(floor));
-        let is_live = |copy: &Copy| !self.floor.is_above(copy.entry.extent.times);
+    /// Raises the watermark, without telling the store.
+    pub fn expire(&mut self, watermark: i64) {
+        self.watermark = self.watermark.max(RetentionWatermark(watermark));
+        let is_live = |copy: &Copy| !self.watermark.is_above(copy.entry.zone_map.times);
         let expired = self.committed.extract_if(.., |copy| !is_live(copy));
         self.expired.extend(expired.map(|copy| copy.entry.snapshot));
         self.pending.retain(is_live);
     }
 
     pub fn feed(&self) {
-        self.store.expire(SHARD, self.floor);
+        self.store.expire(SHARD, self.watermark);
         let span = Span { after: self.store.cursor(SHARD), through: self.newest };
         let entries = self.committed.iter().map(|copy| copy.entry.clone());
         let entries: Vec<_> = entries.filter(|entry| span.contains(entry.snapshot)).collect();
@@ -395,7 +395,7 @@ impl World {
         let stored_bytes = self.machine.used_bytes() - parity.iter().map(size).sum::<u64>();
         assert!(stored_bytes < 1500 + 250 * self.committed.len() as u64);
 
-        self.begin_life(self.machine.power_loss()).await;
+        self.begin_incarnation(self.machine.power_loss()).await;
         self.feed();
         self.scrub().await;
         assert_eq!(self.store.followed(SHARD), self.newest);
@@ -429,14 +429,14 @@ impl Setup {
     }
 
     /// As a worker has it, whose ledger tells it the table.
-    pub fn with_proofs(self) -> Self {
-        Self { proves_rows: true, ..self }
+    pub fn with_verification(self) -> Self {
+        Self { verifies_rows: true, ..self }
     }
 
     async fn open(self, host: &Host) -> Store {
         let store = Store::open(host.clone(), self.config()).await.unwrap();
-        if self.proves_rows {
-            store.prove_by(Box::new(|id| Some(Table::new(id, Snapshot::EMPTY, table()).into())));
+        if self.verifies_rows {
+            store.verify_by(Box::new(|id| Some(Table::new(id, Snapshot::EMPTY, table()).into())));
         }
         store
     }

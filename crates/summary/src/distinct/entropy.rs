@@ -17,7 +17,7 @@ const LEAST_STATE: u64 = 1 << 31;
 const TOTAL: u64 = SLOTS as u64;
 
 /// How many of the registers hold each byte.
-pub fn census(registers: &[u8; SLOTS]) -> [u16; 256] {
+pub fn register_counts(registers: &[u8; SLOTS]) -> [u16; 256] {
     // Neighbours are often equal, and with one table each increment would wait for the last.
     let mut tables = [[0u16; 256]; 8];
     for eight in registers.as_chunks::<8>().0 {
@@ -29,7 +29,9 @@ pub fn census(registers: &[u8; SLOTS]) -> [u16; 256] {
 /// The bytes that occur with their counts, the final states, and the words.
 pub fn write(registers: &[u8; SLOTS], writer: &mut Writer) {
     let (mut shares, mut start) = ([(0, 0); 256], 0);
-    for (byte, count) in (0..=u8::MAX).zip(census(registers)).filter(|(_, count)| *count > 0) {
+    for (byte, count) in
+        (0..=u8::MAX).zip(register_counts(registers)).filter(|(_, count)| *count > 0)
+    {
         writer.u8(byte);
         writer.varint(count.into());
         shares[usize::from(byte)] = (start, u64::from(count));

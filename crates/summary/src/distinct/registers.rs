@@ -114,8 +114,8 @@ impl Registers {
     /// to be missed.
     fn evidence(&self) -> ([f64; 64], f64) {
         let (mut seen, mut missed) = ([0.0; 64], 0.0);
-        let census = (0..=u8::MAX).zip(entropy::census(&self.0));
-        for (register, slots) in census.filter(|(_, slots)| *slots > 0) {
+        let register_counts = (0..=u8::MAX).zip(entropy::register_counts(&self.0));
+        for (register, slots) in register_counts.filter(|(_, slots)| *slots > 0) {
             let (slots, top) = (f64::from(slots), (register >> 2).saturating_sub(LEVEL_OFFSET));
             // All the levels above one are together as likely as it is.
             missed += slots * chance(top);

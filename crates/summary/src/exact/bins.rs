@@ -50,13 +50,13 @@ impl Bins {
         let slot = self.bins.get_mut((bin - self.first) as usize);
         match slot.and_then(|slot| Some((slot.checked_add(amount)?, slot))) {
             Some((sum, slot)) => *slot = sum,
-            None => self.make_room_and_add(bin, amount),
+            None => self.make_space_and_add(bin, amount),
         }
     }
 
     /// The bin is missing, or full.
     #[cold]
-    fn make_room_and_add(&mut self, bin: i32, amount: i128) {
+    fn make_space_and_add(&mut self, bin: i32, amount: i128) {
         if let Some(full) = self.bins.get_mut((bin - self.first) as usize) {
             let low = |number: i128| i128::from(number as u32);
             let carry = (*full >> BIN_BITS) + (amount >> BIN_BITS);

@@ -64,13 +64,13 @@ impl Doubles {
         {
             Some((sum, near)) => *near = sum,
             None if magnitude == 0 => {}
-            None => self.make_room_and_add(negative, magnitude, exponent),
+            None => self.make_space_and_add(negative, magnitude, exponent),
         }
     }
 
     /// The total has no base yet, or the value lies outside the bits in place, or those are full.
     #[cold]
-    fn make_room_and_add(&mut self, negative: bool, magnitude: u64, exponent: i32) {
+    fn make_space_and_add(&mut self, negative: bool, magnitude: u64, exponent: i32) {
         if self.base == NO_BASE {
             let top = exponent + magnitude.ilog2() as i32 + 1;
             self.base = exponent.min(top - MANTISSA_BITS) - MARGIN_BITS;

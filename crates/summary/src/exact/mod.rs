@@ -19,7 +19,7 @@ pub use products::Products;
 
 use crate::value::{Raw, Value};
 
-/// A running sum with room for 2^63 values or their squares.
+/// A running sum with space for 2^63 values or their squares.
 pub trait Total: Default + Clone + Send + Sync + 'static {
     /// What it adds up.
     type Value: Value;

@@ -99,7 +99,7 @@ fn nothing_is_lost_on_the_way_to_a_result_that_fits() {
 }
 
 #[test]
-fn totals_have_room_for_any_number_of_rows() {
+fn totals_have_space_for_any_number_of_rows() {
     let most = 10i128.pow(38) - 1;
     let decimals =
         Decimal128Array::from(vec![most, -most]).with_precision_and_scale(38, 0).unwrap();

@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use serde::Serialize;
-use tallyfold_backup::Outline;
+use tallyfold_backup::Inventory;
 use tallyfold_workload::{
-    client::{Client, Failure, Question},
+    client::{Client, Failure, QueryRequest},
     gateways::Gateways,
 };
 use tokio::time::sleep;
@@ -32,15 +32,15 @@ impl Admin {
     }
 
     /// What the cluster holds now.
-    pub async fn outline(&self) -> Result<Outline> {
+    pub async fn inventory(&self) -> Result<Inventory> {
         let get = async |to: &Client| watched(to, to.get("/v1/backup")).await;
         Ok(serde_json::from_slice(&self.connection.request(get).await?)?)
     }
 
     /// Runs a statement, at most once.
     pub async fn execute(&self, sql: &str) -> Result<()> {
-        let question = Question::new(sql);
-        let ask = async |to: &Client| watched(to, to.ask_unparsed(&question)).await;
+        let request = QueryRequest::new(sql);
+        let ask = async |to: &Client| watched(to, to.ask_unparsed(&request)).await;
         self.connection.request_once(ask).await.map(drop)
     }
 

@@ -27,7 +27,7 @@ use tallyfold_backup::{
     BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest, ViewManifest,
 };
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{Code, Extent, Floor, RESTORING, TableId};
+use tallyfold_model::{Code, RESTORING, RetentionWatermark, TableId, ZoneMap};
 use tallyfold_workload::client::{Client, Failure};
 use tokio::task::spawn_blocking;
 
@@ -150,7 +150,7 @@ fn ids_in(
 
 impl Restore {
     async fn run(&self) -> Result<()> {
-        let present = self.admin.outline().await?.manifest;
+        let present = self.admin.inventory().await?.manifest;
         let taken = &(&names_in(&self.manifest) & &names_in(&present)) - &self.published(&present);
         if let Some(name) = taken.first() {
             bail!("the cluster has a table or view {name:?} already; nothing was restored");
@@ -233,7 +233,7 @@ impl Restore {
                 self.execute(&statement).await?;
             }
         }
-        let present = self.admin.outline().await?.manifest;
+        let present = self.admin.inventory().await?.manifest;
         ids_in(&present, tables, |table| self.temporary_name(table))
     }
 
@@ -255,7 +255,7 @@ impl Restore {
             for kept_taken in table.kept_taken.split(IDENTITY_BLOCKS_AT_ONCE) {
                 let state = RestoredTable {
                     table: self.temporary_name(table),
-                    floor: Floor::NONE,
+                    watermark: RetentionWatermark::NONE,
                     losses: Vec::new(),
                     kept_taken,
                     offsets: Vec::new(),
@@ -267,7 +267,7 @@ impl Restore {
             if let Some((last, retention)) = last.zip(table.spec.retention) {
                 let state = RestoredTable {
                     table: self.temporary_name(table),
-                    floor: Floor::over(last, retention),
+                    watermark: RetentionWatermark::over(last, retention),
                     losses: Vec::new(),
                     kept_taken: IdentitySet::default(),
                     offsets: Vec::new(),
@@ -280,13 +280,13 @@ impl Restore {
 
     /// Gives a table what neither its declaration nor its batches say.
     async fn restore_state(&self, table: &TableManifest) -> Result<()> {
-        let TableManifest { floor, losses, offsets, .. } = table;
+        let TableManifest { watermark, losses, offsets, .. } = table;
         let offsets = Vec::from_iter(offsets.clone());
         // Many offsets take several requests.
         let mut offsets = offsets.chunks(OFFSETS_AT_ONCE);
         let mut state = RestoredTable {
             table: self.temporary_name(table),
-            floor: *floor,
+            watermark: *watermark,
             losses: losses.clone(),
             kept_taken: IdentitySet::default(),
             offsets: offsets.next().unwrap_or_default().to_vec(),
@@ -311,7 +311,7 @@ impl Restore {
         let decoding = spawn_blocking(move || -> Result<()> {
             for batch in PartReader::new(contents)? {
                 let (record, rows) = batch?;
-                let last_time = Extent::of(&spec, &rows).times.map(|times| times.last);
+                let last_time = ZoneMap::of(&spec, &rows).times.map(|times| times.last);
                 let last_time = last_time.max(record.original.and_then(|it| it.last_time));
                 let rows = as_saved(rows, first_width);
                 let batch =
@@ -357,7 +357,7 @@ impl Restore {
     /// Gives the tables their own names, and creates the views. Batches and statements go by name, and
     /// a rival run may have made a table anew, so each must still have the id that it was `filled` under.
     async fn publish(&self, tables: &[&TableManifest], filled: &[TableId]) -> Result<()> {
-        let present = self.admin.outline().await?.manifest;
+        let present = self.admin.inventory().await?.manifest;
         ensure!(ids_in(&present, tables, |it| self.temporary_name(it))? == filled, DISTURBED);
         let mut own = self.published(&present);
         own.extend(tables.iter().map(|table| self.temporary_name(table)));
@@ -371,7 +371,7 @@ impl Restore {
             let name = identifier(&table.spec.name);
             self.execute(&format!("ALTER TABLE {temporary} RENAME TO {name}")).await?;
         }
-        let renamed = self.admin.outline().await?.manifest;
+        let renamed = self.admin.inventory().await?.manifest;
         ensure!(ids_in(&renamed, tables, |it| it.spec.name.clone())? == filled, DISTURBED);
         let is_missing = |view: &&ViewManifest| !own.contains(&view.name);
         for view in self.manifest.materialized_views.iter().filter(is_missing) {
@@ -389,7 +389,7 @@ impl Restore {
     }
 }
 
-/// The rows without the columns that were added after them, which would only take room.
+/// The rows without the columns that were added after them, which would only take space.
 fn as_saved(mut rows: RecordBatch, first_width: usize) -> RecordBatch {
     while rows.num_columns() > first_width
         && rows.columns().last().is_some_and(|last| last.null_count() == last.len())

@@ -10,10 +10,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use tallyfold_backup::{
-    Destination, Location, Manifest, Outline, Part, PartReply, PartRequest, Position, StoredFile,
+    Destination, Inventory, Location, Manifest, Part, PartReply, PartRequest, Position, StoredFile,
     StoredManifest, TableManifest,
 };
-use tallyfold_model::{Code, Floor, Shard, Snapshot};
+use tallyfold_model::{Code, RetentionWatermark, Shard, Snapshot};
 use tallyfold_workload::client::Failure;
 use tokio::time::sleep;
 
@@ -43,7 +43,7 @@ pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
     let admin = Admin::new(&args.connect);
     // A wrong address or token should leave no folder behind.
-    admin.outline().await?;
+    admin.inventory().await?;
     if !args.to.contains("://") {
         std::fs::create_dir_all(&args.to).context(args.to.clone())?;
     }
@@ -123,7 +123,7 @@ impl Backup {
 
     /// Backs up the newest snapshot, and gives its manifest.
     async fn write_parts(&self, jobs: usize) -> Result<Manifest> {
-        let Outline { mut manifest, shards } = self.admin.outline().await?;
+        let Inventory { mut manifest, shards } = self.admin.inventory().await?;
         manifest.generation = self.generation_after_previous(&manifest)?;
         let mut tables = BTreeMap::new();
         for table in &manifest.tables {
@@ -142,16 +142,19 @@ impl Backup {
                 generation: manifest.generation,
             };
             let written = self.write_shard(request, existing, &progress).await;
-            let (parts, floor) = written.with_context(|| format!("table {}", table.spec.name))?;
+            let (parts, watermark) =
+                written.with_context(|| format!("table {}", table.spec.name))?;
             // Removed rows are in the shard's size, and in no part.
             progress.advance(size.rows.saturating_sub(parts.iter().map(|it| it.file.rows).sum()));
-            anyhow::Ok((size.shard, (parts, floor)))
+            anyhow::Ok((size.shard, (parts, watermark)))
         });
         let written: BTreeMap<_, _> = writing.buffer_unordered(jobs).try_collect().await?;
         for table in &mut manifest.tables {
-            for (_, (parts, floor)) in written.iter().filter(|(shard, _)| shard.table == table.id) {
+            for (_, (parts, watermark)) in
+                written.iter().filter(|(shard, _)| shard.table == table.id)
+            {
                 table.parts.extend(parts.clone());
-                table.floor = table.floor.max(*floor);
+                table.watermark = table.watermark.max(*watermark);
             }
         }
         Ok(manifest)
@@ -186,25 +189,25 @@ impl Backup {
         Ok(files)
     }
 
-    /// Also gives a floor above the batches that expired before their turn.
+    /// Also gives a watermark above the batches that expired before their turn.
     async fn write_shard(
         &self,
         mut request: PartRequest,
         existing: &[StoredFile],
         progress: &Progress,
-    ) -> Result<(Vec<Part>, Floor)> {
-        let (mut parts, mut floor) = (Vec::new(), Floor::NONE);
+    ) -> Result<(Vec<Part>, RetentionWatermark)> {
+        let (mut parts, mut watermark) = (Vec::new(), RetentionWatermark::NONE);
         loop {
             request.existing = next_files(existing, request.shard, request.after).to_vec();
             let reply = self.admin.post("/v1/backup/parts", &request, PART_TIMEOUT).await?;
             let (reply, risen) = serde_json::from_slice(&reply)?;
-            floor = floor.max(risen);
+            watermark = watermark.max(risen);
             if let PartReply::Written(part) = &reply {
                 self.written_files.update(|files| files + 1);
                 self.written_bytes.update(|bytes| bytes + part.bytes);
             }
             request.after = match (reply, request.existing.first()) {
-                (PartReply::NoBatches, None) => return Ok((parts, floor)),
+                (PartReply::NoBatches, None) => return Ok((parts, watermark)),
                 (PartReply::NoBatches, Some(expired)) => expired.name.through,
                 (PartReply::Written(part) | PartReply::Kept(part), _) => {
                     progress.advance(part.file.rows);

@@ -39,7 +39,8 @@ struct Lost {
     rows: u64,
     listed: Vec<Batch>,
     unlisted: Vec<Epoch>,
-    files_set_aside: u64,
+    #[serde(rename = "files_set_aside")]
+    files_quarantined: u64,
     may_be_more: bool,
 }
 
@@ -87,7 +88,9 @@ pub async fn run(Args { connect, table, confirm }: Args) -> Result<()> {
     Ok(())
 }
 
-fn print(Lost { partition, batches, rows, listed, unlisted, files_set_aside, may_be_more }: &Lost) {
+fn print(
+    Lost { partition, batches, rows, listed, unlisted, files_quarantined, may_be_more }: &Lost,
+) {
     println!("partition {partition} has lost {batches} batches with {rows} rows:");
     for Batch { producer, seq, rows, snapshot } in listed {
         println!("  {}/{seq}: {rows} rows, snapshot {snapshot}", producer.escape_debug());
@@ -98,9 +101,9 @@ fn print(Lost { partition, batches, rows, listed, unlisted, files_set_aside, may
     if *may_be_more {
         println!("  It may have lost more, which are listed once these are given up.");
     }
-    if *files_set_aside > 0 {
+    if *files_quarantined > 0 {
         println!(
-            "  Its workers keep {files_set_aside} files that are unreadable, damaged or older than an \
+            "  Its workers keep {files_quarantined} files that are unreadable, damaged or older than an \
              erasure. Those may have these rows, and giving up deletes them."
         );
     }

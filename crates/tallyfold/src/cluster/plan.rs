@@ -221,7 +221,7 @@ impl Plan {
 
     /// What a node's `node.toml` should say.
     pub fn settings_of(&self, node: &Planned) -> Result<toml::Table> {
-        // A gateway inherits the seat of a voter that retires.
+        // A gateway inherits the vote of a voter that retires.
         let keepers = self.nodes.iter().filter(|node| node.roles != [Role::Worker]);
         let seeds: Vec<_> = keepers.map(|keeper| &keeper.advertise).collect();
         let mut settings = toml::Table::try_from(node)?;

@@ -9,27 +9,30 @@ use axum::{
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyfold_backup::{LostRows, Outline, PartReply};
+use tallyfold_backup::{Inventory, LostRows, PartReply};
 use tallyfold_ingest::{Original, Receipt};
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{BatchId, Code, Error, Floor};
+use tallyfold_model::{BatchId, Code, Error, RetentionWatermark};
 
 use super::{Reply, Shared, TIMEOUT, within};
 
 /// Three holders may be tried in turn.
 const PART_TIMEOUT: Duration = Duration::from_secs(930);
 
-pub async fn outline(State(app): Shared) -> Reply<Json<Outline>> {
-    Ok(Json(within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.backups.outline()).await?))
+pub async fn inventory(State(app): Shared) -> Reply<Json<Inventory>> {
+    Ok(Json(within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.backups.inventory()).await?))
 }
 
-pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<(PartReply, Floor)>> {
+pub async fn write_part(
+    State(app): Shared,
+    request: Request,
+) -> Reply<Json<(PartReply, RetentionWatermark)>> {
     let writing = app.node.front()?.backups.write_part(app.uploads.json(request).await?);
     Ok(Json(within(PART_TIMEOUT, "no worker has written the part", writing).await?))
 }
 
 pub async fn hold_erasure(State(app): Shared) -> Reply<Json<Value>> {
-    app.node.front()?.steward.hold_erasure().await;
+    app.node.front()?.controller.hold_erasure().await;
     Ok(Json(json!({})))
 }
 
@@ -55,18 +58,19 @@ pub struct Described {
 #[derive(Serialize, Deserialize)]
 pub struct RestoredTable {
     pub table: String,
-    pub floor: Floor,
+    #[serde(rename = "floor")]
+    pub watermark: RetentionWatermark,
     pub losses: Vec<LostRows>,
     pub kept_taken: IdentitySet,
     pub offsets: Vec<(String, u64)>,
 }
 
 pub async fn restore_table(State(app): Shared, request: Request) -> Reply<Json<Value>> {
-    let RestoredTable { table, floor, losses, kept_taken, offsets } =
+    let RestoredTable { table, watermark, losses, kept_taken, offsets } =
         app.uploads.json(request).await?;
     let front = app.node.front()?;
     let restoring = async {
-        front.backups.restore_floor(&table, floor).await?;
+        front.backups.restore_watermark(&table, watermark).await?;
         front.backups.restore_losses(&table, losses).await?;
         front.backups.restore_kept_taken(&table, kept_taken).await?;
         let advance = |(producer, offset)| front.advance(&table, producer, 0..offset);

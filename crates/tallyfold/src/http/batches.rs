@@ -169,7 +169,7 @@ pub async fn list(
     if range.identities {
         rights.require(Right::Write)?;
     }
-    let _turn = app.replies.turn_to_list().await?;
+    let _permit = app.replies.permit_to_list().await?;
     let listing = app.node.front()?.list(&table, range.after, range.snapshot);
     let (snapshot, pages) = within(TIMEOUT, Error::NO_LEDGER, listing).await?;
     let line = move |batch: &Listed| {
@@ -201,10 +201,10 @@ pub async fn fetch(
 ) -> Reply {
     let batch = BatchId { producer: as_of.producer.unwrap_or(name.producer), seq: name.seq };
     let fetcher = &app.node.front()?.fetcher;
-    let mut turn = app.fetches.turn();
-    let fetching = fetcher.fetch(&name.table, &batch, as_of.snapshot, &mut turn);
+    let mut permit = app.fetches.permit();
+    let fetching = fetcher.fetch(&name.table, &batch, as_of.snapshot, &mut permit);
     let rows = within(TIMEOUT, "the batch is out of reach", fetching).await?;
-    let fetched = app.fetches.hold(rows, turn).await?;
+    let fetched = app.fetches.hold(rows, permit).await?;
     let host = app.node.host().clone();
     Ok(match text(&headers, header::ACCEPT).contains("text/csv") {
         true => body::respond("text/csv", fetched.csv(host)).await?,

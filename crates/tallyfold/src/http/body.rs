@@ -37,7 +37,7 @@ pub const ARROW: &str = "application/vnd.apache.arrow.stream";
 /// What a request takes besides its body, so that the budget also bounds their number.
 const REQUEST_BYTES: usize = 16 << 10;
 const LARGEST_JSON_BYTES: usize = 4 << 20;
-/// A body is given room for this many times what has arrived of it, up to its announced size.
+/// A body is given space for this many times what has arrived of it, up to its announced size.
 const GROWTH: usize = 4;
 /// The longest that a body may take to arrive.
 const UPLOADING: Duration = Duration::from_secs(300);
@@ -52,12 +52,12 @@ const WHOLE_BYTES: usize = 1 << 20;
 const SLICE_BYTES: usize = 256 << 10;
 
 /// The memory for request bodies. Each is charged as its bytes arrive, so that a slow client holds
-/// only what it has sent, and that only until another needs the room.
+/// only what it has sent, and that only until another needs the space.
 pub struct Uploads {
     largest_batch_bytes: usize,
     batches: Bodies,
     /// Apart, so that a flood of batches does not shut out queries.
-    questions: Bodies,
+    queries: Bodies,
 }
 
 /// A whole body, which counts against the budget until this is dropped.
@@ -67,11 +67,11 @@ pub struct Upload {
 }
 
 impl Uploads {
-    pub fn new(largest_batch_bytes: usize, budget_bytes: usize, questions_bytes: usize) -> Self {
+    pub fn new(largest_batch_bytes: usize, budget_bytes: usize, queries_bytes: usize) -> Self {
         Self {
             largest_batch_bytes,
             batches: Bodies::new(budget_bytes),
-            questions: Bodies::new(questions_bytes),
+            queries: Bodies::new(queries_bytes),
         }
     }
 
@@ -81,7 +81,7 @@ impl Uploads {
 
     /// Whatever the content type says, since `curl -d` calls it a form.
     pub async fn json<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        let upload = receive(request, LARGEST_JSON_BYTES, &self.questions).await?;
+        let upload = receive(request, LARGEST_JSON_BYTES, &self.queries).await?;
         serde_json::from_slice(&upload.bytes)
             .map_err(|error| Error::new(Code::BadRequest, format!("the request's JSON: {error}")))
     }
@@ -92,7 +92,7 @@ struct Bodies {
     budget: Budget,
     /// What only small bodies may take, so that large ones cannot shut them out.
     reserve_bytes: usize,
-    /// Tells the unfinished uploads that a request has found no room.
+    /// Tells the unfinished uploads that a request has found no space.
     ran_out: Notify,
 }
 
@@ -103,7 +103,7 @@ impl Bodies {
         Self { budget, reserve_bytes, ran_out: Notify::new() }
     }
 
-    /// Adds `bytes` to the charge for a body of some size, if there is room for `needed_bytes`.
+    /// Adds `bytes` to the charge for a body of some size, if there is space for `needed_bytes`.
     fn claim(
         &self,
         charge: &mut Reservation,
@@ -119,7 +119,7 @@ impl Bodies {
         })
     }
 
-    /// Returns once a request finds no room after that moment.
+    /// Returns once a request finds no space after that moment.
     async fn runs_out_after(&self, moment: Instant) {
         sleep_until(moment).await;
         self.ran_out.notified().await;
@@ -161,8 +161,8 @@ async fn receive(request: Request, limit_bytes: usize, bodies: &Bodies) -> Resul
             bodies.claim(&mut charge, chunk.len(), chunk.len(), body_bytes)?;
             if needed_bytes > bytes.capacity() {
                 // Most bodies then never move, and one that is only announced takes no memory.
-                let room_bytes = announced_bytes.min(GROWTH * needed_bytes).max(needed_bytes);
-                bytes.reserve(room_bytes - bytes.len());
+                let space_bytes = announced_bytes.min(GROWTH * needed_bytes).max(needed_bytes);
+                bytes.reserve(space_bytes - bytes.len());
             }
             bytes.extend_from_slice(&chunk);
             if bytes.len() >= next_stride_bytes {

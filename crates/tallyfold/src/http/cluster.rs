@@ -41,7 +41,7 @@ pub async fn readiness(app: Shared) -> Reply<Json<Identity>> {
 }
 
 pub async fn status(State(app): Shared) -> Reply<Json<ClusterStatus>> {
-    let mut status = app.node.front()?.steward.status().await;
+    let mut status = app.node.front()?.controller.status().await;
     if let Some(why) = app.sandboxes.why_stuck() {
         status.problems.push(format!("{} {}", app.node.me().id, why.message));
         status.healthy = false;

@@ -12,21 +12,21 @@ use arrow::{
 use bytes::Bytes;
 use futures::{Stream, stream};
 use tallyfold_host::{Budget, Host, Reservation, Share};
-use tallyfold_ingest::{Turn, Turns};
+use tallyfold_ingest::{Permit, Permits};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::batch_bytes;
 use tokio::time::timeout;
 
 /// The largest batch takes about a quarter of this while it is decoded.
-const MEMORY_FOR_A_TURN_BYTES: usize = 512 << 20;
-/// Long enough for clients that read at an ordinary pace to make room.
+const MEMORY_FOR_A_PERMIT_BYTES: usize = 512 << 20;
+/// Long enough for clients that read at an ordinary pace to make space.
 const PATIENCE: Duration = Duration::from_secs(3);
 const SLICE_BYTES: usize = 256 << 10;
 /// A connection may buffer as much anyway.
 const FREE_BYTES: usize = 64 << 10;
 
 pub struct Fetches {
-    turns: Turns,
+    permits: Permits,
     budget: Budget,
 }
 
@@ -37,17 +37,17 @@ pub struct Fetched {
 
 impl Fetches {
     pub fn within(memory_bytes: usize) -> Self {
-        let turns = Turns::new(memory_bytes / MEMORY_FOR_A_TURN_BYTES);
-        Self { turns, budget: Budget::new(Share::Fetches.of(memory_bytes)) }
+        let permits = Permits::new(memory_bytes / MEMORY_FOR_A_PERMIT_BYTES);
+        Self { permits, budget: Budget::new(Share::Fetches.of(memory_bytes)) }
     }
 
-    pub fn turn(&self) -> Turn<'_> {
-        self.turns.claim()
+    pub fn permit(&self) -> Permit<'_> {
+        self.permits.claim()
     }
 
-    /// Trades the turn in which rows were fetched for room. A batch that is larger than the budget is
-    /// given all of it.
-    pub async fn hold(&self, rows: RecordBatch, _turn: Turn<'_>) -> Result<Fetched> {
+    /// Trades the turn in which rows were fetched for space. A batch that is larger than the budget
+    /// is given all of it.
+    pub async fn hold(&self, rows: RecordBatch, _permit: Permit<'_>) -> Result<Fetched> {
         let bytes = batch_bytes(&rows).saturating_sub(FREE_BYTES);
         let full = |_| Error::new(Code::Overloaded, "this gateway is sending too many batches");
         let charge = timeout(PATIENCE, self.budget.reserve(bytes)).await.map_err(full)?;

@@ -17,7 +17,8 @@ const TIMEOUT: Duration = Duration::from_secs(600);
 const TOO_SLOW: &str = "the holders have not all been heard";
 
 pub async fn list(State(app): Shared, Path(table): Path<String>) -> Reply<Json<Value>> {
-    let (table, lost) = within(TIMEOUT, TOO_SLOW, app.node.front()?.steward.lost(&table)).await?;
+    let (table, lost) =
+        within(TIMEOUT, TOO_SLOW, app.node.front()?.controller.lost(&table)).await?;
     Ok(Json(json!({"lost": Value::from_iter(lost.iter().map(|it| json::lost(&table, it)))})))
 }
 
@@ -34,7 +35,7 @@ pub async fn give_up(
     request: Request,
 ) -> Reply<Json<Value>> {
     let Consent { batches } = app.uploads.json(request).await?;
-    let giving_up = app.node.front()?.steward.give_up(&table, batches);
+    let giving_up = app.node.front()?.controller.give_up(&table, batches);
     let snapshot = within(TIMEOUT, TOO_SLOW, giving_up).await?;
     Ok(Json(json!({"snapshot": snapshot, "batches": batches})))
 }

@@ -76,9 +76,9 @@ pub fn router(
     sandboxes: Arc<Pool>,
     guard: Guard,
 ) -> Router {
-    let questions_bytes = Share::Questions.of(settings.memory_bytes);
+    let queries_bytes = Share::Queries.of(settings.memory_bytes);
     let uploads =
-        Uploads::new(settings.max_batch_bytes(), settings.upload_budget_bytes(), questions_bytes);
+        Uploads::new(settings.max_batch_bytes(), settings.upload_budget_bytes(), queries_bytes);
     let restored_bytes = settings.restored_body_bytes();
     let restored_uploads = Uploads::new(restored_bytes, restored_bytes, 0);
     let is_only_for_this_machine = settings.is_only_for_this_machine();
@@ -115,7 +115,7 @@ pub fn router(
         )
         .route("/v1/tables/{table}/lost", get(losses::list))
         .route("/v1/tables/{table}/lost/give-up", post(losses::give_up))
-        .route("/v1/backup", get(backup::outline))
+        .route("/v1/backup", get(backup::inventory))
         .route("/v1/backup/parts", post(backup::write_part))
         .route("/v1/backup/hold-erasure", post(backup::hold_erasure))
         .route("/v1/restore/batch", put(backup::restore_batch))
@@ -162,7 +162,7 @@ async fn attend(State(app): Shared, mut request: Request, next: Next) -> Respons
         let is_read = method == Method::GET || response.extensions().get::<OnlyRead>().is_some();
         // An error may quote a long value.
         let changed_nothing = is_read || response.status().is_client_error();
-        // Strangers must not use up the room.
+        // Strangers must not use up the space.
         match visitor.filter(|_| changed_nothing && route.starts_with("/v1/")) {
             Some(visitor) => {
                 let token = visitor.client().filter(|_| !is_admin);

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tallyfold_ledger::Offset;
 use tallyfold_model::{Code, Error, Rights};
 use tallyfold_node::Append;
-use tallyfold_query::Question;
+use tallyfold_query::QueryRequest;
 
 use super::{Reply, Shared, TIMEOUT, body, within};
 
@@ -34,7 +34,7 @@ pub async fn list(
         let listed = Value::from_iter(offsets.get_key_value(producer).map(describe));
         return Ok(Json(json!({"offsets": listed})).into_response());
     }
-    let _turn = app.replies.turn_to_list().await?;
+    let _permit = app.replies.permit_to_list().await?;
     let mut after = Bound::<String>::Unbounded;
     let listed = std::iter::from_fn(move || {
         let next = offsets.range((after.clone(), Bound::Unbounded)).next()?;
@@ -90,8 +90,8 @@ pub async fn append_with_rejects(
     let rejects = (rejects_table, upload.bytes.slice(rows_bytes..));
     let bodies = rows.into_iter().chain([rejects]).collect();
     let append = Append { table, table_version, producer, offsets: from..to, bodies };
-    let question = Question { rights, timeout: TIMEOUT, ..Question::new("") };
-    let appending = app.node.front()?.append(append, &question);
+    let request = QueryRequest { rights, timeout: TIMEOUT, ..QueryRequest::new("") };
+    let appending = app.node.front()?.append(append, &request);
     let snapshot =
         within(TIMEOUT, "the rows may or may not be saved; ask again", appending).await?;
     Ok(Json(json!({"snapshot": snapshot})))

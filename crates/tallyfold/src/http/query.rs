@@ -1,4 +1,4 @@
-//! Questions, and the tables that they can be about.
+//! Queries, and the tables that they can be about.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyfold_model::{Catalog, Column, Error, Right, Rights, Snapshot, Table};
 use tallyfold_node::{Bearer, Caller};
-use tallyfold_query::{OnUnreachable, Question};
+use tallyfold_query::{OnUnreachable, QueryRequest};
 use tallyfold_sql::{batch_bytes, query_keyword};
 use tokio::time::Instant;
 
@@ -24,7 +24,7 @@ use super::{
     within,
 };
 
-/// An unknown field is refused: a misspelt `as_of` would otherwise answer another question.
+/// An unknown field is refused: a misspelt `as_of` would otherwise answer another query.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Asked {
@@ -53,7 +53,7 @@ pub async fn ask(
     let may_change = query_keyword(&asked.sql).is_none();
     let arrived = Instant::now();
     let token = bearer.digest().filter(|_| rights.require(Right::Admin).is_err());
-    let question = Question {
+    let request = QueryRequest {
         session: asked.session.filter(|session| !session.is_empty()),
         as_of: asked.as_of,
         on_unreachable: asked.on_unreachable.unwrap_or_default(),
@@ -62,10 +62,10 @@ pub async fn ask(
         is_looping: cadence.lock().note_query(),
         rights,
         token: bearer.digest(),
-        ..Question::new(asked.sql)
+        ..QueryRequest::new(asked.sql)
     };
     let answering = async {
-        let (mut answer, _) = app.node.front()?.ask(question, Caller::plain("http")).await?;
+        let (mut answer, _) = app.node.front()?.ask(request, Caller::plain("http")).await?;
         let is_read = answer.is_read;
         if is_read {
             answer.rows = within_budget(answer.rows, app.clone(), token);
@@ -111,7 +111,7 @@ pub async fn tables(
 ) -> Reply {
     let front = app.node.front()?.clone();
     let catalog = rights.visible(within(TIMEOUT, Error::NO_LEDGER, front.catalog()).await?);
-    let _turn = app.replies.turn_to_list().await?;
+    let _permit = app.replies.permit_to_list().await?;
     let tables = Vec::from_iter(catalog.visible_tables().cloned());
     let tables = tables.into_iter().map(move |table| {
         let mut described = describe(&table, &catalog);
@@ -119,7 +119,7 @@ pub async fn tables(
             described["version"] = table.version().into();
             if let Some(newest) = front.newest_time_if_old(&table) {
                 described["old_times"] =
-                    json!({"floor": table.floor, "limit": table.limit, "newest": newest});
+                    json!({"floor": table.watermark, "limit": table.limit, "newest": newest});
             }
         }
         described

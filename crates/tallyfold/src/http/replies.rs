@@ -1,7 +1,7 @@
 //! The memory for responses that their clients have yet to read.
 //!
 //! A response counts from when it is ready until its last byte has left for the socket. One that finds no
-//! room is refused, and the clients that have stopped reading are then sent away. Only reads and
+//! space is refused, and the clients that have stopped reading are then sent away. Only reads and
 //! refusals are held to this, since a 429 must not hide a change. No token but an admin's gets over half.
 
 use std::{
@@ -27,7 +27,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-/// So much needs no room, so that large responses cannot shut out a batch's or a dashboard's.
+/// So much needs no space, so that large responses cannot shut out a batch's or a dashboard's.
 const FREE_BYTES: usize = 32 << 10;
 /// What a response of unknown length holds: its opening, and the piece in hand.
 const STREAM_BYTES: usize = 2 << 20;
@@ -77,7 +77,7 @@ impl Replies {
     }
 
     /// What a stream holds besides [`STREAM_BYTES`] while it has a batch of this size in hand: the rows
-    /// and their copy. It leaves room for the stream itself, so that any row can be read alone.
+    /// and their copy. It leaves space for the stream itself, so that any row can be read alone.
     ///
     /// It keeps what it `held` if that is enough, or a rival could take that and break its answer off.
     pub fn claim_rows(
@@ -115,9 +115,10 @@ impl Replies {
     }
 
     /// A listing takes memory before it has a response, and is no statement, of which only so many run.
-    pub async fn turn_to_list(&self) -> Result<SemaphorePermit<'_>> {
-        let turn = timeout(STALL, self.listings.acquire()).await.ok().and_then(Result::ok);
-        turn.ok_or_else(|| Error::new(Code::Overloaded, "this gateway is making too many listings"))
+    pub async fn permit_to_list(&self) -> Result<SemaphorePermit<'_>> {
+        let permit = timeout(STALL, self.listings.acquire()).await.ok().and_then(Result::ok);
+        permit
+            .ok_or_else(|| Error::new(Code::Overloaded, "this gateway is making too many listings"))
     }
 
     /// `token` is the one whose share it takes, if any.
@@ -201,20 +202,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_token_cannot_take_all_the_room() {
+    fn one_token_cannot_take_all_the_space() {
         let replies = Replies::within(128 << 20);
         let fill =
             |token| Vec::from_iter(std::iter::from_fn(|| replies.claim(1 << 20, token).ok()));
-        let room_mib = |token| fill(token).len();
+        let space_mib = |token| fill(token).len();
         let greedy = fill(Some(1));
-        assert_eq!([greedy.len(), room_mib(Some(2)), room_mib(None)], [4; 3]);
+        assert_eq!([greedy.len(), space_mib(Some(2)), space_mib(None)], [4; 3]);
         drop(greedy);
-        assert_eq!([room_mib(Some(1)), room_mib(None)], [4, 8]);
+        assert_eq!([space_mib(Some(1)), space_mib(None)], [4, 8]);
         assert!(replies.claim(1 << 30, Some(1)).is_ok());
     }
 
     #[test]
-    fn the_largest_row_leaves_room_for_its_own_stream() {
+    fn the_largest_row_leaves_space_for_its_own_stream() {
         let replies = Replies::within(256 << 20);
         let _row = replies.claim_rows(None, 1 << 30, Some(1)).unwrap();
         let _stream = replies.claim(STREAM_BYTES, Some(1)).unwrap();
@@ -223,7 +224,7 @@ mod tests {
     }
 
     #[test]
-    fn a_stream_that_has_sent_a_large_row_keeps_its_room_for_the_next() {
+    fn a_stream_that_has_sent_a_large_row_keeps_its_space_for_the_next() {
         let replies = Replies::within(256 << 20);
         let mut held = replies.claim_rows(None, 2 << 20, Some(1)).unwrap();
         for row_bytes in [4 << 20, 1, 4 << 20] {

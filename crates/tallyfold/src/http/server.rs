@@ -34,7 +34,7 @@ const MAX_CONNECTIONS: usize = 8192;
 const ARRIVING_CONNECTIONS: usize = 1024;
 /// A connection may hold about a sixth of this, with headers that never end. A node has one place for
 /// so much of its memory, and one more for a connection that has yet to show its token.
-const MEMORY_FOR_A_PLACE_BYTES: usize = 512 << 10;
+const MEMORY_FOR_A_PERMIT_BYTES: usize = 512 << 10;
 /// For the next request's headers. Longer than clients keep idle connections, so that they are the
 /// ones to close, and never send into a connection that is closing.
 const IDLE: Duration = Duration::from_secs(120);
@@ -63,9 +63,9 @@ impl Server {
         router: Router,
         memory_bytes: usize,
     ) -> Self {
-        let places = memory_bytes / MEMORY_FOR_A_PLACE_BYTES;
-        let most = (2 * places).min(MAX_CONNECTIONS + ARRIVING_CONNECTIONS);
-        let lobby = Lobby::new(listener, most, places.min(MAX_CONNECTIONS));
+        let permits = memory_bytes / MEMORY_FOR_A_PERMIT_BYTES;
+        let most = (2 * permits).min(MAX_CONNECTIONS + ARRIVING_CONNECTIONS);
+        let lobby = Lobby::new(listener, most, permits.min(MAX_CONNECTIONS));
         let closing = CancellationToken::new();
         let told_to_close = closing.clone();
         let serving = tokio::spawn(async move {
@@ -89,7 +89,7 @@ async fn accept(
     router: Router,
     connections: &GracefulShutdown,
 ) {
-    let large_places = Arc::new(Semaphore::new(MOST_LARGE_CONNECTIONS));
+    let large_permits = Arc::new(Semaphore::new(MOST_LARGE_CONNECTIONS));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE).max_buf_size(BUFFER_BYTES);
     loop {
@@ -98,16 +98,16 @@ async fn accept(
         let routes = TowerToHyperService::new(router.clone());
         let cadence = SharedCadence::default();
         let sender = visitor.clone();
-        let (large_places, large_place) = (large_places.clone(), Mutex::new(None));
+        let (large_permits, large_permit) = (large_permits.clone(), Mutex::new(None));
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(sender.clone());
             request.extensions_mut().insert(cadence.clone());
             let is_large =
                 request.body().size_hint().upper().is_none_or(|it| it > SMALL_BODY_BYTES);
             let must_close = is_large && {
-                let mut place = large_place.lock();
-                *place = place.take().or_else(|| large_places.clone().try_acquire_owned().ok());
-                place.is_none()
+                let mut permit = large_permit.lock();
+                *permit = permit.take().or_else(|| large_permits.clone().try_acquire_owned().ok());
+                permit.is_none()
             };
             routes.call(request).map_ok(move |mut response| {
                 if must_close {

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use anyhow::Result;
 use bytes::Bytes;
 use tallyfold_workload::{
-    client::{Client, Failure, Format, Identity, Question},
+    client::{Client, Failure, Format, Identity, QueryRequest},
     gateways::Gateways,
 };
 
@@ -44,8 +44,8 @@ impl Cluster {
     }
 
     pub async fn execute(&self, sql: &str) -> Result<()> {
-        let question = &Question::new(sql);
-        self.request(|client| async move { client.ask(question).await }).await?;
+        let request = &QueryRequest::new(sql);
+        self.request(|client| async move { client.ask(request).await }).await?;
         Ok(())
     }
 

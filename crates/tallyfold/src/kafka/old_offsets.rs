@@ -21,7 +21,8 @@ use super::{
 };
 use crate::load::was_saved_with;
 
-/// A batch has at most a quarter as many records, which leaves room for the markers of transactions.
+/// A batch has at most a quarter as many records, which leaves space for the markers of
+/// transactions.
 const MOST_OFFSETS: u64 = 1 << 18;
 
 /// Fails if a partition has been filled anew, or may have been. Each of the others gets its epoch.

@@ -15,7 +15,7 @@ use chrono::Utc;
 use serde_json::{Value, value::RawValue};
 use tallyfold_ingest::Format;
 use tallyfold_model::{Column, ColumnType};
-use tallyfold_workload::client::Question;
+use tallyfold_workload::client::QueryRequest;
 
 use super::{
     input::{Content, Input, OPENING_BYTES},
@@ -67,9 +67,9 @@ pub async fn table(
     ensure!(args.create, "there is no table \"{name}\"; --create makes it from the file");
     let columns = guess(&input.content).with_context(|| input.shown.clone())?;
     ensure!(!columns.is_empty(), "{} is empty", input.shown);
-    let question = Question::new(declaration(name, &columns, args)?);
-    println!("{};", question.sql);
-    connection.request(async |to| to.ask(&question).await).await?;
+    let request = QueryRequest::new(declaration(name, &columns, args)?);
+    println!("{};", request.sql);
+    connection.request(async |to| to.ask(&request).await).await?;
     find().await?.context("the table was dropped as soon as it was made")
 }
 

@@ -6,7 +6,7 @@
 
 use anyhow::{Result, ensure};
 use tallyfold_ledger::UPGRADE_NOTE;
-use tallyfold_model::{Floor, TimeSpan};
+use tallyfold_model::{RetentionWatermark, TimeSpan};
 use tallyfold_workload::client::{Client, Failure, OldTimes};
 
 use super::piece::Batch;
@@ -17,7 +17,7 @@ use crate::connect::{Connection, KnownTable};
 pub struct Forgotten {
     time_column: usize,
     below: i64,
-    limit: Floor,
+    limit: RetentionWatermark,
 }
 
 impl Forgotten {
@@ -33,11 +33,13 @@ impl Forgotten {
             let time_column = it.columns.iter().position(|column| column.name == time);
             time_column.filter(|&at| at < table.spec.columns.len()).zip(it.old_times)
         });
-        let Some((time_column, OldTimes { floor, limit, newest })) = old else { return Ok(None) };
+        let Some((time_column, OldTimes { watermark, limit, newest })) = old else {
+            return Ok(None);
+        };
         let beyond = newest.saturating_add(1).max(1) as u64;
         let noted = connection.request(async |to| note_upgrade(to, name, beyond).await).await?;
-        let below = noted.try_into().map_or(floor, |noted| floor.min(noted));
-        Ok(Some(Self { time_column, below, limit: Floor(limit) }))
+        let below = noted.try_into().map_or(watermark, |noted| watermark.min(noted));
+        Ok(Some(Self { time_column, below, limit: RetentionWatermark(limit) }))
     }
 
     /// Whether the table would not take a batch anyway.
@@ -66,7 +68,7 @@ async fn note_upgrade(to: &Client, table: &str, time: u64) -> Result<u64, Failur
         return Ok(noted.offset);
     }
     match to.advance(table, UPGRADE_NOTE, 0..time).await {
-        // A rival was first, or there is no room. A later time only lets fewer files through.
+        // A rival was first, or there is no space. A later time only lets fewer files through.
         Err(Failure::Refused(_)) => Ok(time),
         outcome => outcome.map(|()| time),
     }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tallyfold_workload::client::{Answer, Client, Question};
+use tallyfold_workload::client::{Answer, Client, QueryRequest};
 
 use self::statements::Statement;
 use crate::connect::{self, Connection};
@@ -116,14 +116,14 @@ impl Shell {
 
     /// Dropping this future hangs up, which stops the query on every node.
     async fn ask(&mut self, sql: &str) -> Result<()> {
-        let question = Question {
+        let request = QueryRequest {
             session: self.session.clone(),
             as_of: self.options.as_of,
             on_unreachable: serde_json::from_value(self.options.on_unreachable.as_str().into())?,
             timeout_ms: Some(self.options.timeout_ms),
-            ..Question::new(sql)
+            ..QueryRequest::new(sql)
         };
-        let send = async |to: &Client| to.ask_unparsed(&question).await;
+        let send = async |to: &Client| to.ask_unparsed(&request).await;
         let json = match statements::only_reads(sql) {
             true => self.connection.request(send).await?,
             false => self.connection.request_once(send).await?,

@@ -137,10 +137,10 @@ fn gap(gap: &Missing) -> String {
     let (partition, after) = (gap.partition, gap.after);
     let rows = rows_in(std::slice::from_ref(gap));
     let mut line = format!("  partition {partition}: {rows} after snapshot {after}");
-    if let Some(times @ Value::Object(_)) = gap.extent.get("times") {
+    if let Some(times @ Value::Object(_)) = gap.details.get("times") {
         line += &format!(", from {} to {}", cell(&times["first"]), cell(&times["last"]));
     }
-    if let Some(Value::Array(keys)) = gap.extent.get("cluster_by") {
+    if let Some(Value::Array(keys)) = gap.details.get("cluster_by") {
         let shown: Vec<_> = keys.iter().take(SHOWN_KEYS).map(cell).collect();
         let more = if keys.len() > SHOWN_KEYS { ", …" } else { "" };
         line += &format!(", of {}{more}", shown.join(", "));
@@ -149,7 +149,7 @@ fn gap(gap: &Missing) -> String {
 }
 
 fn rows_in(gaps: &[Missing]) -> String {
-    let total = |name| gaps.iter().filter_map(|gap| gap.extent.get(name)?.as_u64()).sum::<u64>();
+    let total = |name| gaps.iter().filter_map(|gap| gap.details.get(name)?.as_u64()).sum::<u64>();
     match total("rows_at_most") {
         0 => count(total("rows"), "row", "rows"),
         bound => format!("up to {}", count(total("rows") + bound, "row", "rows")),

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
-use tallyfold_workload::client::{Failure, Question};
+use tallyfold_workload::client::{Failure, QueryRequest};
 
 use crate::harness::{BINARY, Cluster, text};
 
@@ -72,7 +72,7 @@ async fn a_large_answer_streams_and_one_that_breaks_off_is_never_whole() {
 
     // Only the very last row divides by zero.
     let poisoned = wide(&format!("1 / (n - {})", ROWS - 1));
-    let broken = cluster.client(0).ask_unparsed(&Question::new(poisoned)).await;
+    let broken = cluster.client(0).ask_unparsed(&QueryRequest::new(poisoned)).await;
     assert!(matches!(broken, Err(Failure::Unanswered(_))), "{:?}", broken.map(|body| body.len()));
 }
 

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use serde_json::json;
-use tallyfold_workload::client::{Format, Question};
+use tallyfold_workload::client::{Format, QueryRequest};
 
 use crate::harness::{Cluster, raw, refusal};
 
@@ -85,7 +85,7 @@ async fn a_body_is_not_saved_as_something_else_than_its_headers_say() {
 }
 
 #[tokio::test]
-async fn bad_questions_are_refused_by_name() {
+async fn bad_queries_are_refused_by_name() {
     let cluster = with_table().await;
     cluster.put(0, 0, "id,amount\n0,9223372036854775807\n").await.unwrap();
     let deep = format!("SELECT {}1{}", "(".repeat(3000), ")".repeat(3000));
@@ -99,13 +99,13 @@ async fn bad_questions_are_refused_by_name() {
         ("SELECT count(*) FROM t WHERE random() < 0.5", 400, "unsupported"),
         ("CREATE TABLE t (id INT)", 409, "already_exists"),
     ] {
-        let refused = refusal(cluster.client(0).ask(&Question::new(sql)).await);
+        let refused = refusal(cluster.client(0).ask(&QueryRequest::new(sql)).await);
         assert_eq!((refused.status, &*refused.code), (status, code), "{}", refused.message);
     }
     // The parser does not count a chain as depth, but all that follows it recurses.
     for terms in [3_000, 50_000] {
         let chain = format!("SELECT sum(id{}) FROM t", " + id".repeat(terms));
-        if let failed @ Err(_) = cluster.client(0).ask(&Question::new(chain)).await {
+        if let failed @ Err(_) = cluster.client(0).ask(&QueryRequest::new(chain)).await {
             assert_eq!(refusal(failed).status / 100, 4);
         }
     }
@@ -153,7 +153,7 @@ async fn a_full_gateway_says_429_and_recovers() {
 }
 
 #[test]
-fn an_upload_that_trickles_gives_its_room_to_others() {
+fn an_upload_that_trickles_gives_its_space_to_others() {
     let cluster = Cluster::with_settings(1, &["max_batch_bytes=9000", "upload_budget_bytes=9000"]);
     let gateway = cluster.node(0).http;
     let put = "PUT /v1/tables/t/batches/p/9 HTTP/1.1\r\ncontent-type: text/csv\r\n";

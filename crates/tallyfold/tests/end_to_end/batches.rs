@@ -10,7 +10,7 @@ use nix::sys::signal::Signal;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
 use tallyfold_workload::{
-    client::{Failure, Format, Question, Receipt, arrow_stream},
+    client::{Failure, Format, QueryRequest, Receipt, arrow_stream},
     gateways::Gateways,
 };
 
@@ -83,7 +83,7 @@ async fn late_data_is_ordinary_data_and_each_snapshot_can_be_listed_and_asked_ag
     let late = cluster.put(1, 2, "ts,n\n2026-03-01T09:00:00Z,10\n").await.unwrap().snapshot;
     let now = json!([["2026-03-01T00:00:00Z", 11], ["2026-03-03T00:00:00Z", 2]]);
     assert_eq!(cluster.rows(&by_day).await, now);
-    let look_back = Question { as_of: Some(before.snapshot), ..Question::new(by_day) };
+    let look_back = QueryRequest { as_of: Some(before.snapshot), ..QueryRequest::new(by_day) };
     assert_eq!(cluster.client(2).ask(&look_back).await.unwrap().rows, before.rows);
 
     let listed = async |after, snapshot| -> Result<Vec<_>, Failure> {

@@ -9,7 +9,7 @@ use std::{
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_workload::{
-    client::{Client, Question},
+    client::{Client, QueryRequest},
     cluster::{free_ports, nodes_in},
 };
 use tempfile::TempDir;
@@ -44,7 +44,7 @@ async fn a_node_by_itself_is_a_whole_system_that_guards_its_folder() {
     for sql in ["CREATE TABLE t (n INT)", "SELECT count(*) FROM t"] {
         let mut alone = Running(node(&folder, "data", port).spawn().unwrap());
         eventually("it listens", || is_listening(http(port)));
-        Client::new(&http(port).to_string()).ask(&Question::new(sql)).await.unwrap();
+        Client::new(&http(port).to_string()).ask(&QueryRequest::new(sql)).await.unwrap();
         let second = node(&folder, "data", port + 3).output().unwrap();
         assert!(text(&second.stderr).contains("another node is using"));
 
@@ -169,7 +169,7 @@ async fn only_a_member_that_the_cluster_can_spare_is_retired() {
 }
 
 #[test]
-fn gateways_are_seeds_since_they_may_inherit_all_the_seats() {
+fn gateways_are_seeds_since_they_may_inherit_all_the_votes() {
     let cluster = Cluster::with_options(4, vec!["--gateways=4".into()]);
     let settings = std::fs::read_to_string(cluster.node(0).data_dir.with_file_name("node.toml"));
     assert!(settings.unwrap().contains(&cluster.node(3).peer.to_string()));

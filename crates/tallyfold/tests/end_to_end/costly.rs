@@ -10,7 +10,7 @@ use std::{
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tallyfold_workload::{
-    client::{Answer, Failure, Question},
+    client::{Answer, Failure, QueryRequest},
     greedy::MEMORY_BYTES,
 };
 
@@ -21,7 +21,10 @@ fn small(setting: &str) -> Cluster {
 }
 
 async fn patiently(cluster: &Cluster, sql: &str) -> Result<Answer, Failure> {
-    cluster.client(0).ask(&Question { timeout_ms: Some(600_000), ..Question::new(sql) }).await
+    cluster
+        .client(0)
+        .ask(&QueryRequest { timeout_ms: Some(600_000), ..QueryRequest::new(sql) })
+        .await
 }
 
 fn peak_mib(cluster: &Cluster) -> usize {

@@ -17,7 +17,7 @@ use nix::{
     unistd::Pid,
 };
 use tallyfold_workload::{
-    client::{Client, Question},
+    client::{Client, QueryRequest},
     cluster::free_ports,
 };
 use tempfile::TempDir;
@@ -75,7 +75,9 @@ async fn follow(path: PathBuf) -> Result<()> {
     }
     for Example { line, language, text, shown } in examples {
         let outcome = match language.as_str() {
-            "sql" => reader.gateway.ask(&Question::new(&text)).await.map(drop).map_err(Into::into),
+            "sql" => {
+                reader.gateway.ask(&QueryRequest::new(&text)).await.map(drop).map_err(Into::into)
+            }
             "toml" => reader.feed("tallyfold node --check --config /dev/stdin", &text).await,
             "python" => reader.feed("${PYTHON:-python3} -", &text).await,
             _ => reader.enter(&text, &shown).await,

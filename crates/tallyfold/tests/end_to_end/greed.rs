@@ -10,7 +10,7 @@ use std::{
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_workload::{
-    client::{Failure, Question},
+    client::{Failure, QueryRequest},
     greedy::{MEMORY_BYTES, Rig, known, sandboxes_of},
 };
 
@@ -71,8 +71,8 @@ async fn twelve_of_a_greedy_statement_harm_no_node() {
         assert_eq!(rig.trial(&sql).await.unwrap().lasting_harms(), [""; 0], "{name}");
     }
     for (name, sql) in known::too_large() {
-        let question = Question { timeout_ms: Some(600_000), ..Question::new(sql) };
-        assert_eq!(refusal(cluster.client(0).ask(&question).await).code, "too_large", "{name}");
+        let query = QueryRequest { timeout_ms: Some(600_000), ..QueryRequest::new(sql) };
+        assert_eq!(refusal(cluster.client(0).ask(&query).await).code, "too_large", "{name}");
     }
     let long = "SELECT length(repeat(word, 10000000)) FROM (SELECT min(word) word FROM t) least";
     assert_eq!(cluster.rows(long).await, json!([[20_000_000]]));
@@ -86,7 +86,7 @@ async fn work_that_cannot_be_interrupted_ends_with_its_connection() {
         assert_eq!(cluster.rows("SELECT count(*) FROM t WHERE word ~ 'b$'").await, json!([[1]]));
         drop(client);
         eventually("its process is killed", || has_ended(sandbox));
-        let impatient = Question { timeout_ms: Some(300), ..Question::new(sql) };
+        let impatient = QueryRequest { timeout_ms: Some(300), ..QueryRequest::new(sql) };
         assert_eq!(refusal(cluster.client(0).ask(&impatient).await).code, "timeout");
     }
 }
@@ -114,10 +114,10 @@ async fn a_sort_spills_and_its_files_go_with_its_process() {
     let cluster = small(1);
     let sorted = "SELECT lpad(n::text, 1000) FROM generate_series(1, 150000) n ORDER BY 1 DESC";
     let sql = format!("SELECT count(*) FROM ({sorted}) sorted");
-    let question = Question { timeout_ms: Some(600_000), ..Question::new(sql) };
+    let query = QueryRequest { timeout_ms: Some(600_000), ..QueryRequest::new(sql) };
     // The first may miss the sandbox that the node keeps, if that is still warming up.
     for _ in 0..2 {
-        assert_eq!(json!(cluster.client(0).ask(&question).await.unwrap().rows), json!([[150_000]]));
+        assert_eq!(json!(cluster.client(0).ask(&query).await.unwrap().rows), json!([[150_000]]));
     }
     let is_empty = |folder: &Path| folder.read_dir().unwrap().next().is_none();
     eventually("nothing is left", || is_empty(&cluster.node(0).data_dir.join("sorts")));
@@ -136,8 +136,8 @@ async fn no_statement_overflows_a_stack_that_matters() {
         "CREATE MATERIALIZED VIEW v AS SELECT word, sum(length(repeat('x', 50000000))) FROM t GROUP BY 1".into(),
     ];
     for sql in statements {
-        let question = Question { timeout_ms: Some(600_000), ..Question::new(&sql) };
-        assert_eq!(refusal(cluster.client(0).ask(&question).await).code, "too_large", "{sql:.80}");
+        let query = QueryRequest { timeout_ms: Some(600_000), ..QueryRequest::new(&sql) };
+        assert_eq!(refusal(cluster.client(0).ask(&query).await).code, "too_large", "{sql:.80}");
     }
 }
 
@@ -158,14 +158,14 @@ async fn what_only_might_be_large_is_answered() {
         ("SELECT sum(cardinality(d)) FROM (SELECT array_agg(n) OVER (PARTITION BY n / 2) d FROM generate_series(0, 9999) n) a".into(), 20000),
     ];
     for (sql, wanted) in cases {
-        let question = Question { timeout_ms: Some(600_000), ..Question::new(&sql) };
-        let rows = cluster.client(0).ask(&question).await.unwrap().rows;
+        let query = QueryRequest { timeout_ms: Some(600_000), ..QueryRequest::new(&sql) };
+        let rows = cluster.client(0).ask(&query).await.unwrap().rows;
         assert_eq!(json!(rows).to_string().replace('"', ""), format!("[[{wanted}]]"), "{sql}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn every_known_statement_ends_and_leaves_the_room_free() {
+async fn every_known_statement_ends_and_leaves_the_space_free() {
     let cluster = small(1);
     Rig::load(cluster.local.nodes().unwrap()).await.unwrap();
     for (name, sql) in known::all() {
@@ -216,15 +216,15 @@ async fn no_depth_of_nesting_harms_a_node() {
 
 /// The statement must be answered, or refused for a reason that is not a bug.
 async fn assert_ends_well(cluster: &Cluster, sql: &str, name: &str) {
-    let question = Question { timeout_ms: Some(1000), ..Question::new(sql) };
-    if let Err(Failure::Refused(refusal)) = cluster.client(0).ask_unparsed(&question).await {
+    let query = QueryRequest { timeout_ms: Some(1000), ..QueryRequest::new(sql) };
+    if let Err(Failure::Refused(refusal)) = cluster.client(0).ask_unparsed(&query).await {
         assert_ne!(refusal.code, "internal", "{name}");
     }
     assert!(!has_ended(cluster.node(0).pid), "{name}");
 }
 
 #[test]
-fn a_row_that_swells_as_json_is_written_only_as_fast_as_it_is_read() {
+fn a_row_that_expands_as_json_is_written_only_as_fast_as_it_is_read() {
     let cluster = small(1);
     let node = cluster.node(0);
     let peak_kib = || {

@@ -14,7 +14,7 @@ use nix::{
 };
 use serde_json::Value;
 use tallyfold_workload::{
-    client::{Answer, Client, Failure, Format, Question, Receipt, Refusal},
+    client::{Answer, Client, Failure, Format, QueryRequest, Receipt, Refusal},
     cluster::{LocalCluster, Node, Spec},
 };
 use tempfile::TempDir;
@@ -65,7 +65,7 @@ impl Cluster {
     }
 
     pub async fn ask(&self, sql: &str) -> Answer {
-        self.client(0).ask(&Question::new(sql)).await.expect(sql)
+        self.client(0).ask(&QueryRequest::new(sql)).await.expect(sql)
     }
 
     pub async fn rows(&self, sql: &str) -> Value {

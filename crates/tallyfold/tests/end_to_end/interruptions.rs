@@ -9,7 +9,7 @@ use std::{
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tallyfold_workload::client::{OnUnreachable, Question};
+use tallyfold_workload::client::{OnUnreachable, QueryRequest};
 
 use crate::{
     harness::{Cluster, eventually, is_listening, raw, refusal, signal},
@@ -78,8 +78,8 @@ async fn a_partial_answer_says_what_it_lacks() {
     }
 
     let ask = async |choice| {
-        let count = Question::new("SELECT count(*) FROM t");
-        cluster.client(0).ask(&Question { on_unreachable: Some(choice), ..count }).await
+        let count = QueryRequest::new("SELECT count(*) FROM t");
+        cluster.client(0).ask(&QueryRequest { on_unreachable: Some(choice), ..count }).await
     };
     assert_eq!(refusal(ask(OnUnreachable::Refuse).await).status, 503);
     let partial = ask(OnUnreachable::Partial).await.unwrap();

@@ -10,7 +10,7 @@ use std::{
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
-use tallyfold_workload::client::{Client, Failure, Format, Question};
+use tallyfold_workload::client::{Client, Failure, Format, QueryRequest};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, eventually, signal};
@@ -41,7 +41,7 @@ async fn a_rolling_restart_under_load_fails_no_request() {
     let cluster = std::sync::Arc::new(Cluster::secure(6));
     cluster.ask("CREATE TABLE t (n INT) WITH (placement = 'scattered')").await;
     let (sent, saved, is_over) = (Cell::new(0), Cell::new(0), Cell::new(false));
-    let count = Question::new("SELECT count(*) FROM t");
+    let count = QueryRequest::new("SELECT count(*) FROM t");
     let gateways_from = |first: usize| [0, 1, 2].map(|nth| cluster.client((first + nth) % 3));
 
     let client = async |first| {
@@ -128,7 +128,7 @@ async fn a_query_has_one_id_in_every_log() {
         cluster.put(0, seq, "n\n1\n").await.unwrap();
     }
     let sql = "SELECT sum(n) FROM t";
-    let answer = cluster.client(1).ask_unparsed(&Question::new(sql)).await.unwrap();
+    let answer = cluster.client(1).ask_unparsed(&QueryRequest::new(sql)).await.unwrap();
     let id = &serde_json::from_slice::<Value>(&answer).unwrap()["query_id"];
     let has = |node: &str, field: &str, value: &str| {
         events(&cluster, node).iter().any(|event| event["query"] == *id && event[field] == value)

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tallyfold_host::{Host, LocalMachine};
 use tallyfold_model::{KeySet, Span};
 use tallyfold_store::{Scan, Store, StoreConfig};
-use tallyfold_workload::client::{Failure, Format, Question};
+use tallyfold_workload::client::{Failure, Format, QueryRequest};
 
 use crate::harness::{Cluster, eventually, is_listening, refusal, signal, text};
 
@@ -50,8 +50,8 @@ async fn replace(
 }
 
 async fn as_of(cluster: &Cluster, snapshot: u64) -> Result<Value, Failure> {
-    let question = Question { as_of: Some(snapshot), ..Question::new(TOTALS) };
-    Ok(cluster.client(1).ask(&question).await?.rows.into())
+    let query = QueryRequest { as_of: Some(snapshot), ..QueryRequest::new(TOTALS) };
+    Ok(cluster.client(1).ask(&query).await?.rows.into())
 }
 
 #[tokio::test]
@@ -117,7 +117,7 @@ async fn delete_and_truncate_take_only_earlier_rows_and_verify_agrees() {
         ("DELETE FROM t RETURNING n", "nothing else"),
         ("DELETE FROM v", "is a view"),
     ] {
-        let refusal = refusal(cluster.client(0).ask(&Question::new(sql)).await);
+        let refusal = refusal(cluster.client(0).ask(&QueryRequest::new(sql)).await);
         assert!(refusal.message.contains(hint), "{sql}: {}", refusal.message);
     }
     cluster.ask("DELETE FROM t WHERE false").await;
@@ -355,7 +355,7 @@ async fn once_an_erasure_is_done_no_folder_has_a_removed_value_of_any_column() {
                 format!("SELECT count(DISTINCT {column}) FROM {table}"),
             ] {
                 for node in 0..3 {
-                    cluster.client(node).ask(&Question::new(&sql)).await.unwrap();
+                    cluster.client(node).ask(&QueryRequest::new(&sql)).await.unwrap();
                 }
             }
         }
@@ -380,7 +380,7 @@ async fn once_an_erasure_is_done_no_folder_has_a_removed_value_of_any_column() {
         eventually(kind, || files_with(by_name.2, &folders[2]).iter().any(is_of_kind));
     }
     assert!(SECRETS.iter().all(|&secret| !files_with_secret(secret, &folders[0]).is_empty()));
-    // A segment that cannot be read is set aside with its values.
+    // A segment that cannot be read is quarantined with its values.
     signal(cluster.node(2).pid, Signal::SIGSTOP);
     for path in files_in(&folders[2].join("shards")) {
         match path.extension().and_then(|it| it.to_str()) {

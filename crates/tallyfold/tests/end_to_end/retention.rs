@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use serde_json::json;
-use tallyfold_workload::client::Question;
+use tallyfold_workload::client::QueryRequest;
 
 use crate::harness::{Cluster, eventually, raw, refusal};
 
@@ -41,7 +41,8 @@ async fn retention_frees_the_disks_and_what_needs_its_batches_is_gone() {
     let listed = cluster.client(2).batches("t", 0, answer.snapshot).await.unwrap();
     assert_eq!(listed.len(), 1);
 
-    let look_back = Question { as_of: Some(snapshot), ..Question::new("SELECT count(*) FROM t") };
+    let look_back =
+        QueryRequest { as_of: Some(snapshot), ..QueryRequest::new("SELECT count(*) FROM t") };
     assert_eq!(refusal(cluster.client(2).ask(&look_back).await).status, 410);
     assert_eq!(refusal(cluster.put(2, 4, &last).await).status, 410);
     let listing = format!("GET /v1/tables/t/batches?snapshot={snapshot} HTTP/1.1\r\n\r\n");

@@ -1,7 +1,7 @@
 //! Tokens that are limited to tables. Every path is tried for a trace of a table that is hidden.
 
 use serde_json::json;
-use tallyfold_workload::client::{Format, Question};
+use tallyfold_workload::client::{Format, QueryRequest};
 
 use crate::{
     harness::{Cluster, refusal},
@@ -31,7 +31,7 @@ async fn a_limited_token_finds_no_trace_of_other_tables() {
     let token = cluster.token("create ann --rights read,write,remove --tables t,later");
     assert_eq!(cluster.token("list"), "ann\tread,write,remove\tlater,t");
     let ann = cluster.bearer(0, Some(&token));
-    let ask = async |sql: &str| ann.ask(&Question::new(sql)).await;
+    let ask = async |sql: &str| ann.ask(&QueryRequest::new(sql)).await;
 
     for sql in ["SELECT sum(n) FROM t", "SELECT * FROM t_total"] {
         cluster.ask(sql).await;
@@ -130,7 +130,7 @@ async fn each_way_to_change_rows_wants_its_rights() {
             ("ALTER TABLE IF EXISTS nothing ADD COLUMN m INT", &["admin"]),
             ("UNDROP TABLE t", &["admin"]),
         ] {
-            let outcome = gateway.ask(&Question::new(sql)).await;
+            let outcome = gateway.ask(&QueryRequest::new(sql)).await;
             assert_eq!(status(outcome), expected(needed), "{sql} with {rights}");
         }
     }
@@ -161,7 +161,7 @@ async fn a_limited_token_learns_no_constant_of_another_clients_query() {
     }
     let explain = "EXPLAIN SELECT k, count(*) FROM t GROUP BY 1";
     assert!(cluster.rows(explain).await.to_string().contains("987654"));
-    let told = json!(limited.ask(&Question::new(explain)).await.unwrap().rows).to_string();
+    let told = json!(limited.ask(&QueryRequest::new(explain)).await.unwrap().rows).to_string();
     assert!(told.contains("ProjectPartial") && !told.contains("987654"), "{told}");
 }
 
@@ -173,7 +173,7 @@ async fn a_rename_brings_no_table_within_reach_of_a_token() {
     }
     cluster.token("create ann --rights read --tables shown,staged");
     cluster.ask("ALTER TABLE shown RENAME TO former").await;
-    let rename = Question::new("ALTER TABLE restoring_secret RENAME TO shown");
+    let rename = QueryRequest::new("ALTER TABLE restoring_secret RENAME TO shown");
     assert_eq!(refusal(cluster.client(0).ask(&rename).await).code, "forbidden");
     cluster.ask("ALTER TABLE staged RENAME TO shown").await;
 }

@@ -3,7 +3,7 @@
 use std::{fs, path::Path, process::Command};
 
 use serde_json::json;
-use tallyfold_workload::client::Question;
+use tallyfold_workload::client::QueryRequest;
 
 use crate::harness::{Cluster, eventually, refusal, text};
 
@@ -44,7 +44,7 @@ async fn a_ledger_of_version_0_1_keeps_every_identity_and_is_sealed() {
         }
         assert_eq!(cluster.client(0).all_batches("t").await.unwrap().len(), 25);
         assert_eq!(cluster.rows("SELECT * FROM v").await, json!([["north", 300]]));
-        let early = Question { as_of: Some(13), ..Question::new("SELECT sum(n) FROM t") };
+        let early = QueryRequest { as_of: Some(13), ..QueryRequest::new("SELECT sum(n) FROM t") };
         assert_eq!(cluster.client(0).ask(&early).await.unwrap().rows, [[15]]);
         restart(&cluster, |_| {});
     }

@@ -14,7 +14,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 use tallyfold_net::PeerTls;
 use tallyfold_workload::{
-    client::{Client, Failure, Format, Question},
+    client::{Client, Failure, Format, QueryRequest},
     cluster::free_ports,
     credentials::Credentials,
 };
@@ -66,7 +66,7 @@ async fn each_route_wants_its_right() {
         (Some(&admin), 200, 200, 200),
     ] {
         let client = cluster.bearer(1, token);
-        let ask = async |sql| status(client.ask(&Question::new(sql)).await);
+        let ask = async |sql| status(client.ask(&QueryRequest::new(sql)).await);
         assert_eq!(ask("SELECT count(*) FROM t").await, reads);
         for path in ["/v1/tables/t/batches/p/0", "/v1/cluster"] {
             assert_eq!(status(client.get(path).await), reads, "{path}");
@@ -289,7 +289,7 @@ async fn sql_reaches_no_file() {
     ] {
         let sql =
             sql.replace("SECRET", secret.to_str().unwrap()).replace("NEW", new.to_str().unwrap());
-        let outcome = cluster.client(0).ask(&Question::new(&sql)).await;
+        let outcome = cluster.client(0).ask(&QueryRequest::new(&sql)).await;
         assert!(outcome.is_err(), "{sql}");
         assert_eq!(refusal(outcome).status / 100, 4, "{sql}");
     }

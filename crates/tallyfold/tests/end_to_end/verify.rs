@@ -59,7 +59,7 @@ async fn answers_match_their_recomputation_now_and_at_an_earlier_snapshot() {
 }
 
 #[tokio::test]
-async fn an_answer_to_another_question_is_not_verified() {
+async fn an_answer_to_another_query_is_not_verified() {
     let cluster = Cluster::start(1);
     cluster.ask("CREATE TABLE t (n INT)").await;
     let first = cluster.put(0, 1, "n\n1\n").await.unwrap().snapshot;

@@ -24,7 +24,7 @@ pub struct Args {
     /// How the meters behave
     #[arg(long, default_value = "plain")]
     pub variant: Variant,
-    /// Decides the data and the questions [default: a new one each time]
+    /// Decides the data and the queries [default: a new one each time]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
     /// What to measure, in order
@@ -134,7 +134,7 @@ pub struct Args {
     #[arg(conflicts_with_all = ["scale", "cluster", "gateways", "phases", "faults", "groups", "web_log"])]
     pub crowds: Option<Vec<String>>,
 
-    /// Instead of the benchmark, ask questions that have very many groups
+    /// Instead of the benchmark, ask queries that have very many groups
     #[arg(long, help_heading = GROUPS, conflicts_with_all = ["cluster", "gateways", "phases", "faults"])]
     pub groups: Option<Trial>,
     /// Make that trial so many times smaller
@@ -175,7 +175,7 @@ const STARTING: [&str; 6] = ["nodes", "dir", "base_port", "binary", "set", "secu
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Phase {
-    /// Each kind of question once, at rest and with no help from a cache
+    /// Each kind of query once, at rest and with no help from a cache
     First,
     /// No load
     Idle,

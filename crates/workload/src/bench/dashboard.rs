@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use serde::Serialize;
 
-use super::load::question;
+use super::load::query_request;
 use crate::client::{Answer, Client, Failure};
 use crate::cluster::Node;
 use crate::postgres;
@@ -65,7 +65,7 @@ pub struct Dashboard {
 
 enum Connection {
     Http(Client),
-    /// `None` before the first question, and after one that failed.
+    /// `None` before the first query, and after one that failed.
     Postgres(std::net::SocketAddr, Option<postgres::Connection>),
 }
 
@@ -90,10 +90,10 @@ impl Dashboard {
     pub async fn ask<T>(&mut self, sql: String, read: impl FnOnce(&[u8]) -> T) -> Result<T> {
         match &mut self.connection {
             Connection::Http(client) => {
-                Ok(read(&client.ask_unparsed(&question(sql, self.cache, self.timeout)).await?))
+                Ok(read(&client.ask_unparsed(&query_request(sql, self.cache, self.timeout)).await?))
             }
             Connection::Postgres(address, session) => {
-                let asking = async {
+                let querying = async {
                     let mut open = match session.take() {
                         Some(open) => open,
                         None => {
@@ -106,7 +106,7 @@ impl Dashboard {
                     *session = Some(open);
                     Ok(outcome)
                 };
-                tokio::time::timeout(self.timeout, asking).await.context("no reply in time")?
+                tokio::time::timeout(self.timeout, querying).await.context("no reply in time")?
             }
         }
     }

@@ -18,7 +18,7 @@ use super::dashboard::{Address, Dashboard};
 use super::latency::{Request, Timing};
 use super::query::{Mix, Query};
 use super::record::{Kept, Record};
-use crate::client::Question;
+use crate::client::QueryRequest;
 use crate::gateways::Tried;
 use crate::meters::{Feed, now_s};
 
@@ -127,7 +127,7 @@ impl Driver {
         clients.join_all().await.into_iter().flatten().collect()
     }
 
-    /// Has a dashboard ask the next question of the mix.
+    /// Has a dashboard ask the next query of the mix.
     async fn refresh(&self, dashboard: &mut Dashboard, is_sampled: bool) -> Timing {
         let due = Instant::now();
         let asked_s = now_s();
@@ -188,11 +188,11 @@ impl Driver {
         timing
     }
 
-    /// Asks one question at the next gateway.
+    /// Asks one query at the next gateway.
     pub async fn ask(&self, query: Query, due: Instant, cache: bool, timeout: Duration) -> Timing {
-        let question = question(query.sql(self.feed.table()), cache, timeout);
+        let query_request = query_request(query.sql(self.feed.table()), cache, timeout);
         let (seen_before, asked_s) = (self.record.lock().newest_seen, now_s());
-        let Tried { outcome, retries } = self.feed.gateways().ask(&question).await;
+        let Tried { outcome, retries } = self.feed.gateways().ask(&query_request).await;
         let ended = Instant::now();
 
         let answer = outcome.and_then(|json| Kept::new(query, asked_s..=now_s(), &json));
@@ -202,8 +202,8 @@ impl Driver {
     }
 }
 
-/// A question that waits for a complete answer.
-pub fn question(sql: String, cache: bool, timeout: Duration) -> Question {
+/// A query that waits for a complete answer.
+pub fn query_request(sql: String, cache: bool, timeout: Duration) -> QueryRequest {
     let timeout_ms = Some(timeout.as_millis() as u64);
-    Question { timeout_ms, cache: (!cache).then_some(false), ..Question::new(sql) }
+    QueryRequest { timeout_ms, cache: (!cache).then_some(false), ..QueryRequest::new(sql) }
 }

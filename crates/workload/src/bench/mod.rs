@@ -5,7 +5,7 @@
 //! bytes (`usage`, `sockets`) and `latency` are measured. All that the cluster says goes into a
 //! `record`, and only when the clocks have stopped is that held to the promises (`check`).
 //!
-//! The `deep` scale and the trials with many `groups` ask other questions, and run in their own way.
+//! The `deep` scale and the trials with many `groups` ask other queries, and run in their own way.
 
 mod args;
 mod check;

@@ -9,15 +9,15 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::latency::{Latencies, Request, Timing};
-use super::load::{Driver, Pace, Source, question};
+use super::load::{Driver, Pace, Source, query_request};
 use super::query::{Mix, Query};
-use super::report::{FirstAsking, Measured};
+use super::report::{ColdQuery, Measured};
 use super::target::Target;
 use super::{Args, Phase};
 use crate::meters::{HOUR_S, Scale, now_s};
 
-/// For a question that nobody has asked before, which at the full scale may scan for minutes.
-const FIRST_ASKING_TIMEOUT: Duration = Duration::from_secs(900);
+/// For a query that nobody has asked before, which at the full scale may scan for minutes.
+const COLD_QUERY_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// How long background work may take before the run goes on regardless, and says so.
 const SETTLING_S: u32 = 300;
@@ -31,7 +31,7 @@ pub struct Run<'a> {
     target: &'a Target,
     driver: Arc<Driver>,
     has_rollup: bool,
-    pub first_askings: Vec<FirstAsking>,
+    pub first_askings: Vec<ColdQuery>,
     pub measured: Vec<Measured>,
     /// What a reader of the figures should know.
     pub notes: Vec<String>,
@@ -150,13 +150,13 @@ impl<'a> Run<'a> {
 
     /// The first askings. They forbid caches, or Q3 would be answered from what Q1 and Q2 left.
     async fn ask_each_once(&mut self) -> Result<()> {
-        // Opening a connection is no part of a question's cost, so each gateway first asks every
+        // Opening a connection is no part of a query's cost, so each gateway first asks every
         // partition something that has no group or measure in common with what follows.
         let feed = self.driver.feed.clone();
         let sql = format!("SELECT max(feeder) FROM {}", feed.table());
         for gateway in feed.gateways().clients() {
-            let question = question(sql.clone(), false, FIRST_ASKING_TIMEOUT);
-            gateway.ask(&question).await.context(sql.clone())?;
+            let query_request = query_request(sql.clone(), false, COLD_QUERY_TIMEOUT);
+            gateway.ask(&query_request).await.context(sql.clone())?;
         }
         self.settle().await?;
         let probe = &self.target.probe;
@@ -170,10 +170,10 @@ impl<'a> Run<'a> {
             // The last answer's delayed ACKs are not this one's.
             sleep(Duration::from_millis(250)).await;
             let ask =
-                async { self.driver.ask(query, Instant::now(), false, FIRST_ASKING_TIMEOUT).await };
+                async { self.driver.ask(query, Instant::now(), false, COLD_QUERY_TIMEOUT).await };
             let (timing, usage) = probe.during(ask).await?;
             let query_payload = usage.payload_bytes_per_s.get("query").copied().unwrap_or(0.0);
-            self.first_askings.push(FirstAsking {
+            self.first_askings.push(ColdQuery {
                 kind: query.kind,
                 sql: query.sql(feed.table()),
                 minute_of_hour: now_s() % HOUR_S / 60,

@@ -52,11 +52,12 @@ impl Display for Report {
 
 impl Report {
     fn first_askings(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let rows = self.first_askings.iter().map(|asking| {
-            let figures = [asking.bytes, asking.query_payload_bytes, asking.most_received_bytes];
+        let rows = self.first_askings.iter().map(|querying| {
+            let figures =
+                [querying.bytes, querying.query_payload_bytes, querying.most_received_bytes];
             let time =
-                asking.failure.as_ref().map_or(millis(asking.elapsed_ms), |_| "failed".into());
-            [&[format!("{:?}", asking.kind)][..], &figures.map(bytes), &[time]].concat()
+                querying.failure.as_ref().map_or(millis(querying.elapsed_ms), |_| "failed".into());
+            [&[format!("{:?}", querying.kind)][..], &figures.map(bytes), &[time]].concat()
         });
         table(f, &["First asking", "bytes, less idle", "payload", "most to one node", "ms"], rows)
     }

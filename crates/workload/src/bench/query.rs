@@ -1,4 +1,4 @@
-//! The benchmark's questions. Each is described once, and both its SQL and its recomputation
+//! The benchmark's queries. Each is described once, and both its SQL and its recomputation
 //! follow from the description.
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -11,7 +11,7 @@ use crate::meters::{Schedule, TARIFFS, district_name};
 /// How many meters Q6 lists.
 pub const TOP: usize = 100;
 
-/// The kinds of question.
+/// The kinds of query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Kind {
     /// Stats by hour for one district.
@@ -44,7 +44,7 @@ pub enum Kind {
     StatsByDay,
 }
 
-/// What a question groups by.
+/// What a query groups by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Key {
     District,
@@ -105,7 +105,7 @@ impl Kind {
     }
 }
 
-/// One question.
+/// One query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Query {
     pub kind: Kind,
@@ -142,7 +142,7 @@ impl Query {
         Self { kind, district: None, tariff_above_wh: None, meter: None }
     }
 
-    /// The question as an analyst would write it, with no thought for where the rows lie.
+    /// The query as an analyst would write it, with no thought for where the rows lie.
     pub fn sql(&self, table: &str) -> String {
         let mut start = "date_trunc('hour', now())".to_owned();
         if let before @ 1.. = self.kind.hours() - 1 {
@@ -151,7 +151,7 @@ impl Query {
         self.sql_since(table, &start)
     }
 
-    /// The same question over another window, whose start is given in SQL.
+    /// The same query over another window, whose start is given in SQL.
     pub fn sql_since(&self, table: &str, start: &str) -> String {
         let keys = self.kind.keys().iter().map(|key| key.sql().to_owned());
         let columns = keys.chain(self.kind.measures().iter().map(|measure| measure.sql()));
@@ -211,7 +211,7 @@ impl Measure {
     }
 }
 
-/// Draws the questions of the load.
+/// Draws the queries of the load.
 #[derive(Debug)]
 pub struct Mix {
     random: Xoshiro256PlusPlus,

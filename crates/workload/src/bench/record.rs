@@ -56,7 +56,7 @@ impl Record {
         self.newest_seen = self.newest_seen.max(receipt.snapshot);
     }
 
-    /// `seen_before` is what `newest_seen` was before the question left.
+    /// `seen_before` is what `newest_seen` was before the query left.
     pub fn answered(&mut self, answer: Kept, seen_before: u64) {
         self.note_snapshot(answer.query.kind, answer.snapshot, seen_before);
         self.answers.entry(answer.query.kind).or_default().offer(answer, KEPT_BYTES);

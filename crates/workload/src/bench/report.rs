@@ -18,7 +18,7 @@ pub struct Report {
     pub options: Args,
     pub size: Size,
     pub history: History,
-    pub first_askings: Vec<FirstAsking>,
+    pub first_askings: Vec<ColdQuery>,
     pub phases: Vec<Measured>,
     pub storage: Storage,
     pub check: Findings,
@@ -41,9 +41,9 @@ impl History {
     }
 }
 
-/// A question that the cluster had not seen.
+/// A query that the cluster had not seen.
 #[derive(Debug, Serialize)]
-pub struct FirstAsking {
+pub struct ColdQuery {
     pub kind: Kind,
     pub sql: String,
     /// The live hour has one reading of each meter in its first half, and two in its second.
@@ -96,7 +96,7 @@ pub struct Verdict {
 impl Report {
     pub fn verdict(&self) -> Verdict {
         let mut objections = self.check.broken.clone();
-        for FirstAsking { kind, failure, .. } in &self.first_askings {
+        for ColdQuery { kind, failure, .. } in &self.first_askings {
             objections.extend(failure.iter().map(|why| format!("{kind:?} first asked: {why}")));
         }
         if !self.options.is_standard_load() || self.size.nodes != self.options.scale.size().nodes {

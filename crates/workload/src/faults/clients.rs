@@ -94,9 +94,9 @@ impl<G: Gateways> Client<G> {
         futures::future::join_all(saves).await;
     }
 
-    /// A question right after an acknowledgement is the likeliest to meet a stale snapshot.
+    /// A query right after an acknowledgement is the likeliest to meet a stale snapshot.
     async fn look_at(&mut self, table: Table) {
-        let first = self.recorder.history().questions.iter().position(|asked| asked.table == table);
+        let first = self.recorder.history().queries.iter().position(|asked| asked.table == table);
         let ask = self.recorder.plain(first.unwrap_or_default());
         let (errand, ask) = (self.errand(), Ask { on_unreachable: OnUnreachable::Partial, ..ask });
         self.recorder.ask(errand, ask, None).await.ok();
@@ -140,16 +140,16 @@ pub(super) async fn produce<G: Gateways>(recorder: Arc<Recorder<G>>, producer: u
     }
 }
 
-/// Asks at any gateway, mostly in a session and mostly its few favourite questions.
-pub(super) async fn inquire<G: Gateways>(recorder: Arc<Recorder<G>>, asker: u32, seed: u64) {
+/// Asks at any gateway, mostly in a session and mostly its few favourite queries.
+pub(super) async fn inquire<G: Gateways>(recorder: Arc<Recorder<G>>, querier: u32, seed: u64) {
     use OnUnreachable::{Partial, Refuse, Wait};
-    let mut client = Client::new(recorder.clone(), asker, seed);
-    let questions = recorder.history().questions.len();
-    let favourites: [usize; 4] = std::array::from_fn(|_| client.rng.random_range(0..questions));
+    let mut client = Client::new(recorder.clone(), querier, seed);
+    let queries = recorder.history().queries.len();
+    let favourites: [usize; 4] = std::array::from_fn(|_| client.rng.random_range(0..queries));
     // An asker that may wait is soon stuck behind a dark partition, so some never do.
     let tempers: &[_] =
-        [&[Partial][..], &[Wait, Refuse, Partial], &[Refuse, Partial]][asker as usize % 3];
-    let (mut session, mut token) = (u64::from(asker) << 32, None);
+        [&[Partial][..], &[Wait, Refuse, Partial], &[Refuse, Partial]][querier as usize % 3];
+    let (mut session, mut token) = (u64::from(querier) << 32, None);
     let mut seen: Vec<u64> = Vec::new();
     while client.rest().await {
         let errand = client.errand();
@@ -161,15 +161,15 @@ pub(super) async fn inquire<G: Gateways>(recorder: Arc<Recorder<G>>, asker: u32,
             recorder.list(errand, List { table, after, snapshot, closing: false }).await.ok();
             continue;
         }
-        let question = match rng.random_bool(0.6) {
+        let query = match rng.random_bool(0.6) {
             true => favourites[rng.random_range(0..favourites.len())],
-            false => rng.random_range(0..questions),
+            false => rng.random_range(0..queries),
         };
         let mut ask = Ask {
             session: rng.random_bool(0.7).then_some(session),
             as_of: seen.choose(rng).copied().filter(|_| rng.random_bool(0.1)),
             on_unreachable: tempers[rng.random_range(0..tempers.len())],
-            ..recorder.plain(question)
+            ..recorder.plain(query)
         };
         if let Some(haste) = errand.haste {
             // Either side may be the first to give up.

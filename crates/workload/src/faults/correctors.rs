@@ -16,7 +16,7 @@ use super::{
     encode::FORMATS,
     history::{Ask, Correction, Deletion, History, Save},
     load::{Errand, Gateways, Recorder},
-    question::Filter,
+    query::Filter,
 };
 use crate::client::OnUnreachable;
 
@@ -24,10 +24,10 @@ pub const PRODUCERS: u32 = 2;
 /// Every answer is recomputed from all the rows, so batches are short.
 const MOST_ROWS: u32 = 24;
 
-/// The questions that are asked of the table, as positions in the history's.
-pub fn questions(history: &History) -> Vec<usize> {
-    let positions = 0..history.questions.len();
-    positions.filter(|&at| history.questions[at].table == Table::Packed).collect()
+/// The queries that are asked of the table, as positions in the history's.
+pub fn queries(history: &History) -> Vec<usize> {
+    let positions = 0..history.queries.len();
+    positions.filter(|&at| history.queries[at].table == Table::Packed).collect()
 }
 
 /// Saves batches and removes them again, with late retries and rivals.
@@ -100,10 +100,10 @@ fn some_worker<G: Gateways>(client: &mut Client<G>) -> Option<usize> {
     node.filter(|&node| client.recorder.gateways.is_member(node))
 }
 
-/// Asks mostly its few favourite questions, so that they are cached, and at times looks back.
+/// Asks mostly its few favourite queries, so that they are cached, and at times looks back.
 pub(super) async fn inquire<G: Gateways>(recorder: Arc<Recorder<G>>, seed: u64) {
     let mut client = Client::new(recorder.clone(), 0, seed);
-    let all = questions(&recorder.history());
+    let all = queries(&recorder.history());
     let favourites = Vec::from_iter(all.sample(&mut client.rng, 3).copied());
     let mut seen: Vec<u64> = Vec::new();
     while client.rest().await {

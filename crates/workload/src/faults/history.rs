@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     data::{Content, Identity, Row, Table},
     encode::encode,
-    question::{Filter, Question},
+    query::{Filter, Query},
     sql,
     transactions::Transactions,
 };
@@ -24,17 +24,18 @@ pub struct History {
     version: u32,
     /// Gives the rows of every [`Content`].
     pub seed: u64,
-    /// What [`Ask::question`] counts in.
-    pub questions: Vec<Question>,
+    /// What [`Ask::query`] counts in.
+    #[serde(rename = "questions")]
+    pub queries: Vec<Query>,
     /// The batches sent, in the order of their ends, as are the next two.
     pub saves: Vec<Call<Save, Receipt>>,
-    /// The questions asked.
+    /// The queries asked.
     pub asks: Vec<Call<Ask, Answer>>,
     /// The listings asked for.
     pub lists: Vec<Call<List, Vec<Listed>>>,
     /// All that was done to [`Table::Corrected`], and the snapshot of each reply.
     pub corrections: Vec<Call<Correction, u64>>,
-    /// The questions about it. Each is one of [`Self::questions`], with that table in its `FROM`.
+    /// The queries about it. Each is one of [`Self::queries`], with that table in its `FROM`.
     pub corrected_asks: Vec<Call<Ask, Answer>>,
     /// The SQL transactions that ran beside all this.
     pub transactions: Transactions,
@@ -44,12 +45,12 @@ pub struct History {
 
 impl History {
     /// A history in which nothing has happened yet.
-    pub fn new(seed: u64, questions: Vec<Question>) -> Self {
+    pub fn new(seed: u64, queries: Vec<Query>) -> Self {
         let (saves, asks, lists, faults) = Default::default();
         Self {
             version: VERSION,
             seed,
-            questions,
+            queries,
             saves,
             asks,
             lists,
@@ -60,9 +61,9 @@ impl History {
         }
     }
 
-    /// The question of one of [`Self::corrected_asks`].
-    pub fn corrected_question(&self, ask: &Ask) -> Question {
-        Question { table: Table::Corrected, ..self.questions[ask.question].clone() }
+    /// The query of one of [`Self::corrected_asks`].
+    pub fn corrected_query(&self, ask: &Ask) -> Query {
+        Query { table: Table::Corrected, ..self.queries[ask.query].clone() }
     }
 
     /// Writes it as JSON.
@@ -188,8 +189,8 @@ pub struct Deletion(pub Vec<Filter>);
 
 impl Deletion {
     /// The request.
-    pub fn question(&self) -> client::Question {
-        client::Question::new(sql::delete(Table::Corrected, &self.0))
+    pub fn query(&self) -> client::QueryRequest {
+        client::QueryRequest::new(sql::delete(Table::Corrected, &self.0))
     }
 
     /// Whether it removes a row.
@@ -198,11 +199,12 @@ impl Deletion {
     }
 }
 
-/// A question with its options.
+/// A query with its options.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ask {
-    /// Which of [`History::questions`].
-    pub question: usize,
+    /// Which of [`History::queries`].
+    #[serde(rename = "question")]
+    pub query: usize,
     /// The session that it begins or continues. Each has a number of its own.
     pub session: Option<u64>,
     /// The snapshot looked back to.
@@ -215,12 +217,12 @@ pub struct Ask {
 
 impl Ask {
     /// The request, without a session.
-    pub fn with_sql(&self, sql: String) -> client::Question {
-        client::Question {
+    pub fn with_sql(&self, sql: String) -> client::QueryRequest {
+        client::QueryRequest {
             as_of: self.as_of,
             on_unreachable: Some(self.on_unreachable),
             timeout_ms: Some(self.timeout_ms),
-            ..client::Question::new(sql)
+            ..client::QueryRequest::new(sql)
         }
     }
 }

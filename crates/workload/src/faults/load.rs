@@ -22,7 +22,7 @@ use super::{
     check, clients, correctors,
     data::Table,
     history::{Ask, Call, Correction, Expect, Fault, History, List, Moment, Save, Visit},
-    question::Question,
+    query::Query,
     transactions::{self, Connections},
 };
 use crate::client::{self, Answer, Failure, Listed, OnUnreachable, Receipt};
@@ -41,8 +41,8 @@ pub trait Gateways: Send + Sync + 'static {
     fn save(&self, node: usize, seed: u64, save: Save) -> impl Reply<(Receipt, Option<usize>)>;
     /// Makes a correction, and gives its snapshot. A worker takes any but a `DELETE`.
     fn correct(&self, node: usize, seed: u64, correction: Correction) -> impl Reply<u64>;
-    /// Asks a question, or runs DDL.
-    fn ask(&self, gateway: usize, question: client::Question) -> impl Reply<Answer>;
+    /// Asks a query, or runs DDL.
+    fn ask(&self, gateway: usize, query: client::QueryRequest) -> impl Reply<Answer>;
     /// Lists batches.
     fn list(&self, gateway: usize, list: List) -> impl Reply<Vec<Listed>>;
 }
@@ -59,7 +59,7 @@ pub struct Pace {
     /// Clients that send most of their batches to the home that the cluster names.
     pub homing_producers: u32,
     /// Clients that ask.
-    pub askers: u32,
+    pub queriers: u32,
     /// The most rows in a batch.
     pub batch_rows: u32,
     /// Each client's mean rest between requests.
@@ -78,7 +78,7 @@ impl<G: Gateways> Load<G> {
     /// Makes the tables and sets the clients going.
     pub async fn start(gateways: G, seed: u64, pace: Pace) -> Result<Self> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let history = Mutex::new(History::new(seed, Question::repertoire(&mut rng)));
+        let history = Mutex::new(History::new(seed, Query::repertoire(&mut rng)));
         let (began, moments, stop) = (Instant::now(), Mutex::new(0), CancellationToken::new());
         let recorder = Arc::new(Recorder {
             gateways,
@@ -99,8 +99,8 @@ impl<G: Gateways> Load<G> {
         for producer in 0..pace.producers {
             clients.spawn(clients::produce(recorder.clone(), producer, rng.random()));
         }
-        for asker in 0..pace.askers {
-            clients.spawn(clients::inquire(recorder.clone(), asker, rng.random()));
+        for querier in 0..pace.queriers {
+            clients.spawn(clients::inquire(recorder.clone(), querier, rng.random()));
         }
         for producer in pace.producers..pace.producers + pace.homing_producers {
             clients.spawn(clients::produce(recorder.clone(), producer, rng.random()));
@@ -171,7 +171,7 @@ impl<G: Gateways> Load<G> {
         }
     }
 
-    /// Stops the clients, asks every question once more, and takes the closing listings.
+    /// Stops the clients, asks every query once more, and takes the closing listings.
     pub async fn finish(self) -> History {
         let Self { recorder, clients } = self;
         recorder.stop.cancel();
@@ -239,9 +239,9 @@ impl<G: Gateways> Recorder<G> {
         ask: Ask,
         token: Option<String>,
     ) -> Result<Answer, Failure> {
-        let sql = self.history().questions[ask.question].sql();
-        let question = client::Question { session: token, ..ask.with_sql(sql) };
-        let request = async { self.gateways.ask(errand.gateway, question).await };
+        let sql = self.history().queries[ask.query].sql();
+        let query = client::QueryRequest { session: token, ..ask.with_sql(sql) };
+        let request = async { self.gateways.ask(errand.gateway, query).await };
         self.record(errand, ask, request, |history| &mut history.asks).await
     }
 
@@ -253,8 +253,8 @@ impl<G: Gateways> Recorder<G> {
     }
 
     pub async fn ask_corrected(&self, errand: Errand, ask: Ask) -> Result<Answer, Failure> {
-        let question = ask.with_sql(self.history().corrected_question(&ask).sql());
-        let request = async { self.gateways.ask(errand.gateway, question).await };
+        let query = ask.with_sql(self.history().corrected_query(&ask).sql());
+        let request = async { self.gateways.ask(errand.gateway, query).await };
         self.record(errand, ask, request, |history| &mut history.corrected_asks).await
     }
 
@@ -263,16 +263,10 @@ impl<G: Gateways> Recorder<G> {
         self.record(errand, list, request, |history| &mut history.lists).await
     }
 
-    /// A question with no session, which waits for a complete answer.
-    pub fn plain(&self, question: usize) -> Ask {
+    /// A query with no session, which waits for a complete answer.
+    pub fn plain(&self, query: usize) -> Ask {
         let timeout_ms = self.pace.timeout.as_millis() as u64;
-        Ask {
-            question,
-            session: None,
-            as_of: None,
-            on_unreachable: OnUnreachable::Wait,
-            timeout_ms,
-        }
+        Ask { query, session: None, as_of: None, on_unreachable: OnUnreachable::Wait, timeout_ms }
     }
 
     pub async fn record<Sent, Got: Clone>(
@@ -318,7 +312,7 @@ impl<G: Gateways> Recorder<G> {
 
     async fn define(&self, sql: &str) -> Result<()> {
         let ask = |to: Errand| {
-            self.bounded(to, self.gateways.ask(to.gateway, client::Question::new(sql)))
+            self.bounded(to, self.gateways.ask(to.gateway, client::QueryRequest::new(sql)))
         };
         self.insist(0, ask).await.map(drop).with_context(|| sql.to_owned())
     }
@@ -329,15 +323,14 @@ impl<G: Gateways> Recorder<G> {
         for (at, &save) in saves.iter().step_by(saves.len() / 8 + 1).enumerate() {
             self.insist(at, |errand| self.save(errand, save)).await.ok();
         }
-        let (questions, mut snapshot) = (self.history().questions.len(), 0);
-        for question in 0..questions {
-            let ask = |errand| self.ask(errand, self.plain(question), None);
-            snapshot = self.insist(question, ask).await?.snapshot;
+        let (queries, mut snapshot) = (self.history().queries.len(), 0);
+        for query in 0..queries {
+            let ask = |errand| self.ask(errand, self.plain(query), None);
+            snapshot = self.insist(query, ask).await?.snapshot;
         }
-        let corrected = correctors::questions(&self.history());
-        for question in corrected {
-            self.insist(question, |errand| self.ask_corrected(errand, self.plain(question)))
-                .await?;
+        let corrected = correctors::queries(&self.history());
+        for query in corrected {
+            self.insist(query, |errand| self.ask_corrected(errand, self.plain(query))).await?;
         }
         for table in Table::ALL {
             let list = List { table, after: 0, snapshot, closing: true };

@@ -12,7 +12,7 @@ pub mod differential;
 mod encode;
 mod history;
 mod load;
-mod question;
+mod query;
 mod run;
 mod sql;
 mod transactions;

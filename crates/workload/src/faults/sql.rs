@@ -1,13 +1,13 @@
-//! Writes a [`Question`] as SQL. Its output columns are `c0`, `c1`, and so on.
+//! Writes a [`Query`] as SQL. Its output columns are `c0`, `c1`, and so on.
 
 use serde_json::Value;
 
 use super::{
     data::{Column, HOUR, Kind, MINUTE, SECOND, Table},
-    question::{Ago, Cut, Filter, Key, Question, Statistic},
+    query::{Ago, Cut, Filter, Key, Query, Statistic},
 };
 
-impl Question {
+impl Query {
     /// The text, with its constants written out.
     pub fn sql(&self) -> String {
         self.sql_with(&mut literal)

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Footprint;
 use crate::{
-    client::{Client, Failure, Format, Question},
+    client::{Client, Failure, Format, QueryRequest},
     cluster::Node,
 };
 
@@ -68,8 +68,8 @@ impl Rig {
     pub async fn load(nodes: Vec<Node>) -> Result<Self> {
         let client = nodes[0].client();
         let columns = "id BIGINT, k INT, x DOUBLE PRECISION, word TEXT, note TEXT";
-        client.ask(&Question::new(format!("CREATE TABLE t ({columns})"))).await?;
-        client.ask(&Question::new("CREATE TABLE beats (n INT)")).await?;
+        client.ask(&QueryRequest::new(format!("CREATE TABLE t ({columns})"))).await?;
+        client.ask(&QueryRequest::new("CREATE TABLE beats (n INT)")).await?;
         for seq in 0..BATCHES {
             let mut csv = String::from("id,k,x,word,note\n");
             for id in seq * BATCH_ROWS..(seq + 1) * BATCH_ROWS {
@@ -98,8 +98,8 @@ impl Rig {
             over.cancel();
         };
         let saving = gateways.iter().map(|gateway| self.keep_saving(gateway, &outcome, &over));
-        let asking = gateways.iter().map(|gateway| keep_asking(gateway, &outcome, &over));
-        tokio::join!(attack, join_all(saving), join_all(asking), watch(&nodes, &outcome, &over));
+        let querying = gateways.iter().map(|gateway| keep_querying(gateway, &outcome, &over));
+        tokio::join!(attack, join_all(saving), join_all(querying), watch(&nodes, &outcome, &over));
         Ok(outcome.into_inner())
     }
 
@@ -122,13 +122,16 @@ impl Rig {
 
 async fn attack(gateway: &Client, sql: &str, nodes: &[Node], outcome: &Mutex<Outcome>) {
     let timeout_ms = Some(TIMEOUT.as_millis() as u64);
-    let question =
-        |client| Question { timeout_ms, cache: Some(client % 4 == 0), ..Question::new(sql) };
+    let query = |client| QueryRequest {
+        timeout_ms,
+        cache: Some(client % 4 == 0),
+        ..QueryRequest::new(sql)
+    };
     let began = Instant::now();
-    let asking = (0..CLIENTS)
-        .map(question)
-        .map(|question| timed(async move { gateway.ask_unparsed(&question).await.map(drop) }));
-    for (answer, ms) in join_all(asking).await {
+    let querying = (0..CLIENTS)
+        .map(query)
+        .map(|query| timed(async move { gateway.ask_unparsed(&query).await.map(drop) }));
+    for (answer, ms) in join_all(querying).await {
         let mut outcome = outcome.lock();
         outcome.slowest_ms = outcome.slowest_ms.max(ms);
         outcome.endings.insert(match answer {
@@ -146,8 +149,8 @@ async fn attack(gateway: &Client, sql: &str, nodes: &[Node], outcome: &Mutex<Out
     outcome.lock().cores_afterwards = cpu_time().saturating_sub(before).div_duration_f64(AFTERMATH);
 }
 
-async fn keep_asking(gateway: &Client, outcome: &Mutex<Outcome>, over: &CancellationToken) {
-    let dashboard = Question::new("SELECT n, count(*) FROM beats GROUP BY 1 ORDER BY 1");
+async fn keep_querying(gateway: &Client, outcome: &Mutex<Outcome>, over: &CancellationToken) {
+    let dashboard = QueryRequest::new("SELECT n, count(*) FROM beats GROUP BY 1 ORDER BY 1");
     while over.run_until_cancelled(sleep(Duration::from_millis(100))).await.is_some() {
         let (answer, ms) = timed(gateway.ask(&dashboard)).await;
         let mut outcome = outcome.lock();

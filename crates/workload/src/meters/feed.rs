@@ -10,7 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use super::{Batch, Delivery, Fleet, Schedule, Variant, body, now_s};
-use crate::client::{Failure, Question, Receipt, arrow_stream};
+use crate::client::{Failure, QueryRequest, Receipt, arrow_stream};
 use crate::gateways::Gateways;
 
 /// Enough batches at once to keep group commits full.
@@ -97,7 +97,7 @@ impl Feed {
     }
 
     async fn run(&self, sql: String) -> Result<()> {
-        self.gateways.ask(&Question::new(&sql)).await.outcome.map(drop).context(sql)
+        self.gateways.ask(&QueryRequest::new(&sql)).await.outcome.map(drop).context(sql)
     }
 
     /// Sends what is left of the history up to the present, with a progress bar on a terminal.

@@ -1,7 +1,7 @@
 //! A model in which any voters forget, together and as often as they like. It calls the real [`judge`],
 //! [`is_vouched_for`] and [`are_enough`].
 //!
-//! One entry is committed, and some members are its witnesses for good. Any voter may lose it at a
+//! One entry is committed, and some members are its observers for good. Any voter may lose it at a
 //! restart, and any members may be silent in any poll. Ballots are left to the [other model](super::model).
 //!
 //! The claim is that voters without the entry never make a quorum that could elect one of them.
@@ -50,14 +50,14 @@ enum Rule {
     Whole,
     /// Any voter that answers vouches.
     AnyVouch,
-    /// The wait for witnesses ends by itself.
+    /// The wait for observers ends by itself.
     TimeLimit,
 }
 
 struct Amnesia {
     layout: Layout,
     voters: usize,
-    witnesses: Vec<NodeId>,
+    observers: Vec<NodeId>,
     rule: Rule,
 }
 
@@ -82,7 +82,7 @@ impl Amnesia {
 
         let silent =
             Vec::from_iter(self.layout.members.keys().copied().filter(|&it| !is_heard(it)));
-        let is_missed = !has_entry && self.witnesses.iter().any(|&it| is_heard(it));
+        let is_missed = !has_entry && self.observers.iter().any(|&it| is_heard(it));
         let has_waited = self.rule == Rule::TimeLimit || are_enough(&self.layout, &voters, &silent);
         (is_vouched_for(me, &reports, ballot) || has_waited && !is_missed).then_some(has_entry)
     }
@@ -162,9 +162,9 @@ fn layout(nodes: u32, voters: u32) -> Layout {
     founding_layout(&Vec::from_iter((0..nodes).map(member))).unwrap()
 }
 
-fn is_lost(nodes: u32, voters: u32, witnesses: &[NodeId], rule: Rule) -> bool {
-    let (layout, witnesses) = (layout(nodes, voters), witnesses.to_vec());
-    let model = Amnesia { layout, voters: voters as usize, witnesses, rule };
+fn is_lost(nodes: u32, voters: u32, observers: &[NodeId], rule: Rule) -> bool {
+    let (layout, observers) = (layout(nodes, voters), observers.to_vec());
+    let model = Amnesia { layout, voters: voters as usize, observers, rule };
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     let loss = checker.discovery("keeps the entry").map(|path| path.into_actions());
     println!("{voters} of {nodes}, {rule:?}: {} states, {loss:?}", checker.unique_state_count());
@@ -178,9 +178,9 @@ fn whatever_the_voters_forget_an_entry_is_kept_that_two_replicas_of_a_partition_
     for (nodes, voters) in [(3, 3), (4, 3), (6, 3)].into_iter().chain(thorough) {
         for partition in layout(nodes, voters).partitions.values() {
             for absent in &partition.replicas {
-                let mut witnesses = partition.replicas.clone();
-                witnesses.retain(|it| it != absent);
-                assert!(!is_lost(nodes, voters, &witnesses, Rule::Whole), "{witnesses:?}");
+                let mut observers = partition.replicas.clone();
+                observers.retain(|it| it != absent);
+                assert!(!is_lost(nodes, voters, &observers, Rule::Whole), "{observers:?}");
             }
         }
     }

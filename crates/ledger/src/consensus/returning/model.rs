@@ -10,7 +10,7 @@
 //!
 //! A request may be delivered at any time after it was sent, or never, which covers voters that are
 //! down, lag or are cut off. A reply is counted whenever its receiver pleases, also after its sender
-//! has lost its disk: those are the messages of a last life still in flight.
+//! has lost its disk: those are the messages of a last incarnation still in flight.
 
 use stateright::{Model, Property};
 
@@ -36,7 +36,7 @@ const PHASES: [Phase; 3] = [Phase::Old, Phase::Joint, Phase::New];
 
 /// Whether a replica votes before the change, and after it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Seat {
+pub enum VoterRole {
     #[default]
     Stays,
     Leaves,
@@ -44,12 +44,12 @@ pub enum Seat {
 }
 
 impl Phase {
-    /// For each set of voters that counts, the seat that is not in it.
-    fn outsiders(self) -> &'static [Seat] {
+    /// For each set of voters that counts, the vote that is not in it.
+    fn outsiders(self) -> &'static [VoterRole] {
         match self {
-            Self::Old => &[Seat::Joins],
-            Self::Joint => &[Seat::Joins, Seat::Leaves],
-            Self::New => &[Seat::Leaves],
+            Self::Old => &[VoterRole::Joins],
+            Self::Joint => &[VoterRole::Joins, VoterRole::Leaves],
+            Self::New => &[VoterRole::Leaves],
         }
     }
 }
@@ -62,11 +62,11 @@ struct Disk {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Voter {
-    seat: Seat,
+    role: VoterRole,
     disk: Disk,
-    /// How often it has granted each candidate its vote, in any life.
+    /// How often it has granted each candidate its vote, in any incarnation.
     votes: [u8; 2],
-    /// What it has acknowledged, in any life.
+    /// What it has acknowledged, in any incarnation.
     acknowledged: Log,
     /// Its answer to the poll that is under way.
     reported: Option<Disk>,
@@ -78,7 +78,7 @@ struct Campaign {
     term: u8,
     /// The candidate's log when it began.
     log: Log,
-    /// Whether the life that began it is over.
+    /// Whether the incarnation that began it is over.
     abandoned: bool,
     /// The last entry that it wrote: none until it has won.
     wrote: Option<Phase>,
@@ -141,7 +141,7 @@ pub enum Rule {
 }
 
 pub struct Raft {
-    pub seats: Vec<Seat>,
+    pub roles: Vec<VoterRole>,
     pub forgetful: usize,
     pub rule: Rule,
     /// Whether a disk may go back to any earlier state, or is only ever wiped.
@@ -161,7 +161,7 @@ impl World {
 
     fn quorum(&self, phase: Phase, says: impl Fn(usize, &Voter) -> bool) -> bool {
         phase.outsiders().iter().all(|&outsider| {
-            let voters = || self.voters.iter().enumerate().filter(|(_, it)| it.seat != outsider);
+            let voters = || self.voters.iter().enumerate().filter(|(_, it)| it.role != outsider);
             voters().filter(|&(id, voter)| says(id, voter)).count() > voters().count() / 2
         })
     }
@@ -187,7 +187,11 @@ impl World {
 impl Raft {
     /// The phase in which a leader has nothing more to write.
     fn goal(&self) -> Phase {
-        if self.seats.iter().all(|&seat| seat == Seat::Stays) { Phase::Old } else { Phase::New }
+        if self.roles.iter().all(|&role| role == VoterRole::Stays) {
+            Phase::Old
+        } else {
+            Phase::New
+        }
     }
 
     /// The worst log that a voter may vote for, or `None` while it may do nothing at all.
@@ -205,8 +209,8 @@ impl Raft {
             |(term, node): Rank| Ballot { term: term.into(), node_id: NodeId(node.into()) };
         let all_but = |outsider| {
             (0..)
-                .zip(&self.seats)
-                .filter(|(_, seat)| *seat != outsider)
+                .zip(&self.roles)
+                .filter(|(_, role)| *role != outsider)
                 .map(|it| NodeId(it.0))
                 .collect()
         };
@@ -229,9 +233,9 @@ impl Raft {
 
     /// One that is leaving may, since it cannot always tell that the change is committed.
     fn may_campaign(&self, world: &World, replica: usize) -> bool {
-        let Voter { seat, disk, .. } = world.voters[replica];
+        let Voter { role, disk, .. } = world.voters[replica];
         let last = world.last(disk.log);
-        self.floor(world, replica) == Some(last) && (seat, last.1) != (Seat::Joins, Phase::Old)
+        self.floor(world, replica) == Some(last) && (role, last.1) != (VoterRole::Joins, Phase::Old)
     }
 
     /// Whether a replica would win, if it campaigned now under a ballot above all others.
@@ -318,7 +322,7 @@ impl Raft {
                 *reported = Some(*disk);
             }
             (Step::Poll(heard), _) => {
-                for voter in (0..self.seats.len()).filter(|voter| heard >> voter & 1 == 1) {
+                for voter in (0..self.roles.len()).filter(|voter| heard >> voter & 1 == 1) {
                     self.return_step(world, Step::Report(voter))?;
                 }
                 return self.return_step(world, Step::Judge);
@@ -358,13 +362,13 @@ impl Model for Raft {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let voters = self.seats.iter().map(|&seat| Voter { seat, ..Voter::default() }).collect();
+        let voters = self.roles.iter().map(|&role| Voter { role, ..Voter::default() }).collect();
         let stage = Stage::Whole { backup: Disk::default() };
         vec![World { voters, campaigns: Default::default(), stage }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        let replicas = self.seats.len();
+        let replicas = self.roles.len();
         for (one, campaign) in world.campaigns.iter().enumerate() {
             let others = (0..replicas).filter(|&voter| voter != one);
             if let Some(last) = campaign.wrote {
@@ -405,7 +409,7 @@ impl Model for Raft {
         self.raft_step(&mut next, step)?;
         // Like voters that neither campaign nor forget are interchangeable.
         let rest = &mut next.voters[(self.forgetful + 1).max(2)..];
-        rest.chunk_by_mut(|one, other| one.seat == other.seat).for_each(<[_]>::sort_unstable);
+        rest.chunk_by_mut(|one, other| one.role == other.role).for_each(<[_]>::sort_unstable);
         Some(next).filter(|next| next != world)
     }
 

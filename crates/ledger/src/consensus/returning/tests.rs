@@ -6,7 +6,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 use self::Depth::*;
 use super::{
-    model::{Raft, Rule, Seat, Step},
+    model::{Raft, Rule, Step, VoterRole},
     *,
 };
 
@@ -25,17 +25,17 @@ pub(super) fn is_thorough() -> bool {
     std::env::var_os("LEDGER_THOROUGH").is_some()
 }
 
-/// The steps by which a committed entry is lost, if there are any. Each replica's seat is a sign:
+/// The steps by which a committed entry is lost, if there are any. Each replica's vote is a sign:
 /// `=` for a voter that stays, `-` for one that leaves and `+` for one that joins.
 fn loss(signs: &str, forgetful: usize, rule: Rule, depth: Depth) -> Option<Vec<Step>> {
-    let seat = |sign| match sign {
-        '-' => Seat::Leaves,
-        '+' => Seat::Joins,
-        _ => Seat::Stays,
+    let role = |sign| match sign {
+        '-' => VoterRole::Leaves,
+        '+' => VoterRole::Joins,
+        _ => VoterRole::Stays,
     };
     let (rolls_back, interleaves) = (depth >= RolledBack, depth >= Interleaved);
-    let seats = signs.chars().map(seat).collect();
-    let checker = Raft { seats, forgetful, rule, rolls_back, interleaves }.checker();
+    let roles = signs.chars().map(role).collect();
+    let checker = Raft { roles, forgetful, rule, rolls_back, interleaves }.checker();
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).threads(4).spawn_bfs().join();
     let loss = checker.discovery("keeps commits").map(|path| path.into_actions());
     let states = checker.unique_state_count();
@@ -55,8 +55,8 @@ fn no_commit_is_lost_whichever_of_three_voters_forgets() {
 
 #[test]
 fn no_commit_is_lost_when_only_some_of_the_voters_are_heard() {
-    for seats in ["====", "=====", "======"] {
-        holds(seats, 2, if is_thorough() { Interleaved } else { Wiped });
+    for roles in ["====", "=====", "======"] {
+        holds(roles, 2, if is_thorough() { Interleaved } else { Wiped });
     }
 }
 
@@ -79,22 +79,22 @@ fn no_commit_is_lost_in_a_change_of_voters_whoever_leads_and_whoever_forgets() {
     ];
     for &(signs, depth) in if is_thorough() { &thorough[..] } else { &quick } {
         // Two that have yet to join cannot elect the first leader.
-        for seats in castings(signs).filter(|seats| !seats.starts_with("++")) {
-            (0..3).for_each(|forgetful| holds(&seats, forgetful, depth));
+        for roles in castings(signs).filter(|roles| !roles.starts_with("++")) {
+            (0..3).for_each(|forgetful| holds(&roles, forgetful, depth));
         }
     }
 }
 
-/// The orders of these seats that differ in their first three: only those campaign or forget.
+/// The orders of these votes that differ in their first three: only those campaign or forget.
 fn castings(signs: &str) -> impl Iterator<Item = String> {
     let mut wanted = Vec::from(signs);
     wanted.sort_unstable();
     let count = signs.len() as u32;
     (0..3_usize.pow(count)).filter_map(move |number| {
-        let mut seats = Vec::from_iter((0..count).map(|at| b"+-="[number / 3_usize.pow(at) % 3]));
-        let casting = seats[3..].is_sorted().then(|| String::from_utf8_lossy(&seats).into_owned());
-        seats.sort_unstable();
-        casting.filter(|_| seats == wanted)
+        let mut roles = Vec::from_iter((0..count).map(|at| b"+-="[number / 3_usize.pow(at) % 3]));
+        let casting = roles[3..].is_sorted().then(|| String::from_utf8_lossy(&roles).into_owned());
+        roles.sort_unstable();
+        casting.filter(|_| roles == wanted)
     })
 }
 
@@ -107,7 +107,7 @@ fn a_sole_voter_that_gains_others_may_be_wiped_but_not_rolled_back_out_of_their_
 
 #[test]
 fn a_commit_is_lost_without_the_rule_or_any_part_of_it() {
-    for (seats, rule) in [
+    for (roles, rule) in [
         ("===", Rule::None),
         ("===", Rule::NoFloor),
         ("=====", Rule::NoRaise),
@@ -115,7 +115,7 @@ fn a_commit_is_lost_without_the_rule_or_any_part_of_it() {
         ("===-", Rule::None),
         ("===-", Rule::NoJoint),
     ] {
-        assert!(loss(seats, 2, rule, Wiped).is_some(), "{seats} {rule:?}");
+        assert!(loss(roles, 2, rule, Wiped).is_some(), "{roles} {rule:?}");
     }
 }
 
@@ -138,7 +138,7 @@ fn those_heard_meet_every_quorum_and_a_site_of_six_may_be_down() {
     }
 }
 
-/// Node 9 led in term 1, gave up its seat, and holds an entry that it sent to nobody.
+/// Node 9 led in term 1, gave up its vote, and holds an entry that it sent to nobody.
 fn after_a_leader_left(voters: &[u32], ballot: Ballot) -> BTreeMap<NodeId, Report> {
     let former = Ballot { term: 1, node_id: NodeId(9) };
     let report = |ballot, index| Report {
@@ -147,12 +147,12 @@ fn after_a_leader_left(voters: &[u32], ballot: Ballot) -> BTreeMap<NodeId, Repor
         voters: vec![voters.iter().copied().map(NodeId).collect()],
         remembers: true,
     };
-    let seated = voters.iter().map(|&voter| (NodeId(voter), report(ballot, 7)));
-    seated.chain([(NodeId(9), report(former, 8))]).collect()
+    let voting = voters.iter().map(|&voter| (NodeId(voter), report(ballot, 7)));
+    voting.chain([(NodeId(9), report(former, 8))]).collect()
 }
 
 #[test]
-fn a_leader_that_has_lost_its_seat_is_shut_out_and_sets_no_floor() {
+fn a_leader_that_has_lost_its_vote_is_shut_out_and_sets_no_floor() {
     let [former, own] = [(1, 9), (2, 0)].map(|(term, id)| Ballot { term, node_id: NodeId(id) });
     let back = Verdict::Return { ballot: own, floor: Some(LogId::new(former, 7)) };
     assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], former)), Verdict::Raise(own));
@@ -160,7 +160,7 @@ fn a_leader_that_has_lost_its_seat_is_shut_out_and_sets_no_floor() {
     assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0], former)), back);
 }
 
-/// Node 2 led while node 1 lost its seat, sent the end of that change to one replica without a seat, and
+/// Node 2 led while node 1 lost its vote, sent the end of that change to one replica without a vote, and
 /// has lost its disk.
 #[test]
 fn the_end_of_a_change_that_no_voter_holds_sets_no_floor() {

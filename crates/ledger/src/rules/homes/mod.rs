@@ -5,7 +5,7 @@
 //! on is in two places. And no partition should get much more than the mean.
 //!
 //! A producer's batches with one value are a *stream*. At its first batch a stream *claims* a home:
-//! a partition that has its value and room, or failing that the emptiest. The ledger decides, so
+//! a partition that has its value and space, or failing that the emptiest. The ledger decides, so
 //! all gateways agree however many first batches arrive at once. Afterwards a gateway reads the home
 //! in its own replica. Only the [`review`] moves a stream, and only to mend a clear imbalance.
 
@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Extent, KeySet, Layout, PartitionId, Result, TableId};
+use tallyfold_model::{KeySet, Layout, PartitionId, Result, TableId, ZoneMap};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{State, catalog::dropped};
@@ -27,8 +27,8 @@ use crate::storage::encode;
 const MOST_STREAMS: usize = 1 << 16;
 /// How full a partition may get, in means, before a value that it holds takes one more. Splitting a
 /// whole value costs every query far more than widening one that is split already.
-const ROOM_FOR_A_WHOLE_VALUE: f64 = 1.25;
-const ROOM_FOR_A_SPLIT_VALUE: f64 = 1.1;
+const SPACE_FOR_A_WHOLE_VALUE: f64 = 1.25;
+const SPACE_FOR_A_SPLIT_VALUE: f64 = 1.1;
 /// A producer with more streams than this deals in many values, and has no one place.
 const MOST_STREAMS_OF_A_SETTLER: usize = 8;
 
@@ -44,8 +44,8 @@ pub(crate) struct Stream {
 type Value = u32;
 
 impl Stream {
-    pub fn of(producer: &str, extent: &Extent) -> Self {
-        let value = match &extent.keys {
+    pub fn of(producer: &str, zone_map: &ZoneMap) -> Self {
+        let value = match &zone_map.keys {
             KeySet::Only(keys) if keys.len() == 1 => Some(xxh3_64(&encode(keys)) as Value),
             _ => None,
         };
@@ -150,11 +150,11 @@ impl Homes {
         let is_whole = self.places(value).len() == 1;
         // While streams are few, a partition is ahead of the others by luck alone.
         let luck = (mean * weight).sqrt();
-        let room = match is_whole {
-            true => ROOM_FOR_A_WHOLE_VALUE * mean + 2.5 * luck,
-            false => ROOM_FOR_A_SPLIT_VALUE * mean + luck,
+        let space = match is_whole {
+            true => SPACE_FOR_A_WHOLE_VALUE * mean + 2.5 * luck,
+            false => SPACE_FOR_A_SPLIT_VALUE * mean + luck,
         };
-        self.fit(value, room - weight)
+        self.fit(value, space - weight)
     }
 
     /// The emptiest of a value's partitions if its load is within `limit`, or else of all.

@@ -114,8 +114,8 @@ impl Homes {
         let weight = home.weight / count as f64;
         let mut lanes: Vec<PartitionId> = Vec::new();
         for _ in 0..count {
-            let has_room = |lane: &PartitionId| self.loads[lane] + weight <= mean;
-            let lane = lanes.last().copied().filter(has_room);
+            let has_capacity = |lane: &PartitionId| self.loads[lane] + weight <= mean;
+            let lane = lanes.last().copied().filter(has_capacity);
             let lane = lane.or_else(|| self.fit(stream.value, mean - weight));
             let lane = lane.expect("a stream has a home, so there is a partition");
             self.add(stream.value, lane, weight);

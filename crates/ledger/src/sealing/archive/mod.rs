@@ -1,13 +1,13 @@
 //! A worker's manifests: the part of the ledger that it keeps for its own partitions.
 //!
 //! The feed tells it which epochs there are, so nothing on its disk has to. A new partition, an old or
-//! empty disk and rot all come down to a manifest that is not held, and `upkeep` fetches it.
+//! empty disk and rot all come down to a manifest that is not held, and `maintenance` fetches it.
 //!
 //! ```text
 //! manifests/{table}-{partition}/{the last snapshot of the epoch}
 //! ```
 
-mod upkeep;
+mod maintenance;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -21,7 +21,7 @@ use tokio::sync::Notify;
 
 use super::{
     manifest,
-    messages::{Found, ManifestId, Prove, ReadManifest, ReadManifestFile, Search},
+    messages::{Found, ManifestId, ReadManifest, ReadManifestFile, Search, Verify},
 };
 use crate::{Epoch, cluster::Cluster, storage::frame};
 
@@ -35,15 +35,15 @@ pub(crate) struct Epochs {
     pub epochs: Vec<Epoch>,
     /// The end of the shard's last sealed epoch.
     pub sealed: Snapshot,
-    /// Whether more are closed than this page of the feed had room for.
+    /// Whether more are closed than this page of the feed had space for.
     pub is_cut: bool,
 }
 
 pub(crate) struct Archive {
     cluster: Arc<Cluster>,
-    has_set_aside: bool,
+    has_quarantined: bool,
     known: Mutex<Known>,
-    /// Wakes the upkeep.
+    /// Wakes the maintenance.
     has_work: Notify,
     /// Wakes those who wait for an epoch or its manifest.
     advanced: Notify,
@@ -53,22 +53,22 @@ pub(crate) struct Archive {
 struct Known {
     catalog: Arc<Catalog>,
     layout: Arc<Layout>,
-    shelves: BTreeMap<Shard, Shelf>,
+    shard_archives: BTreeMap<Shard, ShardArchive>,
     /// Whether some files may no longer be needed.
     is_untidy: bool,
     /// Whether no file spells out a `cluster_by` value.
-    is_concealed: bool,
+    is_redacted: bool,
 }
 
 /// The epochs of one shard.
 #[derive(Default)]
-struct Shelf {
+struct ShardArchive {
     /// The snapshot through which they are known.
     listed: Snapshot,
     is_cut: bool,
     /// The ledger has forgotten the records through this snapshot, if not more.
     sealed: Snapshot,
-    /// The last manifest that the upkeep has tried for.
+    /// The last manifest that the maintenance has tried for.
     tried: Snapshot,
     /// By their last snapshots.
     epochs: BTreeMap<Snapshot, Epoch>,
@@ -95,10 +95,10 @@ impl Known {
 
 impl Archive {
     /// Runs until the host stops.
-    pub fn start(cluster: Arc<Cluster>, has_set_aside: bool) -> Arc<Self> {
+    pub fn start(cluster: Arc<Cluster>, has_quarantined: bool) -> Arc<Self> {
         let archive = Arc::new(Self {
             cluster: cluster.clone(),
-            has_set_aside,
+            has_quarantined,
             known: Mutex::default(),
             has_work: Notify::new(),
             advanced: Notify::new(),
@@ -112,9 +112,9 @@ impl Archive {
         cluster.serve(&archive, |archive, _, search: Search| async move {
             archive.on_disk(|archive| archive.search(search)).await
         });
-        cluster.serve(&archive, |archive, _, Prove(shard, epochs)| async move {
+        cluster.serve(&archive, |archive, _, Verify(shard, epochs)| async move {
             let count = move |archive: &Self| {
-                epochs.iter().take_while(|epoch| archive.proven(shard, epoch).is_some()).count()
+                epochs.iter().take_while(|epoch| archive.verified(shard, epoch).is_some()).count()
             };
             Ok(archive.on_disk(count).await)
         });
@@ -125,12 +125,17 @@ impl Archive {
 
     /// How far the epochs of each shard are known, for the next poll of the feed.
     pub fn listed(&self) -> BTreeMap<Shard, Snapshot> {
-        self.known.lock().shelves.iter().map(|(&shard, shelf)| (shard, shelf.listed)).collect()
+        self.known
+            .lock()
+            .shard_archives
+            .iter()
+            .map(|(&shard, shard_archive)| (shard, shard_archive.listed))
+            .collect()
     }
 
-    /// See [`crate::Follower::are_manifests_concealed`].
-    pub fn is_concealed(&self) -> bool {
-        self.known.lock().is_concealed
+    /// See [`crate::Follower::are_manifests_redacted`].
+    pub fn is_redacted(&self) -> bool {
+        self.known.lock().is_redacted
     }
 
     /// Takes in a page of the feed.
@@ -144,22 +149,24 @@ impl Archive {
         known.catalog = catalog.clone();
         known.layout = layout.clone();
         for Epochs { shard, span, epochs, sealed, is_cut } in news {
-            let shelf = known.shelves.entry(shard).or_default();
-            if span.after == shelf.listed {
+            let shard_archive = known.shard_archives.entry(shard).or_default();
+            if span.after == shard_archive.listed {
                 let epochs = epochs.iter().map(|epoch| (epoch.span.through, *epoch));
-                shelf.epochs.extend(epochs.clone());
-                shelf.lacking.extend(epochs);
-                shelf.listed = span.through;
-                shelf.sealed = sealed;
-                shelf.is_cut = is_cut;
+                shard_archive.epochs.extend(epochs.clone());
+                shard_archive.lacking.extend(epochs);
+                shard_archive.listed = span.through;
+                shard_archive.sealed = sealed;
+                shard_archive.is_cut = is_cut;
             }
         }
         if is_reshaped {
-            for (shard, mut shelf) in std::mem::take(&mut known.shelves) {
+            for (shard, mut shard_archive) in std::mem::take(&mut known.shard_archives) {
                 let Some(table) = known.table_of(&self.cluster, shard) else { continue };
-                shelf.epochs.retain(|_, epoch| epoch.needs_manifest(table, shard));
-                shelf.lacking.retain(|through, _| shelf.epochs.contains_key(through));
-                known.shelves.insert(shard, shelf);
+                shard_archive.epochs.retain(|_, epoch| epoch.needs_manifest(table, shard));
+                shard_archive
+                    .lacking
+                    .retain(|through, _| shard_archive.epochs.contains_key(through));
+                known.shard_archives.insert(shard, shard_archive);
             }
             known.is_untidy = true;
         }
@@ -170,24 +177,33 @@ impl Archive {
     /// How many batches are in those manifests of a partition that are not held, if that is known.
     pub fn lacking(&self, partition: PartitionId) -> Option<u64> {
         let known = self.known.lock();
-        let shelves = known.shelves.iter().filter(|(shard, _)| shard.partition == partition);
-        let lacking =
-            |shelf: &Shelf| shelf.lacking.values().map(|epoch| epoch.batches).sum::<u64>();
-        shelves.map(|(_, shelf)| (!shelf.is_cut).then(|| lacking(shelf))).sum()
+        let shard_archives =
+            known.shard_archives.iter().filter(|(shard, _)| shard.partition == partition);
+        let lacking = |shard_archive: &ShardArchive| {
+            shard_archive.lacking.values().map(|epoch| epoch.batches).sum::<u64>()
+        };
+        shard_archives
+            .map(|(_, shard_archive)| (!shard_archive.is_cut).then(|| lacking(shard_archive)))
+            .sum()
     }
 
     /// Whether some manifest of a shard's batches or tombstones is not held.
     pub fn lacks_any(&self, shard: Shard) -> bool {
         let known = self.known.lock();
         let both = [shard, Shard { table: shard.table.tombstones(), ..shard }];
-        both.iter().any(|it| known.shelves.get(it).is_some_and(|shelf| !shelf.lacking.is_empty()))
+        both.iter().any(|it| {
+            known
+                .shard_archives
+                .get(it)
+                .is_some_and(|shard_archive| !shard_archive.lacking.is_empty())
+        })
     }
 
     /// The snapshot through which a shard's epochs are known, and all their manifests are held.
     pub fn manifested(&self, shard: Shard) -> Snapshot {
         let known = self.known.lock();
-        let Some(shelf) = known.shelves.get(&shard) else { return Snapshot::EMPTY };
-        shelf.lacking.values().next().map_or(shelf.listed, |first| first.span.after)
+        let Some(shard_archive) = known.shard_archives.get(&shard) else { return Snapshot::EMPTY };
+        shard_archive.lacking.values().next().map_or(shard_archive.listed, |first| first.span.after)
     }
 
     /// See [`crate::Follower::replay`].
@@ -204,7 +220,8 @@ impl Archive {
                 None if after < listed => return Ok((Span { after, through: listed }, Vec::new())),
                 None => {}
                 Some(epoch) => {
-                    if let Some(entries) = self.on_disk(move |it| it.proven(shard, &epoch)).await {
+                    if let Some(entries) = self.on_disk(move |it| it.verified(shard, &epoch)).await
+                    {
                         return Ok((Span { after, ..epoch.span }, entries));
                     }
                     if let Some(given_up) = self.given_up_after(shard, after) {
@@ -226,9 +243,12 @@ impl Archive {
     /// How far a shard's epochs are known, and the first of them that ends after a snapshot.
     fn next_epoch(&self, shard: Shard, after: Snapshot) -> Option<(Snapshot, Option<Epoch>)> {
         let known = self.known.lock();
-        let shelf = known.shelves.get(&shard)?;
+        let shard_archive = known.shard_archives.get(&shard)?;
         let later = Snapshot(after.0.saturating_add(1))..;
-        Some((shelf.listed, shelf.epochs.range(later).next().map(|(_, epoch)| *epoch)))
+        Some((
+            shard_archive.listed,
+            shard_archive.epochs.range(later).next().map(|(_, epoch)| *epoch),
+        ))
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -251,19 +271,20 @@ impl Archive {
     }
 
     /// The entries of a manifest that is durable here, if they have its epoch's digest.
-    fn proven(&self, shard: Shard, epoch: &Epoch) -> Option<Vec<Entry>> {
+    fn verified(&self, shard: Shard, epoch: &Epoch) -> Option<Vec<Entry>> {
         let through = epoch.span.through;
-        let is_held =
-            |it: &Shelf| it.epochs.contains_key(&through) && !it.lacking.contains_key(&through);
-        self.known.lock().shelves.get(&shard).is_some_and(is_held).then_some(())?;
-        let entries = manifest::prove(epoch, &self.read(shard, epoch.into())?).ok();
+        let is_held = |it: &ShardArchive| {
+            it.epochs.contains_key(&through) && !it.lacking.contains_key(&through)
+        };
+        self.known.lock().shard_archives.get(&shard).is_some_and(is_held).then_some(())?;
+        let entries = manifest::verify(epoch, &self.read(shard, epoch.into())?).ok();
         if entries.is_none() {
             self.discard(shard, through);
         }
         entries
     }
 
-    /// A manifest whose file passes its checksum. Its entries were proven before it was written.
+    /// A manifest whose file passes its checksum. Its entries were verified before it was written.
     fn read(&self, shard: Shard, id: ManifestId) -> Option<Bytes> {
         let file = frame::load::<(Digest, Bytes)>(&self.cluster.host, &path(shard, id.through));
         match file.ok().flatten() {
@@ -283,9 +304,9 @@ impl Archive {
 
     fn note_lacking(&self, shard: Shard, through: Snapshot) {
         let mut known = self.known.lock();
-        if let Some(shelf) = known.shelves.get_mut(&shard)
-            && let Some(epoch) = shelf.epochs.get(&through)
-            && shelf.lacking.insert(through, *epoch).is_none()
+        if let Some(shard_archive) = known.shard_archives.get_mut(&shard)
+            && let Some(epoch) = shard_archive.epochs.get(&through)
+            && shard_archive.lacking.insert(through, *epoch).is_none()
         {
             tracing::warn!(path = path(shard, through), "a file is damaged or gone");
             self.has_work.notify_one();

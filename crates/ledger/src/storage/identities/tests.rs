@@ -44,7 +44,7 @@ impl Filter {
                 attempt: Attempt { writer: WriterId(1), serial: 0 },
                 digest: Digest::default(),
                 rows: 1,
-                extent: Extent::default(),
+                zone_map: ZoneMap::default(),
             };
             self.added.push((partition, Record { entry, batches: 0, rows: 0 }));
         }

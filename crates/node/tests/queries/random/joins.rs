@@ -6,7 +6,7 @@
 use anyhow::{Context, Result};
 use rand::{RngExt, SeedableRng};
 use tallyfold_node::Config;
-use tallyfold_query::{JoinSite, Passing};
+use tallyfold_query::{AggregationBypass, JoinSite};
 
 use super::{Chance, Postgres, ask_all, pick};
 use crate::cluster::{Cluster, PLAIN, SHUFFLED, Setup, catch_up};
@@ -70,7 +70,7 @@ const SETUPS: [Setup; 6] = [
         tune: |it| {
             broadcast(it);
             it.query.fan_in = 2;
-            it.query.passing = Passing::Always;
+            it.query.aggregation_bypass = AggregationBypass::Always;
         },
     },
     Setup {

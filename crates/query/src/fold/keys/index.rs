@@ -50,7 +50,7 @@ impl Index {
         number as u32
     }
 
-    /// An index of the first `count` numbers, with room for `capacity`.
+    /// An index of the first `count` numbers, with space for `capacity`.
     #[cold]
     pub fn of(count: usize, capacity: usize, hash_of: &impl Fn(usize) -> u64) -> Self {
         let mut table = HashTable::with_capacity(capacity);

@@ -183,12 +183,13 @@ impl Integers {
         self.greatest.abs_diff(self.least) < places * self.len() as u64
     }
 
-    /// An array with some room at either end. It may wrap around from the greatest integer to the least.
+    /// An array with some space at either end. It may wrap around from the greatest integer to the
+    /// least.
     fn dense(&self) -> Lookup {
         let range = self.greatest.abs_diff(self.least) as usize + 1;
-        let room = range / 8;
-        let base = self.least.wrapping_sub(room as i64);
-        let mut numbers = vec![ABSENT; range + 2 * room];
+        let space = range / 8;
+        let base = self.least.wrapping_sub(space as i64);
+        let mut numbers = vec![ABSENT; range + 2 * space];
         for (number, value) in (0..).zip(&self.values).filter(|(number, _)| *number != self.null) {
             numbers[value.wrapping_sub(base) as usize] = number;
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyfold_model::{ColumnType, PartitionId, Table, TimeSpan};
-use tallyfold_sql::{Fragment, Shape, Sieve};
+use tallyfold_sql::{Fragment, GroupPushdown, Shape};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
@@ -78,10 +78,10 @@ impl Key {
         let is_cluster_by =
             |key| identifying_column(key, spec).is_some_and(|it| Some(it) == spec.cluster_by);
         let has_few_groups = grain.width > 1 && keys.iter().all(is_cluster_by);
-        if !fragment.sieve.is_open() && !has_few_groups {
+        if !fragment.pushdown.is_open() && !has_few_groups {
             return None;
         }
-        fragment.sieve = Sieve::default();
+        fragment.pushdown = GroupPushdown::default();
         keys.insert(0, grain.start_of(column));
         let key = self.with_family(fragment);
         match self.window {

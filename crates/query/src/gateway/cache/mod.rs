@@ -112,7 +112,8 @@ impl Cache {
 }
 
 impl Entries {
-    /// Leaves room for an eighth more entries, so that a full cache is not sorted for each new one.
+    /// Leaves space for an eighth more entries, so that a full cache is not sorted for each new
+    /// one.
     fn evict(&mut self, budget_bytes: usize) {
         let now = Instant::now();
         let mut ranked = Vec::from_iter(self.kept.drain(..).map(|it| (it.usage(), it)));
@@ -124,10 +125,10 @@ impl Entries {
         for (usage, entry) in ranked {
             let idle = if usage.reads > 1 { IDLE } else { IDLE_IF_READ_ONCE };
             let is_fresh = now - usage.last_read <= idle && now - usage.made <= OLDEST;
-            let has_room = self.kept.len() < MOST_ENTRIES - MOST_ENTRIES / 8;
+            let has_capacity = self.kept.len() < MOST_ENTRIES - MOST_ENTRIES / 8;
             if let Some(rest) = free_bytes.checked_sub(entry.heap_bytes())
                 && is_fresh
-                && has_room
+                && has_capacity
             {
                 free_bytes = rest;
                 self.kept.push(entry);

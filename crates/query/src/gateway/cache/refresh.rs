@@ -102,11 +102,11 @@ impl Refresher {
         let mut later = Vec::new();
         for waiter in waiters {
             let request = &waiter.request;
-            let has_room = flight.extensions.len() < MOST_EXTENSIONS_AT_ONCE;
+            let has_capacity = flight.extensions.len() < MOST_EXTENSIONS_AT_ONCE;
             match check_scope(entry, gateway, request, snapshot)
                 .and_then(|()| Ok(entry.serves_as(gateway, request, snapshot)?))
             {
-                Ok(Some(named)) if has_room => flight.take_on(waiter, named),
+                Ok(Some(named)) if has_capacity => flight.take_on(waiter, named),
                 Ok(_) => later.push(waiter),
                 Err(stop) => drop(waiter.reply.send(Err(stop))),
             }
@@ -304,7 +304,8 @@ fn check_scope(entry: &Entry, gateway: &Shared, request: &Request, at: Snapshot)
     for &times in &request.extension {
         let extension = plan.region.during(times);
         let shards = gateway.shards(&plan.table, at.max(request.point.snapshot))?;
-        if shards.iter().any(|it| extension.meets(&it.extent) && !plan.region.meets(&it.extent)) {
+        if shards.iter().any(|it| extension.meets(&it.zone_map) && !plan.region.meets(&it.zone_map))
+        {
             return Err(Stop::GaveUp);
         }
     }

@@ -99,7 +99,7 @@ impl Projection {
         // The fragment may need a group that the source's `HAVING` or `LIMIT` has dropped. The test
         // of the filter is only a quick way to turn most sources down.
         let is_required = |test| plan.fragment.filter.contains(test);
-        if !family.sieve.is_open() || !family.filter.iter().all(is_required) {
+        if !family.pushdown.is_open() || !family.filter.iter().all(is_required) {
             return None;
         }
         // A row is in several groups of a fragment with grouping sets, so none maps to just one.

@@ -7,13 +7,13 @@
 //! is, and private values are counted where they are.
 //!
 //! "Private" is proven only once every partition asked has registered all that it was asked about.
-//! Workers say in their replies when they have not, and the gateway then takes a census of those
-//! and asks again. Each value crosses the network once, and is `stored` for the next start. A directory
-//! can always be made again.
+//! Workers say in their replies when they have not, and the gateway then takes a directory refresh
+//! of those and asks again. Each value crosses the network once, and is `stored` for the next
+//! start. A directory can always be made again.
 
+pub mod maintenance;
 mod register;
 mod stored;
-pub mod upkeep;
 
 use std::{
     collections::BTreeMap,
@@ -39,12 +39,12 @@ use crate::{
     error::contained,
     fingerprint,
     fold::identifying_column,
-    messages::{Census, Strays},
+    messages::{DirectoryRefresh, Strays},
     plan::Plan,
     tree::{Tree, is_out_of_reach},
     tuning::directory::{
-        CENSUSES_AT_ONCE, LARGE_CENSUS_BYTES, LEAST_SHARE_OF_ROWS, MOST_DIRECTORIES_PER_QUESTION,
-        MOST_TRIED, TRIAL_FROM_ROWS,
+        DIRECTORY_REFRESHES_AT_ONCE, LARGE_DIRECTORY_REFRESH_BYTES, LEAST_SHARE_OF_ROWS,
+        MOST_DIRECTORIES_PER_QUERY, MOST_TRIED, TRIAL_FROM_ROWS,
     },
 };
 
@@ -55,12 +55,12 @@ pub struct Directory {
     /// How many corrections the table had had. After another, the directory may lack a key.
     corrections: usize,
     pub register: Mutex<Register>,
-    /// One census at a time, or every waiting question would take its own.
+    /// One directory refresh at a time, or every waiting query would take its own.
     counting: tokio::sync::Mutex<()>,
-    /// What the disk has of it. That is read before the first census.
+    /// What the disk has of it. That is read before the first directory refresh.
     stored: OnceCell<Mutex<Manifest>>,
-    /// Whether a census has ever come to its end. The first may wait for workers to read their whole
-    /// history, and only a query that would make the directory itself waits with it.
+    /// Whether a directory refresh has ever come to its end. The first may wait for workers to read
+    /// their whole history, and only a query that would make the directory itself waits with it.
     is_filled: AtomicBool,
 }
 
@@ -91,7 +91,7 @@ impl Directory {
 
     /// Registers the values of those shards that have changed since they last did. Returns those
     /// that are out of reach, and fails with `Conflict` if the directory is not worth keeping.
-    pub async fn take_census(
+    pub async fn refresh_directory(
         self: &Arc<Self>,
         tree: &Tree,
         ledger: &Ledger,
@@ -142,7 +142,8 @@ impl Directory {
         let count = |shard: ShardStatus| async move {
             (shard.partition, self.count_past_erasures(tree, ledger, shard, stats).await)
         };
-        let mut counted = stream::iter(shards).map(count).buffer_unordered(CENSUSES_AT_ONCE);
+        let mut counted =
+            stream::iter(shards).map(count).buffer_unordered(DIRECTORY_REFRESHES_AT_ONCE);
         let mut unreached = Vec::new();
         while let Some((partition, outcome)) = counted.next().await {
             match outcome {
@@ -153,8 +154,9 @@ impl Directory {
         Ok(unreached)
     }
 
-    /// The workers may hear of an erasure before this gateway does. They then refuse a census for an
-    /// earlier snapshot, even one that can still be read, so it is taken again for a later one.
+    /// The workers may hear of an erasure before this gateway does. They then refuse a directory
+    /// refresh for an earlier snapshot, even one that can still be read, so it is taken again for a
+    /// later one.
     async fn count_past_erasures(
         self: &Arc<Self>,
         tree: &Tree,
@@ -189,13 +191,16 @@ impl Directory {
         let span = Span { after: self.register.lock().registered(partition), through: changed };
         let shard = Shard { table: self.table, partition };
         let is_trial = self.register.lock().is_trial;
-        let census = Census { shard, column: self.column, span, batches, is_trial };
-        let (values, edge) = tree.ask_holder(&ledger.layout(), shard, changed, &census).await?;
+        let directory_refresh =
+            DirectoryRefresh { shard, column: self.column, span, batches, is_trial };
+        let (values, edge) =
+            tree.ask_holder(&ledger.layout(), shard, changed, &directory_refresh).await?;
         stats.costs().edges.push(edge);
         let not_worthwhile = || Error::new(Code::Conflict, "a directory would not pay");
         let (values, directory) = (values.ok_or_else(not_worthwhile)?, self.clone());
-        // Millions of fingerprints swell when they are decoded, so only a few such lists are at once.
-        let _turn = match values.fingerprints.len() > LARGE_CENSUS_BYTES {
+        // Millions of fingerprints expand when they are decoded, so only a few such lists are at
+        // once.
+        let _permit = match values.fingerprints.len() > LARGE_DIRECTORY_REFRESH_BYTES {
             true => Some(tree.memory.serving.take().await),
             false => None,
         };
@@ -209,11 +214,11 @@ impl Directory {
         tree.host.compute(note).await
     }
 
-    /// The ledger knows the `cluster_by` values of each shard, while they are few and none is concealed.
+    /// The ledger knows the `cluster_by` values of each shard, while they are few and none is redacted.
     fn read_ledger(&self, shards: &[ShardStatus]) {
         let mut register = self.register.lock();
-        for ShardStatus { partition, changed, extent, .. } in shards {
-            if let KeySet::Only(keys) = &extent.keys
+        for ShardStatus { partition, changed, zone_map, .. } in shards {
+            if let KeySet::Only(keys) = &zone_map.keys
                 && register.registered(*partition) < *changed
                 && let Some(fingerprints) = keys.iter().map(fingerprint::of_key).collect()
             {
@@ -253,7 +258,7 @@ impl Slot {
 }
 
 impl Directories {
-    /// The directories that could spare a question some bytes. `shards` are all of its table's.
+    /// The directories that could spare a query some bytes. `shards` are all of its table's.
     pub fn for_plan(&self, plan: &Plan, shards: &[ShardStatus]) -> Vec<Arc<Directory>> {
         let table = &plan.table;
         let share = |shard: &ShardStatus| plan.region.rows_in(shard) / shard.rows as f64;
@@ -265,7 +270,8 @@ impl Directories {
             .filter_map(|key| identifying_column(key, &table.spec))
             .chain(partitioning.map(|&(column, _)| column));
         let keys = keys.map(|column| (column, is_broad || Some(column) == table.spec.cluster_by));
-        // A sketch is smaller than a census, so only a rollup's standing need pays for one.
+        // A sketch is smaller than a directory refresh, so only a rollup's standing need pays for
+        // one.
         let counts = grouping.into_iter().flat_map(|grouping| &grouping.needs).filter_map(|need| {
             Some((need.counted_column(&table.spec)?, is_broad && need.kind == Kind::DistinctValues))
         });
@@ -273,7 +279,7 @@ impl Directories {
             .chain(counts)
             .filter_map(|(column, may_make)| self.get(table, column, shards, may_make));
         let by_id: BTreeMap<_, _> =
-            wanted.take(MOST_DIRECTORIES_PER_QUESTION).map(|it| (it.id, it)).collect();
+            wanted.take(MOST_DIRECTORIES_PER_QUERY).map(|it| (it.id, it)).collect();
         by_id.into_values().collect()
     }
 

@@ -26,7 +26,7 @@ struct Holder {
     values: RoaringBitmap,
     /// Those of its values that another partition holds too, in the order they were found.
     strays: Vec<u32>,
-    /// How many of its values it no longer held at its last census.
+    /// How many of its values it no longer held at its last directory refresh.
     expired: u64,
 }
 
@@ -64,7 +64,7 @@ impl Register {
         holder.expired = holder.values.len().saturating_sub(held);
     }
 
-    /// Whether so many values have expired that it pays to take the census anew.
+    /// Whether so many values have expired that it pays to take the directory refresh anew.
     pub fn is_stale(&self) -> bool {
         let expired: u64 = self.holders.values().map(|holder| holder.expired).sum();
         expired > FEW_STRAYS && expired * STALE_AT_ONE_IN >= self.values.len()

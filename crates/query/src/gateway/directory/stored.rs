@@ -2,7 +2,7 @@
 //!
 //! Each directory has a [checkpoint](crate::checkpoint) with a blob for each partition. "This
 //! partition held no other keys than these at that snapshot" stays true for ever, so entries of any
-//! age can be used together, and a lost one costs a census of that partition alone.
+//! age can be used together, and a lost one costs a directory refresh of that partition alone.
 
 use std::{collections::BTreeMap, sync::Arc};
 

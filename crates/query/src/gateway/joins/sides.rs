@@ -6,7 +6,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot};
-use tallyfold_sql::{Fragment, PlannedQuery, SideBuilder, SideOutline, SideVersion, SmallSide};
+use tallyfold_sql::{Fragment, PlannedQuery, SideBuilder, SideMetadata, SideVersion, SmallSide};
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -83,19 +83,19 @@ pub fn holding(run: &Run, sides: Vec<Arc<SmallSide>>, rows: Rows) -> Rows {
 pub async fn small_side(
     run: &mut Run<'_>,
     query: &PlannedQuery,
-    (outline, schema): &(SideOutline, SchemaRef),
+    (metadata, schema): &(SideMetadata, SchemaRef),
 ) -> Result<Arc<SmallSide>> {
     let gateway = run.gateway;
     let table_of = |fragment: &Fragment| &run.catalog.tables[&fragment.table];
     let footprints =
         Vec::from_iter(query.fragments.iter().map(|it| Footprint::of(table_of(it), it)));
     let left_out = run.left_out.clone();
-    let entry = match outline.digest_of_steps.filter(|_| run.may_cache) {
+    let entry = match metadata.digest_of_steps.filter(|_| run.may_cache) {
         Some(steps) => {
             let encoded = query.fragments.iter().map(|it| it.encode(table_of(it)));
             let encoded = encoded.collect::<Result<Vec<Bytes>>>()?;
             let fragments =
-                postcard::to_stdvec(&(outline.keys, encoded)).expect("it is plain data");
+                postcard::to_stdvec(&(metadata.keys, encoded)).expect("it is plain data");
             gateway.sides.entry((steps, xxh3_128(&fragments), left_out.clone()))
         }
         // No other query finds this one.
@@ -115,7 +115,7 @@ pub async fn small_side(
             side
         }
         None => {
-            let side = read(run, query, *outline, schema.clone()).await?;
+            let side = read(run, query, *metadata, schema.clone()).await?;
             let is_newer =
                 |last: &Option<Reading>| last.as_ref().is_none_or(|it| it.snapshot <= run.snapshot);
             if let Some(last) =
@@ -146,14 +146,14 @@ fn unchanged(run: &Run, known: &Reading) -> Option<Arc<SmallSide>> {
 async fn read(
     run: &mut Run<'_>,
     query: &PlannedQuery,
-    outline: SideOutline,
+    metadata: SideMetadata,
     schema: SchemaRef,
 ) -> Result<Arc<SmallSide>> {
     let gateway = run.gateway;
     let budget_bytes = gateway.tree.config.joins.budget_bytes as usize;
     let mut rows = run.finish(query).await?;
     let types = Vec::from_iter(schema.fields().iter().map(|field| field.data_type().clone()));
-    let mut side = SideBuilder::new(&types, outline.keys, None)?;
+    let mut side = SideBuilder::new(&types, metadata.keys, None)?;
     let mut reservations = Vec::new();
     let mut reserved_bytes = 0;
     while let Some(batch) = rows.try_next().await? {

@@ -51,7 +51,7 @@ fn estimate(run: &Run, JoinInput { count, row_bytes }: &JoinInput) -> Result<Inp
         rows,
         bytes: rows.saturating_mul(*row_bytes),
         table_rows: rounded(shards.iter().map(|shard| shard.rows).sum()),
-        partitions: shards.iter().filter(|shard| region.meets(&shard.extent)).count() as u64,
+        partitions: shards.iter().filter(|shard| region.meets(&shard.zone_map)).count() as u64,
     })
 }
 

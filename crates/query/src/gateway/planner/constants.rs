@@ -36,7 +36,7 @@ impl Varied {
         fragment.grouping_sets.is_empty().then_some(())?;
         let spec = &statistics.table.spec;
         fragment.filter.iter().enumerate().find_map(|(nth, test)| {
-            let column = tested_column(test).filter(|_| fragment.sieve.is_open())?;
+            let column = tested_column(test).filter(|_| fragment.pushdown.is_open())?;
             // One value of `cluster_by` is cheap as it is, since few batches have it.
             identifying_column(column, spec).filter(|&at| Some(at) != spec.cluster_by)?;
             let is_sibling = |cached: &&CachedPartial| {

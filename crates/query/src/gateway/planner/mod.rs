@@ -122,11 +122,11 @@ impl Statistics {
     /// The shards that must be asked about a region.
     pub fn shards_in(&self, region: &Region) -> impl Iterator<Item = &ShardStatus> {
         let shards = self.shards.iter().filter(|shard| !self.left_out.contains(&shard.partition));
-        shards.filter(|shard| region.meets(&shard.extent))
+        shards.filter(|shard| region.meets(&shard.zone_map))
     }
 
     fn latest_row_time(&self) -> Option<i64> {
-        self.shards.iter().filter_map(|shard| Some(shard.extent.times?.last)).max()
+        self.shards.iter().filter_map(|shard| Some(shard.zone_map.times?.last)).max()
     }
 
     fn key_of(&self, fragment: &Fragment) -> Key {

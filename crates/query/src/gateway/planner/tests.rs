@@ -17,7 +17,7 @@ use std::{fs, sync::Arc};
 use arrow::{array::RecordBatch, compute::kernels::cast_utils::string_to_timestamp_nanos};
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{
-    Catalog, ClusterKey, Extent, KeySet, PartitionId, Snapshot, Table, TableId, TimeSpan,
+    Catalog, ClusterKey, KeySet, PartitionId, Snapshot, Table, TableId, TimeSpan, ZoneMap,
 };
 use tallyfold_sql::{Fragment, Planner, Statement};
 
@@ -60,8 +60,8 @@ impl Case {
             let mut shard = ShardStatus::default();
             shard.partition = PartitionId(number);
             shard.rows = 1_000_000;
-            shard.extent =
-                Arc::new(Extent { times, keys: KeySet::Only(key.into_iter().collect()) });
+            shard.zone_map =
+                Arc::new(ZoneMap { times, keys: KeySet::Only(key.into_iter().collect()) });
             shard
         };
         let statistics = Statistics {

@@ -48,7 +48,7 @@ impl Entry {
         match timeout_at(deadline, planning).await {
             Ok(Ok(query)) => query.answer(&self, statement).await,
             Ok(Err(planned)) => statement.execute(planned?).await,
-            Err(_) => Err(statement.question.too_late()),
+            Err(_) => Err(statement.request.too_late()),
         }
     }
 

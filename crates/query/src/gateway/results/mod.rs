@@ -27,7 +27,7 @@ use tallyfold_sql::LONG_TEXT_BYTES;
 
 pub use self::encoding::{CachedRows, EncodedRows};
 use self::entry::Entry;
-use super::Question;
+use super::QueryRequest;
 use crate::tuning::results::LARGEST_RESULT_BYTES;
 
 /// About what a dashboard's entry takes. The cache sizes its tables by it.
@@ -86,14 +86,14 @@ impl ResultCache {
         })
     }
 
-    /// The entry for a question's text, which may be new. `None` if it must not use the cache.
-    pub fn entry(self: &Arc<Self>, question: &Question) -> Option<Arc<Entry>> {
-        let sql = question.sql.as_str();
-        if !question.may_cache() || sql.len() > LONG_TEXT_BYTES || self.largest_result_bytes == 0 {
+    /// The entry for a query's text, which may be new. `None` if it must not use the cache.
+    pub fn entry(self: &Arc<Self>, request: &QueryRequest) -> Option<Arc<Entry>> {
+        let sql = request.sql.as_str();
+        if !request.may_cache() || sql.len() > LONG_TEXT_BYTES || self.largest_result_bytes == 0 {
             return None;
         }
-        question.rights.require(Right::Read).ok()?;
-        let scope = question.rights.scope();
+        request.rights.require(Right::Read).ok()?;
+        let scope = request.rights.scope();
         let mut entries = self.entries.lock();
         if let Some(known) = entries.get(&KeyRef { sql, scope }) {
             return Some(known.entry.clone());

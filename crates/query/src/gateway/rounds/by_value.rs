@@ -14,7 +14,7 @@ use arrow::{
 use datafusion::logical_expr::Expr;
 use futures::TryStreamExt;
 use tallyfold_model::Result;
-use tallyfold_sql::{Fragment, Measure, Shape, Sieve, Statistic};
+use tallyfold_sql::{Fragment, GroupPushdown, Measure, Shape, Statistic};
 
 use crate::{
     fold::{Keys, batch_of},
@@ -55,7 +55,7 @@ impl Run<'_> {
                 keys: keys.clone(),
                 measures: measures.iter().map(counted).collect(),
             },
-            sieve: Sieve { limit: Some(MOST_GROUPS), ..Sieve::default() },
+            pushdown: GroupPushdown { limit: Some(MOST_GROUPS), ..GroupPushdown::default() },
             ..plan.fragment.clone()
         };
         let others = Arc::new(Plan::compile(&self.gateway.planner, plan.table.clone(), others)?);
@@ -88,7 +88,7 @@ impl Run<'_> {
     ) -> Result<ArrayRef> {
         let value = tallyfold_sql::as_key(value, &plan.table)?;
         let shape = Shape::Groups { keys: [keys, &[value]].concat(), measures: Vec::new() };
-        let pairs = Fragment { shape, sieve: Sieve::default(), ..plan.fragment.clone() };
+        let pairs = Fragment { shape, pushdown: GroupPushdown::default(), ..plan.fragment.clone() };
         let pairs = Plan::compile(&self.gateway.planner, plan.table.clone(), pairs)?.counting()?;
         let (mut slices, mut totals) =
             (self.shuffled(&Arc::new(pairs)).await?, vec![0i64; groups.len()]);

@@ -77,7 +77,7 @@ impl Rounds<'_> {
     }
 }
 
-/// The percentiles of a question.
+/// The percentiles of a query.
 struct Asked {
     plan: Arc<GroupPlan>,
     histograms: Vec<(usize, Vec<Statistic>)>,

@@ -1,17 +1,18 @@
 //! `ORDER BY … LIMIT` and `HAVING` by thresholds, after TPUT (Cao and Wang, PODC 2004).
 //!
-//! 1. Each partition lists its best scores, and a floor that no other exceeds. That gives every
+//! 1. Each partition lists its best scores, and a watermark that no other exceeds. That gives every
 //!    group a *ceiling*, listed or not.
 //! 2. The groups with the highest ceilings are fetched in full. The last that makes the limit sets
 //!    a *mark*, which the true last can only beat. (A `HAVING` names its own mark.)
-//! 3. If a group that nobody listed could reach the mark, the floors are lowered until none can.
+//! 3. If a group that nobody listed could reach the mark, the watermarks are lowered until none
+//!    can.
 //! 4. The other groups whose ceilings reach the mark are fetched too.
 //!
 //! TPUT takes its mark from partial sums, which is right only if no value is negative. Ours is from
 //! whole groups that have passed the `HAVING`, so it holds for any values, and is also higher.
 //!
-//! A query that is asked again does the first two steps in one round, with its last floors and its
-//! last candidates. Unless a new candidate has come up, that round is the only one.
+//! A query that is asked again does the first two steps in one round, with its last watermarks and
+//! its last candidates. Unless a new candidate has come up, that round is the only one.
 
 use std::sync::Arc;
 
@@ -33,7 +34,7 @@ use crate::{
         scores::{Bar, Bound, Goal, Scores, Wanted},
         write_keys,
     },
-    tuning::rounds::FLOORS_PER_MARK,
+    tuning::rounds::WATERMARKS_PER_MARK,
 };
 
 /// What one round of notes says of every group.
@@ -57,11 +58,12 @@ impl Ceilings {
             let note = Scores::decode(plan, goal, Reader::with_limit(note, limit_bytes))?;
             let numbers = keys.number(&note.keys)?;
             listed.resize(keys.len(), least);
-            let counted = if goal.bound == Bound::Sum { note.floor } else { 0.0 };
+            let counted = if goal.bound == Bound::Sum { note.watermark } else { 0.0 };
             for (number, score) in numbers.into_iter().zip(note.scores) {
                 listed[number] = join(listed[number], score - counted);
             }
-            (unlisted, groups) = (join(unlisted, note.floor), groups.saturating_add(note.groups));
+            (unlisted, groups) =
+                (join(unlisted, note.watermark), groups.saturating_add(note.groups));
         }
         listed.iter_mut().for_each(|ceiling| *ceiling = join(*ceiling, unlisted) * goal.slack);
         Ok(Self {
@@ -91,7 +93,7 @@ impl Ceilings {
         match goal.bound {
             Bound::Sum if mark > 0.0 && self.unlisted.is_finite() => {
                 let factor = if let Some(Bar::Times(factor)) = bar { factor } else { 1.0 };
-                let factor = factor * FLOORS_PER_MARK * mark / self.unlisted;
+                let factor = factor * WATERMARKS_PER_MARK * mark / self.unlisted;
                 factor.is_finite().then_some(Bar::Times(factor))
             }
             Bound::Highest if mark.is_finite() => Some(Bar::At(mark.next_down())),
@@ -142,7 +144,7 @@ impl Rounds<'_> {
         last: Option<&Candidates>,
     ) -> Attempt<Found> {
         let keys = Keys::new(&self.groups.types.keys)?;
-        let mut fetched = Fetched { keys, rows: self.groups.sifted(&[])? };
+        let mut fetched = Fetched { keys, rows: self.groups.pruned(&[])? };
         let mut bar = last.and_then(|last| last.bar);
         let notes = match last {
             Some(last) => {
@@ -212,8 +214,8 @@ impl Rounds<'_> {
     async fn take_groups(&self, mut gathering: Gathering, fetched: &mut Fetched) -> Result<()> {
         let plan = self.groups.clone();
         let earlier = fetched.rows.clone();
-        let sift = move || plan.sifted(&[gathering.take_changes()?.rows, vec![earlier]].concat());
-        fetched.rows = self.fanout.gateway.tree.host.compute(sift).await?;
+        let prune = move || plan.pruned(&[gathering.take_changes()?.rows, vec![earlier]].concat());
+        fetched.rows = self.fanout.gateway.tree.host.compute(prune).await?;
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Has workers keep what they parked for as long as a shuffle or a cursor lives, and no longer.
+//! Has workers keep what they spilled for as long as a shuffle or a cursor lives, and no longer.
 
 use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc};
 
@@ -15,10 +15,10 @@ use crate::{
     tree::Tree,
 };
 
-/// Renewed until it is dropped, or the question's time is up.
+/// Renewed until it is dropped, or the query's time is up.
 pub struct Lease {
     pub ticket: Ticket,
-    /// Who has each partition parked.
+    /// Who has each partition spilled.
     pub holders: Arc<Mutex<BTreeMap<PartitionId, NodeId>>>,
     _alive: oneshot::Sender<()>,
 }

@@ -6,7 +6,7 @@
 //!    out in order: see `stream`.
 //!
 //! The terms are fixed at the start: the snapshot, and the version of each list of strays. Whichever
-//! replica parks a piece, and however often, it then takes the same groups for private.
+//! replica spills a piece, and however often, it then takes the same groups for private.
 
 mod lease;
 mod stream;
@@ -20,7 +20,7 @@ use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard};
 pub use self::lease::Lease;
 use super::{OnUnreachable, Shared, Stats, gathering::Scope, run::Run};
 use crate::{
-    messages::{Health, Outline, Park, Piece, Probe, Task, Wording},
+    messages::{Health, Piece, Probe, SpillGroups, SpillMetadata, Task, Wording},
     plan::Plan,
     slice::{Sample, Slice},
     stream::Rows,
@@ -38,16 +38,16 @@ struct Shuffle {
     stats: Stats,
     /// Those that have not failed yet.
     mergers: Mutex<Vec<NodeId>>,
-    /// Held while lost pieces are parked again, or every slice in flight would have that done.
+    /// Held while lost pieces are spilled again, or every slice in flight would have that done.
     mending: tokio::sync::Mutex<()>,
 }
 
 impl Run<'_> {
-    /// Returns once every partition is parked or left out, so before the first row.
+    /// Returns once every partition is spilled or left out, so before the first row.
     pub async fn shuffled(&mut self, plan: &Arc<Plan>) -> Result<Rows> {
         loop {
             let scope = Scope::of(self.gateway, plan, self.snapshot, &self.left_out)?;
-            match self.park_all(plan, &scope).await {
+            match self.spill_all(plan, &scope).await {
                 Ok(Some(rows)) => return Ok(rows),
                 Err(error) if error.code != Code::Conflict || scope.directories.is_empty() => {
                     return Err(error);
@@ -58,9 +58,9 @@ impl Run<'_> {
         }
     }
 
-    async fn park_all(&mut self, plan: &Arc<Plan>, scope: &Scope) -> Result<Option<Rows>> {
+    async fn spill_all(&mut self, plan: &Arc<Plan>, scope: &Scope) -> Result<Option<Rows>> {
         let gateway = self.gateway;
-        let unreached = scope.take_census(gateway, |_, _| true, &self.stats).await?;
+        let unreached = scope.refresh_directory(gateway, |_, _| true, &self.stats).await?;
         if !unreached.is_empty() {
             return self.react(unreached).await.map(|()| None);
         }
@@ -90,7 +90,7 @@ impl Run<'_> {
         gateway.check_readable(&plan.table, self.snapshot)?;
         let (mut samples, mut lacking) = (Vec::new(), shuffle.partitions());
         while !lacking.is_empty() {
-            let unreached = shuffle.park(&lacking, &mut samples).await;
+            let unreached = shuffle.spill_groups(&lacking, &mut samples).await;
             let unreached = unreached.inspect_err(|it| scope.heed(gateway, plan, it))?;
             lacking = unreached.iter().map(|(partition, _)| *partition).collect();
             if !unreached.is_empty() {
@@ -111,25 +111,25 @@ impl Shuffle {
         self.pieces.iter().map(|piece| piece.partition).collect()
     }
 
-    /// Has some partitions parked, and returns those that are out of reach.
-    async fn park(
+    /// Has some partitions spilled, and returns those that are out of reach.
+    async fn spill_groups(
         &self,
         partitions: &[PartitionId],
         all_samples: &mut Vec<Sample>,
     ) -> Result<Vec<(PartitionId, Error)>> {
         let (Shared { tree, ledger, .. }, mut unreached) = (&*self.gateway, Vec::new());
         let layout = &ledger.layout();
-        let park = |piece: Piece| async move {
+        let spill_groups = |piece: Piece| async move {
             let (partition, through) = (piece.partition, piece.span.through);
             let shard = Shard { table: self.task.table, partition };
-            let park = Park(self.lease.ticket, self.task.clone(), piece);
-            (partition, tree.ask_holder(layout, shard, through, &park).await)
+            let spill_groups = SpillGroups(self.lease.ticket, self.task.clone(), piece);
+            (partition, tree.ask_holder(layout, shard, through, &spill_groups).await)
         };
         let pieces = self.pieces.iter().filter(|piece| partitions.contains(&piece.partition));
-        let mut asked: FuturesUnordered<_> = pieces.cloned().map(park).collect();
+        let mut asked: FuturesUnordered<_> = pieces.cloned().map(spill_groups).collect();
         while let Some((partition, outcome)) = asked.next().await {
             match outcome {
-                Ok((Outline { samples, rows_scanned }, edge)) => {
+                Ok((SpillMetadata { samples, rows_scanned }, edge)) => {
                     self.lease.holders.lock().insert(partition, edge.child);
                     self.stats.costs().note_round(vec![edge], rows_scanned, 0);
                     all_samples.extend(samples);
@@ -163,14 +163,14 @@ impl Shuffle {
         Slice::tile(samples, count)
     }
 
-    /// Has partitions parked again, unless that has been done since they were found to be lost.
+    /// Has partitions spilled again, unless that has been done since they were found to be lost.
     async fn mend(&self, lost: &[(PartitionId, NodeId)]) -> Result<()> {
         let _mending = self.mending.lock().await;
         let holders = self.lease.holders.lock().clone();
         let still = lost.iter().filter(|(partition, holder)| holders[partition] == *holder);
         let still: Vec<_> = still.map(|(partition, _)| *partition).collect();
         let unreached =
-            self.park(&still, &mut Vec::new()).await.map_err(|error| match error.code {
+            self.spill_groups(&still, &mut Vec::new()).await.map_err(|error| match error.code {
                 // The terms cannot be kept, and other terms would not fit the rows that have gone out.
                 Code::Conflict => Error::unavailable(error.message),
                 _ => error,

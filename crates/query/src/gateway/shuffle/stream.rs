@@ -135,7 +135,7 @@ impl Shuffle {
         let (task, sources) = (self.task.clone(), Vec::new());
         let mut request = MergeSlice { ticket, task, sources, slice, is_patient: false };
         // Any other node can merge the slice, and at worst this one does.
-        let hasty = Tree { hedger: tree.hedger.hasty(), ..tree.clone() };
+        let impatient = Tree { hedger: tree.hedger.impatient(), ..tree.clone() };
         // Many slices are under way when they are meant for mergers, and only encoded are they small.
         let pack: fn(_) -> _ = match nth {
             Some(_) => |rows| write_rows(rows).map(SliceRows::Encoded),
@@ -150,7 +150,7 @@ impl Shuffle {
             let merger = merger.and_then(|nth| self.merger(nth));
             let merged = match merger {
                 None => tree.merge_slice(self.plan.clone(), &request, pack).await?,
-                Some(merger) => match hasty.call(&[merger], &request, Probe(None)).await {
+                Some(merger) => match impatient.call(&[merger], &request, Probe(None)).await {
                     Ok((merged, edge)) => {
                         self.stats.costs().edges.push(edge);
                         match merged {

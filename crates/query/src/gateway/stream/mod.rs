@@ -15,7 +15,7 @@
 
 mod merge;
 mod prefetch;
-mod room;
+mod reservation;
 mod source;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -26,7 +26,7 @@ use tallyfold_sql::{
     Fragment, RankFunction, RowStream, Shape, Top, may_match_several, rows_within,
 };
 
-pub use self::room::PageRoom;
+pub use self::reservation::PageReservation;
 use self::{
     merge::{merged, ranked_rows},
     prefetch::prefetched,
@@ -96,7 +96,7 @@ async fn open_sources(
     most_rows: usize,
 ) -> Result<Option<Vec<Source>>> {
     let gateway = run.gateway;
-    let unreached = scope.take_census(gateway, |_, _| true, &run.stats).await?;
+    let unreached = scope.refresh_directory(gateway, |_, _| true, &run.stats).await?;
     if !unreached.is_empty() {
         return run.react(unreached).await.map(|()| None);
     }
@@ -187,7 +187,7 @@ fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Sourc
     if stream.is_ordered {
         let sorted = private.into_iter().map(Source::into_pages).chain(of_strays).collect();
         let pages = prefetched(host, deadline, merged(host, sorted));
-        let pages = run.page_room.admit(pages, &plan.output, Page::size_bytes);
+        let pages = run.page_reservation.admit(pages, &plan.output, Page::size_bytes);
         return ranked_rows(host, pages, format, plan.output.clone());
     }
     let of_strays = of_strays.map(|pages| pages.map_ok(Received::SetAside).boxed());
@@ -203,8 +203,10 @@ fn combined(run: &Run, plan: &Plan, stream: &Arc<StreamPlan>, sources: Vec<Sourc
             }
         }
     };
-    let rows =
-        run.page_room.admit(pages.boxed(), &plan.output, Received::size_bytes).and_then(decode);
+    let rows = run
+        .page_reservation
+        .admit(pages.boxed(), &plan.output, Received::size_bytes)
+        .and_then(decode);
     rows.try_filter(|rows| std::future::ready(rows.num_rows() > 0)).boxed()
 }
 

@@ -62,7 +62,7 @@ pub struct Source {
 /// A page from a worker.
 pub enum Received {
     Rows(RecordBatch),
-    /// Its large row may be on disk, until its reader has room for it.
+    /// Its large row may be on disk, until its reader has space for it.
     SetAside(Page),
 }
 
@@ -211,14 +211,14 @@ impl Source {
         let SnapshotRange { span, received_rows, .. } = self.range;
         let gateway = self.terms.gateway.clone();
         let tree = &gateway.tree;
-        let mut turn = None;
+        let mut permit = None;
         if self.was_last_empty && self.cursor.is_some() {
-            turn = Some(tree.memory.receiving.take().await);
+            permit = Some(tree.memory.receiving.take().await);
         }
         let RowPage { rows, is_last, .. } = match self.read_cursor(received_rows).await? {
             Some(page) => page,
             None => {
-                drop(turn.take());
+                drop(permit.take());
                 self.open_cursor(span, received_rows).await?
             }
         };
@@ -233,7 +233,7 @@ impl Source {
             true => Received::SetAside(self.set_aside(rows).await?),
             false => Received::Rows(rows),
         };
-        drop(turn);
+        drop(permit);
 
         self.was_last_empty = count == 0;
         self.range.received_rows += count as u64;

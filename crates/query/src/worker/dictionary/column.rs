@@ -9,7 +9,9 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use tallyfold_model::{Error, Floor, KeySet, Result, Shard, Snapshot, Span, Table, TimeSpan};
+use tallyfold_model::{
+    Error, KeySet, Result, RetentionWatermark, Shard, Snapshot, Span, Table, TimeSpan,
+};
 use tallyfold_store::{Scan, ShardReader};
 use tokio::time::Instant;
 
@@ -82,7 +84,7 @@ impl ColumnKeys {
     }
 
     /// At least the keys that first came after a snapshot, unless a directory would not pay.
-    pub fn census(&self, after: Snapshot, is_trial: bool) -> Result<Option<Values>> {
+    pub fn directory_refresh(&self, after: Snapshot, is_trial: bool) -> Result<Option<Values>> {
         let State { dictionary, presence, .. } = &*self.state.read();
         let held = presence.held().len();
         if held > FEW_VALUES && presence.rows() < held * FEWEST_ROWS_PER_VALUE {
@@ -99,8 +101,9 @@ impl ColumnKeys {
         Ok(Some(Values { through: presence.through, held, fingerprints }))
     }
 
-    /// Reads what it lacks of the batches through a snapshot, under the reader's floor. It goes in
-    /// steps, so a caller that gives up loses only the last. Fails with `TooLarge` over the budget.
+    /// Reads what it lacks of the batches through a snapshot, under the reader's watermark. It goes
+    /// in steps, so a caller that gives up loses only the last. Fails with `TooLarge` over the
+    /// budget.
     pub(super) async fn catch_up(
         self: &Arc<Self>,
         table: &Table,
@@ -109,20 +112,20 @@ impl ColumnKeys {
     ) -> Result<()> {
         *self.last_used.lock() = Instant::now();
         let is_behind = || {
-            let (read, floor) = self.position();
+            let (read, watermark) = self.position();
             read < through
-                || floor != reader.floor()
+                || watermark != reader.watermark()
                 || self.state.read().erasing != reader.erasing()
         };
         while is_behind() {
             let mut stride = self.stride.lock().await;
-            reader.check_floor()?;
-            let (after, floor) = self.position();
+            reader.check_watermark()?;
+            let (after, watermark) = self.position();
             let erasing = self.state.read().erasing;
-            if floor > reader.floor() || erasing > reader.erasing() {
-                return Err(self.floors_differ());
-            } else if floor < reader.floor() {
-                self.expire(table, reader.floor()).await?;
+            if watermark > reader.watermark() || erasing > reader.erasing() {
+                return Err(self.watermarks_differ());
+            } else if watermark < reader.watermark() {
+                self.expire(table, reader.watermark()).await?;
             } else if erasing < reader.erasing() {
                 self.erase(table, reader).await?;
             } else if let Some(step) = stride.next(Span { after, through }) {
@@ -138,9 +141,9 @@ impl ColumnKeys {
         Ok(())
     }
 
-    fn position(&self) -> (Snapshot, Floor) {
+    fn position(&self) -> (Snapshot, RetentionWatermark) {
         let presence = &self.state.read().presence;
-        (presence.through, presence.floor)
+        (presence.through, presence.watermark)
     }
 
     /// A reader of every batch that has been read into this, which the caller's need not be.
@@ -157,32 +160,33 @@ impl ColumnKeys {
         Ok(reader)
     }
 
-    /// Moves to a higher floor, reading only the batches that straddle it.
-    async fn expire(self: &Arc<Self>, table: &Table, floor: Floor) -> Result<()> {
+    /// Moves to a higher watermark, reading only the batches that straddle it.
+    async fn expire(self: &Arc<Self>, table: &Table, watermark: RetentionWatermark) -> Result<()> {
         let reader = self.reader_of_all_read()?;
-        if reader.floor() != floor {
-            return Err(self.floors_differ());
+        if reader.watermark() != watermark {
+            return Err(self.watermarks_differ());
         }
         let (through, times) = {
             let presence = &self.state.read().presence;
-            // Slots that were made under another retention may reach a longest step past the floor.
-            let has_even_slots = table.floor == floor && !table.has_changed_retention();
-            let reach = if has_even_slots { 0 } else { Floor::LONGEST_STEP_MICROS };
-            let below = TimeSpan { last: floor.0.saturating_add(reach - 1), ..TimeSpan::ALL };
+            // Slots that were made under another retention may reach a longest step past the
+            // watermark.
+            let has_even_slots = table.watermark == watermark && !table.has_changed_retention();
+            let reach = if has_even_slots { 0 } else { RetentionWatermark::LONGEST_STEP_MICROS };
+            let below = TimeSpan { last: watermark.0.saturating_add(reach - 1), ..TimeSpan::ALL };
             (presence.through, (!presence.has_untimed_rows).then_some(below))
         };
         let step = Step { span: Span::through(through), is_last: true };
         let (straddlers, _) = self.scan(table, &reader, step, times).await?;
 
-        self.state.write().presence.raise(floor, through, straddlers);
+        self.state.write().presence.raise(watermark, through, straddlers);
         self.forget_at_one_in(FORGET_AT_ONE_IN).await
     }
 
     /// Moves to a later erasure, reading only the slots that have lost rows.
-    async fn erase(self: &Arc<Self>, table: &Table, asker: &ShardReader) -> Result<()> {
+    async fn erase(self: &Arc<Self>, table: &Table, caller: &ShardReader) -> Result<()> {
         let reader = self.reader_of_all_read()?;
-        if reader.floor() != asker.floor() || reader.erasing() != asker.erasing() {
-            return Err(self.floors_differ());
+        if reader.watermark() != caller.watermark() || reader.erasing() != caller.erasing() {
+            return Err(self.watermarks_differ());
         }
         let (through, erasing, has_untimed_rows) = {
             let State { presence, erasing, .. } = &*self.state.read();
@@ -193,8 +197,8 @@ impl ColumnKeys {
             removed.iter().map(|it| it.times.unwrap_or(TimeSpan::ALL)).reduce(TimeSpan::hull);
         if let Some(times) = times.filter(|_| through > Snapshot::EMPTY) {
             let (slots, times) = match has_untimed_rows {
-                false => slots_of(times, reader.floor()),
-                true => (Floor::NONE..=Floor(i64::MAX), None),
+                false => slots_of(times, reader.watermark()),
+                true => (RetentionWatermark::NONE..=RetentionWatermark(i64::MAX), None),
             };
             let step = Step { span: Span::through(through), is_last: true };
             let (remaining, rows) = self.scan(table, &reader, step, times).await?;
@@ -240,7 +244,7 @@ impl ColumnKeys {
         let fold = KeyScan {
             dictionary: self.dictionary(),
             column: self.column,
-            floor: reader.floor(),
+            watermark: reader.watermark(),
             slot: slot_of_rows(timed),
             limit_bytes: self.limit_bytes(),
             seen: Seen::default(),
@@ -262,7 +266,7 @@ impl ColumnKeys {
         self.context.dictionaries_bytes.fetch_add(more, Relaxed);
     }
 
-    fn floors_differ(&self) -> Error {
+    fn watermarks_differ(&self) -> Error {
         Error::unavailable(format!("the keys of {} are under another floor or erasure", self.shard))
     }
 }
@@ -270,12 +274,15 @@ impl ColumnKeys {
 /// The slots that rows of some times may be in, and the times of all the rows in those slots.
 ///
 /// Each was cut under the retention of its day, so all that is known is that it is no longer than the
-/// longest step. The lowest also has the rows below the floor.
-fn slots_of(times: TimeSpan, floor: Floor) -> (RangeInclusive<Floor>, Option<TimeSpan>) {
-    let reach = Floor::LONGEST_STEP_MICROS - 1;
-    let lowest = Floor(times.first.saturating_sub(reach)).max(floor);
-    let highest = Floor(times.last).max(floor);
-    let first = if lowest == floor { i64::MIN } else { lowest.0 };
+/// longest step. The lowest also has the rows below the watermark.
+fn slots_of(
+    times: TimeSpan,
+    watermark: RetentionWatermark,
+) -> (RangeInclusive<RetentionWatermark>, Option<TimeSpan>) {
+    let reach = RetentionWatermark::LONGEST_STEP_MICROS - 1;
+    let lowest = RetentionWatermark(times.first.saturating_sub(reach)).max(watermark);
+    let highest = RetentionWatermark(times.last).max(watermark);
+    let first = if lowest == watermark { i64::MIN } else { lowest.0 };
     (lowest..=highest, Some(TimeSpan { first, last: highest.0.saturating_add(reach) }))
 }
 

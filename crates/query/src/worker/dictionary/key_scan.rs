@@ -8,7 +8,7 @@ use arrow::{
 };
 use roaring::RoaringBitmap;
 use tallyfold_codec::{Expression, Slice, Tile};
-use tallyfold_model::{Code, Error, Floor, Result, TimeSpan};
+use tallyfold_model::{Code, Error, Result, RetentionWatermark, TimeSpan};
 
 use super::{KeyDictionary, presence::Seen};
 use crate::{
@@ -24,21 +24,22 @@ pub struct KeyScan {
     pub column: usize,
     /// Made by [`slot_of_rows`].
     pub slot: Expression,
-    /// The floor that the scan reads under, which every batch that it sees outlasts.
-    pub floor: Floor,
+    /// The watermark that the scan reads under, which every batch that it sees outlasts.
+    pub watermark: RetentionWatermark,
     /// The most memory that the dictionary and `seen` may take together.
     pub limit_bytes: usize,
     pub seen: Seen,
 }
 
-/// The highest floor that does not pass a row's time, given the table's time column and retention.
-/// It is NULL for a row without a time, and for all rows of a table that keeps them for ever.
+/// The highest watermark that does not pass a row's time, given the table's time column and
+/// retention. It is NULL for a row without a time, and for all rows of a table that keeps them for
+/// ever.
 pub fn slot_of_rows(timed: Option<(usize, Duration)>) -> Expression {
     let Some((column, retention)) = timed else {
         return Expression::new(Vec::new(), |_, rows| Ok(Arc::new(Int64Array::new_null(rows))));
     };
     Expression::new(vec![column], move |columns, _| {
-        let slot = |time| Floor::under(time, retention).0;
+        let slot = |time| RetentionWatermark::under(time, retention).0;
         let midnight = |day: i32| i64::from(day).saturating_mul(TimeSpan::MICROS_PER_DAY);
         let slots: Int64Array = match columns[0].as_primitive_opt::<Date32Type>() {
             Some(days) => days.unary(|day| slot(midnight(day))),
@@ -58,8 +59,8 @@ impl KeyScan {
 
     fn record(&mut self, slot: Option<i64>, keys: &[u32]) {
         if !keys.is_empty() {
-            let floor = slot.map_or(self.floor, Floor).max(self.floor);
-            insert_runs(self.seen.slots.entry(floor).or_default(), keys);
+            let watermark = slot.map_or(self.watermark, RetentionWatermark).max(self.watermark);
+            insert_runs(self.seen.slots.entry(watermark).or_default(), keys);
             self.seen.has_untimed_rows |= slot.is_none();
         }
     }

@@ -1,15 +1,15 @@
-//! Which keys a shard holds, since which snapshot, and until which retention floor.
+//! Which keys a shard holds, since which snapshot, and until which retention watermark.
 //!
 //! A gateway's key directory has every key that the shard held at some snapshot. A worker may say
 //! that it has nothing new only if each of its keys has a *witness*: a batch from no later than that
 //! snapshot which has not expired. An expired one will not do, because the directory may have been
 //! filled by a replica that never saw it.
 //!
-//! So keys are recorded in *slots*, one for each step that the floor will take. A row goes in the
-//! slot of the highest floor that its batch is sure to outlast. When the floor rises, the slots below
-//! it are dropped whole, and a key that is in no other slot has expired. Only the few batches that
-//! straddle the new floor must be read again. Keys that were numbered together form runs, so a slot
-//! is usually a few bytes.
+//! So keys are recorded in *slots*, one for each step that the watermark will take. A row goes in
+//! the slot of the highest watermark that its batch is sure to outlast. When the watermark rises,
+//! the slots below it are dropped whole, and a key that is in no other slot has expired. Only the
+//! few batches that straddle the new watermark must be read again. Keys that were numbered together
+//! form runs, so a slot is usually a few bytes.
 //!
 //! A removed row stays a witness until it is erased, since earlier snapshots can be read until then.
 //! The slots that an erasure touches are filled again from their rows.
@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use roaring::{MultiOps, RoaringBitmap};
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Floor, Result, Snapshot};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot};
 
 /// A slot with more sightings than this merges two of them.
 const MOST_SIGHTINGS: usize = 32;
@@ -29,15 +29,15 @@ const BITMAP_OVERHEAD_BYTES: usize = 96;
 #[derive(Default)]
 pub struct Seen {
     /// The keys of each slot.
-    pub slots: BTreeMap<Floor, RoaringBitmap>,
-    /// Whether a row had no time. Its batch may expire at any floor.
+    pub slots: BTreeMap<RetentionWatermark, RoaringBitmap>,
+    /// Whether a row had no time. Its batch may expire at any watermark.
     pub has_untimed_rows: bool,
 }
 
 impl Seen {
     pub fn absorb(&mut self, other: Self) {
-        for (floor, keys) in other.slots {
-            *self.slots.entry(floor).or_default() |= keys;
+        for (watermark, keys) in other.slots {
+            *self.slots.entry(watermark).or_default() |= keys;
         }
         self.has_untimed_rows |= other.has_untimed_rows;
     }
@@ -47,13 +47,13 @@ impl Seen {
     }
 }
 
-/// The keys of a shard's batches through some snapshot, under some floor.
+/// The keys of a shard's batches through some snapshot, under some watermark.
 #[derive(Default)]
 pub struct Presence {
     pub through: Snapshot,
-    pub floor: Floor,
+    pub watermark: RetentionWatermark,
     pub has_untimed_rows: bool,
-    slots: BTreeMap<Floor, Slot>,
+    slots: BTreeMap<RetentionWatermark, Slot>,
     /// The keys of all slots.
     held: RoaringBitmap,
     /// Every key that is held has a witness from no later than this.
@@ -126,9 +126,9 @@ impl Presence {
     /// Records the keys of the batches up to `through` that had not been read yet.
     pub fn extend(&mut self, through: Snapshot, seen: Seen, rows: u64) {
         let rows_each = rows.div_ceil(seen.slots.len().max(1) as u64);
-        for (floor, keys) in seen.slots {
+        for (watermark, keys) in seen.slots {
             self.hold(through, &keys);
-            let slot = self.slots.entry(floor).or_default();
+            let slot = self.slots.entry(watermark).or_default();
             slot.rows += rows_each;
             slot.add(through, keys);
         }
@@ -137,11 +137,11 @@ impl Presence {
     }
 
     /// Forgets what has expired. `straddlers` must have all the rows up to `through` that are kept
-    /// although their time is NULL or below the new floor.
-    pub fn raise(&mut self, floor: Floor, through: Snapshot, straddlers: Seen) {
-        self.floor = floor;
+    /// although their time is NULL or below the new watermark.
+    pub fn raise(&mut self, watermark: RetentionWatermark, through: Snapshot, straddlers: Seen) {
+        self.watermark = watermark;
         self.has_untimed_rows = false;
-        self.slots = self.slots.split_off(&floor);
+        self.slots = self.slots.split_off(&watermark);
         self.extend(through, straddlers, 0);
         self.recount();
     }
@@ -149,12 +149,12 @@ impl Presence {
     /// Forgets the keys of some slots. `remaining` must have all the rows up to `through` that belong there.
     pub fn refill(
         &mut self,
-        slots: RangeInclusive<Floor>,
+        slots: RangeInclusive<RetentionWatermark>,
         through: Snapshot,
         remaining: Seen,
         rows: u64,
     ) {
-        self.slots.retain(|floor, _| !slots.contains(floor));
+        self.slots.retain(|watermark, _| !slots.contains(watermark));
         self.extend(through, remaining, rows);
         self.recount();
     }
@@ -182,11 +182,11 @@ impl Presence {
     pub fn encode(&self) -> Result<Vec<u8>> {
         let mut out = Writer::new();
         out.varint(self.through.0);
-        out.signed(self.floor.0);
+        out.signed(self.watermark.0);
         out.u8(self.has_untimed_rows.into());
         out.varint(self.slots.len() as u64);
-        for (floor, slot) in &self.slots {
-            out.signed(floor.0);
+        for (watermark, slot) in &self.slots {
+            out.signed(watermark.0);
             out.varint(slot.rows);
             out.varint(slot.sightings.len() as u64);
             for (snapshot, keys) in &slot.sightings {
@@ -203,12 +203,12 @@ impl Presence {
         let mut input = Reader::new(bytes);
         let mut presence = Self {
             through: Snapshot(input.varint()?),
-            floor: Floor(input.signed()?),
+            watermark: RetentionWatermark(input.signed()?),
             has_untimed_rows: input.u8()? != 0,
             ..Self::default()
         };
         for _ in 0..input.count()? {
-            let slot = presence.slots.entry(Floor(input.signed()?)).or_default();
+            let slot = presence.slots.entry(RetentionWatermark(input.signed()?)).or_default();
             slot.rows = input.varint()?;
             for _ in 0..input.count()? {
                 let snapshot = Snapshot(input.varint()?);
@@ -229,8 +229,8 @@ fn heap_bytes(keys: &RoaringBitmap) -> usize {
 mod tests {
     use super::*;
 
-    fn seen(floor: i64, keys: impl IntoIterator<Item = u32>) -> Seen {
-        let slots = [(Floor(floor), keys.into_iter().collect())].into();
+    fn seen(watermark: i64, keys: impl IntoIterator<Item = u32>) -> Seen {
+        let slots = [(RetentionWatermark(watermark), keys.into_iter().collect())].into();
         Seen { slots, has_untimed_rows: false }
     }
 
@@ -241,7 +241,7 @@ mod tests {
         presence.extend(Snapshot(2), seen(20, [2]), 1);
         assert!(!presence.grew_after(Snapshot(1)));
 
-        presence.raise(Floor(20), Snapshot(3), seen(20, [3]));
+        presence.raise(RetentionWatermark(20), Snapshot(3), seen(20, [3]));
         for presence in [&Presence::decode(&presence.encode().unwrap()).unwrap(), &presence] {
             assert_eq!(presence.held(), &[2, 3].into());
             assert_eq!(presence.arrived_after(Snapshot(1)), [2, 3].into());

@@ -2,8 +2,8 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray}
 use tallyfold_codec::{Writer, digest};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::{
-    Attempt, BatchId, Column, ColumnType, Entry, Extent, Floor, PartitionId, Placement, Removals,
-    Span, TableId, TableSpec, TimeSpan, WriterId,
+    Attempt, BatchId, Column, ColumnType, Entry, PartitionId, Placement, Removals,
+    RetentionWatermark, Span, TableId, TableSpec, TimeSpan, WriterId, ZoneMap,
 };
 use tallyfold_store::{RemovalNews, Store, StoreConfig};
 
@@ -12,7 +12,8 @@ use crate::{QueryConfig, recent::Recent, worker::scan::Scanner};
 
 const SHARD: Shard = Shard { table: TableId(1), partition: PartitionId(0) };
 const DAY: i64 = TimeSpan::MICROS_PER_DAY;
-/// The meter and the time of each row. The second batch outlasts a floor that its first row is below.
+/// The meter and the time of each row. The second batch outlasts a watermark that its first row is
+/// below.
 const BATCHES: [&[(i64, i64)]; 2] = [&[(10, 9 * DAY)], &[(20, 0), (30, 9 * DAY)]];
 
 fn table() -> Table {
@@ -68,7 +69,7 @@ impl Replica {
             attempt: Attempt { writer: WriterId(1), serial },
             digest: digest(&rows),
             rows: rows.num_rows() as u32,
-            extent: Extent::of(&spec, &rows),
+            zone_map: ZoneMap::of(&spec, &rows),
         };
         let mut copy = Writer::new();
         copy.rows(&rows).unwrap();
@@ -117,5 +118,5 @@ async fn a_dictionary_that_is_ahead_of_its_rows_keeps_its_numbers_through_an_era
 
 #[tokio::test(start_paused = true)]
 async fn a_dictionary_that_is_ahead_of_its_rows_keeps_its_numbers_through_an_expiry() {
-    numbers_outlast(|store| store.expire(SHARD, Floor(2 * DAY))).await;
+    numbers_outlast(|store| store.expire(SHARD, RetentionWatermark(2 * DAY))).await;
 }

@@ -10,7 +10,7 @@ use std::{
 
 use arrow::{array::AsArray, datatypes::TimestampMicrosecondType};
 use tallyfold_codec::Tile;
-use tallyfold_model::{Code, Error, Floor, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Code, Error, Result, RetentionWatermark, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
 use tokio::time::{Instant, timeout};
 
@@ -29,7 +29,8 @@ use crate::{
 
 /// The cells of one step should take no more than this part of the budget for rollups.
 const STEPS_IN_BUDGET: f64 = 8.0;
-/// A step is cut off after this long, since all other upkeep waits for it. It is meant to take a quarter.
+/// A step is cut off after this long, since all other maintenance waits for it. It is meant to take
+/// a quarter.
 const LONGEST_STEP: Duration = Duration::from_secs(10);
 /// The rollup then rests. Each further overrun in a row doubles that, so many times.
 const FIRST_REST: Duration = Duration::from_secs(30);
@@ -91,7 +92,7 @@ impl Rollup {
     pub fn tasks(&self, reader: &ShardReader) -> Vec<Task> {
         let table = self.table.read();
         let has_same_removals = (reader.last_removal()..=reader.through()).contains(&table.as_of);
-        if table.floor != reader.floor() || !has_same_removals {
+        if table.watermark != reader.watermark() || !has_same_removals {
             return Vec::new();
         }
         let mut progress = self.progress.lock();
@@ -111,15 +112,15 @@ impl Rollup {
 
     /// Drops the pages that have expired or been lost, and the buckets that have lost rows.
     pub async fn prune(self: &Arc<Self>, reader: &ShardReader) {
-        let floor = reader.floor();
-        if !self.lost.lock().is_empty() || floor > self.table.read().floor {
+        let watermark = reader.watermark();
+        if !self.lost.lock().is_empty() || watermark > self.table.read().watermark {
             let rollup = self.clone();
-            self.context.host.compute(move || rollup.drop_invalid_pages(floor)).await;
+            self.context.host.compute(move || rollup.drop_invalid_pages(watermark)).await;
         }
         self.drop_removed(reader).await;
     }
 
-    fn drop_invalid_pages(&self, floor: Floor) {
+    fn drop_invalid_pages(&self, watermark: RetentionWatermark) {
         let grain = self.layout.view.age_grain();
         let mut table = self.table.write();
         let lost = mem::take(&mut *self.lost.lock());
@@ -128,8 +129,8 @@ impl Rollup {
             tracing::warn!(view = %self.layout.id, ?key, "a page of a rollup must be recomputed");
             table.invalidate(grain, key);
         }
-        if floor > table.floor {
-            table.raise(grain, floor);
+        if watermark > table.watermark {
+            table.raise(grain, watermark);
         }
         self.progress.lock().is_changed = true;
     }
@@ -209,10 +210,10 @@ impl Rollup {
         let mut loaded = Vec::new();
         let mut loaded_bytes = 0;
         for key in keys {
-            let has_room = loaded_bytes <= self.context.rollups_budget_bytes;
+            let has_capacity = loaded_bytes <= self.context.rollups_budget_bytes;
             let blob = match self.table.read().pages[&key].contents {
                 Contents::Empty => None,
-                Contents::Stored(stored) if has_room => Some(stored.blob),
+                Contents::Stored(stored) if has_capacity => Some(stored.blob),
                 _ => continue,
             };
             let cells = match blob {

@@ -22,7 +22,7 @@ mod stored;
 use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
-use tallyfold_model::{Floor, Result, ViewId};
+use tallyfold_model::{Result, RetentionWatermark, ViewId};
 
 use self::{advance::Progress, pages::PageTable};
 pub use self::{
@@ -66,7 +66,7 @@ pub struct Rollup {
 impl Rollup {
     /// A rollup that has seen no batch.
     pub fn new(context: Arc<Context>, checkpoint: Checkpoint, layout: Layout) -> Self {
-        let table = PageTable::new(layout.view.age_grain(), Floor::NONE).into();
+        let table = PageTable::new(layout.view.age_grain(), RetentionWatermark::NONE).into();
         Self {
             context,
             checkpoint,

@@ -4,15 +4,15 @@
 //! time  ── expired ──│ page │  page  │ page │ page │ page ────────▶     untimed page
 //! ```
 //!
-//! The timed pages cover all times from the first bucket that is whole under the floor. A page is
-//! cut in two when it has grown large, so pages are as wide as the view's density allows. The untimed
-//! page has the cells whose bucket is NULL, and all cells of a view that has no bucket of the table's
-//! time column.
+//! The timed pages cover all times from the first bucket that is whole under the watermark. A page
+//! is cut in two when it has grown large, so pages are as wide as the view's density allows. The
+//! untimed page has the cells whose bucket is NULL, and all cells of a view that has no bucket of
+//! the table's time column.
 
 use std::{collections::BTreeMap, ops::Bound};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Floor, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span, TimeSpan};
 
 use super::{Layout, cells::PageCells};
 use crate::{checkpoint::BlobId, grain::Grain};
@@ -76,7 +76,7 @@ impl Page {
 pub struct PageTable {
     /// No page is further than this, and the untimed page is always this far.
     pub through: Snapshot,
-    pub floor: Floor,
+    pub watermark: RetentionWatermark,
     /// All pages do without the rows that were removed through this snapshot, and have all others.
     pub as_of: Snapshot,
     pub pages: BTreeMap<PageKey, Page>,
@@ -84,10 +84,10 @@ pub struct PageTable {
 
 impl PageTable {
     /// A table that has seen no batch.
-    pub fn new(grain: Option<Grain>, floor: Floor) -> Self {
+    pub fn new(grain: Option<Grain>, watermark: RetentionWatermark) -> Self {
         let keys = [None].into_iter().chain(grain.map(|_| Some(i64::MIN)));
         let pages = keys.map(|key| (key, Page::default())).collect();
-        Self { through: Snapshot::EMPTY, floor, as_of: Snapshot::EMPTY, pages }
+        Self { through: Snapshot::EMPTY, watermark, as_of: Snapshot::EMPTY, pages }
     }
 
     /// The timed pages with their ranges, oldest first.
@@ -107,39 +107,40 @@ impl PageTable {
         self.pages.values().map(Page::dirty_bytes).sum()
     }
 
-    /// The time from which on the cells are right under a floor, or `None` if none can be trusted.
+    /// The time from which on the cells are right under a watermark, or `None` if none can be
+    /// trusted.
     ///
-    /// An expired batch has rows only below the floor, so a bucket that begins at or above the floor
-    /// is as it was. But the rows of an untimed cell may have been in any batch.
-    pub fn right_since(&self, grain: Option<Grain>, floor: Floor) -> Option<i64> {
+    /// An expired batch has rows only below the watermark, so a bucket that begins at or above the
+    /// watermark is as it was. But the rows of an untimed cell may have been in any batch.
+    pub fn right_since(&self, grain: Option<Grain>, watermark: RetentionWatermark) -> Option<i64> {
         let first = self.timed().next().map_or(i64::MIN, |(range, _)| range.first);
-        if floor == self.floor {
+        if watermark == self.watermark {
             return Some(first);
         }
-        let whole = grain?.round_up(floor.max(self.floor).0)?;
+        let whole = grain?.round_up(watermark.max(self.watermark).0)?;
         (self.pages[&None].cells() == 0).then_some(whole.max(first))
     }
 
-    /// Drops the pages that a higher floor has passed. The first that stays may still have cells
-    /// from before its range, which readers leave out and its next split drops.
-    pub fn raise(&mut self, grain: Option<Grain>, floor: Floor) {
-        let since = self.right_since(grain, floor).filter(|_| self.through > Snapshot::EMPTY);
+    /// Drops the pages that a higher watermark has passed. The first that stays may still have
+    /// cells from before its range, which readers leave out and its next split drops.
+    pub fn raise(&mut self, grain: Option<Grain>, watermark: RetentionWatermark) {
+        let since = self.right_since(grain, watermark).filter(|_| self.through > Snapshot::EMPTY);
         let Some(since) = since else {
-            *self = Self::new(grain, floor);
+            *self = Self::new(grain, watermark);
             return;
         };
         let passed = (Bound::Excluded(None), Bound::Included(Some(since)));
         if let Some((_, straddling)) = self.pages.extract_if(passed, |_, _| true).last() {
             self.pages.insert(Some(since), straddling);
         }
-        self.floor = floor;
+        self.watermark = watermark;
     }
 
     /// Forgets a page's contents, so that they are recomputed from rows. Queries meanwhile scan the
     /// page's times. The untimed rows cannot be read apart, so their page takes all others with it.
     pub fn invalidate(&mut self, grain: Option<Grain>, key: PageKey) {
         match key {
-            None => *self = Self::new(grain, self.floor),
+            None => *self = Self::new(grain, self.watermark),
             Some(_) => _ = self.pages.insert(key, Page::default()),
         }
     }

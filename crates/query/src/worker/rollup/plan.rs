@@ -12,7 +12,7 @@ use crate::{
     plan::{GroupPlan, Plan},
 };
 
-/// A view's own question, with its time keyed by the start of the bucket however it was written.
+/// A view's own query, with its time keyed by the start of the bucket however it was written.
 pub struct RollupPlan {
     pub plan: Plan,
     pub groups: Arc<GroupPlan>,
@@ -51,22 +51,22 @@ impl RollupPlan {
         self.groups.grouping.needs.iter().map(|need| need.counted_column(&self.plan.table.spec))
     }
 
-    /// How to answer a question from these cells, and which state serves each that it needs.
-    /// `serves` is given the positions of a state of ours and one of the question's, and the two.
+    /// How to answer a query from these cells, and which state serves each that it needs.
+    /// `serves` is given the positions of a state of ours and one of the query's, and the two.
     pub fn fit(
         &self,
         planner: &Planner,
-        question: &Plan,
+        request: &Plan,
         serves: impl Fn((usize, &Need), (usize, &Need)) -> bool,
     ) -> Option<(Fit, Vec<usize>)> {
         // Expressions are compared by the names of their columns, which may have been renamed.
-        question.table.spec.columns.starts_with(&self.plan.table.spec.columns).then_some(())?;
-        let (kept, asked) = (&self.groups.grouping.needs, &question.groups()?.grouping);
+        request.table.spec.columns.starts_with(&self.plan.table.spec.columns).then_some(())?;
+        let (kept, asked) = (&self.groups.grouping.needs, &request.groups()?.grouping);
         let serving = |need| kept.iter().enumerate().position(|had| serves(had, need));
         let states = asked.needs.iter().enumerate().map(serving).collect::<Option<_>>()?;
         let mut fit =
-            self.shape.fit(planner, &question.table, &question.fragment.filter, &asked.keys)?;
-        fit.sets = question.groups()?.sets.clone();
+            self.shape.fit(planner, &request.table, &request.fragment.filter, &asked.keys)?;
+        fit.sets = request.groups()?.sets.clone();
         Some((fit, states))
     }
 }

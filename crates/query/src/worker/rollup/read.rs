@@ -147,10 +147,10 @@ impl Request {
         let Mapping { rollup, fit, .. } = mapping;
         let grain = rollup.layout.view.age_grain();
         let at = self.reader.through();
-        let since = table.right_since(grain, self.reader.floor())?;
+        let since = table.right_since(grain, self.reader.watermark())?;
         let cut = table.through.min(at);
         let mut removed = self.reader.removed_between(table.as_of, self.reader.last_removal());
-        removed.retain(|extent| self.plan.region.meets(extent));
+        removed.retain(|zone_map| self.plan.region.meets(zone_map));
         let touched = touched_buckets(grain, &removed);
         let lost = rollup.lost.lock();
         // The snapshot through which a page can stand in for rows.

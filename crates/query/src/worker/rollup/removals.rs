@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Error, Extent, Result, Snapshot, TimeSpan};
+use tallyfold_model::{Error, Result, Snapshot, TimeSpan, ZoneMap};
 use tallyfold_store::ShardReader;
 
 use super::{
@@ -16,9 +16,9 @@ use super::{
 use crate::grain::Grain;
 
 /// The buckets that have some of the times of these rows, in order, with no two ranges that overlap.
-pub fn touched_buckets(grain: Option<Grain>, removed: &[Extent]) -> Vec<TimeSpan> {
+pub fn touched_buckets(grain: Option<Grain>, removed: &[ZoneMap]) -> Vec<TimeSpan> {
     let Some(grain) = grain else { return Vec::new() };
-    let widened = removed.iter().filter_map(|extent| extent.times).map(|times| TimeSpan {
+    let widened = removed.iter().filter_map(|zone_map| zone_map.times).map(|times| TimeSpan {
         first: grain.round_down(times.first).unwrap_or(i64::MIN),
         last: grain.bucket_of(times.last).map_or(i64::MAX, |bucket| bucket.last),
     });
@@ -61,8 +61,8 @@ impl Rollup {
         }
         let grain = self.layout.view.age_grain();
         let mut removed = reader.removed_between(self.as_of(), as_of);
-        removed.retain(|extent| self.layout.view.plan.region.meets(extent));
-        // An outline does not say whether some of its rows had no time.
+        removed.retain(|zone_map| self.layout.view.plan.region.meets(zone_map));
+        // A zone map does not say whether some of its rows had no time.
         let mut must_reset = !removed.is_empty() && self.table.read().pages[&None].cells() > 0;
         let touched = touched_buckets(grain, &removed);
         let ranges = Vec::from_iter(self.table.read().timed().map(|(range, _)| range));
@@ -77,7 +77,7 @@ impl Rollup {
         let finish = move || {
             let mut table = rollup.table.write();
             if must_reset {
-                *table = PageTable::new(grain, table.floor);
+                *table = PageTable::new(grain, table.watermark);
             }
             table.as_of = as_of;
             rollup.progress.lock().is_changed = true;
@@ -152,7 +152,7 @@ mod tests {
         let span = |first, last| TimeSpan { first, last };
         let removed =
             [span(5 * second, 6 * second), span(i64::MIN, 7), span(6 * second + 1, 6 * second + 2)];
-        let removed = removed.map(|times| Extent { times: Some(times), ..Extent::default() });
+        let removed = removed.map(|times| ZoneMap { times: Some(times), ..ZoneMap::default() });
         let touched = touched_buckets(Some(Grain::SECOND), &removed);
         assert_eq!(touched, [span(i64::MIN, second - 1), span(5 * second, 7 * second - 1)]);
         let rest = [span(second, 5 * second - 1), span(7 * second, i64::MAX)];

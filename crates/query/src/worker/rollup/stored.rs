@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Floor, Result, Snapshot, ViewId};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, ViewId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -23,7 +23,7 @@ pub struct StoredRollup {
     plan: u64,
     /// For each state, whether it is kept in the numbers of the manifest's dictionary of its column.
     pub is_numbered: Vec<bool>,
-    floor: Floor,
+    watermark: RetentionWatermark,
     as_of: Snapshot,
     pages: BTreeMap<PageKey, StoredPage>,
 }
@@ -58,8 +58,12 @@ impl Rollup {
         };
         let pages: BTreeMap<_, _> = stored.pages.iter().map(|(key, it)| (*key, page(it))).collect();
         self.lost.lock().extend(pages.values().filter_map(Page::blob).filter(|&it| !has_file(it)));
-        *self.table.write() =
-            PageTable { through: untimed.through, floor: stored.floor, as_of: stored.as_of, pages };
+        *self.table.write() = PageTable {
+            through: untimed.through,
+            watermark: stored.watermark,
+            as_of: stored.as_of,
+            pages,
+        };
     }
 
     /// What a checkpoint would spare a restart, and what it would have to encode.
@@ -89,7 +93,7 @@ impl Rollup {
             view: self.layout.id,
             plan: self.layout.plan_hash(),
             is_numbered: self.layout.lineages.iter().map(Option::is_some).collect(),
-            floor: self.table.read().floor,
+            watermark: self.table.read().watermark,
             pages,
         })
     }

@@ -147,11 +147,11 @@ impl<'a, F: Fold> Forks<'a, F> {
                 step_work,
                 |_| true,
                 |tile| {
-                    let Some(room_bytes) = full_bytes.checked_sub(fork.fold.heap_bytes()) else {
+                    let Some(space_bytes) = full_bytes.checked_sub(fork.fold.heap_bytes()) else {
                         return Ok(Appetite::Enough);
                     };
                     fork.fold
-                        .add(tile, (room_bytes / GROUP_BYTES).clamp(FEWEST_SLICE_ROWS, SLICE_ROWS))
+                        .add(tile, (space_bytes / GROUP_BYTES).clamp(FEWEST_SLICE_ROWS, SLICE_ROWS))
                 },
             )?;
             if appetite == Appetite::Enough {

@@ -23,7 +23,7 @@ use tallyfold_host::{Budget, Host};
 use tallyfold_model::{Result, Snapshot, Span};
 use tallyfold_store::Morsels;
 
-use self::{forks::Forks, reservation::TileRoom};
+use self::{forks::Forks, reservation::TileReservation};
 
 /// A fold takes this many rows at a time, which keeps their columns in the CPU's cache.
 const SLICE_ROWS: usize = 1 << 16;
@@ -142,9 +142,9 @@ impl Scanner {
         let (config, is_whole) = (self.config, span.after == Snapshot::EMPTY);
         let long_work = if self.was_long.load(Ordering::Relaxed) { 1 } else { config.long_work };
         let mut forks = Forks::new(self, morsels.clone());
-        let mut room = TileRoom::new(&self.tiles);
+        let mut reservation = TileReservation::new(&self.tiles);
         loop {
-            forks.beside(room.wait().map(Ok)).await?;
+            forks.beside(reservation.wait().map(Ok)).await?;
             let is_long = is_whole && forks.done.work >= long_work;
             if is_long {
                 forks.spread(&fold)?;
@@ -159,12 +159,12 @@ impl Scanner {
                 (forks.take_stopped(), forks.is_empty(), morsels.clone());
             let step = move || -> Result<_> {
                 stopped.map_or(Ok(()), |fork| fold.absorb(fork))?;
-                let fits = |bytes| room.try_resize(bytes);
+                let fits = |bytes| reservation.try_resize(bytes);
                 let (done, appetite) =
                     step(&morsels, work, fits, |tile| fold.add(tile, SLICE_ROWS))?;
-                let next = match if room.is_lacking() { Appetite::More } else { appetite } {
+                let next = match if reservation.is_lacking() { Appetite::More } else { appetite } {
                     Appetite::Enough if is_alone => Break(finish(fold)?),
-                    appetite => Continue((fold, finish, room, appetite)),
+                    appetite => Continue((fold, finish, reservation, appetite)),
                 };
                 Ok((done, next))
             };
@@ -174,7 +174,7 @@ impl Scanner {
             }?;
             forks.note_step(done);
             let appetite;
-            (fold, finish, room, appetite) = match next {
+            (fold, finish, reservation, appetite) = match next {
                 Continue(more) => more,
                 Break(finished) => {
                     if is_whole && forks.done.work > config.first_work() {

@@ -1,7 +1,7 @@
 //! How far a rollup stays behind its shard.
 //!
-//! A question cannot use a rollup that is past its snapshot, and scans instead. Were the lag short,
-//! a busy moment would turn every delayed question into a scan, and those would delay the next. So a
+//! A query cannot use a rollup that is past its snapshot, and scans instead. Were the lag short,
+//! a busy moment would turn every delayed query into a scan, and those would delay the next. So a
 //! rollup stays well behind while batches keep coming, and catches up once they stop. A shard that is
 //! itself still catching up is asked by nobody, and its rollups take in all that it has.
 
@@ -45,8 +45,9 @@ impl Lag {
 impl Past {
     fn step(&mut self, now: ShardReader, cursor: Snapshot) -> ShardReader {
         let (due, past) = (std::mem::replace(&mut self.due, cursor), &mut self.readers);
-        // What was read under another floor, or before a loss or an erasure, can be read no more.
-        let terms = |reader: &ShardReader| (reader.floor(), reader.losses(), reader.erasing());
+        // What was read under another watermark, or before a loss or an erasure, can be read no
+        // more.
+        let terms = |reader: &ShardReader| (reader.watermark(), reader.losses(), reader.erasing());
         past.retain(|then| terms(then) == terms(&now));
         if Snapshot::EMPTY < due && due <= now.through() {
             let unchanged = past.iter().filter(|then| then.changed() == now.changed()).count();

@@ -121,13 +121,13 @@ impl<'a> Maintenance<'a> {
             }
             locate_deletions(&self.summaries.context, *shard, table).await;
             summaries.follow_catalog(catalog, table).await;
-            let reader = reader.under_newest_floor();
+            let reader = reader.under_newest_watermark();
             targets.push(Target { shard: *shard, table: table.clone(), reader, summaries });
         }
         self.is_backfilling = self.advance(&targets).await;
         self.erase(&targets).await;
         self.save_those_due(&targets).await;
-        self.make_room(&targets).await;
+        self.make_space(&targets).await;
     }
 
     fn tick(&mut self, catalog: &Catalog) {
@@ -156,7 +156,7 @@ impl<'a> Maintenance<'a> {
                 }
                 let routine = rollup.tasks(reader).into_iter().find(Task::is_routine);
                 if let Some(task) = routine
-                    && self.make_room(targets).await
+                    && self.make_space(targets).await
                     && summaries.advance(table, &rollup, task, reader).await.is_err_and(is_overrun)
                 {
                     return true;
@@ -175,7 +175,7 @@ impl<'a> Maintenance<'a> {
         // The shortest goes first, so that a rollup which is only late does not wait for a new one.
         backfills.sort_by_key(|(.., task)| task.remaining);
         for (Target { table, reader, summaries, .. }, rollup, task) in backfills {
-            if self.make_room(targets).await
+            if self.make_space(targets).await
                 && summaries
                     .advance(table, &rollup, task, reader)
                     .await
@@ -189,7 +189,7 @@ impl<'a> Maintenance<'a> {
     }
 
     /// Keeps the dirty and the cached pages within their budget, and says whether it could.
-    async fn make_room(&mut self, targets: &[Target]) -> bool {
+    async fn make_space(&mut self, targets: &[Target]) -> bool {
         let context = &self.summaries.context;
         let dirty_bytes = |target: &Target| -> usize {
             target.summaries.rollups().iter().map(|rollup| rollup.unsaved().bytes).sum()

@@ -89,7 +89,7 @@ fn history(
             attempt: Attempt { writer: WriterId(id.into()), serial },
             digest: digest(&rows),
             rows: rows.num_rows() as u32,
-            extent: Extent::of(&table, &rows),
+            zone_map: ZoneMap::of(&table, &rows),
         };
         let mut copy = Writer::new();
         copy.rows(&rows).unwrap();

@@ -4,7 +4,7 @@ use std::{fs, path::Path, process::Command};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tallyfold_workload::client::{Format, Question};
+use tallyfold_workload::client::{Format, QueryRequest};
 use tempfile::TempDir;
 
 use super::{back_up, files, restore, run};
@@ -283,11 +283,11 @@ async fn a_batch_that_has_expired_since_the_backup_stays_out() {
 #[tokio::test]
 async fn a_batch_that_expires_during_the_backup_stays_out() {
     let (cluster, folder, batch) = expiring().await;
-    // Every outline is the first, so the second backup is of a snapshot from before the expiry.
-    let mut outline = None;
+    // Every inventory is the first, so the second backup is of a snapshot from before the expiry.
+    let mut inventory = None;
     let url = forging_relay(cluster.node(0).http, move |request, reply| {
         if request.starts_with("GET /v1/backup ") && reply.starts_with(b"HTTP/1.1 200") {
-            *reply = outline.get_or_insert_with(|| reply.clone()).clone();
+            *reply = inventory.get_or_insert_with(|| reply.clone()).clone();
         }
         true
     });
@@ -352,7 +352,7 @@ async fn an_interrupted_restore_takes_only_its_own_tables_for_restored() {
         assert!(!command.arg(folder.path()).output().unwrap().status.success());
     };
     let forget = async || {
-        cluster.client(0).ask(&Question::new("DROP VIEW total")).await.ok();
+        cluster.client(0).ask(&QueryRequest::new("DROP VIEW total")).await.ok();
         cluster.ask("DROP TABLE t").await;
     };
     forget().await;

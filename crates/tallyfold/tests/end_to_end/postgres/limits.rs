@@ -125,7 +125,7 @@ async fn one_token_cannot_take_all_places_for_queries_about_the_system() {
 }
 
 /// Sessions that leave under 1 MB of the 8 MiB that statements have on a node of 256 MiB.
-fn nearly_all_room(cluster: &Cluster) -> [Client<TcpStream>; 3] {
+fn nearly_all_space(cluster: &Cluster) -> [Client<TcpStream>; 3] {
     [&[1_000_000; 3], &[1_000_000; 3], &[1_000_000, 500_000, 250_000]].map(|lengths| {
         let mut holder = Client::ready(cluster);
         for (nth, &length) in lengths.iter().enumerate() {
@@ -141,7 +141,7 @@ async fn the_deletions_of_an_open_transaction_count_against_the_budget() {
     let cluster = Cluster::with_settings(1, &["memory_bytes=268435456"]);
     cluster.ask("CREATE TABLE t (k INT, s TEXT)").await;
     cluster.ask("INSERT INTO t (k) SELECT * FROM generate_series(0, 11)").await;
-    let _holders = nearly_all_room(&cluster);
+    let _holders = nearly_all_space(&cluster);
     let mut client = Client::ready(&cluster);
     client.ask("SET statement_timeout = 0; BEGIN");
     // A condition is kept compressed.
@@ -159,7 +159,7 @@ async fn the_deletions_of_an_open_transaction_count_against_the_budget() {
 #[test]
 fn a_statement_counts_as_long_as_its_values_and_types_make_it() {
     let cluster = Cluster::with_settings(1, &["memory_bytes=268435456"]);
-    let _holders = nearly_all_room(&cluster);
+    let _holders = nearly_all_space(&cluster);
     let (mut client, short) = (Client::ready(&cluster), "x".repeat(3000));
     let select = format!("SELECT {}1", "$1, ".repeat(300));
     assert_eq!(client.ask(&format!("PREPARE p (\"{short}\") AS {select}")), "53000 Z");
@@ -306,7 +306,7 @@ fn ask_without_reading(socket: &mut TcpStream, sql: &str, times: usize) -> Strin
     status_of(socket)
 }
 
-/// The 429 may be behind unread answers, and it makes room, so that no later client need get one.
+/// The 429 may be behind unread answers, and it makes space, so that no later client need get one.
 fn has_refused(cluster: &Cluster) -> bool {
     let mut socket = TcpStream::connect(cluster.node(0).http).unwrap();
     socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
@@ -351,7 +351,7 @@ async fn the_answer_to_a_query_without_columns_counts_too() {
     cluster.put(0, 1, &format!("s\n{}", "y\n".repeat(400_000))).await.unwrap();
     let connect = || TcpStream::connect(cluster.node(0).http).unwrap();
     let mut idle = Vec::new();
-    // This answer needs more room than one of the others, and so is the first to find none.
+    // This answer needs more space than one of the others, and so is the first to find none.
     let is_refused = (0..150).any(|_| {
         ask_without_reading(idle.push_mut(connect()), "SELECT s FROM t WHERE s < 'y'", MANY);
         ask_without_reading(&mut connect(), "/**/SELECT FROM t", 1) == "429"

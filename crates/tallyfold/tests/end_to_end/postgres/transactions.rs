@@ -4,7 +4,7 @@ use std::{net::TcpStream, sync::Barrier, thread};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tallyfold_workload::client::Question;
+use tallyfold_workload::client::QueryRequest;
 
 use super::Client;
 use crate::harness::{Cluster, refusal, signal};
@@ -56,7 +56,10 @@ async fn a_table_outlives_a_drop_that_is_not_committed() {
     assert_eq!(client.say(b'X', "").hear(), "");
 
     for sql in ["BEGIN", "BEGIN; DROP TABLE t; ROLLBACK", "DROP TABLE t; SELECT 1"] {
-        assert_eq!(refusal(cluster.client(0).ask(&Question::new(sql)).await).code, "unsupported");
+        assert_eq!(
+            refusal(cluster.client(0).ask(&QueryRequest::new(sql)).await).code,
+            "unsupported"
+        );
     }
     let script = cluster.run(&["sql", "-c", "BEGIN; DROP TABLE t; ROLLBACK"], b"");
     assert!(!script.status.success());

@@ -1,9 +1,9 @@
 //! Checks the record of a run against the promises.
 //!
 //! Receipts say which snapshot first held each batch, so the client knows every snapshot's rows
-//! without asking. The answers to one question are sorted by snapshot and checked in one sweep
+//! without asking. The answers to one query are sorted by snapshot and checked in one sweep
 //! through the batches: add those up to the next answer's snapshot, compare, go on. A thousand
-//! answers thus cost little more than one, and different questions are swept on different cores.
+//! answers thus cost little more than one, and different queries are swept on different cores.
 //! Nothing is ever subtracted: a new sweep begins wherever a batch of the window is replaced.
 
 mod compare;
@@ -27,11 +27,11 @@ use crate::meters::{Batch, Fleet, HOUR_S};
 /// How far a gateway's clock may be from ours.
 const CLOCK_SKEW_S: i64 = 2;
 
-/// Each ad hoc question needs a sweep of its own. Beyond this many rows in all, they are sampled.
+/// Each ad hoc query needs a sweep of its own. Beyond this many rows in all, they are sampled.
 const AD_HOC_ROWS: u64 = 40_000_000_000;
 
-/// Many answers to one question are shared among this many sweeps, to use more cores.
-const SWEEPS_A_QUESTION: usize = 8;
+/// Many answers to one query are shared among this many sweeps, to use more cores.
+const SWEEPS_A_QUERY: usize = 8;
 const LEAST_ANSWERS_A_SWEEP: usize = 200;
 
 /// A broken engine breaks a promise thousands of times; the first few tell the story.
@@ -140,23 +140,23 @@ fn stale(log: &[Held], &Behind { snapshot, seen_before }: &Behind) -> Option<Str
 
 fn check_answers(fleet: &Fleet, log: &[Held], answers: &[&Kept]) -> Tally {
     // An answer given as the hour turned may be of either window, so it is tried against both.
-    let mut questions = BTreeMap::<(Query, i64), Vec<usize>>::new();
+    let mut queries = BTreeMap::<(Query, i64), Vec<usize>>::new();
     for (index, Kept { query, during_s, .. }) in answers.iter().enumerate() {
         let (from_s, to_s) = (during_s.start() - CLOCK_SKEW_S, during_s.end() + CLOCK_SKEW_S);
         for live_hour in from_s / HOUR_S..=to_s / HOUR_S {
-            questions.entry((*query, live_hour)).or_default().push(index);
+            queries.entry((*query, live_hour)).or_default().push(index);
         }
     }
 
     let mut sweeps = Vec::new();
-    for (&(query, live_hour), indices) in &mut questions {
+    for (&(query, live_hour), indices) in &mut queries {
         let from_s = (live_hour + 1 - query.kind.hours()) * HOUR_S;
         let replaced = log.iter().filter(|held| held.snapshots.end < u64::MAX);
         let in_window = replaced.filter(|held| held.batch.times_s().any(|time| time >= from_s));
         let ends = BTreeSet::from_iter(in_window.map(|held| held.snapshots.end));
         let next_end = |&index: &usize| ends.range(answers[index].snapshot + 1..).next();
         indices.sort_by_key(|&index| answers[index].snapshot);
-        let share = indices.len().div_ceil(SWEEPS_A_QUESTION).max(LEAST_ANSWERS_A_SWEEP);
+        let share = indices.len().div_ceil(SWEEPS_A_QUERY).max(LEAST_ANSWERS_A_SWEEP);
         let runs = indices.chunk_by(|one, other| next_end(one) == next_end(other));
         sweeps.extend(runs.flat_map(|run| run.chunks(share)).map(|run| (query, from_s, run)));
     }

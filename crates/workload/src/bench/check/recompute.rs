@@ -1,4 +1,4 @@
-//! The true answer to one question, from the rows, with nothing estimated and nothing rounded
+//! The true answer to one query, from the rows, with nothing estimated and nothing rounded
 //! until the end.
 
 use num_rational::BigRational;
@@ -9,11 +9,11 @@ use rustc_hash::FxHashMap;
 use crate::bench::query::{Key, Measure, Query};
 use crate::meters::{Batch, DAY_S, Fleet, HOUR_S, TARIFFS, Variant};
 
-/// A group's values of the question's keys, padded with zero, in the order that SQL gives them:
+/// A group's values of the query's keys, padded with zero, in the order that SQL gives them:
 /// minutes, hours and days count from 1970, and a tariff is its [`tariff_rank`].
 pub type GroupKey = [u32; 2];
 
-/// A question's groups over the batches added so far.
+/// A query's groups over the batches added so far.
 pub struct Recomputation<'a> {
     fleet: &'a Fleet,
     query: Query,
@@ -161,7 +161,7 @@ struct Spread {
     meter_count: u64,
     /// How often each number of Wh was read.
     counts: Vec<u32>,
-    /// The latest readings, which for a small group are all: they take less room than counts.
+    /// The latest readings, which for a small group are all: they take less space than counts.
     uncounted: Vec<u16>,
 }
 

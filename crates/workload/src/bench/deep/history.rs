@@ -1,7 +1,7 @@
 //! The deep scale's table: it is loaded hour by hour, and any answer over it can be checked.
 //!
 //! The history is the live load of the benchmark, sent as fast as the cluster takes it. Its clock is
-//! that of the data, so questions name the start of their window and do not use `now()`.
+//! that of the data, so queries name the start of their window and do not use `now()`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::task::block_in_place;
 use super::rig::{PATIENCE, Rig};
 use crate::bench::Args;
 use crate::bench::check::{Recomputation, Tally, compare};
-use crate::bench::load::question;
+use crate::bench::load::query_request;
 use crate::bench::query::{Kind, Query};
 use crate::bench::record::Kept;
 use crate::client::{Client, Receipt};
@@ -41,7 +41,7 @@ pub struct History {
     tallies: BTreeMap<Kind, Tally>,
 }
 
-/// A question with the start of its window.
+/// A query with the start of its window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Windowed {
     pub query: Query,
@@ -141,27 +141,27 @@ impl History {
         self.start_s + i64::from(self.hours) * HOUR_S
     }
 
-    /// A question over all the history that is certain to be kept, late batches included.
+    /// A query over all the history that is certain to be kept, late batches included.
     pub fn over_all(&self, query: Query) -> Windowed {
         let oldest_s = self.start_s - LATEST_S;
         let from_s = self.kept_s().map_or(oldest_s, |kept_s| oldest_s.max(self.end_s() - kept_s));
         Windowed { query, from_s }
     }
 
-    /// A question over the last `hours`, or over all that are loaded if those are fewer.
+    /// A query over the last `hours`, or over all that are loaded if those are fewer.
     pub fn over_last(&self, hours: i64, query: Query) -> Windowed {
         let from_s = (self.end_s() - hours * HOUR_S).max(self.start_s);
         Windowed { query, from_s: from_s.max(self.over_all(query).from_s) }
     }
 
-    /// How many rows a question's window has, whether or not they pass its filter.
-    pub fn rows_in(&self, question: Windowed) -> u64 {
-        self.rows_by_hour.range(question.from_s / HOUR_S..).map(|(_, rows)| rows).sum()
+    /// How many rows a query's window has, whether or not they pass its filter.
+    pub fn rows_in(&self, query_request: Windowed) -> u64 {
+        self.rows_by_hour.range(query_request.from_s / HOUR_S..).map(|(_, rows)| rows).sum()
     }
 
-    /// The batches of a question's window, in the order in which they were saved.
-    pub fn batches_in(&self, question: Windowed) -> impl Iterator<Item = &Batch> {
-        self.batches.iter().filter(move |batch| batch.first_s >= question.from_s)
+    /// The batches of a query's window, in the order in which they were saved.
+    pub fn batches_in(&self, query_request: Windowed) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().filter(move |batch| batch.first_s >= query_request.from_s)
     }
 
     pub fn sql(&self, Windowed { query, from_s }: Windowed) -> String {
@@ -169,10 +169,10 @@ impl History {
         query.sql_since(self.feed.table(), &format!("TIMESTAMP '{}'", start.naive_utc()))
     }
 
-    /// Asks a question. The answer is left unread, to be checked when no clock is running.
+    /// Asks a query. The answer is left unread, to be checked when no clock is running.
     pub async fn ask(&self, gateway: &Client, asked: Windowed, cache: bool) -> Result<Bytes> {
         let sql = self.sql(asked);
-        gateway.ask_unparsed(&question(sql.clone(), cache, PATIENCE)).await.context(sql)
+        gateway.ask_unparsed(&query_request(sql.clone(), cache, PATIENCE)).await.context(sql)
     }
 
     /// Holds answers to a recomputation over every batch that has been saved.

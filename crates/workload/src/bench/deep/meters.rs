@@ -131,14 +131,14 @@ async fn measure_scans(
     Ok(())
 }
 
-/// Asks each question at the next gateway, with no help from a cache, and checks the answers.
-async fn ask_each(rig: &Rig, history: &mut History, questions: Vec<Windowed>) -> Result<Vec<Cost>> {
+/// Asks each query at the next gateway, with no help from a cache, and checks the answers.
+async fn ask_each(rig: &Rig, history: &mut History, queries: Vec<Windowed>) -> Result<Vec<Cost>> {
     let mut answers = Answers::default();
     let mut costs = Vec::new();
-    for (question, gateway) in questions.into_iter().zip(rig.gateways()?.iter().cycle()) {
+    for (query_request, gateway) in queries.into_iter().zip(rig.gateways()?.iter().cycle()) {
         rig.pause().await?;
-        let (answer, cost) = rig.cost(history.ask(gateway, question, false)).await?;
-        answers.push(question, answer);
+        let (answer, cost) = rig.cost(history.ask(gateway, query_request, false)).await?;
+        answers.push(query_request, answer);
         costs.push(cost);
     }
     answers.check(history)?;
@@ -153,11 +153,11 @@ async fn measure_dashboards(rig: &Rig, history: &mut History, figures: &mut Figu
     let mut count = 0;
     for (kind, share) in Mix::DASHBOARD_SHARES {
         let district = (kind == Kind::Q1).then_some(0);
-        let question =
+        let query_request =
             history.over_last(kind.hours(), Query { district, ..Query::unfiltered(kind) });
         let mut ask_everywhere = async |times: usize| {
             for gateway in gateways.iter().cycle().take(times * gateways.len()) {
-                answers.push(question, history.ask(gateway, question, true).await?);
+                answers.push(query_request, history.ask(gateway, query_request, true).await?);
             }
             Ok(times * gateways.len())
         };
@@ -176,11 +176,13 @@ async fn measure_dashboards(rig: &Rig, history: &mut History, figures: &mut Figu
 struct Answers(BTreeMap<Windowed, Vec<Bytes>>);
 
 impl Answers {
-    fn push(&mut self, question: Windowed, answer: Bytes) {
-        self.0.entry(question).or_default().push(answer);
+    fn push(&mut self, query_request: Windowed, answer: Bytes) {
+        self.0.entry(query_request).or_default().push(answer);
     }
 
     fn check(self, history: &mut History) -> Result<()> {
-        self.0.into_iter().try_for_each(|(question, answers)| history.check(question, &answers))
+        self.0
+            .into_iter()
+            .try_for_each(|(query_request, answers)| history.check(query_request, &answers))
     }
 }

@@ -28,14 +28,14 @@ pub async fn restart_all(
     rig.kill(&nodes).await?;
     let began = Instant::now();
     start(rig, &nodes)?;
-    let question = q3(history);
-    let answer = ask_until_answered(history, &nodes[0].client(), question).await?;
+    let query_request = q3(history);
+    let answer = ask_until_answered(history, &nodes[0].client(), query_request).await?;
     figures.note("all killed: until Q3 is answered", Unit::Seconds, began.elapsed().as_secs_f64());
 
     let rest = rig.come_to_rest().await?;
     figures.note("all killed: CPU until quiet", Unit::Seconds, rest.cpu_s);
     figures.note("all killed: own memory afterwards", Unit::Mebibytes, rig.most_memory_mib()?);
-    history.check(question, &[answer])
+    history.check(query_request, &[answer])
 }
 
 /// Kills one gateway, starts it again, and counts what it receives until it has answered Q3 and the
@@ -48,13 +48,13 @@ pub async fn restart_gateway(
     let node = last_with_role(rig, "gateway")?;
     rig.kill(slice::from_ref(&node)).await?;
     start(rig, slice::from_ref(&node))?;
-    let question = q3(history);
-    let answer = ask_until_answered(history, &node.client(), question).await?;
+    let query_request = q3(history);
+    let answer = ask_until_answered(history, &node.client(), query_request).await?;
     rig.come_to_rest().await?;
 
     let received_bytes = node.client().metrics().await?.total(KERNEL_RECEIVED);
     figures.note("a restarted gateway fetches", Unit::Megabytes, received_bytes / 1e6);
-    history.check(question, &[answer])
+    history.check(query_request, &[answer])
 }
 
 /// Kills one worker, starts it on an empty disk, and waits until every batch has all its copies.
@@ -91,9 +91,9 @@ pub async fn refill_worker(
     let gateway =
         rig.cluster.nodes()?.into_iter().find(|it| it.is("gateway") && it.site == node.site);
     let gateway = gateway.context("a site has no gateway")?.client();
-    let question = history.over_all(Query::unfiltered(Kind::StatsByDay));
-    let answer = ask_until_answered(history, &gateway, question).await?;
-    history.check(question, &[answer])
+    let query_request = history.over_all(Query::unfiltered(Kind::StatsByDay));
+    let answer = ask_until_answered(history, &gateway, query_request).await?;
+    history.check(query_request, &[answer])
 }
 
 fn q3(history: &History) -> Windowed {

@@ -28,7 +28,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 pub struct Rig {
     pub cluster: LocalCluster,
     quiet_for: Duration,
-    /// What upkeep took before there was any data. It grows with the nodes, and in a debug build.
+    /// What maintenance took before there was any data. It grows with the nodes, and in a debug
+    /// build.
     empty_cores: f64,
     /// What the cluster used when it was last seen at rest.
     idle_cores: f64,

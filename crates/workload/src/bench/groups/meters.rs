@@ -41,7 +41,7 @@ pub async fn run(args: &Args) -> Result<Vec<Line>> {
     top.truncate(100);
     top.sort_unstable();
     let having = format!("HAVING sum(wh) > {HEAVY_WH}");
-    let questions = [
+    let queries = [
         ("top 100", "ORDER BY 2 DESC, 1 LIMIT 100", top),
         ("HAVING", &having, heavy),
         ("all", "", all),
@@ -58,12 +58,12 @@ pub async fn run(args: &Args) -> Result<Vec<Line>> {
         };
         rig.load(("t", &["meter", "wh"], placement), (producers, READINGS), batch).await?;
         rig.load(("small", &["wh"], "scattered"), (50, 1), |_, _| vec![vec![1; 100]]).await?;
-        for (name, cut, expected) in &questions {
+        for (name, cut, expected) in &queries {
             let sql = format!("SELECT meter, sum(wh) FROM t GROUP BY 1 {cut}");
             let mut waits = Vec::new();
             let (answer, cost) = tokio::select! {
                 measured = rig.measure(&sql) => measured?,
-                failed = keep_asking(&rig, &mut waits) => return failed,
+                failed = keep_querying(&rig, &mut waits) => return failed,
             };
             let mut got = serde_json::from_slice::<Answer<(i32, i64)>>(&answer)?.rows;
             got.par_sort_unstable();
@@ -84,8 +84,8 @@ pub async fn run(args: &Args) -> Result<Vec<Line>> {
     Ok(lines)
 }
 
-/// A dashboard on every partition, ten times a second. Its bytes are counted with the question's.
-async fn keep_asking(rig: &Rig, waits: &mut Vec<Duration>) -> Result<Vec<Line>> {
+/// A dashboard on every partition, ten times a second. Its bytes are counted with the query's.
+async fn keep_querying(rig: &Rig, waits: &mut Vec<Duration>) -> Result<Vec<Line>> {
     loop {
         sleep(Duration::from_millis(100)).await;
         let began = Instant::now();

@@ -1,4 +1,4 @@
-//! `tallyfold bench --groups`: questions with very many groups, which the main load never asks.
+//! `tallyfold bench --groups`: queries with very many groups, which the main load never asks.
 //!
 //! Each trial starts a cluster, loads a table of made-up integers, and asks at rest. Bytes are the
 //! kernel's, less what the idle cluster sends, and a wrong answer ends the run.

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-use crate::bench::{Args, load::question, target::Target};
+use crate::bench::{Args, load::query_request, target::Target};
 use crate::client::arrow_stream;
 use crate::cluster::{LocalCluster, Node};
 use crate::gateways::Gateways;
@@ -26,7 +26,7 @@ pub struct Rig {
     idle_bytes_per_s: f64,
 }
 
-/// What one question cost.
+/// What one query cost.
 pub struct Cost {
     pub bytes: u64,
     /// The payload that the busiest node took in.
@@ -90,8 +90,8 @@ impl Rig {
 
     /// The JSON of an answer, with no help from any cache.
     pub async fn ask(&self, sql: &str) -> Result<Bytes> {
-        let question = question(sql.into(), false, UNHURRIED);
-        self.target.gateways[0].ask_unparsed(&question).await.with_context(|| sql.to_owned())
+        let query_request = query_request(sql.into(), false, UNHURRIED);
+        self.target.gateways[0].ask_unparsed(&query_request).await.with_context(|| sql.to_owned())
     }
 
     pub async fn measure(&self, sql: &str) -> Result<(Bytes, Cost)> {

@@ -15,7 +15,7 @@ use crate::{
     faults::{
         data::Kind,
         history::{History, replies},
-        question::{Cut, Question, Statistic},
+        query::{Cut, Query, Statistic},
     },
 };
 
@@ -32,18 +32,18 @@ pub type Errors = BTreeMap<String, f64>;
 
 /// Checks the values of all answers, and what they say about their gaps.
 pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
-    // Answers to one question with the same gaps differ only in how far they reach, so a single
+    // Answers to one query with the same gaps differ only in how far they reach, so a single
     // pass over the batches serves them all.
     let mut series: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (call, answer) in replies(&history.asks) {
         let gaps: Vec<_> = answer.missing.iter().map(|gap| (gap.partition, gap.after)).collect();
-        series.entry((call.sent.question, gaps)).or_default().push((call, answer));
+        series.entry((call.sent.query, gaps)).or_default().push((call, answer));
     }
     let mut errors = Errors::new();
-    for ((question, _), mut answers) in series {
-        let question = &history.questions[question];
-        let batches = &saved[&question.table];
-        let (mut truth, mut rest) = (Truth::new(question), batches.iter().peekable());
+    for ((query, _), mut answers) in series {
+        let query = &history.queries[query];
+        let batches = &saved[&query.table];
+        let (mut truth, mut rest) = (Truth::new(query), batches.iter().peekable());
         answers.sort_by_key(|(_, answer)| answer.snapshot);
         for (call, answer) in answers {
             while let Some(batch) = rest.next_if(|batch| batch.snapshot <= answer.snapshot) {
@@ -53,10 +53,10 @@ pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
             }
             let outcome = check_coverage(call.sent.as_of, call.sent.on_unreachable, answer)
                 .and_then(|()| check_gaps(answer, batches, false, |_| false))
-                .and_then(|()| check_columns(question, answer))
-                .and_then(|()| check_rows(question, answer, &truth, &mut errors));
+                .and_then(|()| check_columns(query, answer))
+                .and_then(|()| check_rows(query, answer, &truth, &mut errors));
             if let Err((promise, fault)) = outcome {
-                let (visit, snapshot, sql) = (call.visit, answer.snapshot, question.sql());
+                let (visit, snapshot, sql) = (call.visit, answer.snapshot, query.sql());
                 verdict.broken(promise, format!("{fault} {visit}, snapshot {snapshot}: {sql}"));
             }
         }
@@ -108,7 +108,7 @@ pub fn check_gaps(
         let kept = lacking.filter(|batch| !may_have_expired(batch));
         let least: Vec<u64> = kept.map(|batch| batch.rows.len() as u64).collect();
         // The ledger counts the rows as they were saved, which after a `DELETE` is only a bound.
-        let is_bound = may_have_deleted && !gap[0].extent.contains_key("rows");
+        let is_bound = may_have_deleted && !gap[0].details.contains_key("rows");
         let rows_name = if is_bound { "rows_at_most" } else { "rows" };
         let counts = [
             ("batches", least.len() as u64..=most.len() as u64),
@@ -116,7 +116,7 @@ pub fn check_gaps(
         ];
         for (name, count) in counts {
             if !gap[0]
-                .extent
+                .details
                 .get(name)
                 .and_then(Value::as_u64)
                 .is_some_and(|it| count.contains(&it))
@@ -130,12 +130,12 @@ pub fn check_gaps(
 }
 
 /// Checks what an answer says of its columns.
-pub fn check_columns(question: &Question, answer: &Answer) -> Result<(), Complaint> {
-    let width = question.width();
+pub fn check_columns(query: &Query, answer: &Answer) -> Result<(), Complaint> {
+    let width = query.width();
     if answer.columns.len() != width {
         return Err((Promise::Exact, format!("not {width} columns")));
     }
-    let measures = answer.columns[question.keys.len()..].iter().zip(&question.measures);
+    let measures = answer.columns[query.keys.len()..].iter().zip(&query.measures);
     for (column, (statistic, _)) in measures {
         let stated = column.bound.as_ref().and_then(|bound| bound.epsilon);
         if column.exact != statistic.is_exact() || stated != epsilon(*statistic) {
@@ -147,21 +147,21 @@ pub fn check_columns(question: &Question, answer: &Answer) -> Result<(), Complai
 
 /// Checks an answer's rows, and notes how far off each estimate is.
 pub fn check_rows(
-    question: &Question,
+    query: &Query,
     answer: &Answer,
     truth: &Truth,
     errors: &mut Errors,
 ) -> Result<(), Complaint> {
-    if answer.rows.iter().any(|row| row.len() != question.width()) {
-        return Err((Promise::Exact, format!("not {} columns", question.width())));
+    if answer.rows.iter().any(|row| row.len() != query.width()) {
+        return Err((Promise::Exact, format!("not {} columns", query.width())));
     }
     let keys_of = |row: &[Value]| {
-        let cells = question.keys.iter().zip(row);
+        let cells = query.keys.iter().zip(row);
         Value::from_iter(cells.map(|(key, cell)| plain(key.column().kind(), cell))).to_string()
     };
     let mut got: Vec<_> = answer.rows.iter().map(|row| (keys_of(row), row)).collect();
     let mut due: Vec<_> = truth.rows().into_iter().map(|(key, it)| (keys_of(&key), it)).collect();
-    if matches!(question.cut, Cut::All | Cut::Having(_) | Cut::HavingAbove(_)) {
+    if matches!(query.cut, Cut::All | Cut::Having(_) | Cut::HavingAbove(_)) {
         got.sort_by(|one, other| one.0.cmp(&other.0));
         due.sort_by(|one, other| one.0.cmp(&other.0));
     }
@@ -171,8 +171,8 @@ pub fn check_rows(
             return Err((Promise::Exact, format!("row {at} has the key {key:?}, not {due_key:?}")));
         }
         let ((key, row), (_, group)) = (&got[at], &due[at]);
-        let cells = row[question.keys.len()..].iter().zip(&group.tallies);
-        for ((cell, tally), &(statistic, column)) in cells.zip(&question.measures) {
+        let cells = row[query.keys.len()..].iter().zip(&group.tallies);
+        for ((cell, tally), &(statistic, column)) in cells.zip(&query.measures) {
             let due = || tally.value(statistic, column.kind());
             let (promise, is_right) = if statistic.is_exact() {
                 (Promise::Exact, is_same(&plain(column.kind(), cell), &due()))
@@ -237,7 +237,7 @@ fn error_in_bounds(statistic: Statistic, cell: &Value, tally: &Tally) -> Option<
         Statistic::ApproxTop(k) => top_error(cell.as_array()?, k.into(), tally)? / count,
         _ => (cell.as_f64()? / tally.values.len() as f64 - 1.0).abs(),
     };
-    // Leaves room for the rounding of the lines above.
+    // Leaves space for the rounding of the lines above.
     Some(error / epsilon(statistic)? - 1e-9)
 }
 

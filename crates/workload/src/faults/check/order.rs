@@ -18,7 +18,7 @@ use crate::{
 pub fn check(history: &History, saved: &Saved, verdict: &mut Verdict) {
     for (&table, batches) in saved {
         let is_about_now =
-            |ask: &Ask| ask.as_of.is_none() && history.questions[ask.question].table == table;
+            |ask: &Ask| ask.as_of.is_none() && history.queries[ask.query].table == table;
         let answers: Vec<_> =
             replies(&history.asks).filter(|it| is_about_now(&it.0.sent)).collect();
         check_snapshots(history, table, batches, &answers, verdict);

@@ -41,7 +41,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         };
         verdict.answers += usize::from(call.got.is_ok());
         if let Err((promise, fault)) = outcome {
-            let sql = history.corrected_question(&call.sent).sql();
+            let sql = history.corrected_query(&call.sent).sql();
             verdict.broken(promise, format!("{fault} {}: {sql}", call.visit));
         }
     }
@@ -121,18 +121,18 @@ fn check_answer(
     if call.sent.as_of.is_none() && snapshot < acknowledged {
         return Err((Promise::Fresh, format!("answered as of {snapshot}, after {acknowledged}")));
     }
-    let question = history.corrected_question(&call.sent);
+    let query = history.corrected_query(&call.sent);
     check_coverage(call.sent.as_of, call.sent.on_unreachable, answer)?;
-    check_columns(&question, answer)?;
+    check_columns(&query, answer)?;
     let certain = effects.iter().filter(|effect| effect.uncertain.end <= snapshot);
     let uncertain = Vec::from_iter(effects.iter().filter(|it| it.uncertain.contains(&snapshot)));
     let mut outcome = Ok(());
     for choice in 0..1u32 << uncertain.len() {
         let chosen = (0..).zip(&uncertain).filter(|(nth, _)| choice >> nth & 1 == 1);
         let taken = certain.clone().chain(chosen.map(|(_, effect)| *effect));
-        let mut truth = Truth::new(&question);
+        let mut truth = Truth::new(&query);
         truth.add(&rows_after(&Vec::from_iter(taken.map(|effect| effect.correction)), batches));
-        outcome = check_rows(&question, answer, &truth, &mut Errors::new());
+        outcome = check_rows(&query, answer, &truth, &mut Errors::new());
         if outcome.is_ok() {
             break;
         }
@@ -187,7 +187,7 @@ mod tests {
         faults::{
             data::{Column, Content, Table},
             history::{Deletion, Moment, Save, Visit},
-            question::{Cut, Filter, Question, Statistic},
+            query::{Cut, Filter, Query, Statistic},
         },
     };
 
@@ -213,14 +213,9 @@ mod tests {
         count: u64,
     ) -> Vec<Promise> {
         let measures = vec![(Statistic::Rows, Column::Mark)];
-        let question = Question {
-            table: Table::Packed,
-            filters: vec![],
-            keys: vec![],
-            measures,
-            cut: Cut::All,
-        };
-        let mut history = History::new(1, vec![question]);
+        let query =
+            Query { table: Table::Packed, filters: vec![], keys: vec![], measures, cut: Cut::All };
+        let mut history = History::new(1, vec![query]);
         for (order, (correction, snapshot)) in (0..).zip(corrections) {
             let got = snapshot.ok_or(Failure::Unanswered("reset".into()));
             history.corrections.push(call(order, correction.clone(), got));
@@ -229,7 +224,7 @@ mod tests {
             "snapshot": snapshot, "complete": true, "missing": [], "session": "",
             "stats": {"bytes_moved": 0, "elapsed_ms": 0}});
         let on_unreachable = OnUnreachable::Wait;
-        let ask = Ask { question: 0, session: None, as_of: None, on_unreachable, timeout_ms: 1 };
+        let ask = Ask { query: 0, session: None, as_of: None, on_unreachable, timeout_ms: 1 };
         history.corrected_asks.push(call(99, ask, Ok(serde_json::from_value(answer).unwrap())));
         let mut verdict = Verdict::default();
         check(&history, &mut verdict);

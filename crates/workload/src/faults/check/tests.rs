@@ -18,7 +18,7 @@ use crate::{
         data::{Column, Identity, Row, Table},
         history::{Correction, Expect, History, List, Save},
         load::{Gateways, Load, Pace},
-        question::{Cut, Question, Statistic},
+        query::{Cut, Query, Statistic},
     },
 };
 
@@ -110,8 +110,8 @@ impl Sham {
         all.filter(|(at, _)| self.bug != Bug::LostBatch || *at != 7).map(listed).collect()
     }
 
-    fn answer(&self, question: &Question, snapshot: u64, is_partial: bool) -> Answer {
-        let mut batches = self.held(question.table, snapshot);
+    fn answer(&self, query: &Query, snapshot: u64, is_partial: bool) -> Answer {
+        let mut batches = self.held(query.table, snapshot);
         let is_gap = |(listed, _): &mut (Listed, _)| is_partial && listed.partition == DARK;
         let gap: Vec<_> = batches.extract_if(.., is_gap).map(|(listed, _)| listed.rows).collect();
         let rows = gap.iter().skip((self.bug == Bug::UnderstatedGap).into()).sum::<u64>();
@@ -120,16 +120,16 @@ impl Sham {
         if self.bug == Bug::DoubleMerge && snapshot.is_multiple_of(10) {
             batches.extend(batches.last().cloned());
         }
-        let mut truth = Truth::new(question);
+        let mut truth = Truth::new(query);
         for (_, save) in batches {
             truth.add(&save.content.rows(SEED, save.identity.producer));
         }
-        if question.table == Table::Corrected && snapshot > 0 {
+        if query.table == Table::Corrected && snapshot > 0 {
             let corrected = self.corrected.lock();
             corrected.versions[snapshot as usize - 1].values().for_each(|rows| truth.add(rows));
         }
         let rows = truth.rows().into_iter().map(|(mut row, group)| {
-            for (tally, &(statistic, column)) in group.tallies.iter().zip(&question.measures) {
+            for (tally, &(statistic, column)) in group.tallies.iter().zip(&query.measures) {
                 row.push(match (self.bug, statistic) {
                     (Bug::WildEstimate, Statistic::ApproxDistinct) => {
                         (tally.values.len() * 104 / 100).into()
@@ -139,12 +139,11 @@ impl Sham {
             }
             row
         });
-        let bounds = question.keys.iter().map(|_| None);
-        let columns =
-            bounds.chain(question.measures.iter().map(|it| epsilon(it.0))).map(|epsilon| {
-                let bound = epsilon.map(|epsilon| json!({"kind": "", "epsilon": epsilon}));
-                json!({"name": "", "type": "", "exact": bound.is_none(), "bound": bound})
-            });
+        let bounds = query.keys.iter().map(|_| None);
+        let columns = bounds.chain(query.measures.iter().map(|it| epsilon(it.0))).map(|epsilon| {
+            let bound = epsilon.map(|epsilon| json!({"kind": "", "epsilon": epsilon}));
+            json!({"name": "", "type": "", "exact": bound.is_none(), "bound": bound})
+        });
         let answer = json!({
             "columns": Vec::from_iter(columns), "rows": Vec::from_iter(rows), "snapshot": snapshot,
             "complete": missing.is_empty(), "missing": missing,
@@ -190,16 +189,16 @@ impl Gateways for Arc<Sham> {
         self.corrected.lock().apply(correction, self.bug)
     }
 
-    async fn ask(&self, gateway: usize, asked: client::Question) -> Result<Answer, Failure> {
-        let questions = Question::repertoire(&mut Xoshiro256PlusPlus::seed_from_u64(SEED));
+    async fn ask(&self, gateway: usize, asked: client::QueryRequest) -> Result<Answer, Failure> {
+        let queries = Query::repertoire(&mut Xoshiro256PlusPlus::seed_from_u64(SEED));
         let mut corrected =
-            questions.iter().map(|it| Question { table: Table::Corrected, ..it.clone() });
-        if let Some(question) = corrected.find(|question| question.sql() == asked.sql) {
+            queries.iter().map(|it| Query { table: Table::Corrected, ..it.clone() });
+        if let Some(query) = corrected.find(|query| query.sql() == asked.sql) {
             let newest = self.corrected.lock().versions.len() as u64;
-            return Ok(self.answer(&question, asked.as_of.unwrap_or(newest), false));
+            return Ok(self.answer(&query, asked.as_of.unwrap_or(newest), false));
         }
-        let Some(question) = questions.iter().find(|question| question.sql() == asked.sql) else {
-            return Ok(self.answer(&questions[0], 0, false));
+        let Some(query) = queries.iter().find(|query| query.sql() == asked.sql) else {
+            return Ok(self.answer(&queries[0], 0, false));
         };
         let is_dark = *self.is_dark.lock();
         match asked.on_unreachable.filter(|_| is_dark) {
@@ -221,7 +220,7 @@ impl Gateways for Arc<Sham> {
         let lag =
             u64::from(self.bug == Bug::StaleSnapshot && gateway == 2 && asked.session.is_some());
         let newest = (self.batches.lock().len() as u64).saturating_sub(lag);
-        let answer = self.answer(question, asked.as_of.unwrap_or(newest), is_dark);
+        let answer = self.answer(query, asked.as_of.unwrap_or(newest), is_dark);
         let session = asked.as_of.and(asked.session).unwrap_or(answer.session);
         Ok(Answer { session, ..answer })
     }
@@ -243,7 +242,7 @@ async fn history_with(bug: Bug) -> History {
     let pace = Pace {
         producers: 3,
         homing_producers: 0,
-        askers: 6,
+        queriers: 6,
         batch_rows: 30,
         rest,
         timeout: second,
@@ -305,9 +304,9 @@ fn the_recomputation_agrees_with_pencil_and_paper() {
     use Statistic::{Avg, Count, Distinct, Percentile, Sum, Variance};
     let statistics = [Count, Sum, Avg, Variance, Distinct, Percentile(50), Percentile(51)];
     let measures = statistics.map(|statistic| (statistic, Column::Kwh)).into();
-    let question =
-        Question { table: Table::Packed, filters: vec![], keys: vec![], measures, cut: Cut::All };
-    let mut truth = Truth::new(&question);
+    let query =
+        Query { table: Table::Packed, filters: vec![], keys: vec![], measures, cut: Cut::All };
+    let mut truth = Truth::new(&query);
     truth.add(&[Some(-500), Some(-500), None, Some(1500), Some(2500)].map(|kwh| [kwh; _]));
     let tallies = truth.rows()[0].1.tallies.iter().zip(statistics);
     let values: Vec<_> = tallies.map(|(tally, it)| tally.value(it, Column::Kwh.kind())).collect();

@@ -9,12 +9,12 @@ use serde_json::Value;
 
 use crate::faults::{
     data::{Kind, Row},
-    question::{Cut, Question, Statistic},
+    query::{Cut, Query, Statistic},
 };
 
-/// One question's groups over the rows added so far.
+/// One query's groups over the rows added so far.
 pub struct Truth<'a> {
-    question: &'a Question,
+    query: &'a Query,
     groups: BTreeMap<Vec<Option<i64>>, Group>,
 }
 
@@ -38,27 +38,27 @@ pub struct Tally {
 
 impl<'a> Truth<'a> {
     /// The truth about no rows.
-    pub fn new(question: &'a Question) -> Self {
-        let mut truth = Self { question, groups: BTreeMap::new() };
-        if question.keys.is_empty() {
+    pub fn new(query: &'a Query) -> Self {
+        let mut truth = Self { query, groups: BTreeMap::new() };
+        if query.keys.is_empty() {
             truth.group(Vec::new());
         }
         truth
     }
 
     fn group(&mut self, key: Vec<Option<i64>>) -> &mut Group {
-        let measures = self.question.measures.len();
+        let measures = self.query.measures.len();
         let empty = || Group { rows: 0, tallies: vec![Tally::default(); measures] };
         self.groups.entry(key).or_insert_with(empty)
     }
 
     /// Counts some more rows.
     pub fn add(&mut self, rows: &[Row]) {
-        let question = self.question;
-        for row in rows.iter().filter(|row| question.filters.iter().all(|test| test.holds(row))) {
-            let group = self.group(question.keys.iter().map(|key| key.of(row)).collect());
+        let query = self.query;
+        for row in rows.iter().filter(|row| query.filters.iter().all(|test| test.holds(row))) {
+            let group = self.group(query.keys.iter().map(|key| key.of(row)).collect());
             group.rows += 1;
-            for (tally, (statistic, column)) in group.tallies.iter_mut().zip(&question.measures) {
+            for (tally, (statistic, column)) in group.tallies.iter_mut().zip(&query.measures) {
                 if let Some(value) = row[*column as usize] {
                     tally.add(*statistic, value);
                 }
@@ -69,7 +69,7 @@ impl<'a> Truth<'a> {
     /// The answer's rows: each one's keys as they are written, and its group.
     pub fn rows(&self) -> Vec<(Vec<Value>, &Group)> {
         let groups = self.groups.iter();
-        let chosen: Vec<_> = match self.question.cut {
+        let chosen: Vec<_> = match self.query.cut {
             Cut::All => groups.collect(),
             Cut::Having(least) => groups.filter(|(_, group)| group.rows >= least).collect(),
             Cut::HavingAbove(bound) => {
@@ -89,7 +89,7 @@ impl<'a> Truth<'a> {
             }
         };
         let written = |values: &[Option<i64>]| {
-            let keys = self.question.keys.iter().zip(values);
+            let keys = self.query.keys.iter().zip(values);
             keys.map(|(key, value)| key.column().kind().json(*value)).collect()
         };
         chosen.into_iter().map(|(key, group)| (written(key), group)).collect()
@@ -97,7 +97,7 @@ impl<'a> Truth<'a> {
 
     /// A group's first measure, as a number. No count or decimal here has more digits than a double.
     fn score(&self, group: &Group) -> Option<f64> {
-        let (statistic, column) = self.question.measures[0];
+        let (statistic, column) = self.query.measures[0];
         match group.tallies[0].value(statistic, column.kind()) {
             Value::String(digits) => digits.parse().ok(),
             number => number.as_f64(),

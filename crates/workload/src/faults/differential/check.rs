@@ -11,10 +11,9 @@ use serde_json::Value;
 use tokio::task::block_in_place;
 
 use super::{
-    World,
-    asker::Protocol,
-    code, is_passing,
+    World, code, is_passing,
     judge::{Flight, Upheld, judge},
+    querier::Protocol,
     tables::{Identity, Incarnation, Listing},
 };
 use crate::{
@@ -22,7 +21,7 @@ use crate::{
     faults::{
         Promise,
         check::{Batch, Complaint, check_columns, check_coverage, check_gaps},
-        question::Question,
+        query::Query,
     },
 };
 
@@ -34,8 +33,8 @@ pub type Session = BTreeSet<Identity>;
 
 /// A request, and what was known when it left.
 pub struct Asked {
-    pub query: Question,
-    pub request: client::Question,
+    pub query: Query,
+    pub request: client::QueryRequest,
     pub protocol: Protocol,
     pub gateway: usize,
     pub table: Arc<Incarnation>,
@@ -85,7 +84,7 @@ impl World {
         session: &mut Session,
         wants_twin: bool,
     ) -> Result<(), Complaint> {
-        let client::Question { as_of, on_unreachable, .. } = asked.request;
+        let client::QueryRequest { as_of, on_unreachable, .. } = asked.request;
         if as_of.is_none() && answer.snapshot < asked.acknowledged {
             let fault = format!("snapshot {} had been shown before", asked.acknowledged);
             return Err((Promise::Fresh, fault));
@@ -156,16 +155,16 @@ impl World {
     async fn twin(
         &self,
         asked: &Asked,
-        query: &Question,
+        query: &Query,
         answer: &Answer,
         batches: &[Batch],
     ) -> Result<Option<Answer>, Complaint> {
-        let request = client::Question {
+        let request = client::QueryRequest {
             as_of: Some(answer.snapshot),
             cache: Some(false),
             on_unreachable: Some(OnUnreachable::Refuse),
             timeout_ms: Some(4000),
-            ..client::Question::new(query.sql())
+            ..client::QueryRequest::new(query.sql())
         };
         let outcome = self.clients[asked.gateway].ask(&request).await;
         match outcome {
@@ -183,7 +182,7 @@ impl World {
     async fn check_twin(
         &self,
         asked: &Asked,
-        query: &Question,
+        query: &Query,
         answer: &Answer,
         batches: &[Batch],
     ) -> Result<(), Complaint> {

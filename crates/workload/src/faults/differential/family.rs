@@ -9,7 +9,7 @@ use rand::{RngExt, seq::IndexedMutRandom};
 use super::{Chance, PRODUCERS, batches, floor, now, pick};
 use crate::faults::{
     data::{Column, Column::*, DISTRICTS, HOUR, MINUTE, SECOND, TARIFFS, Table},
-    question::{Ago, Cut, Filter, Key, Question, Statistic},
+    query::{Ago, Cut, Filter, Key, Query, Statistic},
 };
 
 const MEMBERS: usize = 8;
@@ -20,14 +20,14 @@ type Measure = (Statistic, Column);
 /// Some queries, each bred from an earlier one.
 #[derive(Clone)]
 pub struct Family {
-    pub members: Vec<Question>,
+    pub members: Vec<Query>,
 }
 
 impl Family {
     pub fn draw(chance: &mut Chance) -> Self {
         // An empty answer looks like any other, so the filters must let some likely rows pass.
         let sample = batches::sample(chance);
-        let has_rows = |query: &Question| {
+        let has_rows = |query: &Query| {
             let filters = query.at(now()).filters;
             let passing = sample.iter().filter(|row| filters.iter().all(|it| it.holds(row)));
             passing.count() * 100 >= sample.len()
@@ -41,13 +41,13 @@ impl Family {
     }
 
     /// A member, or now and then a relative that has never been asked.
-    pub fn query(&self, chance: &mut Chance) -> Question {
+    pub fn query(&self, chance: &mut Chance) -> Query {
         let member = pick(chance, &self.members);
         if chance.random_ratio(1, 5) { vary(&member, chance) } else { member }
     }
 
     /// The query of a view that fits one member, or nearly does.
-    pub fn view(&self, chance: &mut Chance) -> Question {
+    pub fn view(&self, chance: &mut Chance) -> Query {
         let mut view = self.query(chance);
         for filter in std::mem::take(&mut view.filters) {
             match filter.column() {
@@ -66,7 +66,7 @@ impl Family {
     }
 }
 
-fn founder(chance: &mut Chance) -> Question {
+fn founder(chance: &mut Chance) -> Query {
     let bucket = Key::Bucket(pick(chance, &WIDTHS));
     let keys = match chance.random_range(0..10) {
         0 => vec![],
@@ -79,7 +79,7 @@ fn founder(chance: &mut Chance) -> Question {
     let is_wide = keys.contains(&Key::Plain(Meter));
     let mut filters = window(chance);
     filters.extend((0..pick(chance, &[0, 0, 0, 0, 1, 1, 1, 2])).map(|_| filter(chance)));
-    made_valid(Question {
+    made_valid(Query {
         table: pick(chance, &Table::ALL),
         filters,
         keys,
@@ -89,7 +89,7 @@ fn founder(chance: &mut Chance) -> Question {
 }
 
 /// A query that differs from `parent` in one detail.
-fn vary(parent: &Question, chance: &mut Chance) -> Question {
+fn vary(parent: &Query, chance: &mut Chance) -> Query {
     let mut child = parent.clone();
     while child == *parent {
         change(&mut child, chance);
@@ -98,7 +98,7 @@ fn vary(parent: &Question, chance: &mut Chance) -> Question {
     child
 }
 
-fn change(query: &mut Question, chance: &mut Chance) {
+fn change(query: &mut Query, chance: &mut Chance) {
     match chance.random_range(0..20) {
         0..7 => {
             if let Some(it) = query.filters.choose_mut(chance) {
@@ -137,7 +137,7 @@ fn add_or_remove<T>(items: &mut Vec<T>, new: T, chance: &mut Chance) {
 }
 
 /// Mends what a change has left without a meaning, or without one right answer.
-fn made_valid(mut query: Question) -> Question {
+fn made_valid(mut query: Query) -> Query {
     query.keys = without_repeats(query.keys);
     query.measures = without_repeats(query.measures);
     if query.keys.is_empty() && !matches!(query.cut, Cut::Having(_) | Cut::HavingAbove(_)) {

@@ -12,7 +12,7 @@ use crate::{
     faults::{
         check::{Batch, Complaint, Errors, Truth, check_rows},
         data::{Column, Row, SECOND},
-        question::Question,
+        query::Query,
     },
 };
 
@@ -25,14 +25,14 @@ pub type Flight = std::ops::RangeInclusive<i64>;
 /// An answer that is right.
 pub struct Upheld {
     /// The query with `now()` written out as an instant at which it is right.
-    pub query: Question,
+    pub query: Query,
     /// How far off its estimates are.
     pub errors: Errors,
 }
 
 /// Returns `None` if there are too many instants to try.
 pub fn judge(
-    query: &Question,
+    query: &Query,
     flight: &Flight,
     answer: &Answer,
     batches: &[Batch],
@@ -67,7 +67,7 @@ pub fn judge(
 }
 
 /// The start of the flight, and each later instant of it at which the window gains or loses a row.
-fn instants(query: &Question, flight: &Flight, rows: &[Row]) -> BTreeSet<i64> {
+fn instants(query: &Query, flight: &Flight, rows: &[Row]) -> BTreeSet<i64> {
     let mut instants = BTreeSet::from([*flight.start()]);
     for ago in query.filters.iter().filter_map(|filter| filter.ago()) {
         let times = rows.iter().filter_map(|row| row[Column::Ts as usize]);
@@ -84,12 +84,12 @@ mod tests {
     use super::*;
     use crate::faults::{
         data::Table,
-        question::{Ago, Cut, Filter, Statistic},
+        query::{Ago, Cut, Filter, Statistic},
     };
 
     /// Whether `count` rows of the last second may be the answer, if there is a row at each second.
     fn is_upheld(count: u64, flight: Flight) -> bool {
-        let query = Question {
+        let query = Query {
             table: Table::Packed,
             filters: vec![Filter::Since(Ago { step: 1, seconds: 1 })],
             keys: vec![],

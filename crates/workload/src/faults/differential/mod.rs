@@ -11,11 +11,11 @@
 //! The seed fixes the families and each client's choices. The timing and the clock are the machine's,
 //! so a repeat is alike but not the same. A run ends at its first wrong answer and keeps the disks.
 
-mod asker;
 mod batches;
 mod check;
 mod family;
 mod judge;
+mod querier;
 mod removals;
 mod tables;
 
@@ -38,7 +38,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use self::{asker::Asker, family::Family, tables::Catalog};
+use self::{family::Family, querier::Querier, tables::Catalog};
 use super::{
     Args, Promise, Verdict,
     check::{Complaint, Errors, check_misses},
@@ -54,7 +54,7 @@ use crate::{
 };
 
 const PRODUCERS: i64 = 6;
-const ASKERS: usize = 24;
+const QUERIERS: usize = 24;
 const FAMILIES: usize = 6;
 /// All askers keep to one family for this long, so that they meet in the cache and in its queues.
 const TURN: Duration = Duration::from_millis(1500);
@@ -93,14 +93,14 @@ pub async fn run(plan: Plan<'_>, mut spec: Spec) -> Result<serde_json::Value> {
     for producer in 0..PRODUCERS {
         clients.spawn(batches::produce(world.clone(), producer, chance.fork()));
     }
-    for number in 0..ASKERS {
-        clients.spawn(Asker::new(world.clone(), number, chance.fork()).work());
+    for number in 0..QUERIERS {
+        clients.spawn(Querier::new(world.clone(), number, chance.fork()).work());
     }
     let outcome = disturb(&plan, &stage, &world, chance.fork()).await;
     world.stop.cancel();
     clients.join_all().await;
     match outcome {
-        Ok(()) => Asker::new(world.clone(), 0, chance).audit().await,
+        Ok(()) => Querier::new(world.clone(), 0, chance).audit().await,
         Err(error) => world.broken((Promise::Available, format!("{error:#}"))),
     }
 

@@ -21,7 +21,7 @@ use crate::{
         Promise,
         check::Batch,
         data::{Row, Table},
-        question::{Filter, Question},
+        query::{Filter, Query},
         sql,
     },
 };
@@ -126,7 +126,7 @@ impl World {
         let Some(removals) = &incarnation.removals else { return };
         let filters =
             (0..pick(chance, &[0, 1, 2, 2, 2, 2, 2, 2, 3, 3])).map(|_| family::filter(chance));
-        let query = Question {
+        let query = Query {
             filters: filters.collect(),
             ..pick(chance, &self.families.lock()).query(chance)
         };
@@ -138,7 +138,7 @@ impl World {
         removals.lock().deletions.push((filters, None));
         let client = pick(chance, &self.clients).with_timeout(PATIENCE);
         let acknowledged = self.acknowledged.load(Ordering::SeqCst);
-        match client.ask(&client::Question::new(&sql)).await {
+        match client.ask(&client::QueryRequest::new(&sql)).await {
             Ok(answer) => {
                 let reach = answer.counted_through.unwrap_or(answer.snapshot - 1);
                 if !(acknowledged..=answer.snapshot).contains(&reach) {

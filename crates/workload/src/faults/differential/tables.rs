@@ -20,7 +20,7 @@ use crate::{
         Promise,
         check::Batch,
         data::{Column, MINUTE, Row, SECOND, Table},
-        question::Question,
+        query::Query,
     },
 };
 
@@ -66,7 +66,7 @@ pub struct Saved {
 
 pub struct View {
     pub name: String,
-    pub query: Question,
+    pub query: Query,
 }
 
 impl Catalog {
@@ -145,8 +145,8 @@ impl World {
 
     /// Runs DDL to its end. A paused gateway is waited for, lest it drop a later table when it wakes.
     async fn define(&self, sql: String, chance: &mut Chance) -> Result<(), Failure> {
-        let question = &client::Question::new(sql);
-        let ask = async |client: client::Client| client.with_timeout(PATIENCE).ask(question).await;
+        let query = &client::QueryRequest::new(sql);
+        let ask = async |client: client::Client| client.with_timeout(PATIENCE).ask(query).await;
         self.insist(chance.random_range(0..3), ask).await.map(drop)
     }
 

@@ -52,7 +52,7 @@ pub fn rot(folder: &Path, rng: &mut impl Rng) -> Result<()> {
     Ok(())
 }
 
-/// A file, and its length without the zeros of room set aside at its end.
+/// A file, and its length without the zeros of space set aside at its end.
 fn open(path: &Path) -> Result<(File, u64)> {
     let length = fs::read(path)?.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
     Ok((File::options().read(true).write(true).open(path)?, length as u64))

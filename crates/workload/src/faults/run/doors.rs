@@ -90,12 +90,12 @@ impl Gateways for Doors {
             Correction::Retract(it) => {
                 client.retract(it.table.name(), &it.producer_name(), it.seq).await
             }
-            Correction::Delete(deletion) => Ok(client.ask(&deletion.question()).await?.snapshot),
+            Correction::Delete(deletion) => Ok(client.ask(&deletion.query()).await?.snapshot),
         }
     }
 
-    async fn ask(&self, gateway: usize, question: client::Question) -> Result<Answer, Failure> {
-        self.client(gateway).ask(&question).await
+    async fn ask(&self, gateway: usize, query: client::QueryRequest) -> Result<Answer, Failure> {
+        self.client(gateway).ask(&query).await
     }
 
     async fn list(&self, gateway: usize, list: List) -> Result<Vec<Listed>, Failure> {

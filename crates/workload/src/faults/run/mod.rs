@@ -1,6 +1,6 @@
 //! `tallyfold bench --faults`: one fault after another on real processes, under load.
 //!
-//! The seed fixes the rows, the questions and the choice of victims. The timing is the machine's,
+//! The seed fixes the rows, the queries and the choice of victims. The timing is the machine's,
 //! so a repeat is alike but not the same; the history of a failed run is kept for that reason.
 
 mod disk;
@@ -32,7 +32,7 @@ use crate::cluster::Spec;
 const PACE: Pace = Pace {
     producers: 12,
     homing_producers: 8,
-    askers: 12,
+    queriers: 12,
     batch_rows: 40,
     rest: Duration::from_millis(200),
     timeout: Duration::from_secs(15),

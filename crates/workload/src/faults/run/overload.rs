@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::stage::{Stage, eventually};
-use crate::client::{Client, Failure, Format, Question};
+use crate::client::{Client, Failure, Format, QueryRequest};
 
 const BATCH_ROWS: u64 = 20_000;
 /// Enough requests at once to keep every core of a local cluster busy.
@@ -57,7 +57,7 @@ impl Flood {
         let gateway = &self.gateways[number as usize % self.gateways.len()];
         if number % 8 == 7 {
             let sql = format!("SELECT k % 100, sum(v) FROM flood WHERE v <> {number} GROUP BY 1");
-            return (0, gateway.ask(&Question::new(sql)).await.map(drop));
+            return (0, gateway.ask(&QueryRequest::new(sql)).await.map(drop));
         }
         let producer = format!("p{}", number % 32);
         let saved = gateway.put("flood", &producer, number, Format::Csv, self.body.clone()).await;
@@ -67,7 +67,7 @@ impl Flood {
 
 /// Finds what the cluster carries over `time`, and then offers three times that for thrice as long.
 pub async fn overload(stage: &Stage, time: Duration) -> Result<Overload> {
-    let ask = async |sql: &str| stage.gateways[0].ask(&Question::new(sql)).await;
+    let ask = async |sql: &str| stage.gateways[0].ask(&QueryRequest::new(sql)).await;
     ask("CREATE TABLE flood (k BIGINT, v BIGINT, note TEXT)").await?;
     let lines = (0..BATCH_ROWS).map(|k| format!("{k},{},row number {k}\n", k * k % 9973));
     let body = ["k,v,note\n".to_owned()].into_iter().chain(lines).collect::<String>().into();

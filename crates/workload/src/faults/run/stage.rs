@@ -34,7 +34,7 @@ const ERASE_WITHIN_MS: u64 = 9_000;
 /// How long the cluster may take over anything that it must do by itself.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// So little memory that the questions with the most groups are spilled and shuffled.
+/// So little memory that the queries with the most groups are spilled and shuffled.
 pub const CRAMPED: [&str; 2] = ["--set=gather_bytes=200000", "--set=slice_bytes=50000"];
 
 /// A local cluster whose nodes reach each other through relays. Nodes go by their numbers.

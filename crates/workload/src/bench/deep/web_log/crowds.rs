@@ -19,7 +19,7 @@ use super::rows::{BATCH_ROWS, DEFINITION, HOSTS_EACH, SERVICES, WebLog};
 use crate::bench::Args;
 use crate::bench::deep::rig::{PATIENCE, Rig, sent_bytes};
 use crate::bench::usage::{HEADER_BYTES, KERNEL_SEGMENTS, KERNEL_SENT};
-use crate::client::{Answer, OnUnreachable, Question, arrow_stream};
+use crate::client::{Answer, OnUnreachable, QueryRequest, arrow_stream};
 use crate::gateways::Gateways;
 use crate::meters::IN_FLIGHT;
 
@@ -105,7 +105,7 @@ fn crowds() -> Vec<Crowd> {
 }
 
 impl Crowd {
-    fn question(&self, nth: usize) -> Question {
+    fn query_request(&self, nth: usize) -> QueryRequest {
         let start_ms = Utc::now().timestamp_millis() - WINDOW_MS;
         let literal = |ms| format!("'{}'", DateTime::from_timestamp_millis(ms).unwrap_or_default());
         let start = match self.start {
@@ -119,7 +119,7 @@ impl Crowd {
             "SELECT {key}, {measures} FROM {TABLE} WHERE ts >= {start} {filter} \
              GROUP BY 1 ORDER BY {order}"
         );
-        Question { on_unreachable: Some(self.on_unreachable), ..Question::new(sql) }
+        QueryRequest { on_unreachable: Some(self.on_unreachable), ..QueryRequest::new(sql) }
     }
 }
 
@@ -129,7 +129,7 @@ pub async fn run(args: &Args, names: &[String], save: impl Fn(Value) -> Result<(
     let gateways = Arc::new(Gateways::new(rig.gateways()?));
     let definition = DEFINITION.replace("'ts')", "'ts', cluster_by = 'service')");
     for sql in [format!("TABLE {TABLE} {definition}"), format!("MATERIALIZED VIEW m AS {ROLLUP}")] {
-        gateways.any().ask(&Question::new(format!("CREATE {sql}"))).await?;
+        gateways.any().ask(&QueryRequest::new(format!("CREATE {sql}"))).await?;
     }
     let feed = Arc::new(Feed { log: WebLog::new(args.seed, 0, 1), gateways: gateways.clone() });
     feed.load_history(Utc::now().timestamp_millis()).await?;
@@ -206,7 +206,7 @@ impl Rates {
 }
 
 struct Asked {
-    question: Question,
+    query_request: QueryRequest,
     answer: Option<Answer>,
     elapsed: Duration,
 }
@@ -220,18 +220,18 @@ async fn ask(
 ) -> Result<Vec<Asked>> {
     let began = Instant::now();
     let first = Utc::now().timestamp_millis() as usize;
-    let mut asking = Vec::new();
+    let mut querying = Vec::new();
     for (nth, client) in (0..per_s * lasts.as_secs() as u32).zip(gateways.clients().cycle()) {
         let due = began + Duration::from_secs(1) * nth / per_s;
         sleep_until(due).await;
-        let question = crowd.question(first + nth as usize);
+        let query_request = crowd.query_request(first + nth as usize);
         let client = client.clone();
-        asking.push(tokio::spawn(async move {
-            let answer = client.ask(&question).await.ok();
-            Asked { question, answer, elapsed: due.elapsed() }
+        querying.push(tokio::spawn(async move {
+            let answer = client.ask(&query_request).await.ok();
+            Asked { query_request, answer, elapsed: due.elapsed() }
         }));
     }
-    Ok(try_join_all(asking).await?)
+    Ok(try_join_all(querying).await?)
 }
 
 async fn check(gateways: &Gateways, crowd: &Crowd, asked: &[Asked]) -> Result<()> {
@@ -239,12 +239,15 @@ async fn check(gateways: &Gateways, crowd: &Crowd, asked: &[Asked]) -> Result<()
         return Ok(());
     }
     let exact = |answer: &Answer| Vec::from_iter(answer.rows.iter().map(|row| row[..3].to_vec()));
-    for Asked { question, answer, .. } in asked.iter().step_by(CHECKED_ONE_IN) {
+    for Asked { query_request, answer, .. } in asked.iter().step_by(CHECKED_ONE_IN) {
         let Some(answer) = answer else { continue };
-        let again =
-            Question { as_of: Some(answer.snapshot), cache: Some(false), ..question.clone() };
+        let again = QueryRequest {
+            as_of: Some(answer.snapshot),
+            cache: Some(false),
+            ..query_request.clone()
+        };
         let truth = gateways.any().ask(&again).await?;
-        ensure!(exact(answer) == exact(&truth), "a wrong answer to {}", question.sql);
+        ensure!(exact(answer) == exact(&truth), "a wrong answer to {}", query_request.sql);
     }
     Ok(())
 }

@@ -18,8 +18,8 @@ use super::report::{Checkpoint, Figures, Report};
 use super::rig::{PATIENCE, Rig, Saving};
 use super::{Part, duckdb};
 use crate::bench::Args;
-use crate::bench::load::question;
-use crate::client::{Question, arrow_stream};
+use crate::bench::load::query_request;
+use crate::client::{QueryRequest, arrow_stream};
 use crate::gateways::Gateways;
 use crate::meters::{HOUR_S, IN_FLIGHT, now_s};
 
@@ -31,7 +31,7 @@ pub async fn run(args: &Args, rows: NonZeroU32, save: impl Fn(Value) -> Result<(
     let log = Arc::new(WebLog::new(args.seed, start_s, rows.get()));
     let mut rig = Rig::start(args).await?;
     let gateways = rig.gateways()?;
-    gateways[0].ask(&Question::new(format!("CREATE TABLE {TABLE} {DEFINITION}"))).await?;
+    gateways[0].ask(&QueryRequest::new(format!("CREATE TABLE {TABLE} {DEFINITION}"))).await?;
 
     let mut figures = Figures::default();
     let saving = Saving::begin(&rig)?;
@@ -41,14 +41,14 @@ pub async fn run(args: &Args, rows: NonZeroU32, save: impl Fn(Value) -> Result<(
 
     for query in &QUERIES {
         let truth = block_in_place(|| query.recompute(&log));
-        let question = question(query.sql(TABLE), false, PATIENCE);
+        let query_request = query_request(query.sql(TABLE), false, PATIENCE);
         let mut costs = Vec::new();
         for gateway in gateways.iter().cycle().take(args.deep.repeats as usize) {
             rig.pause().await?;
-            let (answer, cost) = rig.cost(async { Ok(gateway.ask(&question).await?) }).await?;
-            ensure!(answer.complete, "a partial answer to {}", question.sql);
+            let (answer, cost) = rig.cost(async { Ok(gateway.ask(&query_request).await?) }).await?;
+            ensure!(answer.complete, "a partial answer to {}", query_request.sql);
             compare(&answer.rows, &truth)
-                .with_context(|| format!("a wrong answer to {}", question.sql))?;
+                .with_context(|| format!("a wrong answer to {}", query_request.sql))?;
             costs.push(cost);
         }
         figures.note_scan(query.name, log.rows(), &costs);

@@ -1,4 +1,4 @@
-//! The questions asked of the web log. Both the SQL and the true answer follow from one description.
+//! The queries asked of the web log. Both the SQL and the true answer follow from one description.
 
 use anyhow::{Result, ensure};
 use chrono::{DateTime, SecondsFormat};
@@ -31,7 +31,7 @@ pub const QUERIES: [Query; 8] = {
     ]
 };
 
-/// One question over the whole log.
+/// One query over the whole log.
 pub struct Query {
     pub name: &'static str,
     keys: &'static [Key],

@@ -1,0 +1,224 @@
+//! Orders the erasure of removed rows in time, and records when every worker has done it.
+//!
+//! Removals are erased in rounds, since each round rewrites the segments that they touch. The first
+//! removal after a round *schedules* the next, which begins a third of `erase_within` later. A removal
+//! that just misses being scheduled waits two thirds, and the last third is left for the rewriting.
+//!
+//! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
+//! than the time between rounds, it may put the next one on [hold](ErasureHold).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::{join, join_all};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::{ErasureStep, Ledger, has_capacity_for};
+use tallyfold_model::{Layout, NodeId, Result, Roles, Snapshot, Table, TableId};
+use tallyfold_net::{Method, Net, Purpose, Request};
+use tokio::time::{Instant, sleep, timeout};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+/// A round begins early once the deletions take one part in so many of what the ledger allows.
+const CROWDED_AT_ONE_IN: usize = 4;
+/// A hold lapses unless it is renewed within this time, so a backup that is killed leaves none behind.
+const HOLD_LEASE: Duration = Duration::from_secs(5);
+
+/// Asks a node that keeps the ledger to begin no round for a [`HOLD_LEASE`], should it lead.
+#[derive(Serialize, Deserialize)]
+pub struct HoldErasure;
+
+impl Request for HoldErasure {
+    type Reply = ();
+    const METHOD: Method = Method { id: 98, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// When this node was last sent a [`HoldErasure`]. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct ErasureHold(Arc<Mutex<Option<Instant>>>);
+
+impl ErasureHold {
+    pub fn renew(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    fn is_active(&self) -> bool {
+        self.0.lock().is_some_and(|renewed| renewed.elapsed() < HOLD_LEASE)
+    }
+}
+
+/// Tells every node that keeps the ledger, so that a hold outlasts a change of leader.
+pub async fn hold(net: &Net, layout: &Layout) {
+    let keepers = layout.members.values().filter(|member| member.roles.keeps_ledger());
+    join_all(keepers.map(|member| net.call(member.id, &HoldErasure, PROBE_TIMEOUT))).await;
+}
+
+/// Asks a worker through which snapshot its disk has no row that was removed from a table.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeErasure(pub TableId);
+
+impl Request for ProbeErasure {
+    type Reply = Snapshot;
+    const METHOD: Method = Method { id: 58, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// Asks a gateway the same of its key directories.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeKeyErasure(pub TableId);
+
+impl Request for ProbeKeyErasure {
+    type Reply = Snapshot;
+    const METHOD: Method = Method { id: 79, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// Asks a node that keeps the ledger through which snapshot its disk has no entry of the log
+/// that is about a table.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeLogErasure(pub TableId);
+
+impl Request for ProbeLogErasure {
+    type Reply = Snapshot;
+    const METHOD: Method = Method { id: 59, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// How far one table's removed rows have been erased.
+#[derive(Clone, Debug, Serialize)]
+pub struct ErasureStatus {
+    /// The table.
+    pub table_name: String,
+    /// The snapshot of its last removal.
+    pub last_removal: Snapshot,
+    /// The workers have been told to erase the removals through this snapshot.
+    pub erasing_through: Snapshot,
+    /// Every node has erased those through this one.
+    pub erased_through: Snapshot,
+    /// Whether that is all the removals.
+    pub done: bool,
+    /// The nodes that have yet to do as they were told, or do not answer.
+    pub waiting_for: Vec<String>,
+}
+
+/// Runs on every node that keeps the ledger, and acts only on its leader.
+pub async fn keep_erasing(net: Net, ledger: Ledger, hold: ErasureHold, within: Duration) {
+    let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
+    loop {
+        sleep(LOOK_EVERY).await;
+        if ledger.leader() != Some(net.me()) {
+            continue;
+        }
+        let tables = Vec::from_iter(ledger.catalog().tables.keys().copied());
+        let steps = tables.into_iter().map(|table| tend(&net, &ledger, &hold, table, wait_micros));
+        // Whatever fails or is late is found still to do at the next look.
+        drop(timeout(ledger.stretched(STEP_TIMEOUT), join_all(steps)).await);
+    }
+}
+
+async fn tend(
+    net: &Net,
+    ledger: &Ledger,
+    hold: &ErasureHold,
+    table: TableId,
+    wait_micros: i64,
+) -> Result<()> {
+    let removals = ledger.removals(table);
+    let Some(state) = removals.state() else { return Ok(()) };
+    let is_crowded = !has_capacity_for(&state.deletions, CROWDED_AT_ONE_IN);
+    match state.scheduled {
+        None if state.erasing < removals.last() => {
+            removals.erase(ErasureStep::Schedule(ledger.steady_micros().await)).await?
+        }
+        Some(_) if hold.is_active() => {}
+        Some((through, since))
+            if is_crowded || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
+        {
+            removals.erase(ErasureStep::Begin(through)).await?;
+        }
+        _ => {}
+    }
+    if state.erased < state.erasing {
+        let layout = ledger.layout();
+        let through = survey_workers(net, ledger, &layout, table)
+            .await
+            .into_values()
+            .min()
+            .unwrap_or_default();
+        if state.erased < through {
+            removals.erase(ErasureStep::Finish { through, layout: layout.version }).await?;
+        }
+    }
+    if state.lingering_after.is_some() {
+        let through = survey_ledgers(net, ledger, table).await.into_values().min();
+        if let Some(through) = through.filter(|_| state.log_erasing <= through) {
+            removals.erase(ErasureStep::Confirm(through)).await?;
+        }
+    }
+    Ok(())
+}
+
+pub async fn statuses(net: &Net, ledger: &Ledger) -> Vec<ErasureStatus> {
+    let catalog = ledger.catalog();
+    let statuses = Vec::from_iter(catalog.visible_tables().map(|table| status(net, ledger, table)));
+    join_all(statuses).await.into_iter().flatten().collect()
+}
+
+async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStatus> {
+    let removals = ledger.removals(table.id);
+    let state = removals.state()?;
+    let last_removal = removals.last();
+    let mut behind = BTreeMap::new();
+    if state.erased < state.erasing {
+        behind = survey_workers(net, ledger, &ledger.layout(), table.id).await;
+        behind.retain(|_, erased| *erased < state.erasing);
+    }
+    if state.lingering_after.is_some() {
+        let ledgers = survey_ledgers(net, ledger, table.id).await.into_iter();
+        behind.extend(ledgers.filter(|(_, erased)| Some(*erased) < state.log_erasing));
+    }
+    Some(ErasureStatus {
+        table_name: table.spec.name.clone(),
+        last_removal,
+        erasing_through: state.erasing,
+        erased_through: state.erased_everywhere(),
+        done: last_removal <= state.erased_everywhere(),
+        waiting_for: behind.keys().map(NodeId::to_string).collect(),
+    })
+}
+
+/// What each worker and gateway says. One that holds no partition any more is asked too, since it may
+/// have been away and still have its files.
+async fn survey_workers(
+    net: &Net,
+    ledger: &Ledger,
+    layout: &Layout,
+    table: TableId,
+) -> BTreeMap<NodeId, Snapshot> {
+    let (of_rows, of_keys) = (ProbeErasure(table), ProbeKeyErasure(table));
+    let workers = survey(net, ledger, layout, |roles| roles.worker, &of_rows);
+    let (mut erased, gateways) =
+        join(workers, survey(net, ledger, layout, |it| it.gateway, &of_keys)).await;
+    for (node, through) in gateways {
+        erased.entry(node).and_modify(|rows| *rows = through.min(*rows)).or_insert(through);
+    }
+    erased
+}
+
+async fn survey_ledgers(net: &Net, ledger: &Ledger, table: TableId) -> BTreeMap<NodeId, Snapshot> {
+    survey(net, ledger, &ledger.layout(), |roles| roles.keeps_ledger(), &ProbeLogErasure(table))
+        .await
+}
+
+/// A node that does not answer has erased nothing.
+async fn survey(
+    net: &Net,
+    ledger: &Ledger,
+    layout: &Layout,
+    is_asked: fn(Roles) -> bool,
+    probe: &(impl Request<Reply = Snapshot> + Sync),
+) -> BTreeMap<NodeId, Snapshot> {
+    let asked = layout.members.values().filter(|member| is_asked(member.roles));
+    let asked = Vec::from_iter(asked.map(|member| member.id));
+    let limit = ledger.stretched(PROBE_TIMEOUT);
+    let replies = join_all(Vec::from_iter(asked.iter().map(|&node| net.probe(node, probe, limit))));
+    asked.into_iter().zip(replies.await.into_iter().map(Result::unwrap_or_default)).collect()
+}

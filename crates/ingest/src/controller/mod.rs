@@ -1,0 +1,279 @@
+//! Looks after the layout: survey, plan, tell the ledger, and again.
+//!
+//! Every node that keeps the ledger has a placement controller, but only the leader's acts. It
+//! keeps nothing that matters: a new leader starts by trusting everybody, and each change names the
+//! epoch that it was planned for, so the ledger refuses the plans of a placement controller that
+//! has fallen behind.
+
+pub(crate) mod correction;
+pub(crate) mod erasure;
+pub(crate) mod losses;
+mod plan;
+mod report;
+pub(crate) mod restart;
+mod status;
+pub(crate) mod survey;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::join_all;
+use tallyfold_host::Host;
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{Layout, NodeId, Shard, Snapshot, TableId};
+use tallyfold_net::Net;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::{
+    erasure::ErasureStatus,
+    status::{ClusterStatus, NodeStatus, PartitionStatus},
+};
+use self::{
+    plan::{Change, Facts, Standing, plan},
+    survey::{ProbeLedger, Survey},
+};
+use crate::Config;
+
+/// How many surveys in a row a node should miss, within `replace_after`, before it is taken for dead.
+const SURVEYS_TO_DIE: u32 = 12;
+/// After so many times `replace_after`, even a site that is down is no longer waited for.
+const LONG_DEAD_AFTER: u32 = 10;
+/// The pause between surveys while something is on the move.
+const BUSY_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Replaces dead workers, makes use of new ones, sees retiring ones off, and tells how the cluster
+/// stands. Cheap to clone.
+#[derive(Clone)]
+pub struct PlacementController {
+    net: Net,
+    ledger: Ledger,
+    has_quarantined: bool,
+    /// The last status, and when work on it began.
+    last_status: Arc<tokio::sync::Mutex<Option<(Instant, ClusterStatus)>>>,
+}
+
+impl PlacementController {
+    /// Starts on a node that keeps the ledger.
+    pub fn start(config: &Config, host: Host, net: Net, ledger: Ledger) -> Self {
+        let probed = ledger.clone();
+        net.serve(move |_, ProbeLedger| std::future::ready(Ok(probed.is_caught_up())));
+        net.serve_with(ledger.clone(), |ledger, worker, restart::AnnounceStart| {
+            restart::renew_epochs(ledger, worker)
+        });
+        net.serve_with(ledger.clone(), |ledger, _, correction::Correct(shard)| {
+            correction::record(ledger, shard)
+        });
+        let hold = erasure::ErasureHold::default();
+        net.serve_with(hold.clone(), |hold, _, erasure::HoldErasure| async move {
+            hold.renew();
+            Ok(())
+        });
+        let has_quarantined = config.has_quarantined;
+        let controller = Self { net, ledger, has_quarantined, last_status: Arc::default() };
+        controller.net.serve_with(
+            controller.clone(),
+            |controller, _, erasure::ProbeLogErasure(table)| {
+                std::future::ready(Ok(match controller.may_have_quarantined(table) {
+                    true => Snapshot::EMPTY,
+                    false => controller.ledger.log_erased_through(),
+                }))
+            },
+        );
+        let (incomplete, to_mend) = watch::channel(BTreeSet::new());
+        let (is_amiss, to_report) = watch::channel(false);
+        host.spawn(controller.clone().keep_watch(config.replace_after, incomplete, is_amiss));
+        host.spawn(controller.clone().keep_reporting(to_report));
+        host.spawn(controller.clone().keep_mending(to_mend));
+        host.spawn(erasure::keep_erasing(
+            controller.net.clone(),
+            controller.ledger.clone(),
+            hold,
+            config.erase_within,
+        ));
+        controller
+    }
+
+    /// Whether this node may have quarantined a ledger or key directories with values of a table,
+    /// which no erasure reaches. A table that was made after the last accepted loss is in none.
+    pub fn may_have_quarantined(&self, table: TableId) -> bool {
+        let catalog = self.ledger.catalog();
+        let table = catalog.tables.get(&table).filter(|_| self.has_quarantined);
+        table.is_some_and(|table| table.last_accepted_loss().is_some())
+    }
+
+    /// Keeps new rounds of erasure from beginning for the next five seconds, as far as it can.
+    pub async fn hold_erasure(&self) {
+        erasure::hold(&self.net, &self.ledger.layout()).await;
+    }
+
+    /// How far the erasure has come in each table that has had removals.
+    pub async fn erasures(&self) -> Vec<ErasureStatus> {
+        erasure::statuses(&self.net, &self.ledger).await
+    }
+
+    /// How the cluster stands, by a survey begun after this call and shared by all who wait.
+    pub async fn status(&self) -> ClusterStatus {
+        let asked = Instant::now();
+        let mut last = self.last_status.lock().await;
+        if let Some((_, status)) = last.as_ref().filter(|(begun, _)| *begun > asked) {
+            return status.clone();
+        }
+        let begun = Instant::now();
+        let leader = self.confirmed_leader().await;
+        let survey = Survey::take(&self.net, &self.ledger).await;
+        let mut status =
+            ClusterStatus::of(&survey, &self.ledger.catalog(), leader, &self.ledger.voters());
+        status.problems.extend(self.ledger.why_stopped().map(|why| why.message));
+        let failed = self.ledger.why_failed().filter(|_| !status.problems.is_empty());
+        let me = self.net.me();
+        let failed = failed.map(|why| format!("the ledger does not run on {me}: {}", why.message));
+        status.problems.extend(failed);
+        status.healthy = status.problems.is_empty();
+        status.clock_gap_s =
+            Some(self.ledger.clock_gap_micros() / 1_000_000).filter(|it| it.abs() > 60);
+        last.insert((begun, status)).1.clone()
+    }
+
+    async fn confirmed_leader(&self) -> Option<NodeId> {
+        timeout(self.ledger.stretched(LEDGER_TIMEOUT), self.ledger.newest()).await.ok()?.ok()?;
+        self.ledger.leader()
+    }
+
+    async fn keep_watch(
+        self,
+        replace_after: Duration,
+        incomplete: watch::Sender<BTreeSet<Shard>>,
+        is_amiss: watch::Sender<bool>,
+    ) {
+        let idle_pause = (replace_after / SURVEYS_TO_DIE).clamp(BUSY_PAUSE, LONGEST_PAUSE);
+        let me = Some(self.net.me());
+        let mut streaks = Streaks { replace_after, idle_pause, of: BTreeMap::new() };
+        let (mut surveyed, mut version) = (Instant::now(), None);
+        loop {
+            sleep(BUSY_PAUSE).await;
+            let layout = self.ledger.layout();
+            let is_busy = version != Some(layout.version) || is_on_the_move(&layout);
+            if self.ledger.leader() != me {
+                streaks.of.clear();
+                is_amiss.send_replace(false);
+            } else if is_busy || surveyed.elapsed() >= idle_pause {
+                let survey = Survey::take(&self.net, &self.ledger).await;
+                // To a leader that is cut off, everybody else looks dead.
+                let leader = self.confirmed_leader().await;
+                let status = ClusterStatus::of(
+                    &survey,
+                    &self.ledger.catalog(),
+                    leader,
+                    &self.ledger.voters(),
+                );
+                is_amiss.send_replace(!status.healthy);
+                if leader == me {
+                    incomplete.send_replace(survey.incomplete_everywhere());
+                    self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;
+                } else {
+                    streaks.of.clear();
+                }
+                (surveyed, version) = (Instant::now(), Some(survey.layout.version));
+            }
+        }
+    }
+
+    async fn act(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) {
+        let layout = &survey.layout;
+        let fences = self.ledger.fences();
+        let is_gone = |node| {
+            !survey.answers.contains_key(&node)
+                && standings.get(&node).is_none_or(|&it| it <= Standing::Dead)
+        };
+        // Fencing a live gateway by mistake only makes it open a new writer.
+        let orphans = fences.writers().filter(|&(_, node)| is_gone(node));
+        let orphans: Vec<_> = orphans.map(|(writer, _)| self.ledger.fence_writer(writer)).collect();
+
+        let changes =
+            plan(layout, &self.facts(survey, standings)).into_iter().map(|it| self.make(it));
+        let adrift = survey.answers.iter().filter(|(_, answer)| answer.is_adrift);
+        let adrift = Vec::from_iter(adrift.map(|(&worker, _)| self.ledger.introduce_to(worker)));
+        let all = futures::future::join3(join_all(orphans), join_all(changes), join_all(adrift));
+        // Whatever fails or is late is planned again after the next survey.
+        drop(timeout(self.ledger.stretched(LEDGER_TIMEOUT), all).await);
+    }
+
+    fn facts(&self, survey: &Survey, standings: BTreeMap<NodeId, Standing>) -> Facts {
+        let Layout { partitions, members, .. } = &*survey.layout;
+        let replicas =
+            partitions.iter().flat_map(|(&id, it)| it.replicas.iter().map(move |&node| (id, node)));
+        Facts {
+            standings,
+            whole: partitions.keys().copied().filter(|&id| survey.is_whole(id)).collect(),
+            complete: replicas.filter(|&(id, node)| survey.lacking(id, node) == Some(0)).collect(),
+            failing: survey.failing(),
+            voters: members.keys().copied().filter(|&node| self.ledger.may_vote(node)).collect(),
+            has_accepted_loss: self.ledger.catalog().has_accepted_loss(),
+            sizes_kib: partitions.keys().map(|&id| (id, survey.size_kib(id))).collect(),
+            space_kib: members.keys().filter_map(|&it| Some((it, survey.space_kib(it)?))).collect(),
+        }
+    }
+
+    async fn make(&self, change: Change) {
+        let ledger = &self.ledger;
+        let made = match change.clone() {
+            Change::Add { partition, replicas } => ledger.add_partition(partition, replicas).await,
+            Change::Replace { partition, epoch, from, to } => {
+                ledger.replace_replica(partition, epoch, from, Some(to)).await
+            }
+            Change::Release { partition, epoch, node } => {
+                ledger.release(partition, epoch, node).await
+            }
+            Change::Remove(node) => ledger.remove(node).await,
+        };
+        match made {
+            Ok(_) => tracing::info!(?change, "changed the layout"),
+            Err(error) => tracing::warn!(?change, %error, "the ledger refused a change of layout"),
+        }
+    }
+}
+
+/// Whether the next step waits for a survey to show that some copying is done.
+fn is_on_the_move(layout: &Layout) -> bool {
+    layout.partitions.values().any(|partition| !partition.leaving.is_empty())
+}
+
+/// For how long each node has been seen up, or down, without a break.
+struct Streaks {
+    replace_after: Duration,
+    idle_pause: Duration,
+    of: BTreeMap<NodeId, (bool, Duration)>,
+}
+
+impl Streaks {
+    fn update(&mut self, survey: &Survey, elapsed: Duration) -> BTreeMap<NodeId, Standing> {
+        // Time in which this process was itself paused says nothing about the others.
+        let watched = elapsed.min(self.idle_pause + LEDGER_TIMEOUT);
+        self.of.retain(|node, _| survey.layout.members.contains_key(node));
+        let standing = |&node| {
+            let is_up = survey.answers.get(&node).is_some_and(|answer| !answer.is_disk_failing);
+            let streak = match self.of.get(&node) {
+                Some(&(was_up, streak)) if was_up == is_up => streak + watched,
+                _ => Duration::ZERO,
+            };
+            self.of.insert(node, (is_up, streak));
+            let standing = match is_up {
+                true if streak >= self.idle_pause => Standing::Steady,
+                true => Standing::Up,
+                false if streak >= self.replace_after.saturating_mul(LONG_DEAD_AFTER) => {
+                    Standing::LongDead
+                }
+                false if streak >= self.replace_after => Standing::Dead,
+                false => Standing::Down,
+            };
+            (node, standing)
+        };
+        survey.layout.members.keys().map(standing).collect()
+    }
+}

@@ -1,0 +1,38 @@
+//! Says in the log why the cluster is not healthy, since nobody may be asking for its status.
+
+use std::time::Duration;
+
+use tokio::{sync::watch, time::sleep};
+
+use super::PlacementController;
+
+/// Trouble is reported if it is there at two looks in a row, so that an election is no news.
+const LOOK_EVERY: Duration = Duration::from_secs(10);
+/// The same problems are repeated at one look in so many.
+const REPEAT_EVERY: u32 = 6;
+
+impl PlacementController {
+    /// The leader reports what its surveys find `amiss`, and so does any node that is out of touch with it.
+    pub(super) async fn keep_reporting(self, is_amiss: watch::Receiver<bool>) {
+        let (mut looks, mut reported) = (0u32, Vec::new());
+        loop {
+            sleep(LOOK_EVERY).await;
+            if !*is_amiss.borrow() && self.ledger.is_caught_up() {
+                if !std::mem::take(&mut reported).is_empty() {
+                    tracing::info!("this node no longer finds the cluster unhealthy");
+                }
+                looks = 0;
+                continue;
+            }
+            looks += 1;
+            if looks == 1 {
+                continue;
+            }
+            let problems = self.status().await.problems;
+            if !problems.is_empty() && (problems != reported || looks % REPEAT_EVERY == 0) {
+                tracing::warn!(problems = problems.join("; "), "the cluster is not healthy");
+                reported = problems;
+            }
+        }
+    }
+}

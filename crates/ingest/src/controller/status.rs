@@ -1,0 +1,176 @@
+//! The cluster as an operator sees it. What could not be found out counts as bad news.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use tallyfold_model::{Catalog, Member, NodeId, Partition, PartitionId, Shard};
+
+use super::{plan::is_writable, survey::Survey};
+
+/// The state of the cluster, in the shape of `GET /v1/cluster`.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// Who leads the ledger, or `None` if no quorum could be reached.
+    pub ledger_leader: Option<String>,
+    /// Whether there are no problems.
+    pub healthy: bool,
+    /// Why the cluster is not healthy.
+    pub problems: Vec<String>,
+    /// Every member.
+    pub nodes: Vec<NodeStatus>,
+    /// Every partition.
+    pub partitions: Vec<PartitionStatus>,
+    /// How far most voters' clocks are ahead of the time that retention goes by, or behind it. Either
+    /// way batches expire so much too late. It is left out unless it is over a minute.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock_gap_s: Option<i64>,
+}
+
+/// The state of one node.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeStatus {
+    /// Its id, like `n7`.
+    pub id: String,
+    /// Its site.
+    pub site: String,
+    /// Where other nodes reach it.
+    pub peer: String,
+    /// Any of `ledger`, `gateway` and `worker`.
+    pub roles: Vec<&'static str>,
+    /// Whether it votes in the ledger now.
+    pub voter: bool,
+    /// Whether it has just answered.
+    pub alive: bool,
+    /// Whether it holds all that it should, of the ledger and of its partitions.
+    pub caught_up: bool,
+    /// Whether its disk refuses copies, or has stopped answering.
+    pub disk_failing: bool,
+    /// How many of its files cannot be read, or have missed an erasure, and are kept until their
+    /// batches are held again.
+    pub files_quarantined: u64,
+    /// Whether it is on its way out.
+    pub retiring: bool,
+}
+
+/// The state of one partition.
+#[derive(Clone, Debug, Serialize)]
+pub struct PartitionStatus {
+    /// Its id.
+    pub id: u32,
+    /// The workers that take its batches.
+    pub replicas: Vec<String>,
+    /// Former replicas that still keep their copies.
+    pub leaving: Vec<String>,
+    /// Its rows, of all tables.
+    pub rows: u64,
+    /// How many batches each replica lacks, or `None` if it is down, behind the ledger, or checking its disk.
+    pub lacking: BTreeMap<String, Option<u64>>,
+    /// False only if it has all its replicas, and each has just shown that it holds every batch.
+    pub under_replicated: bool,
+    /// The tables, dropped or not, of which no replica within reach has everything.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub incomplete_tables: Vec<String>,
+}
+
+impl ClusterStatus {
+    /// Without a `leader`, the survey rests on a ledger that may be behind, and proves nothing.
+    pub(super) fn of(
+        survey: &Survey,
+        catalog: &Catalog,
+        leader: Option<NodeId>,
+        voters: &[NodeId],
+    ) -> Self {
+        let names = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect();
+        let workers = survey.layout.members.values().filter(|it| it.roles.worker && !it.retiring);
+        let copies = workers.count().min(Partition::REPLICAS);
+        let incomplete = survey.incomplete_everywhere();
+        let partition = |(&id, partition): (&PartitionId, &Partition)| {
+            let tables = catalog.tables.values();
+            let tables =
+                tables.filter(|it| incomplete.contains(&Shard { table: it.id, partition: id }));
+            let lacking = |&node: &NodeId| (node.to_string(), survey.lacking(id, node));
+            PartitionStatus {
+                id: id.0,
+                replicas: names(&partition.replicas),
+                leaving: names(&partition.leaving),
+                rows: survey.rows.get(&id).copied().unwrap_or(0),
+                lacking: partition.replicas.iter().map(lacking).collect(),
+                under_replicated: leader.is_none()
+                    || partition.replicas.len() < copies
+                    || !survey.is_whole(id),
+                incomplete_tables: tables.map(|table| table.spec.name.clone()).collect(),
+            }
+        };
+        let partitions: Vec<_> = survey.layout.partitions.iter().map(partition).collect();
+        let node = |member: &Member| NodeStatus::of(survey, member, voters.contains(&member.id));
+        let nodes: Vec<_> = survey.layout.members.values().map(node).collect();
+        let failing = survey.failing();
+        let takes_batches = survey.layout.partitions.values().any(|it| is_writable(it, &failing));
+        let could_spread = survey.layout.partitions.keys().any(|&id| survey.could_spread(id));
+        let problems = [
+            (leader.is_none(), "the ledger has no leader"),
+            (nodes.iter().any(|it| it.voter && !it.caught_up), "a voter has not caught up"),
+            (!survey.are_voters_settled, "the ledger's seats have yet to be filled or moved"),
+            (partitions.iter().any(|it| it.under_replicated), "a partition is under-replicated"),
+            (could_spread, "a partition has yet to be spread over more sites"),
+            (
+                !survey.layout.members.values().any(|it| it.roles.worker),
+                "the cluster has no workers",
+            ),
+            (copies > 0 && !takes_batches, "no partition has enough disks that take batches"),
+        ];
+        let problems = problems.into_iter().filter(|&(is_so, _)| is_so);
+        let mut problems = Vec::from_iter(problems.map(|(_, problem)| problem.to_owned()));
+        let stuck = survey.layout.partitions.keys().flat_map(|&id| survey.without_successor(id));
+        problems.extend(naming("no worker can take over from the retiring", stuck));
+        // A spare node that is down is no problem, but any may be the cause of one.
+        if !problems.is_empty() {
+            let members = survey.layout.members.keys().copied();
+            let silent = members.filter(|id| !survey.answers.contains_key(id));
+            problems.extend(naming("there is no answer from", silent));
+            problems.extend(naming("the disk is full or hangs at", failing.into_iter()));
+        }
+        let ledger_leader = leader.map(|node| node.to_string());
+        Self {
+            ledger_leader,
+            healthy: problems.is_empty(),
+            problems,
+            nodes,
+            partitions,
+            clock_gap_s: None,
+        }
+    }
+}
+
+/// A problem with the first few of its nodes, if it has any.
+fn naming(problem: &str, nodes: impl Iterator<Item = NodeId>) -> Option<String> {
+    const MOST_NAMED: usize = 8;
+    let nodes = BTreeSet::from_iter(nodes);
+    let mut names = Vec::from_iter(nodes.iter().take(MOST_NAMED).map(NodeId::to_string));
+    names.extend(
+        (nodes.len() > MOST_NAMED).then(|| format!("and {} more", nodes.len() - MOST_NAMED)),
+    );
+    (!nodes.is_empty()).then(|| format!("{problem} {}", names.join(", ")))
+}
+
+impl NodeStatus {
+    fn of(survey: &Survey, member: &Member, voter: bool) -> Self {
+        let (answer, roles) = (survey.answers.get(&member.id), member.roles);
+        let roles =
+            [(roles.ledger, "ledger"), (roles.gateway, "gateway"), (roles.worker, "worker")];
+        Self {
+            id: member.id.to_string(),
+            site: member.site.clone(),
+            peer: member.peer.clone(),
+            roles: roles.into_iter().filter_map(|(has, name)| has.then_some(name)).collect(),
+            voter,
+            alive: answer.is_some(),
+            caught_up: answer.is_some_and(|it| {
+                !it.is_ledger_behind && it.lacking.values().all(|&lacking| lacking == Some(0))
+            }),
+            disk_failing: answer.is_some_and(|it| it.is_disk_failing),
+            files_quarantined: answer.map_or(0, |it| it.files_quarantined),
+            retiring: member.retiring,
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! Asks every node, at one go, whether it is alive and what it lacks.
+//!
+//! Nodes send nothing unasked. A survey is one small call to each, so its cost for a node is the
+//! same in a cluster of any size, and there is no second, gossiped view of the cluster to disagree
+//! with the ledger's.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::Ledger;
+use tallyfold_model::{Layout, Member, NodeId, PartitionId, Shard, Snapshot};
+use tallyfold_net::{Method, Net, Purpose, Request};
+
+use super::plan::SPACE_TO_GROW;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Asks a worker how many batches it lacks in each of these partitions, through these snapshots.
+#[derive(Serialize, Deserialize)]
+pub struct Probe(pub Vec<(PartitionId, Snapshot)>);
+
+impl Probe {
+    /// How long a worker may wait for batches that are merely on their way before it answers.
+    pub const GRACE: Duration = Duration::from_millis(300);
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// For each partition asked about; `None` if the worker has not followed the ledger so far,
+    /// or has yet to check its disk.
+    pub lacking: Vec<Option<u64>>,
+    /// The shards in which it lacks them.
+    pub incomplete: Vec<Shard>,
+    pub is_disk_failing: bool,
+    pub files_quarantined: u64,
+    /// Whether it has heard nothing of the ledger lately.
+    pub is_adrift: bool,
+    /// How much space its disk has, if that is known.
+    pub free_kib: Option<u64>,
+    /// How much each partition asked about takes of it.
+    pub used_kib: Vec<u64>,
+}
+
+impl Request for Probe {
+    type Reply = Report;
+    const METHOD: Method = Method { id: 34, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// Asks a node that keeps the ledger whether its replica has recovered since it started.
+#[derive(Serialize, Deserialize)]
+pub struct ProbeLedger;
+
+impl Request for ProbeLedger {
+    type Reply = bool;
+    const METHOD: Method = Method { id: 35, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// What the nodes said, about the batches that were committed when they were asked.
+pub struct Survey {
+    pub layout: Arc<Layout>,
+    pub rows: BTreeMap<PartitionId, u64>,
+    /// The nodes that answered.
+    pub answers: BTreeMap<NodeId, Answer>,
+    /// Whether no vote of the ledger has yet to be filled or moved.
+    pub are_voters_settled: bool,
+}
+
+pub struct Answer {
+    /// For each partition that the node is a replica of.
+    pub lacking: BTreeMap<PartitionId, Option<u64>>,
+    pub incomplete: Vec<Shard>,
+    pub is_disk_failing: bool,
+    pub files_quarantined: u64,
+    pub is_ledger_behind: bool,
+    pub is_adrift: bool,
+    pub free_kib: Option<u64>,
+    pub used_kib: BTreeMap<PartitionId, u64>,
+}
+
+impl Survey {
+    pub async fn take(net: &Net, ledger: &Ledger) -> Self {
+        // The layout is read first, so that `at` takes in every commit made under an earlier epoch.
+        let layout = ledger.layout();
+        let at = ledger.applied().max(layout.version);
+        let (mut rows, mut changes) = (BTreeMap::new(), BTreeMap::new());
+        for &table in ledger.catalog().tables.keys() {
+            let Ok(shards) = ledger.shards(table, at) else {
+                // Any partition may have had a batch just now.
+                changes.extend(layout.partitions.keys().map(|&partition| (partition, at)));
+                continue;
+            };
+            for shard in shards {
+                *rows.entry(shard.partition).or_default() += shard.rows;
+                let changed = changes.entry(shard.partition).or_insert(shard.changed);
+                *changed = shard.changed.max(*changed);
+            }
+        }
+        let mut duties: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        for (&id, partition) in &layout.partitions {
+            let changed = changes.get(&id).copied().unwrap_or_default();
+            let through = partition.epoch.max(changed).max(ledger.last_closing(id));
+            for &node in &partition.replicas {
+                duties.entry(node).or_default().push((id, through));
+            }
+        }
+        let limit = ledger.stretched(TIMEOUT);
+        let calls = FuturesUnordered::new();
+        for (&node, member) in &layout.members {
+            let probe = Probe(duties.remove(&node).unwrap_or_default());
+            calls.push(ask(net, member, probe, limit).map(move |answer| (node, answer)));
+        }
+        let answers: Vec<_> = calls.collect().await;
+        let answers: BTreeMap<_, _> =
+            answers.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
+        let are_voters_settled = ledger.are_voters_settled(|node| answers.contains_key(&node));
+        Self { layout, rows, answers, are_voters_settled }
+    }
+
+    /// How many of a partition's batches a replica lacks, if that is known.
+    pub fn lacking(&self, partition: PartitionId, node: NodeId) -> Option<u64> {
+        *self.answers.get(&node)?.lacking.get(&partition)?
+    }
+
+    /// The shards of which no replica that has answered has everything.
+    pub fn incomplete_everywhere(&self) -> BTreeSet<Shard> {
+        let mut shards = BTreeSet::from_iter(self.answers.values().flat_map(|it| &it.incomplete));
+        shards.retain(|shard| {
+            let replicas = self
+                .layout
+                .partitions
+                .get(&shard.partition)
+                .into_iter()
+                .flat_map(|it| &it.replicas);
+            replicas.filter_map(|it| self.answers.get(it)).all(|it| it.incomplete.contains(shard))
+        });
+        shards.into_iter().copied().collect()
+    }
+
+    /// Whether every replica has shown that it holds every batch.
+    pub fn is_whole(&self, partition: PartitionId) -> bool {
+        let replicas = &self.layout.partitions[&partition].replicas;
+        replicas.iter().all(|&node| self.lacking(partition, node) == Some(0))
+    }
+
+    /// The workers that answer, but whose disks take no copies.
+    pub fn failing(&self) -> BTreeSet<NodeId> {
+        self.answers.iter().filter(|(_, it)| it.is_disk_failing).map(|(&node, _)| node).collect()
+    }
+
+    /// Whether two of a partition's replicas share a site, while another site has a worker for it.
+    pub fn could_spread(&self, partition: PartitionId) -> bool {
+        let replicas = &self.layout.partitions[&partition].replicas;
+        let sites = BTreeSet::from_iter(replicas.iter().filter_map(|&node| self.layout.site(node)));
+        let could_take = |member: &Member| {
+            member.roles.worker
+                && !member.retiring
+                && !sites.contains(member.site.as_str())
+                && self.answers.get(&member.id).is_some_and(|it| !it.is_disk_failing)
+                && self.space_kib(member.id) > Some(SPACE_TO_GROW * self.size_kib(partition))
+        };
+        sites.len() < replicas.len() && self.layout.members.values().any(could_take)
+    }
+
+    /// The retiring replicas of a partition, if no worker that answers could take it over.
+    pub fn without_successor(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
+        let it = &self.layout.partitions[&partition];
+        let could_take = move |member: &Member| {
+            let has_capacity = |space| space >= self.size_kib(partition);
+            member.roles.worker
+                && !member.retiring
+                && !it.replicas.contains(&member.id)
+                && self.answers.get(&member.id).is_some_and(|it| !it.is_disk_failing)
+                && (it.leaving.contains(&member.id)
+                    || self.space_kib(member.id).is_none_or(has_capacity))
+        };
+        let members = &self.layout.members;
+        let retiring =
+            it.replicas.iter().filter(|id| members.get(id).is_some_and(|it| it.retiring));
+        retiring.copied().filter(move |_| !members.values().any(could_take))
+    }
+
+    /// About how much space a partition takes on a replica that has all of it.
+    pub fn size_kib(&self, partition: PartitionId) -> u64 {
+        let replicas = self.layout.partitions[&partition].replicas.iter();
+        let used = replicas.filter_map(|node| self.answers.get(node)?.used_kib.get(&partition));
+        used.copied().max().unwrap_or(0)
+    }
+
+    /// How much space a worker will have once it has fetched what it lacks, if that is known.
+    pub fn space_kib(&self, node: NodeId) -> Option<u64> {
+        let answer = self.answers.get(&node)?;
+        let unfilled = answer.used_kib.iter().filter(|(id, _)| self.lacking(**id, node) != Some(0));
+        let to_come: u64 = unfilled.map(|(&id, used)| self.size_kib(id) - used).sum();
+        Some(answer.free_kib?.saturating_sub(to_come))
+    }
+}
+
+async fn ask(net: &Net, member: &Member, probe: Probe, limit: Duration) -> Option<Answer> {
+    let Member { id, roles, .. } = *member;
+    let worker = OptionFuture::from(roles.worker.then(|| net.probe(id, &probe, limit)));
+    let keeper =
+        OptionFuture::from(roles.keeps_ledger().then(|| net.probe(id, &ProbeLedger, limit)));
+    let (report, has_recovered) = futures::future::join(worker, keeper).await;
+    let (report, has_recovered) = (report.transpose().ok()?, has_recovered.transpose().ok()?);
+    let lacking = |at: usize| *report.as_ref()?.lacking.get(at)?;
+    let used_kib = report.iter().flat_map(|report| report.used_kib.iter().copied());
+    Some(Answer {
+        lacking: probe.0.iter().enumerate().map(|(at, &(id, _))| (id, lacking(at))).collect(),
+        incomplete: report.as_ref().map(|report| report.incomplete.clone()).unwrap_or_default(),
+        is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),
+        files_quarantined: report.as_ref().map_or(0, |report| report.files_quarantined),
+        is_adrift: report.as_ref().is_some_and(|report| report.is_adrift),
+        is_ledger_behind: has_recovered == Some(false),
+        free_kib: report.as_ref().and_then(|report| report.free_kib),
+        used_kib: probe.0.iter().map(|&(id, _)| id).zip(used_kib).collect(),
+    })
+}

@@ -1,0 +1,204 @@
+//! Repair from the stores that workers quarantined when a loss of the ledger was accepted.
+//!
+//! A ledger that has gone back may not know that a partition had moved, so any worker may have
+//! quarantined the last copies. Such a store never hears the ledger, and may have batches and
+//! erasures that the ledger has forgotten. So it is asked only for batches that the ledger lists,
+//! and the asker judges each copy.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tallyfold_codec::Reader;
+use tallyfold_ledger::Quarantined;
+use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
+use tallyfold_net::{Method, Purpose, Request};
+use tallyfold_store::{Erasure, Store, Wanted};
+
+use super::{
+    Replica,
+    repair::{Origin, Sweep},
+};
+use crate::{
+    copies::{Fetch, ask_holder},
+    verification::Standing,
+};
+
+/// Asks a worker how many of the stores that it has quarantined have a shard.
+#[derive(Serialize, Deserialize)]
+struct CountQuarantined(Shard);
+
+impl Request for CountQuarantined {
+    type Reply = usize;
+    const METHOD: Method = Method { id: 48, purpose: Purpose::Repair, cancellable: true };
+}
+
+/// Asks for copies from the nth of those stores.
+#[derive(Serialize, Deserialize)]
+struct FetchQuarantined {
+    shard: Shard,
+    nth: usize,
+    wanted: Vec<Wanted>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Page {
+    /// As in the reply to a [`Fetch`].
+    copies: Vec<Option<Bytes>>,
+    /// The snapshot through which the store's mark says that it was erased.
+    clean: Snapshot,
+    /// See [`Store::trimmed_through`].
+    trimmed: Snapshot,
+    /// See [`Store::timeline_ids`].
+    timeline_ids: BTreeMap<u32, Snapshot>,
+}
+
+impl Request for FetchQuarantined {
+    type Reply = Page;
+    const METHOD: Method = Method { id: 49, purpose: Purpose::Repair, cancellable: true };
+}
+
+impl Replica {
+    /// Those of the stores that this node has quarantined which have a shard.
+    pub(super) fn quarantine(&self, shard: Shard) -> Vec<Store> {
+        self.former_stores.iter().filter(|it| it.shards().contains(&shard)).cloned().collect()
+    }
+
+    /// What those stores have in a span, for the search for lost batches.
+    pub(super) async fn list_quarantined(
+        &self,
+        shard: Shard,
+        span: Span,
+        wants_entries: bool,
+    ) -> Result<Quarantined> {
+        let mut all = Quarantined::default();
+        for store in self.quarantine(shard) {
+            // A batch that a forgotten erasure has emptied can never be taken back, and has no row to lose.
+            let emptied = store.emptied(shard, span).await?;
+            all.attempts.extend(store.attempts(shard, span).await?.difference(&emptied));
+            if wants_entries {
+                let listed = store.entries(shard, span).await?;
+                all.entries.extend(listed.into_iter().map(|(entry, _)| entry));
+            }
+        }
+        Ok(all)
+    }
+
+    pub(super) fn serve_quarantined(self: &Arc<Self>) {
+        let replica = self.clone();
+        self.net.serve(move |_, CountQuarantined(shard)| {
+            std::future::ready(Ok(replica.quarantine(shard).len()))
+        });
+        let replica = self.clone();
+        self.net.serve(move |_, FetchQuarantined { shard, nth, wanted }| {
+            let store = replica.quarantine(shard).into_iter().nth(nth);
+            async move {
+                let store = store.ok_or_else(|| Error::unavailable("it is no longer set aside"))?;
+                let copies = store.read(shard, wanted, Fetch::PAGE_BYTES).await;
+                Ok(Page {
+                    copies,
+                    clean: store.erasure(shard).clean,
+                    trimmed: store.trimmed_through(shard),
+                    timeline_ids: store.timeline_ids(shard),
+                })
+            }
+        });
+    }
+}
+
+impl Sweep<'_> {
+    /// The other workers that answer, each with how many of the stores that it has quarantined have
+    /// the shard.
+    pub(super) async fn quarantined_elsewhere(&self) -> Vec<(NodeId, usize)> {
+        let Replica { net, view, .. } = self.replica;
+        let layout = view.borrow().layout.clone();
+        let count = |worker| async move {
+            let stores = ask_holder(net, worker, &CountQuarantined(self.shard), self.timeout).await;
+            Some((worker, stores.ok()?))
+        };
+        let counts = Vec::from_iter(layout.workers().filter(|&it| it != net.me()).map(count));
+        join_all(counts).await.into_iter().flatten().collect()
+    }
+
+    /// Looks once for each lacking batch in each of so many stores that a worker has quarantined.
+    pub(super) async fn take_back(
+        &self,
+        worker: NodeId,
+        stores: usize,
+        through: Snapshot,
+    ) -> Result<()> {
+        let Self { replica, shard, timeout, .. } = *self;
+        for nth in 0..stores {
+            let mut after = None;
+            loop {
+                let _page = replica.repair_pages.acquire().await;
+                let erasure = replica.store.erasure(shard);
+                let fetch = FetchQuarantined { shard, nth, wanted: self.next_page(after, through) };
+                if fetch.wanted.is_empty() {
+                    break;
+                }
+                let page = ask_holder(&replica.net, worker, &fetch, timeout).await?;
+                // A trimmed batch has no digest that would show a fault on its way from the disk.
+                if fetch.wanted.iter().any(|it| erasure.may_have_trimmed(it.snapshot)) {
+                    let again = ask_holder(&replica.net, worker, &fetch, timeout).await?;
+                    if again.copies != page.copies {
+                        return Err(Error::corrupt("a store has given other copies than before"));
+                    }
+                }
+                let copies = Vec::from_iter(fetch.wanted.into_iter().zip(page.copies));
+                let Some((last, _)) = copies.last() else { break };
+                after = Some(*last);
+                let copies = copies.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
+                let mut copies = Vec::from_iter(copies);
+                let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
+
+                // Later snapshots have been given out again, to other removals.
+                let shared = replica.follower.shared_with(shard.table, &page.timeline_ids);
+                let clean = page.clean.min(shared);
+                copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
+                self.weigh_row_counts(&mut copies, erasure).await?;
+                // After an erasure that the ledger has forgotten, only whole batches are the right
+                // ones. A store that knows no timeline may be in the midst of one, of which format
+                // 3 gave no notice.
+                let is_remembered =
+                    !page.timeline_ids.is_empty() && page.trimmed <= erasure.erasing.min(shared);
+                let erasing = if is_remembered { erasure.erasing } else { Snapshot::EMPTY };
+                self.verify_and_put(Origin::Quarantined, copies, Erasure { erasing, ..erasure })
+                    .await?;
+                if worker != replica.net.me() {
+                    replica.throttle.admit(bytes).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves out the copies that the deep scrub would give up again, since the holders have erased
+    /// some of their rows. One holder may just have lost them, so on its word a copy is taken, but
+    /// in dispute.
+    async fn weigh_row_counts(
+        &self,
+        copies: &mut Vec<(Wanted, Bytes)>,
+        erasure: Erasure,
+    ) -> Result<()> {
+        let Self { replica, shard, .. } = *self;
+        let rows = |copy| Reader::new(copy).row_count().unwrap_or_default();
+        let own = copies.iter().map(|(batch, copy)| (*batch, rows(copy))).collect();
+        let doubted = self.match_row_counts(own, &self.peers(), erasure).await.fewer_elsewhere;
+        let longer = copies.iter().filter(|it| doubted.contains(&it.0.attempt)).cloned().collect();
+        let compared = self.compare(longer, &doubted, self.peers(), erasure, false).await;
+        copies.retain(|(batch, _)| {
+            let beside_others = compared.get(&batch.attempt);
+            beside_others.and_then(|(own, others)| own.against_more_rows(others, erasure))
+                != Some(Standing::Wrong)
+        });
+        let taken = copies.iter().map(|(batch, _)| *batch);
+        let disputed = Vec::from_iter(taken.filter(|it| compared.contains_key(&it.attempt)));
+        if let Some(Wanted { snapshot, .. }) = disputed.first() {
+            tracing::warn!(%shard, %snapshot, "holders differ about a batch");
+            replica.store.dispute(shard, &disputed).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! Says when a replica's next tick may leave. Plain state: it is told the time, and sleeps for nobody.
+//!
+//! - While requests come one at a time, waiting saves nothing, and each leaves at once.
+//! - While they crowd, ticks leave on a steady beat. The leader says how long each had to wait for
+//!   *its* beat, and the sender moves its own to just before that, so a request waits only once.
+//! - Clients that ask again as soon as they have heard would be held to one answer a beat, and the
+//!   wait would gather nobody else. Their sign is that nearly all requests follow close on an
+//!   answer. The group commit then tries *bypass*, and keeps it up while requests really do come
+//!   much faster. Such clients may go from gateway to gateway, so the others *join in* for as long
+//!   as they hear of it.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// How long requests are made to wait for the beat, after two were last seen at once.
+const CROWDED_FOR: Duration = Duration::from_millis(500);
+/// Whether to try bypass is decided after every so many ticks.
+const WATCHED_TICKS: u32 = 5;
+/// It is, if at most one in so many of their requests came by itself. Of a fixed load three in eight
+/// seem to. To ask for none would let a trickle of batches hold up any number of waiting clients.
+const REQUESTS_PER_UNPROMPTED: usize = 6;
+/// Bypass is judged after every so many beats, and must have doubled the requests.
+const TRIAL_BEATS: u32 = 3;
+/// It ends anyhow after this long, as other requests may have joined that would gain by waiting.
+const LONGEST_BYPASS: Duration = Duration::from_secs(3);
+/// After each trial that fails, the next is put off for twice as long, up to this.
+const LONGEST_REST: Duration = Duration::from_secs(8);
+
+pub(crate) struct GroupCommit {
+    tick: Duration,
+    /// The moment of some past beat.
+    beat: Instant,
+    left: Instant,
+    answered: Instant,
+    crowded_until: Instant,
+    /// When those of the waiting requests came that were not *prompt*: close on an answer.
+    unprompted: Vec<Instant>,
+    /// The ticks since bypass was last considered, or judged.
+    tally: Tally,
+    bypass: Option<Bypass>,
+    joined_until: Instant,
+    rest: Duration,
+    rest_until: Instant,
+}
+
+struct Tally {
+    since: Instant,
+    ticks: u32,
+    requests: usize,
+    unprompted: usize,
+}
+
+impl Tally {
+    fn from(since: Instant) -> Self {
+        Self { since, ticks: 0, requests: 0, unprompted: 0 }
+    }
+
+    fn per_second(&self, now: Instant) -> f64 {
+        self.requests as f64 / (now - self.since).as_secs_f64()
+    }
+}
+
+struct Bypass {
+    until: Instant,
+    /// The requests a second before it began.
+    to_beat: f64,
+}
+
+impl GroupCommit {
+    pub fn new(tick: Duration, now: Instant) -> Self {
+        Self {
+            tick,
+            beat: now,
+            left: now,
+            answered: now,
+            crowded_until: now,
+            unprompted: Vec::new(),
+            tally: Tally::from(now),
+            bypass: None,
+            joined_until: now,
+            rest: Duration::ZERO,
+            rest_until: now,
+        }
+    }
+
+    /// How long a request that comes now must wait, unless there is no beat to wait for.
+    pub fn wait(&self, now: Instant) -> Option<Duration> {
+        if now >= self.crowded_until || self.is_bypassing(now) || self.has_joined_in(now) {
+            return None;
+        }
+        // A beat that has just been moved must not be struck twice.
+        let earliest = now.max(self.left + self.tick / 2);
+        let past_ns = (earliest - self.beat).as_nanos().checked_rem(self.tick.as_nanos())?;
+        Some(earliest - now + self.tick - Duration::from_nanos(past_ns as u64))
+    }
+
+    pub fn is_bypassing(&self, now: Instant) -> bool {
+        self.bypass.as_ref().is_some_and(|bypass| now < bypass.until)
+    }
+
+    /// Another replica is bypassing.
+    pub fn join_in(&mut self, now: Instant) {
+        self.joined_until = now + 2 * self.tick;
+    }
+
+    pub fn has_joined_in(&self, now: Instant) -> bool {
+        now < self.joined_until
+    }
+
+    pub fn note_request(&mut self, now: Instant) {
+        // Clients that take longer to come back could not go twice as fast without the wait.
+        if now - self.answered > self.tick / 2 {
+            self.unprompted.push(now);
+        }
+    }
+
+    pub fn note_answer(&mut self, now: Instant) {
+        self.answered = now;
+        // Their clients may have had the same answer a moment sooner, through another gateway.
+        self.unprompted.retain(|&came| now - came >= self.tick / 8);
+    }
+
+    /// A tick that was `sent` then had to wait so long at the leader. The next should arrive with
+    /// only a little to spare.
+    pub fn align(&mut self, sent: Instant, waited: Duration) {
+        let ideal = sent + waited.min(self.tick) - self.tick / 8;
+        self.beat = ideal.checked_sub(self.tick).unwrap_or(self.beat);
+    }
+
+    /// A tick leaves with so many requests.
+    pub fn note_tick(&mut self, now: Instant, requests: usize, is_crowded: bool) {
+        let was_held = now < self.crowded_until && !self.has_joined_in(now);
+        self.left = now;
+        if is_crowded {
+            self.crowded_until = now + CROWDED_FOR;
+        }
+        self.tally.ticks += 1;
+        self.tally.requests += requests;
+        self.tally.unprompted += self.unprompted.drain(..).len();
+        let per_second = self.tally.per_second(now);
+        match &self.bypass {
+            Some(_) if now - self.tally.since < self.tick * TRIAL_BEATS => return,
+            Some(bypass) if now >= bypass.until => self.bypass = None,
+            Some(bypass) if per_second >= 2.0 * bypass.to_beat => self.rest = Duration::ZERO,
+            Some(_) => {
+                self.rest = (2 * self.rest).max(self.tick).min(LONGEST_REST);
+                (self.bypass, self.rest_until) = (None, now + self.rest);
+            }
+            None if !was_held || now < self.rest_until => {}
+            None if self.tally.ticks < WATCHED_TICKS => return,
+            None if self.tally.requests < REQUESTS_PER_UNPROMPTED * self.tally.unprompted => {}
+            None => self.bypass = Some(Bypass { until: now + LONGEST_BYPASS, to_beat: per_second }),
+        }
+        self.tally = Tally::from(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether bypass is tried, if so many requests follow each answer and so many come between.
+    fn tries_bypass(prompt: usize, unprompted: usize) -> bool {
+        let (tick, start) = (Duration::from_millis(32), Instant::now());
+        let mut group_commit = GroupCommit::new(tick, start);
+        (0..20).map(|beat| start + tick * beat).any(|answered| {
+            group_commit.note_answer(answered);
+            (0..prompt).for_each(|_| group_commit.note_request(answered + tick / 4));
+            (0..unprompted).for_each(|_| group_commit.note_request(answered + tick * 5 / 8));
+            group_commit.note_tick(answered + tick * 3 / 4, prompt + unprompted, true);
+            group_commit.is_bypassing(answered + tick)
+        })
+    }
+
+    #[test]
+    fn a_few_requests_that_come_by_themselves_do_not_hide_clients_that_wait() {
+        assert!(tries_bypass(2, 0) && tries_bypass(5, 1));
+        assert!(!tries_bypass(3, 1) && !tries_bypass(50, 30));
+    }
+}

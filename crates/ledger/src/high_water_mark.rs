@@ -1,0 +1,178 @@
+//! What a node has seen of the ledger, kept apart from the ledger itself.
+//!
+//! Every replica and every worker remembers the newest [`LogPosition`] that it has seen, and obeys
+//! no ledger that lacks it. It shows that log position when it joins, with every poll of the feed
+//! and every tick, and to a voter that [asks](crate::consensus).
+//!
+//! The file has two slots, of which one is overwritten while the other is safe. A write that fails stops
+//! nothing, or a full disk could never be freed, and a damaged file counts as none. One that cannot be
+//! read may yet be whole, and the only proof of a loss, so its node does not start.
+
+use std::{io, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_host::{File, Host};
+use tallyfold_model::{Code, Error, NodeId, Result};
+use tallyfold_net::Net;
+use tokio::{
+    sync::{SetOnce, watch},
+    time::{Instant, sleep, timeout_at},
+};
+
+use crate::{
+    cluster::{HIGH_WATER_MARK_FOLDER, message},
+    rules::{LogPosition, TimelineHistory},
+    storage::frame,
+};
+
+/// A sector, so that a torn write harms only one slot.
+const SLOT_BYTES: usize = 512;
+const WRITE_PAUSE: Duration = Duration::from_millis(10);
+const SYNC_EVERY: Duration = Duration::from_secs(1);
+
+/// Asks a replica for the newest log position that its node has seen.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskReplica;
+message!(AskReplica => LogPosition, 27, Maintenance);
+
+/// Asks a worker for its log position.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskWorker;
+message!(AskWorker => LogPosition, 28, Maintenance);
+
+/// Shows a worker the ledger's timelines just after a loss has been accepted, so that it stops if
+/// it must.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LossAccepted(pub TimelineHistory);
+message!(LossAccepted => (), 31, Maintenance);
+
+/// What a node must quarantine before it goes on, since it has seen entries whose loss was
+/// accepted. Their snapshots, and the ids of their tables and attempts, now mean something else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outdated {
+    /// Its rows, and all that it has worked out from rows.
+    Rows,
+    /// Its replica of the ledger too.
+    RowsAndLedger,
+}
+
+/// What the ledger tells such a node.
+pub(crate) fn given_up(high_water_mark: NodeId) -> Error {
+    let message = "it has seen entries of the ledger whose loss has been accepted; \
+                   start it again, and it sets its data aside and takes back what still counts";
+    Error::new(Code::Expired, message).at(high_water_mark)
+}
+
+/// What the ledger tells a worker whose rows are newer than the ledger itself, though its
+/// high-water mark is not.
+pub(crate) fn rows_are_ahead() -> Error {
+    Error::unavailable("the worker has followed the ledger beyond its end")
+}
+
+pub(crate) struct HighWaterMark {
+    name: &'static str,
+    net: Net,
+    seen: watch::Sender<LogPosition>,
+    pub outdated: SetOnce<Outdated>,
+}
+
+impl HighWaterMark {
+    /// Reads the file with this name, and keeps it up to date from now on.
+    pub async fn open(host: &Host, net: Net, name: &'static str) -> Result<Self> {
+        let path = format!("{HIGH_WATER_MARK_FOLDER}/{name}");
+        let slots = read_slots(host, name).await?;
+        let (seen, changes) = watch::channel(slots[0].max(slots[1]).unwrap_or_default());
+        let slot = usize::from(slots[0] > slots[1]);
+        let losses = seen.borrow().losses;
+        host.spawn(Slots { host: host.clone(), path, file: None, slot, losses }.keep(changes));
+        net.note_losses(name, losses);
+        Ok(Self { name, net, seen, outdated: SetOnce::new() })
+    }
+
+    pub fn seen(&self) -> LogPosition {
+        *self.seen.borrow()
+    }
+
+    /// Moves on to the log position of a ledger that holds the present one.
+    pub fn see(&self, log_position: LogPosition) {
+        self.seen.send_if_modified(|seen| {
+            if seen.losses < log_position.losses {
+                self.net.note_losses(self.name, log_position.losses);
+            }
+            std::mem::replace(seen, log_position.max(*seen)) < log_position
+        });
+    }
+}
+
+/// What the file with this name has in its two slots.
+pub(crate) async fn read_slots(host: &Host, name: &str) -> Result<[Option<LogPosition>; 2]> {
+    let (disk, path) = (host.clone(), format!("{HIGH_WATER_MARK_FOLDER}/{name}"));
+    let bytes = host.io(move || frame::read(&disk, &path).map_err(|error| error.at(path))).await?;
+    Ok([0, 1].map(|slot| frame::first_value(bytes.get(slot * SLOT_BYTES..)?).ok()?))
+}
+
+struct Slots {
+    host: Host,
+    path: String,
+    file: Option<Arc<dyn File>>,
+    /// The one that may be overwritten.
+    slot: usize,
+    /// How many accepted losses the last log position that was written knows of.
+    losses: u32,
+}
+
+impl Slots {
+    async fn keep(mut self, mut changes: watch::Receiver<LogPosition>) {
+        while changes.changed().await.is_ok() {
+            while let Err(error) = self.write_and_sync(&mut changes).await {
+                tracing::debug!(%error, "what this node has seen of the ledger cannot be saved");
+                self.file = None;
+                sleep(SYNC_EVERY).await;
+            }
+        }
+    }
+
+    /// Writes each new log position for a while, which outlasts the process, and then syncs the
+    /// last.
+    async fn write_and_sync(
+        &mut self,
+        changes: &mut watch::Receiver<LogPosition>,
+    ) -> io::Result<()> {
+        let file = self.file().await?;
+        let due = Instant::now() + SYNC_EVERY;
+        loop {
+            let log_position = *changes.borrow_and_update();
+            let bytes = frame::seal(&log_position);
+            let (file, offset) = (file.clone(), (self.slot * SLOT_BYTES) as u64);
+            self.host.io(move || file.write_at(offset, &bytes)).await?;
+            // Rows that outlast a power loss without this news would be quarantined.
+            if std::mem::replace(&mut self.losses, log_position.losses) < log_position.losses {
+                break;
+            }
+            sleep(WRITE_PAUSE).await;
+            if Instant::now() >= due
+                || !matches!(timeout_at(due, changes.changed()).await, Ok(Ok(())))
+            {
+                break;
+            }
+        }
+        self.host.io(move || file.sync()).await?;
+        self.slot ^= 1;
+        Ok(())
+    }
+
+    async fn file(&mut self) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = &self.file {
+            return Ok(file.clone());
+        }
+        let (disk, path) = (self.host.clone(), self.path.clone());
+        let open = move || {
+            let file = match disk.open(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(&path)?,
+                opened => opened?,
+            };
+            disk.sync_folder(HIGH_WATER_MARK_FOLDER).map(|()| file)
+        };
+        Ok(self.file.insert(self.host.io(open).await?).clone())
+    }
+}

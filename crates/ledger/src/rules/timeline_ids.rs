@@ -1,0 +1,256 @@
+//! How the ledger can tell that it has forgotten something.
+//!
+//! A snapshot does not name an entry for good: voters that go back to older disks write other
+//! entries at the same places, even under the same ballots. So each incarnation of a leader draws a
+//! random *timeline*, and puts it before its first commands. A timeline and a snapshot are a
+//! [`LogPosition`], which only a ledger with that very history contains.
+//!
+//! A node that has seen a log position which the ledger lacks *testifies*. The ledger then takes no
+//! command until an operator has either put back a ledger that has it, or accepted the loss.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Error, NodeId, Result, Snapshot};
+
+/// Zero is the time before any leader drew one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TimelineId(#[serde(with = "postcard::fixint::le")] u32);
+
+impl TimelineId {
+    const UNKNOWN: Self = Self(u32::MAX);
+
+    pub fn drawn(random: u64) -> Self {
+        Self((random as u32).clamp(1, u32::MAX - 1))
+    }
+}
+
+/// An entry that has commands. Of two in one history, the later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    /// How many losses had been accepted by then.
+    pub losses: u32,
+    pub snapshot: Snapshot,
+    pub timeline_id: TimelineId,
+}
+
+impl LogPosition {
+    /// A later one, of which only the snapshot is known. Any history that is as long passes for it.
+    pub fn extended_to(self, snapshot: Snapshot) -> Self {
+        Self { snapshot, timeline_id: TimelineId::UNKNOWN, ..self }
+    }
+
+    /// The snapshot through which a ledger that holds it surely has the same history.
+    pub fn vouched(self) -> Snapshot {
+        if self.timeline_id == TimelineId::UNKNOWN { Snapshot::EMPTY } else { self.snapshot }
+    }
+}
+
+/// What a ledger makes of a log position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finding {
+    Held,
+    /// It has forgotten the entry, or has yet to apply it.
+    Lacking,
+    /// The entry is among those whose loss was accepted.
+    GivenUp,
+}
+
+/// What clients are told by a ledger that lacks a log position.
+pub(crate) fn forgotten(observer: NodeId, seen: LogPosition) -> Error {
+    Error::unavailable(format!(
+        "the ledger has forgotten what {observer} saw at snapshot {}, and has stopped: \
+         put back a newer ledger, or run `tallyfold cluster accept-loss`",
+        seen.snapshot
+    ))
+}
+
+/// The commands that a ledger takes even when it has stopped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Appeal {
+    Testify {
+        observer: NodeId,
+        seen: LogPosition,
+    },
+    /// Goes on in a new timeline, unless the ledger has moved since it stood at that log position.
+    AcceptLoss {
+        at: LogPosition,
+        next: TimelineId,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TimelineHistory {
+    newest: LogPosition,
+    /// The last snapshot with commands of each earlier timeline.
+    ended: Arc<BTreeMap<TimelineId, Snapshot>>,
+    /// Who has seen what this ledger lacks.
+    testimony: Option<(NodeId, LogPosition)>,
+}
+
+impl TimelineHistory {
+    pub fn newest(&self) -> LogPosition {
+        self.newest
+    }
+
+    pub fn is_in(&self, timeline_id: TimelineId) -> bool {
+        self.newest.timeline_id == timeline_id
+    }
+
+    pub fn has_accepted_a_loss(&self) -> bool {
+        self.newest.losses > 0
+    }
+
+    pub fn find(&self, seen: LogPosition) -> Finding {
+        let may_be_ours =
+            seen.timeline_id == TimelineId::UNKNOWN && seen.losses == self.newest.losses;
+        let current =
+            Some(self.newest.snapshot).filter(|_| may_be_ours || self.is_in(seen.timeline_id));
+        let last = current.or_else(|| self.ended.get(&seen.timeline_id).copied());
+        if seen.timeline_id == TimelineId::default() || last >= Some(seen.snapshot) {
+            Finding::Held
+        } else if seen.losses < self.newest.losses {
+            Finding::GivenUp
+        } else {
+            Finding::Lacking
+        }
+    }
+
+    /// Each timeline, with its last snapshot that has commands.
+    fn ends(&self) -> impl Iterator<Item = (TimelineId, Snapshot)> {
+        let earlier = self.ended.iter().filter(|it| !self.is_in(*it.0));
+        earlier
+            .map(|(&timeline_id, &end)| (timeline_id, end))
+            .chain([(self.newest.timeline_id, self.newest.snapshot)])
+    }
+
+    /// The number of the timeline that ends soonest of those which reach a snapshot.
+    fn reaching(&self, snapshot: Snapshot) -> u32 {
+        let reaching = self.ends().filter(|&(_, end)| snapshot <= end);
+        reaching
+            .min_by_key(|&(_, end)| end)
+            .map_or(self.newest.timeline_id, |(timeline_id, _)| timeline_id)
+            .0
+    }
+
+    /// How far each timeline had come when a removal was made. A ledger may forget the last ones
+    /// altogether. Every history has had timeline zero, so to have passed through that shows
+    /// nothing.
+    pub fn leading_to(&self, removal: Snapshot) -> BTreeMap<u32, Snapshot> {
+        let earlier = self
+            .ends()
+            .filter(|&(timeline_id, end)| timeline_id != TimelineId::default() && end < removal);
+        earlier
+            .map(|(timeline_id, end)| (timeline_id.0, end))
+            .chain([(self.reaching(removal), removal)])
+            .collect()
+    }
+
+    /// How far this history, which lists these removals, is surely the same as one whose timelines
+    /// have reached these snapshots. Whoever knows no timeline has had only erasures from before
+    /// the upgrade.
+    pub fn shared_with(
+        &self,
+        reached: &BTreeMap<u32, Snapshot>,
+        listed: impl Iterator<Item = Snapshot>,
+    ) -> Snapshot {
+        // The last entries before the first timeline may be new ones, so only a removal shows how
+        // far it goes.
+        let old = listed.filter(|&it| self.is_before_all(it)).max().unwrap_or_default();
+        if reached.is_empty() {
+            return old;
+        }
+        // If the other had drawn a timeline by then, they parted before the upgrade, and nothing
+        // shows when.
+        let has_parted = reached
+            .iter()
+            .any(|(&timeline_id, &end)| timeline_id != TimelineId::default().0 && end <= old);
+        let old = if has_parted { Snapshot::EMPTY } else { old };
+        let ends = self.ends().map(|(timeline_id, end)| {
+            (timeline_id, if timeline_id == TimelineId::default() { old } else { end })
+        });
+        let shared =
+            ends.filter_map(|(timeline_id, end)| Some(end.min(*reached.get(&timeline_id.0)?)));
+        shared.max().unwrap_or_default()
+    }
+
+    /// Whether a snapshot is from before any timeline was drawn.
+    pub fn is_before_all(&self, snapshot: Snapshot) -> bool {
+        self.ended.get(&TimelineId::default()).is_none_or(|&end| snapshot <= end)
+    }
+
+    /// Fails if the ledger is known to have forgotten something.
+    pub fn check(&self) -> Result<()> {
+        self.testimony.map_or(Ok(()), |(observer, seen)| Err(forgotten(observer, seen)))
+    }
+
+    /// Notes that the entry `at` has a command, which may begin a timeline.
+    pub(super) fn extend(&mut self, at: Snapshot, begins: Option<TimelineId>) {
+        if let Some(timeline_id) = begins.filter(|&timeline_id| !self.is_in(timeline_id)) {
+            // Nothing has noted the commands from before the upgrade.
+            let is_first = self.is_in(TimelineId::default());
+            let end =
+                if is_first { Snapshot(at.0.saturating_sub(1)) } else { self.newest.snapshot };
+            Arc::make_mut(&mut self.ended).insert(self.newest.timeline_id, end);
+            self.newest.timeline_id = timeline_id;
+        }
+        self.newest.snapshot = at;
+    }
+
+    pub(super) fn hear(&mut self, at: Snapshot, appeal: Appeal) {
+        match appeal {
+            // All that was committed before this entry has been applied, so no lag can explain it.
+            Appeal::Testify { observer, seen } if self.find(seen) == Finding::Lacking => {
+                self.testimony.get_or_insert((observer, seen));
+            }
+            Appeal::AcceptLoss { at: stopped_at, next } if stopped_at == self.newest => {
+                if let Some((_, seen)) = self.testimony.take() {
+                    self.newest.losses = self.newest.losses.max(seen.losses).saturating_add(1);
+                    self.extend(at, Some(next));
+                }
+            }
+            Appeal::Testify { .. } | Appeal::AcceptLoss { .. } => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn upgraded(at: u64, timeline_id: u64) -> TimelineHistory {
+        let mut timeline_ids = TimelineHistory::default();
+        timeline_ids.extend(Snapshot(at), Some(TimelineId::drawn(timeline_id)));
+        timeline_ids
+    }
+
+    /// How far a ledger that lists one removal trusts a store which another has told to erase one.
+    fn shared(ledger: &TimelineHistory, listed: u64, former: &TimelineHistory, erased: u64) -> u64 {
+        let reached = former.leading_to(Snapshot(erased));
+        ledger.shared_with(&reached, [Snapshot(listed)].into_iter()).0
+    }
+
+    #[test]
+    fn a_ledger_that_goes_back_to_before_the_upgrade_shares_the_erasures_of_that_time() {
+        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 50), 50);
+    }
+
+    #[test]
+    fn it_shares_no_removal_that_it_has_forgotten() {
+        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 101), 50);
+        assert_eq!(shared(&upgraded(104, 2), 90, &upgraded(60, 1), 60), 0);
+    }
+
+    #[test]
+    fn a_later_erasure_does_not_vouch_for_one_from_before_the_upgrade() {
+        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 300), 0);
+    }
+
+    /// Open: journal/bugs/store/parted-before-the-upgrade.md. The histories have parted at 40.
+    #[test]
+    #[should_panic(expected = "never had")]
+    fn a_history_that_parted_before_the_upgrade_shares_no_later_removal() {
+        let shared = shared(&upgraded(104, 2), 50, &upgraded(200, 1), 120);
+        assert!(shared < 50, "a store is trusted with a removal that it never had");
+    }
+}

@@ -1,0 +1,304 @@
+//! What a client asks and is told, whatever protocol carries it.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use arrow::array::RecordBatch;
+use futures::stream::BoxStream;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::{Dependencies, Step, Transaction};
+use tallyfold_model::{
+    Catalog, Code, Error, PartitionId, Result, Right, Rights, Snapshot, Table, ZoneMap,
+};
+use tallyfold_sql::{Caveat, Insert, NamesRead, OutputColumn};
+use tokio::time::Instant;
+
+use super::{CachedRows, OwnRows};
+use crate::{Edge, QueryId};
+
+/// Longer than anyone waits, and short enough to add to the clock.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// One SQL statement, and how to run it.
+#[derive(Clone, Debug)]
+pub struct QueryRequest {
+    /// The statement.
+    pub sql: String,
+    /// From the client's last answer, so that this one does not go backwards.
+    pub session: Option<String>,
+    /// An earlier snapshot to look back at.
+    pub as_of: Option<Snapshot>,
+    /// The snapshot that its `REPEATABLE READ` transaction reads. Unlike a look back, it is held to
+    /// the session.
+    pub pinned: Option<Snapshot>,
+    /// What to do about a partition that is out of reach.
+    pub on_unreachable: OnUnreachable,
+    /// How long the client will wait, for the last row as for the first.
+    pub timeout: Duration,
+    /// Whether it may use what earlier queries left behind, and leave something for later ones.
+    /// Even so, workers keep their folds from one of its rounds to the next, and a while longer.
+    pub cache: bool,
+    /// Whether its client asks in a loop, and so should not be made to wait for the ledger's tick.
+    pub is_looping: bool,
+    /// What its asker may do.
+    pub rights: Rights,
+    /// Tells its asker's token from others, if it has one.
+    pub token: Option<u64>,
+    /// The open transaction that it is part of. Without one, it commits whatever it changes.
+    pub transaction: Option<Transaction>,
+    /// What `now()` stands for throughout that transaction. Its first statement sets it.
+    pub began_micros: Option<Arc<OnceLock<i64>>>,
+    /// Where it notes what it begins to read. Even if it then fails, its error may tell of those rows.
+    pub begun_reads: Option<Arc<Mutex<Vec<BegunRead>>>>,
+    /// Whether that transaction must change nothing.
+    pub is_read_only: bool,
+    /// The rows that this transaction has inserted, once it has changed anything.
+    pub own_rows: Option<Arc<dyn OwnRows>>,
+}
+
+impl QueryRequest {
+    /// When its time is up, if it is asked now.
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + self.timeout.min(LONGEST_TIMEOUT)
+    }
+
+    /// The catalog as it sees it: the committed one, with the changes of its own transaction, and
+    /// without the tables that its token is not for. A statement must find its names nowhere else.
+    pub fn catalog(&self, committed: Arc<Catalog>) -> Result<Arc<Catalog>> {
+        let catalog = match &self.transaction {
+            Some(transaction) => transaction.applied_to(committed)?,
+            None => committed,
+        };
+        Ok(self.rights.visible(catalog))
+    }
+
+    /// What `now()` stands for, if this is the time.
+    pub fn now_micros(&self, clock_micros: i64) -> i64 {
+        self.began_micros.as_ref().map_or(clock_micros, |began| *began.get_or_init(|| clock_micros))
+    }
+
+    /// Its asker's token, unless that is an admin's. No other may take all of what clients share.
+    pub fn rationed_token(&self) -> Option<u64> {
+        self.token.filter(|_| self.rights.require(Right::Admin).is_err())
+    }
+
+    /// Fails if it is part of a read-only transaction.
+    pub fn require_writable(&self) -> Result<()> {
+        let refusal = || Error::new(Code::Forbidden, Error::READ_ONLY);
+        (!self.is_read_only).then_some(()).ok_or_else(refusal)
+    }
+
+    pub(crate) fn may_cache(&self) -> bool {
+        // Caches go by a table's id, and a pending id means another table in each transaction.
+        let has_written = self.transaction.as_ref().is_some_and(|it| !it.steps().is_empty());
+        self.cache && self.as_of.or(self.pinned).is_none() && !has_written
+    }
+
+    /// What it is told once its time is up.
+    pub fn too_late(&self) -> Error {
+        Error::new(Code::Timeout, format!("no answer within {} ms", self.timeout.as_millis()))
+    }
+
+    /// A new client's query, with the default settings and every right.
+    pub fn new(sql: impl Into<String>) -> Self {
+        Self {
+            sql: sql.into(),
+            session: None,
+            as_of: None,
+            pinned: None,
+            on_unreachable: OnUnreachable::Wait,
+            timeout: Duration::from_secs(30),
+            cache: true,
+            is_looping: false,
+            rights: Rights::ALL,
+            token: None,
+            transaction: None,
+            began_micros: None,
+            begun_reads: None,
+            is_read_only: false,
+            own_rows: None,
+        }
+    }
+}
+
+/// What a statement has begun to read.
+#[derive(Debug)]
+pub struct BegunRead {
+    /// The oldest snapshot that it may have seen.
+    pub snapshot: Snapshot,
+    /// The tables.
+    pub tables: Vec<Arc<Table>>,
+    /// The names by which it has reached them.
+    pub names: BTreeSet<String>,
+}
+
+/// What to do when no replica of a partition can be reached.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OnUnreachable {
+    /// Keep trying until the timeout.
+    #[default]
+    Wait,
+    /// Fail.
+    Refuse,
+    /// Answer without it, and say so.
+    Partial,
+}
+
+impl OnUnreachable {
+    /// The same for a statement that writes. A partial answer says what it lacks, and a count or rows
+    /// that were made from one could not.
+    pub fn never_partial(self) -> Self {
+        if self == Self::Partial { Self::Refuse } else { self }
+    }
+}
+
+/// The answer to a query. A statement that changes the catalog has no columns.
+pub struct Answer {
+    /// Each column's name, type and accuracy.
+    pub columns: Vec<OutputColumn>,
+    /// What must be known of the rows as a whole.
+    pub caveats: Vec<Caveat>,
+    /// The rows. They are the whole answer only if the stream ends without an error.
+    pub rows: BoxStream<'static, Result<RecordBatch>>,
+    /// The same rows all at once, if the result cache keeps them. It also keeps their bytes.
+    pub cached: Option<CachedRows>,
+    /// The answer covers every batch of this snapshot, less `missing`.
+    pub snapshot: Snapshot,
+    /// Empty in a complete answer.
+    pub missing: Vec<Missing>,
+    /// The tables that it has read, with the batches that have been given up of them.
+    pub tables: Vec<Arc<Table>>,
+    /// The names that it has looked up to read them.
+    pub names: Arc<NamesRead>,
+    /// To be sent with the client's next query.
+    pub session: String,
+    /// What it cost.
+    pub stats: Stats,
+    /// What the statement changes, for the caller to add to the query's transaction.
+    pub uncommitted: Option<Step>,
+    /// What must still hold when that is committed.
+    pub dependencies: Dependencies,
+    /// An `INSERT` into the only one of `tables`. The caller must carry it out, since a gateway's
+    /// side of a query does not know how batches are saved.
+    pub insert: Option<Insert>,
+    /// How many rows the statement has added or removed, if it is of such a kind.
+    pub rows_affected: Option<u64>,
+    /// The snapshot at which a `DELETE` has counted its rows. Later batches keep theirs.
+    pub counted_through: Option<Snapshot>,
+    /// Whether the statement only reads. The columns do not tell, since a query may have none.
+    pub is_read: bool,
+}
+
+impl Answer {
+    /// The answer to a change, before it says what has changed.
+    pub fn without_rows(snapshot: Snapshot, session: String, stats: Stats) -> Self {
+        let (columns, missing) = Default::default();
+        Self {
+            columns,
+            caveats: Vec::new(),
+            rows: Box::pin(futures::stream::empty()),
+            cached: None,
+            snapshot,
+            missing,
+            tables: Vec::new(),
+            names: Arc::default(),
+            session,
+            stats,
+            uncommitted: None,
+            dependencies: Dependencies::default(),
+            insert: None,
+            rows_affected: None,
+            counted_through: None,
+            is_read: false,
+        }
+    }
+}
+
+/// The batches of one table in one partition that a partial answer leaves out.
+#[derive(Clone, Debug)]
+pub struct Missing {
+    /// The table.
+    pub table: Arc<Table>,
+    /// The partition.
+    pub partition: PartitionId,
+    /// They are those first held by a snapshot above this one.
+    pub after: Snapshot,
+    /// How many they are.
+    pub batches: u64,
+    /// How many rows they were saved with.
+    pub rows: u64,
+    /// Whether a `DELETE` may have taken some of those. The ledger cannot know how many.
+    pub may_have_fewer_rows: bool,
+    /// The times and `cluster_by` values that they lie within.
+    pub zone_map: Arc<ZoneMap>,
+}
+
+/// What a query has cost so far. Final once its rows have ended.
+#[derive(Clone, Debug, Default)]
+pub struct Stats(Arc<Mutex<Costs>>, QueryId);
+
+#[derive(Debug, Default)]
+pub(crate) struct Costs {
+    pub edges: Vec<Edge>,
+    pub rows_scanned: u64,
+    pub open_groups: usize,
+    pub slices: usize,
+    pub rows_covered: u64,
+    pub row_bytes: u64,
+    /// Under `EXPLAIN ANALYZE`, the lines that describe each plan that has run.
+    pub profile: Option<Vec<String>>,
+}
+
+impl Costs {
+    pub fn note_round(&mut self, edges: Vec<Edge>, rows_scanned: u64, open_groups: usize) {
+        self.edges.extend(edges);
+        self.rows_scanned = self.rows_scanned.saturating_add(rows_scanned);
+        self.open_groups += open_groups;
+    }
+}
+
+impl Stats {
+    pub(super) fn of(query: QueryId) -> Self {
+        Self(Arc::default(), query)
+    }
+
+    /// What the nodes' logs call the query.
+    pub fn query(&self) -> QueryId {
+        self.1
+    }
+
+    /// The bytes of requests and partials that went from one node to another. Where queries share
+    /// a refresh, the one that waited longest pays for all.
+    pub fn bytes_moved(&self) -> u64 {
+        self.costs().edges.iter().fold(0, |bytes, edge| bytes.saturating_add(edge.bytes))
+    }
+
+    /// The calls that moved them.
+    pub fn tree(&self) -> Vec<Edge> {
+        self.costs().edges.clone()
+    }
+
+    /// The rows that workers read, rather than took from a rollup or from memory.
+    pub fn rows_scanned(&self) -> u64 {
+        self.costs().rows_scanned
+    }
+
+    /// About how many rows lie in the partitions and times that the query spans.
+    pub fn rows_covered(&self) -> u64 {
+        self.costs().rows_covered
+    }
+
+    /// About what the columns that it reads take in those rows, unencoded.
+    pub fn row_bytes(&self) -> u64 {
+        self.costs().row_bytes
+    }
+
+    pub(crate) fn costs(&self) -> MutexGuard<'_, Costs> {
+        self.0.lock()
+    }
+}

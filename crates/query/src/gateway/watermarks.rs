@@ -1,0 +1,148 @@
+//! Keeps a query and retention from crossing.
+//!
+//! A query is planned under its tables' watermarks, and the ledger and the workers know only their
+//! newest. So whatever is read from the ledger for a plan is followed by a look at the watermark.
+//! If that has risen, the query fails with `Expired` and begins again. A worker under another
+//! watermark needs no telling: it counts other batches than the query does, and refuses. Batches
+//! that are given up go the same way, and so does a snapshot whose removed rows are being erased.
+
+use std::sync::Arc;
+
+use tallyfold_ledger::{ShardStatus, Transaction};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table};
+use tallyfold_sql::{Fragment, PlannedQuery};
+
+use super::{Missing, Shared, names::plan_again, run::Run, session::Session};
+use crate::{region::Region, stream::Rows};
+
+impl Run<'_> {
+    /// Partitions may seem out of reach only because their workers heard of an expiry or an erasure sooner.
+    pub async fn rule_out_expiry(&self) -> Result<()> {
+        let tables = Vec::from_iter(self.tables.iter().map(|id| &self.catalog.tables[id]));
+        let ledger = &self.gateway.ledger;
+        let may_discard = |table: &&Arc<Table>| {
+            table.spec.retention.is_some() || ledger.removals(table.id).state().is_some()
+        };
+        if tables.iter().any(may_discard) {
+            ledger.newest().await?;
+        }
+        tables.iter().try_for_each(|table| self.gateway.check_unerased(table, self.snapshot))?;
+        tables.into_iter().try_for_each(|table| self.gateway.check_watermark(table))
+    }
+
+    /// A query's rows and what they lack, however often it must begin again.
+    pub async fn under_one_watermark(
+        &mut self,
+        query: &PlannedQuery,
+        session: &Session,
+        keeps_snapshot: bool,
+    ) -> Result<(Rows, Vec<Missing>)> {
+        loop {
+            let outcome = self.query(query).await.and_then(|it| Ok((it, self.missing(session)?)));
+            let has_expired = outcome.as_ref().is_err_and(|error| error.code == Code::Expired);
+            let raised = has_expired.then(|| self.gateway.raised(&self.catalog)).flatten();
+            let is_erased =
+                |table: &Arc<Table>| self.gateway.check_unerased(table, self.snapshot).is_err();
+            let is_overtaken =
+                has_expired && !keeps_snapshot && self.catalog.tables.values().any(is_erased);
+            if raised.is_none() && !is_overtaken {
+                return outcome;
+            }
+            self.catalog = raised.unwrap_or_else(|| self.catalog.clone());
+            if !keeps_snapshot {
+                self.snapshot =
+                    self.snapshot.max(self.catalog.version).max(self.gateway.ledger.applied());
+                if !self.gateway.has_no_ddl_after(self.catalog.last_ddl) {
+                    return Err(plan_again());
+                }
+            }
+            self.left_out.clear();
+            self.tables.clear();
+            self.is_pinned = false;
+            self.assumed_unchanged.clear();
+        }
+    }
+}
+
+impl Shared {
+    /// The shards of a table at a snapshot, under that very watermark.
+    pub(super) fn shards(&self, table: &Table, at: Snapshot) -> Result<Vec<ShardStatus>> {
+        if Transaction::is_pending(table.id) {
+            return Ok(Vec::new());
+        }
+        let shards = self.ledger.shards(table.id, at)?;
+        self.check_watermark(table).map(|()| shards)
+    }
+
+    /// Follows each reading of the key directories. A directory refresh from after an erasure lacks
+    /// keys of the snapshots before it, and a worker that has yet to hear of that erasure would
+    /// still answer.
+    pub(super) fn check_readable(&self, table: &Table, at: Snapshot) -> Result<()> {
+        self.check_watermark(table)?;
+        self.check_unerased(table, at)
+    }
+
+    pub(super) fn check_watermark(&self, table: &Table) -> Result<()> {
+        match self.ledger.catalog().tables.get(&table.id) {
+            Some(now)
+                if now.watermark != table.watermark || now.losses.len() != table.losses.len() =>
+            {
+                Err(Error::new(Code::Expired, "the floor has risen under this question"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn check_unerased(&self, table: &Table, at: Snapshot) -> Result<()> {
+        let oldest = self.ledger.removals(table.id).erasing();
+        if oldest <= at {
+            return Ok(());
+        }
+        let message = format!(
+            "rows that were removed from {:?} after snapshot {at} have been erased; the oldest \
+             snapshot that can be read is {oldest}",
+            table.spec.name
+        );
+        Err(Error::new(Code::Expired, message))
+    }
+
+    /// Fails if a batch that the fragment may want has expired since the snapshot.
+    pub(super) fn check_retained(
+        &self,
+        fragment: &Fragment,
+        table: &Table,
+        at: Snapshot,
+    ) -> Result<()> {
+        if Transaction::is_pending(table.id) {
+            return Ok(());
+        }
+        self.check_unerased(table, at)?;
+        let lost = self.ledger.lost(table.id, Span::through(at))?;
+        let region = Region::of(&fragment.filter, &table.spec);
+        if !lost.iter().any(|zone_map| region.meets(zone_map)) {
+            return Ok(());
+        }
+        let name = &table.spec.name;
+        let is_loss = table.real_losses().last().is_some_and(|loss| at < loss.snapshot);
+        let cause = if is_loss { "a loss" } else { "retention" };
+        let message = format!(
+            "{cause} has removed batches that {name:?} held at snapshot {at}; ask about later \
+             times, or at a later snapshot"
+        );
+        Err(Error::new(Code::Expired, message))
+    }
+
+    /// The same tables under their newest watermarks, if any has risen.
+    fn raised(&self, catalog: &Catalog) -> Option<Arc<Catalog>> {
+        let (newest, mut raised) = (self.ledger.catalog(), catalog.clone());
+        for table in raised.tables.values_mut() {
+            // The query was planned for these columns, whatever they are called by now.
+            if let Some(now) = newest.tables.get(&table.id) {
+                let spec = table.spec.clone();
+                let history = table.history.clone();
+                *table = Arc::new(Table { spec, history, ..Table::clone(now) });
+            }
+        }
+        (raised != *catalog).then(|| Arc::new(Catalog { version: newest.version, ..raised }))
+    }
+}

@@ -1,0 +1,218 @@
+//! The account of an erasure: which files may still have removed rows. [`crate::erasure`] does the I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tallyfold_model::{Attempt, Snapshot, Span};
+
+use super::ShardState;
+use crate::{
+    Erasure, Wanted,
+    batch::{Batch, CopyName, Position},
+    log::Place,
+    segment::Segment,
+};
+
+#[derive(Default)]
+pub struct ErasureState {
+    /// See [`Erasure::clean`].
+    clean: Snapshot,
+    /// The same of all the shard's files but those that are quarantined. A file's name records it.
+    pub marked: Snapshot,
+    /// The same of its summaries.
+    pub summaries: Snapshot,
+    /// See [`crate::Store::trimmed_through`].
+    pub noticed: Snapshot,
+    /// See [`crate::Store::note_timeline_ids`].
+    pub ordered: BTreeMap<u32, Snapshot>,
+    /// See [`crate::Store::timeline_ids`].
+    pub timeline_ids: BTreeMap<u32, Snapshot>,
+    pass: Option<Pass>,
+}
+
+/// One round through the shard's files.
+struct Pass {
+    /// What the shard will be clean through. It stays put, so that a pass ends even if the ledger
+    /// orders erasures faster than they are done.
+    goal: Snapshot,
+    /// The segments that have been read and found clean, by the ends of their spans.
+    vetted: BTreeSet<Snapshot>,
+    /// The copies that were uncommitted when it began. They may be failed attempts at removed batches.
+    uncommitted: BTreeSet<CopyName>,
+    /// The batches that it has trimmed in the log, while a lacking one kept it from ending.
+    trimmed: BTreeSet<Position>,
+}
+
+impl ErasureState {
+    pub fn restore(&mut self, marked: Snapshot, noticed: Snapshot) {
+        self.noticed = noticed.max(marked);
+        self.clean = marked;
+        self.marked = marked;
+    }
+
+    /// See [`crate::Store::excuse`].
+    pub fn excuse(&mut self, is_staged: impl Fn(Attempt) -> bool) {
+        if let Some(pass) = &mut self.pass {
+            pass.uncommitted.retain(|name| !is_staged(name.0));
+        }
+    }
+
+    pub(super) fn forget_segment(&mut self, end: Snapshot) {
+        if let Some(pass) = &mut self.pass {
+            pass.vetted.remove(&end);
+        }
+    }
+}
+
+impl ShardState {
+    pub fn erasure(&self) -> Erasure {
+        Erasure { clean: self.erasure.clean, erasing: self.removals.erasing() }
+    }
+
+    /// The name under which the log must have a committed batch.
+    pub fn copy_name(&self, batch: &Wanted) -> CopyName {
+        (batch.attempt, self.erasure().digest_of(batch).0)
+    }
+
+    /// See [`crate::Store::suits`]. Until it has heard from the ledger, a shard does not know how
+    /// much it had erased before it stopped.
+    pub fn suits(&self, caller: Erasure) -> bool {
+        let own = self.erasure();
+        caller.erasing == Snapshot::EMPTY
+            || self.is_fed && caller.clean <= own.clean && own.erasing <= caller.erasing
+    }
+
+    pub fn is_erasing(&self) -> bool {
+        self.erasure.marked < self.removals.erasing()
+    }
+
+    /// See [`crate::Store::erased`].
+    pub fn erased_on_disk(&self) -> Snapshot {
+        let may_linger = self.quarantine.files() > 0
+            || !self.trash.is_empty()
+            || self.rewrites_done < self.rewrites_ordered
+            || self.stale_copies().next().is_some();
+        if may_linger { Snapshot::EMPTY } else { self.erasure.marked.min(self.erasure.summaries) }
+    }
+
+    /// Deals with a folder that has missed an erasure which the ledger has forgotten. It is new, or
+    /// from an old disk. Its removed rows cannot be told from the others any more, so all that is old
+    /// enough is quarantined, and must be fetched again.
+    pub(super) fn catch_up_with_erasures(&mut self) {
+        let erased = self.removals.state().erased;
+        if erased <= self.erasure.clean {
+            return;
+        }
+        let old = Span::through(Snapshot(erased.0 - 1));
+        for segment in Vec::from_iter(self.segments(old).cloned()) {
+            self.quarantine_segment(&segment);
+        }
+        let loose = Vec::from_iter(self.loose(old).map(|(batch, _)| batch.clone()));
+        for batch in &loose {
+            let name = self.copy_name(&batch.id);
+            self.claims.remove(&name);
+            self.unclaimed.extend(self.copies.contains_key(&name).then_some(name));
+        }
+        self.become_clean(erased);
+        loose.into_iter().for_each(|batch| self.loosen(batch));
+    }
+
+    /// What the mark must list.
+    pub fn clean_fingerprints(&self) -> Vec<u64> {
+        let in_use = self.segments(Span::through(self.erasure.clean));
+        let quarantine = self.quarantine.segments.values().filter_map(|it| it.clean_fingerprint);
+        in_use.map(|segment| segment.metadata.fingerprint()).chain(quarantine).collect()
+    }
+
+    fn become_clean(&mut self, through: Snapshot) {
+        self.erasure.clean = through;
+        self.erasure.pass = None;
+        self.quarantine.segments.values_mut().for_each(|segment| segment.clean_fingerprint = None);
+    }
+
+    /// The next segment that must be searched for removed rows. It begins a pass if one is due.
+    pub fn next_unvetted(&mut self) -> Option<Arc<Segment>> {
+        let goal = self.removals.erasing();
+        let is_known = goal <= self.cursor.min(self.removals.complete_through());
+        // A pass that may never end must not keep later removals on the disk.
+        let is_due = self.erasure.pass.is_none() || self.is_pass_held_up();
+        if is_due && self.erasure_goal() < goal && is_known {
+            let uncommitted = self.unclaimed.clone();
+            let (vetted, trimmed) = Default::default();
+            self.erasure.pass = Some(Pass { goal, vetted, uncommitted, trimmed });
+            // The dead copies of the log must go even if this pass cannot end.
+            self.rewrites_ordered += 1;
+        }
+        self.unvetted().find(|segment| self.is_sound(segment)).cloned()
+    }
+
+    fn is_pass_held_up(&self) -> bool {
+        self.before_goal().is_some_and(|old| self.lacking_in(old) > 0)
+    }
+
+    /// The copies that the running pass must trim where they lie, since a lacking batch may keep them
+    /// from being flushed.
+    pub fn untrimmed_in_log(&self) -> Vec<(Batch, Place)> {
+        let pass = self.erasure.pass.as_ref().filter(|_| self.is_pass_held_up());
+        let Some((pass, old)) = pass.zip(self.before_goal()) else { return Vec::new() };
+        let untrimmed = self.loose(old).filter(|it| !pass.trimmed.contains(&it.0.id.position()));
+        untrimmed.filter_map(|(batch, place)| Some((batch.clone(), place?.clone()))).collect()
+    }
+
+    pub fn note_trimmed(&mut self, batch: &Batch) {
+        if let Some(pass) = &mut self.erasure.pass {
+            pass.trimmed.insert(batch.id.position());
+        }
+    }
+
+    /// The snapshot through which the running pass erases.
+    pub fn erasure_goal(&self) -> Snapshot {
+        self.erasure.pass.as_ref().map_or(self.erasure.clean, |pass| pass.goal)
+    }
+
+    /// A segment with removed rows is written anew, and then searched again.
+    pub fn note_vetted(&mut self, segment: &Arc<Segment>, is_clean: bool) {
+        if !is_clean {
+            self.mark_damaged(segment, []);
+        } else if self.is_current(segment)
+            && let Some(pass) = &mut self.erasure.pass
+        {
+            pass.vetted.insert(segment.span().through);
+        }
+    }
+
+    /// The first batches that the running pass waits for to leave the log.
+    pub(super) fn unflushed_for_erasure(&self) -> Option<Span> {
+        let old = self.before_goal().filter(|old| old.through <= self.cursor)?;
+        let with_batches = |gap: Span| {
+            self.loose(gap).last().map(|(last, _)| Span { through: last.id.snapshot, ..gap })
+        };
+        self.gaps(old).into_iter().find_map(with_batches)
+    }
+
+    /// Ends the running pass if all the files that are in use are clean.
+    pub fn end_erasure_pass(&mut self) {
+        let Some((pass, old)) = self.erasure.pass.as_ref().zip(self.before_goal()) else { return };
+        if pass.goal <= self.cursor
+            && self.unvetted().next().is_none()
+            && self.loose(old).next().is_none()
+            && pass.uncommitted.is_disjoint(&self.unclaimed)
+        {
+            self.become_clean(pass.goal);
+        }
+    }
+
+    /// The batches that the running pass may take rows from.
+    fn before_goal(&self) -> Option<Span> {
+        self.erasure.pass.as_ref().map(|pass| Span::through(Snapshot(pass.goal.0 - 1)))
+    }
+
+    fn unvetted(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        let pass = self.erasure.pass.iter().zip(self.before_goal());
+        pass.flat_map(|(pass, old)| {
+            self.segments(old).filter(|segment| !pass.vetted.contains(&segment.span().through))
+        })
+    }
+}

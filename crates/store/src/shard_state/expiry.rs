@@ -1,0 +1,77 @@
+//! Takes expired batches out of the account.
+//!
+//! The watermark is not kept on disk. After a restart some expired batches are back until the
+//! ledger names it again, and meanwhile no query is answered.
+
+use std::sync::Arc;
+
+use tallyfold_model::{RetentionWatermark, Snapshot};
+
+use super::ShardState;
+use crate::segment::Segment;
+
+impl ShardState {
+    pub fn watermark(&self) -> RetentionWatermark {
+        self.watermark
+    }
+
+    /// Says whether the watermark has risen.
+    pub fn expire(&mut self, watermark: RetentionWatermark) -> bool {
+        if watermark <= self.watermark {
+            return false;
+        }
+        self.watermark = watermark;
+        let expired = self.loose.extract_if(.., |_, batch| watermark.is_above(batch.times));
+        for batch in expired.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
+            self.forget(batch);
+        }
+        self.drop_expired_segments();
+        true
+    }
+
+    /// The segments whose metadata say that all their batches have expired or been given up.
+    pub fn spent_segments(&self) -> Vec<Arc<Segment>> {
+        let is_spent = |it: &&Arc<Segment>| {
+            it.metadata.last_expiry < self.watermark
+                || it.metadata.batches == 0 && it.metadata.weight == 0
+        };
+        self.segments.values().filter(is_spent).cloned().collect()
+    }
+
+    /// Those go unread, but for any whose metadata has no seal and must be verified first.
+    pub(super) fn drop_expired_segments(&mut self) {
+        for segment in self.spent_segments() {
+            if segment.metadata.seal.is_some()
+                || segment.metadata.batches == 0
+                || !self.verifies_rows
+            {
+                self.drop_spent(&segment);
+            }
+        }
+    }
+
+    pub fn drop_spent(&mut self, segment: &Arc<Segment>) {
+        if self.is_current(segment) {
+            self.remove_segment(segment);
+            self.trash.push(segment.path.clone());
+            // It vouched for its span, and now the log must.
+            self.recorded = self.recorded.min(segment.span().after);
+        }
+    }
+
+    /// A segment is written anew once half of its batches have expired: one row from the far future
+    /// must not keep its neighbours on the disk. Returns those whose batches must be counted first.
+    pub fn mark_thin_segments(&mut self) -> Vec<Arc<Segment>> {
+        let mut uncounted = Vec::new();
+        for (&end, segment) in &self.segments {
+            match segment.known_count(Snapshot(u64::MAX), self.watermark) {
+                Some(left) if left <= segment.metadata.batches / 2 => {
+                    self.rewrite_candidates.insert(end);
+                }
+                Some(_) => {}
+                None => uncounted.push(segment.clone()),
+            }
+        }
+        uncounted
+    }
+}

@@ -1,0 +1,64 @@
+//! Takes batches that have been given up out of the account.
+//!
+//! Most were lacking, and are simply struck out. But a segment may list some: those in a damaged
+//! tile, or all if it comes from an old disk. So a segment that a loss touches is *doubtful* until
+//! its list has been read, and is written anew if it has any. The shard answers for nothing from
+//! there on meanwhile. Like the watermark, losses are not kept on disk: the ledger names them again
+//! after a restart.
+
+use std::sync::Arc;
+
+use tallyfold_model::{Loss, Snapshot};
+
+use super::ShardState;
+use crate::{batch::Batch, segment::Segment};
+
+pub fn is_given_up(losses: &[Arc<Loss>], batch: &Batch) -> bool {
+    losses.iter().any(|loss| loss.has(batch.id.snapshot, batch.id.attempt))
+}
+
+impl ShardState {
+    pub fn losses(&self) -> &[Arc<Loss>] {
+        &self.losses
+    }
+
+    /// Takes in all the losses that the shard has ever had, and says whether any is new.
+    pub fn give_up(&mut self, losses: Vec<Arc<Loss>>) -> bool {
+        if losses.len() <= self.losses.len() {
+            return false;
+        }
+        let lost = self.loose.extract_if(.., |_, batch| is_given_up(&losses, batch));
+        for batch in lost.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
+            self.forget(batch);
+        }
+        self.losses = losses;
+        for segment in Vec::from_iter(self.segments.values().cloned()) {
+            self.doubt_if_touched(&segment);
+        }
+        true
+    }
+
+    pub(super) fn doubt_if_touched(&mut self, segment: &Segment) {
+        if self.losses.iter().any(|loss| loss.touches(segment.span())) {
+            self.doubtful.insert(segment.span().through);
+        }
+    }
+
+    /// The snapshot after which the first doubtful segment begins.
+    pub(super) fn first_doubt(&self) -> Option<Snapshot> {
+        self.doubtful.first().map(|end| self.segments[end].span().after)
+    }
+
+    pub fn doubtful(&self) -> Vec<Arc<Segment>> {
+        self.doubtful.iter().map(|end| self.segments[end].clone()).collect()
+    }
+
+    /// Settles the doubt about a segment, given its batches.
+    pub fn vet(&mut self, segment: &Arc<Segment>, batches: &[Batch]) {
+        if batches.iter().any(|batch| is_given_up(&self.losses, batch)) {
+            self.mark_damaged(segment, []);
+        } else if self.is_current(segment) {
+            self.doubtful.remove(&segment.span().through);
+        }
+    }
+}
