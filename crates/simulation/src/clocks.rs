@@ -6,13 +6,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tallyfold_client::QueryRequest;
 use tallyfold_host::{Machine, MemoryMachine};
 use tallyfold_ingest::Format;
 use tallyfold_model::{BatchId, NodeId};
-use tallyfold_workload::{
-    client::QueryRequest,
-    faults::{Expect, Gateways, Load},
-};
+use tallyfold_workload::faults::{Expect, Gateways, Load};
 use tokio::time::sleep;
 
 use crate::{audit, fading, scene, world::World};

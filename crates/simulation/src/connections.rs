@@ -1,12 +1,10 @@
 //! Stands in for the PostgreSQL port: keeps a transaction open on one incarnation of a gateway.
 
+use tallyfold_client::{Answer, Failure};
 use tallyfold_model::{Error, NodeId, Snapshot};
 use tallyfold_node::{Caller, Node, Writes};
 use tallyfold_query::QueryRequest;
-use tallyfold_workload::{
-    client::{Answer, Failure},
-    faults::Connections,
-};
+use tallyfold_workload::faults::Connections;
 
 use crate::{
     doors::{json_of, parsed, while_alive},

@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use tallyfold_client::{self as client, Answer, Failure, Listed, Receipt, Refusal};
 use tallyfold_ingest::Format;
 use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, Code, Error, NodeId, Snapshot};
 use tallyfold_node::{Front, Node, json};
 use tallyfold_query::{OnUnreachable, QueryRequest};
-use tallyfold_workload::{
-    client::{self, Answer, Failure, Listed, Receipt, Refusal},
-    faults::{Correction, Gateways, List, Save},
-};
+use tallyfold_workload::faults::{Correction, Gateways, List, Save};
 use tokio::time::Instant;
 
 use crate::world::{SITES, World};

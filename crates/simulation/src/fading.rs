@@ -12,13 +12,11 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use tallyfold_client::{Failure, OnUnreachable, QueryRequest};
 use tallyfold_host::Machine;
 use tallyfold_ingest::Format;
 use tallyfold_model::{BatchId, Member, NodeId, Snapshot};
-use tallyfold_workload::{
-    client::{Failure, OnUnreachable, QueryRequest},
-    faults::Gateways,
-};
+use tallyfold_workload::faults::Gateways;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::world::{SITES, World};

@@ -7,13 +7,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use tallyfold_client::QueryRequest;
 use tallyfold_host::{DiskImage, MemoryMachine};
 use tallyfold_model::NodeId;
 use tallyfold_net::Weather;
-use tallyfold_workload::{
-    client::QueryRequest,
-    faults::{Expect, Gateways, Load},
-};
+use tallyfold_workload::faults::{Expect, Gateways, Load};
 use tokio::time::sleep;
 
 use crate::{

@@ -3,11 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use tallyfold_client::{Client, Credentials, Failure, Table, TableColumn};
 use tallyfold_model::{Column, ColumnType, Placement, TableSpec};
-use tallyfold_workload::{
-    client::{Client, Failure, Table, TableColumn},
-    credentials::Credentials,
-};
 
 pub const USUAL_URL: &str = "http://127.0.0.1:7001";
 pub const IN_DOUBT: &str = "The statement may or may not take effect. Look before you repeat it.";

@@ -7,11 +7,8 @@ use std::{fs::File, path::Path, sync::Arc};
 use anyhow::Result;
 use futures::StreamExt;
 use indicatif::HumanCount;
-use tallyfold_workload::{
-    client::{Client, QueryRequest},
-    gateways::Gateways,
-    meters::{Feed, Fleet, Scale, Schedule, Variant, now_s},
-};
+use tallyfold_client::{Client, Gateways, QueryRequest};
+use tallyfold_workload::meters::{Feed, Fleet, Scale, Schedule, Variant, now_s};
 
 use crate::{
     cluster::{self, Shape},

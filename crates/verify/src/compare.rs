@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, ops::Range};
 use anyhow::{Result, ensure};
 use datafusion::logical_expr::LogicalPlan;
 use serde_json::Value;
-use tallyfold_workload::client::Answer;
+use tallyfold_client::Answer;
 
 use crate::{
     cell::Cell,

@@ -6,9 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow::{array::RecordBatch, ipc::reader::StreamReader};
 use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
+use tallyfold_client::{self as client, Answer, Client, Listed, Missing, QueryRequest};
 use tallyfold_model::{Catalog, PlainView, Snapshot, Table, TableId, View, ViewId};
 use tallyfold_sql::{Planner, Statement};
-use tallyfold_workload::client::{self, Answer, Client, Listed, Missing, QueryRequest};
 
 const FETCHES_AT_ONCE: usize = 16;
 

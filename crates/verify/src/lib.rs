@@ -28,12 +28,9 @@ use std::{ops::ControlFlow, process::ExitCode};
 use anyhow::{Context, Result, ensure};
 use chrono::Utc;
 use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
+use tallyfold_client::{Client, Credentials, OnUnreachable, QueryRequest};
 use tallyfold_model::Catalog;
 use tallyfold_sql::{Planner, Statement, WalkMut, walk_expressions_mut};
-use tallyfold_workload::{
-    client::{Client, OnUnreachable, QueryRequest},
-    credentials::Credentials,
-};
 pub use verdict::Verdict;
 
 /// Not 2, which is for a mistake on the command line.

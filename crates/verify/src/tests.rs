@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
 use serde_json::{Value, json};
+use tallyfold_client::{Listed, Missing};
 use tallyfold_model::{Catalog, Snapshot, Table, TableId};
 use tallyfold_sql::{Accuracy, Planner, Statement};
-use tallyfold_workload::client::{Listed, Missing};
 
 use crate::{compare::judge, fetch::is_covered, with_the_clock_stopped};
 

@@ -7,10 +7,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfold_client::{Client, Credentials};
 use tokio::net::TcpSocket;
-
-use crate::client::Client;
-use crate::credentials::Credentials;
 
 /// A node listens for peers, HTTP and PostgreSQL clients.
 pub(crate) const PORTS_PER_NODE: usize = 3;

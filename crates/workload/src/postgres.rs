@@ -14,12 +14,11 @@ use postgres_protocol::{
     },
 };
 use serde_json::{Value, json};
+use tallyfold_client::{Answer, Bound, Column, Failure, Refusal, Stats};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-
-use crate::client::{Answer, Bound, Column, Failure, Refusal, Stats};
 
 /// The least space that a read from the socket is given.
 const READ_BYTES: usize = 64 << 10;
@@ -32,12 +31,6 @@ pub struct Connection {
     received: BytesMut,
     /// The name of each statement that has been prepared, by its text.
     prepared: HashMap<String, String>,
-}
-
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Self {
-        Self::Unanswered(error.to_string())
-    }
 }
 
 impl Connection {

@@ -17,15 +17,13 @@ use futures::{
     future::{try_join, try_join_all, try_join3},
 };
 use parking_lot::Mutex;
+use tallyfold_client::{self as client, Failure};
 use tallyfold_ingest::Format;
 use tallyfold_ledger::Clause;
 use tallyfold_model::{BatchId, NodeId, Snapshot};
 use tallyfold_node::{Append, Caller, Node};
 use tallyfold_query::{OnUnreachable, QueryRequest};
-use tallyfold_workload::{
-    client::{self, Failure},
-    faults::Gateways,
-};
+use tallyfold_workload::faults::Gateways;
 use tokio::time::{sleep, timeout};
 
 use self::{

@@ -9,10 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use serde::Serialize;
 use tallyfold_backup::Inventory;
-use tallyfold_workload::{
-    client::{Client, Failure, QueryRequest},
-    gateways::Gateways,
-};
+use tallyfold_client::{Client, Failure, Gateways, QueryRequest};
 use tokio::time::sleep;
 
 use crate::connect::{self, Connection};

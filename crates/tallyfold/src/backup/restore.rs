@@ -26,9 +26,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
     BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest, ViewManifest,
 };
+use tallyfold_client::{Client, Failure};
 use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{Code, RESTORING, RetentionWatermark, TableId, ZoneMap};
-use tallyfold_workload::client::{Client, Failure};
 use tokio::task::spawn_blocking;
 
 use super::{

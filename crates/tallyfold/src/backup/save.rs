@@ -13,8 +13,8 @@ use tallyfold_backup::{
     Destination, Inventory, Location, Manifest, Part, PartReply, PartRequest, Position, StoredFile,
     StoredManifest, TableManifest,
 };
+use tallyfold_client::Failure;
 use tallyfold_model::{Code, RetentionWatermark, Shard, Snapshot};
-use tallyfold_workload::client::Failure;
 use tokio::time::sleep;
 
 use super::{admin::Admin, progress::Progress};

@@ -5,11 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
+use tallyfold_client::{Client, Credentials, Failure};
 use tallyfold_model::{Code, Member, NodeId};
-use tallyfold_workload::{
-    client::{Client, Failure},
-    credentials::Credentials,
-};
 use tokio::time::{Instant, sleep};
 
 use crate::http::Identity;

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tallyfold_workload::client::{Client, escaped};
+use tallyfold_client::{Client, escaped};
 
 use crate::connect::{self, Connection};
 

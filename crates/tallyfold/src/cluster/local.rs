@@ -4,8 +4,8 @@ use std::{fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, future, stream};
+use tallyfold_client::Client;
 use tallyfold_model::NodeId;
-use tallyfold_workload::client::Client;
 use tokio::time::{Instant, sleep};
 
 use super::{

@@ -20,8 +20,8 @@ mod set_time;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use tallyfold_client::Credentials;
 use tallyfold_model::NodeId;
-use tallyfold_workload::credentials::Credentials;
 
 pub use local::{down, up};
 pub use plan::Shape;

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tallyfold_client::{Client, Credentials};
 use tallyfold_model::NodeId;
-use tallyfold_workload::{client::Client, credentials::Credentials};
 
 use crate::{
     security::certs,

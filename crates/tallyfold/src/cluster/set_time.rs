@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use chrono::{DateTime, Utc};
-use tallyfold_workload::client::Client;
+use tallyfold_client::Client;
 
 use crate::connect::{self, Connection};
 

@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use tallyfold_workload::{
-    client::{Client, Failure, Format, Identity, QueryRequest},
-    gateways::Gateways,
-};
+use tallyfold_client::{Client, Failure, Format, Gateways, Identity, QueryRequest};
 
 use super::persist;
 use crate::{

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use arrow::{array::RecordBatch, compute::concat_batches};
+use tallyfold_client::Identity;
 use tallyfold_model::Digest;
-use tallyfold_workload::client::Identity;
 
 use super::{
     Partition,

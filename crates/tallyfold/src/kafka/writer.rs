@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 use krafka::ConsumerRecord;
 use parking_lot::Mutex;
-use tallyfold_workload::client::{Failure, arrow_stream};
+use tallyfold_client::{Failure, arrow_stream};
 use tokio::{sync::mpsc, task::spawn_blocking};
 
 use super::{

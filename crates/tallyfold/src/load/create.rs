@@ -13,9 +13,9 @@ use arrow::{
 };
 use chrono::Utc;
 use serde_json::{Value, value::RawValue};
+use tallyfold_client::QueryRequest;
 use tallyfold_ingest::Format;
 use tallyfold_model::{Column, ColumnType};
-use tallyfold_workload::client::QueryRequest;
 
 use super::{
     input::{Content, Input, OPENING_BYTES},

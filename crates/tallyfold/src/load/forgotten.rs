@@ -5,9 +5,9 @@
 //! table was at the upgrade. The first load after that notes how new it is, as a producer's offset.
 
 use anyhow::{Result, ensure};
+use tallyfold_client::{Client, Failure, OldTimes};
 use tallyfold_ledger::UPGRADE_NOTE;
 use tallyfold_model::{RetentionWatermark, TimeSpan};
-use tallyfold_workload::client::{Client, Failure, OldTimes};
 
 use super::piece::Batch;
 use crate::connect::{Connection, KnownTable};

@@ -20,8 +20,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::array::RecordBatch;
+use tallyfold_client::{Identity, Listed};
 use tallyfold_model::{BatchId, Digest};
-use tallyfold_workload::client::{Identity, Listed};
 
 use super::input::{FirstRow, STDIN};
 use crate::connect::Connection;

@@ -28,8 +28,8 @@ use arrow::{
     ipc::reader::StreamReader,
 };
 use indicatif::ProgressDrawTarget;
+use tallyfold_client::{Client, Gateways};
 use tallyfold_model::BatchId;
-use tallyfold_workload::{client::Client, gateways::Gateways};
 use tokio::time::{Instant, sleep};
 
 pub use self::identity::{LISTING_TIMEOUT, was_saved_with};

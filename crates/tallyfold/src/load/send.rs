@@ -6,11 +6,8 @@ use anyhow::{Result, bail};
 use arrow::array::RecordBatch;
 use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
 use indicatif::ProgressBar;
+use tallyfold_client::{Client, Failure, Format, Receipt, Tried, arrow_stream};
 use tallyfold_model::{BatchId, Code, Digest, TableSpec};
-use tallyfold_workload::{
-    client::{Client, Failure, Format, Receipt, arrow_stream},
-    gateways::Tried,
-};
 use tokio::{sync::oneshot, task::spawn_blocking};
 
 use super::{

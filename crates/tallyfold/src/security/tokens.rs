@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tallyfold_client::{Credentials, escaped};
 use tallyfold_model::{Error, Right, Rights, Token};
-use tallyfold_workload::{client::escaped, credentials::Credentials};
 
 #[derive(clap::Args)]
 pub struct Args {

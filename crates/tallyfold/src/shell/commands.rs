@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
-use tallyfold_workload::client::Table;
+use tallyfold_client::Table;
 
 use super::{Format, Next, Shell, show};
 

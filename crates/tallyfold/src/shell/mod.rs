@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tallyfold_workload::client::{Answer, Client, QueryRequest};
+use tallyfold_client::{Answer, Client, QueryRequest};
 
 use self::statements::Statement;
 use crate::connect::{self, Connection};

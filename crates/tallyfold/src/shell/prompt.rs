@@ -7,7 +7,7 @@ use rustyline::{
     CompletionType, Config, Context, Editor, Helper, completion::Completer, error::ReadlineError,
     highlight::Highlighter, hint::Hinter, history::FileHistory, validate::Validator,
 };
-use tallyfold_workload::client::Table;
+use tallyfold_client::Table;
 use tokio::task::block_in_place;
 
 use super::{Next, Shell, show, statements};

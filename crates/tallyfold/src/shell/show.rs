@@ -4,7 +4,7 @@ use comfy_table::{CellAlignment, Row, Table};
 use console::{measure_text_width, style};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::Value;
-use tallyfold_workload::client::{Answer, Column, Failure, Missing};
+use tallyfold_client::{Answer, Column, Failure, Missing};
 
 use super::statements::{Statement, token};
 

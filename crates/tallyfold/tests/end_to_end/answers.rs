@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
-use tallyfold_workload::client::{Failure, QueryRequest};
+use tallyfold_client::{Failure, QueryRequest};
 
 use crate::harness::{BINARY, Cluster, text};
 

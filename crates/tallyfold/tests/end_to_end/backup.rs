@@ -10,7 +10,7 @@ use std::{
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
-use tallyfold_workload::client::Failure;
+use tallyfold_client::Failure;
 use tempfile::TempDir;
 
 use crate::harness::{Cluster, eventually, raw, refusal, signal, text};

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use serde_json::json;
-use tallyfold_workload::client::{Format, QueryRequest};
+use tallyfold_client::{Format, QueryRequest};
 
 use crate::harness::{Cluster, raw, refusal};
 

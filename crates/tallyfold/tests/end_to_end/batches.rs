@@ -9,10 +9,7 @@ use arrow::{
 use nix::sys::signal::Signal;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
-use tallyfold_workload::{
-    client::{Failure, Format, QueryRequest, Receipt, arrow_stream},
-    gateways::Gateways,
-};
+use tallyfold_client::{Failure, Format, Gateways, QueryRequest, Receipt, arrow_stream};
 
 use crate::harness::{Cluster, raw_text, refusal, signal};
 

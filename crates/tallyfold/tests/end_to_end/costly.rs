@@ -9,10 +9,8 @@ use std::{
 
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tallyfold_workload::{
-    client::{Answer, Failure, QueryRequest},
-    greedy::MEMORY_BYTES,
-};
+use tallyfold_client::{Answer, Failure, QueryRequest};
+use tallyfold_workload::greedy::MEMORY_BYTES;
 
 use crate::harness::{Cluster, refusal};
 

@@ -16,10 +16,8 @@ use nix::{
     sys::signal::{Signal, killpg},
     unistd::Pid,
 };
-use tallyfold_workload::{
-    client::{Client, QueryRequest},
-    cluster::free_ports,
-};
+use tallyfold_client::{Client, QueryRequest};
+use tallyfold_workload::cluster::free_ports;
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},

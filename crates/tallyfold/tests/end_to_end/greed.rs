@@ -9,10 +9,8 @@ use std::{
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tallyfold_workload::{
-    client::{Failure, QueryRequest},
-    greedy::{MEMORY_BYTES, Rig, known, sandboxes_of},
-};
+use tallyfold_client::{Failure, QueryRequest};
+use tallyfold_workload::greedy::{MEMORY_BYTES, Rig, known, sandboxes_of};
 
 use crate::harness::{Cluster, eventually, refusal, signal};
 

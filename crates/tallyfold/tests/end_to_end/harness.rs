@@ -13,10 +13,8 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::Value;
-use tallyfold_workload::{
-    client::{Answer, Client, Failure, Format, QueryRequest, Receipt, Refusal},
-    cluster::{LocalCluster, Node, Spec},
-};
+use tallyfold_client::{Answer, Client, Failure, Format, QueryRequest, Receipt, Refusal};
+use tallyfold_workload::cluster::{LocalCluster, Node, Spec};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyfold");

@@ -9,7 +9,7 @@ use std::{
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tallyfold_workload::client::{OnUnreachable, QueryRequest};
+use tallyfold_client::{OnUnreachable, QueryRequest};
 
 use crate::{
     harness::{Cluster, eventually, is_listening, raw, refusal, signal},

@@ -9,7 +9,7 @@ use flate2::{Compression, write::GzEncoder};
 use nix::sys::signal::Signal;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
-use tallyfold_workload::client::{Format, Listed};
+use tallyfold_client::{Format, Listed};
 
 use crate::harness::{Cluster, signal, text};
 

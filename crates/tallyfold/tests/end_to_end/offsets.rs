@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::future::join_all;
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tallyfold_workload::client::{Client, Failure, Format, Receipt, arrow_stream};
+use tallyfold_client::{Client, Failure, Format, Receipt, arrow_stream};
 
 use crate::harness::{Cluster, refusal, signal};
 

@@ -10,7 +10,7 @@ use std::{
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
-use tallyfold_workload::client::{Client, Failure, Format, QueryRequest};
+use tallyfold_client::{Client, Failure, Format, QueryRequest};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, eventually, signal};

@@ -13,10 +13,10 @@ use arrow::{
 };
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use tallyfold_client::{Failure, Format, QueryRequest};
 use tallyfold_host::{Host, LocalMachine};
 use tallyfold_model::{KeySet, Span};
 use tallyfold_store::{Scan, Store, StoreConfig};
-use tallyfold_workload::client::{Failure, Format, QueryRequest};
 
 use crate::harness::{Cluster, eventually, is_listening, refusal, signal, text};
 

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use serde_json::json;
-use tallyfold_workload::client::QueryRequest;
+use tallyfold_client::QueryRequest;
 
 use crate::harness::{Cluster, eventually, raw, refusal};
 

@@ -1,7 +1,7 @@
 //! Tokens that are limited to tables. Every path is tried for a trace of a table that is hidden.
 
 use serde_json::json;
-use tallyfold_workload::client::{Format, QueryRequest};
+use tallyfold_client::{Format, QueryRequest};
 
 use crate::{
     harness::{Cluster, refusal},

@@ -12,12 +12,9 @@ use std::{
 
 use nix::sys::signal::Signal;
 use serde_json::json;
+use tallyfold_client::{Client, Credentials, Failure, Format, QueryRequest};
 use tallyfold_net::PeerTls;
-use tallyfold_workload::{
-    client::{Client, Failure, Format, QueryRequest},
-    cluster::free_ports,
-    credentials::Credentials,
-};
+use tallyfold_workload::cluster::free_ports;
 use tokio_rustls::rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},

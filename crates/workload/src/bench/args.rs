@@ -5,14 +5,12 @@ use std::path::PathBuf;
 
 use clap::{ValueEnum, value_parser};
 use serde::Serialize;
+use tallyfold_client::{Client, Credentials, Gateways};
 
 use super::dashboard::Protocol;
 use super::groups::Trial;
 use super::query::Mix;
-use crate::client::Client;
 use crate::cluster::Spec;
-use crate::credentials::Credentials;
-use crate::gateways::Gateways;
 use crate::meters::{Scale, Size, Variant};
 
 /// Runs the Brightwater benchmark, and checks its answers.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use serde::Serialize;
+use tallyfold_client::{Answer, Client, Failure};
 
 use super::load::query_request;
-use crate::client::{Answer, Client, Failure};
 use crate::cluster::Node;
 use crate::postgres;
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tallyfold_client::{QueryRequest, Tried};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -18,8 +19,6 @@ use super::dashboard::{Address, Dashboard};
 use super::latency::{Request, Timing};
 use super::query::{Mix, Query};
 use super::record::{Kept, Record};
-use crate::client::QueryRequest;
-use crate::gateways::Tried;
 use crate::meters::{Feed, now_s};
 
 /// How many of a stream's requests may be out at once.

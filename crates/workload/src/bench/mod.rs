@@ -29,6 +29,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
+use tallyfold_client::Listed;
 
 pub use self::args::{Args, Phase};
 use self::load::Driver;
@@ -36,7 +37,6 @@ use self::phases::Run;
 use self::query::Mix;
 use self::report::{History, Report};
 use self::target::Target;
-use crate::client::Listed;
 use crate::meters::{Feed, Fleet, Scale, Schedule, Size, now_s};
 use crate::{faults, greedy};
 

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use tallyfold_client::{Failure, Receipt};
+
 use super::dashboard::Protocol;
 use super::query::{Kind, Query};
-use crate::client::{Failure, Receipt};
 use crate::meters::Sent;
 
 /// The most that is kept of one kind's answers: all of a minute at the small scale.

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use tallyfold_client::{Client, Status};
 
 use super::Args;
 use super::dashboard::{Address, Protocol};
 use super::usage::{Kernel, Probe, Spread};
-use crate::client::{Client, Status};
 use crate::cluster::{DiskUsage, LocalCluster, Node, nodes_in};
 
 /// The ways into the cluster.

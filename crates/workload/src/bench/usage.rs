@@ -11,10 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use serde::Serialize;
+use tallyfold_client::{Client, Metrics};
 use tokio::time::Instant;
-
-use crate::client::Client;
-use crate::metrics::Metrics;
 
 /// IPv4 and TCP with timestamps, on every segment, a bare ACK too.
 pub const HEADER_BYTES: u64 = 20 + 20 + 12;

@@ -7,6 +7,7 @@ use rand::{
     rngs::Xoshiro256PlusPlus,
     seq::{IndexedRandom, IteratorRandom},
 };
+use tallyfold_client::{Failure, OnUnreachable};
 
 use super::{
     data::{Content, Identity, Table},
@@ -14,7 +15,6 @@ use super::{
     history::{Ask, List, Save},
     load::{Errand, Gateways, Recorder},
 };
-use crate::client::{Failure, OnUnreachable};
 
 pub(super) struct Client<G> {
     pub recorder: Arc<Recorder<G>>,

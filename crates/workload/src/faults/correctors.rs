@@ -9,6 +9,7 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
 };
+use tallyfold_client::OnUnreachable;
 
 use super::{
     clients::Client,
@@ -18,7 +19,6 @@ use super::{
     load::{Errand, Gateways, Recorder},
     query::Filter,
 };
-use crate::client::OnUnreachable;
 
 pub const PRODUCERS: u32 = 2;
 /// Every answer is recomputed from all the rows, so batches are short.

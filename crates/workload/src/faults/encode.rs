@@ -11,9 +11,9 @@ use arrow::{
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use serde_json::Value;
+use tallyfold_client::Format;
 
 use super::data::{Column, DOUBLE_UNITS, Kind, Row};
-use crate::client::Format;
 
 /// Every format that a gateway takes.
 pub const FORMATS: [Format; 4] = [Format::Csv, Format::Ndjson, Format::Arrow, Format::Parquet];

@@ -5,6 +5,7 @@ use std::{fs::File, io, path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tallyfold_client::{self as client, Answer, Failure, Format, Listed, OnUnreachable, Receipt};
 
 use super::{
     data::{Content, Identity, Row, Table},
@@ -13,7 +14,6 @@ use super::{
     sql,
     transactions::Transactions,
 };
-use crate::client::{self, Answer, Failure, Format, Listed, OnUnreachable, Receipt};
 
 /// Changes with the fields below, and with the rows that a seed gives.
 const VERSION: u32 = 2;

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tallyfold_client::{self as client, Answer, Failure, Listed, OnUnreachable, Receipt};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -25,7 +26,6 @@ use super::{
     query::Query,
     transactions::{self, Connections},
 };
-use crate::client::{self, Answer, Failure, Listed, OnUnreachable, Receipt};
 
 /// How often something that must succeed in the end is tried.
 const TRIES: usize = 8;

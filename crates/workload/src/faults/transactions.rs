@@ -17,13 +17,13 @@ use futures::future::{join, join_all};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tallyfold_client::{Answer, Failure};
 
 use super::{
     data::Table,
     history::Call,
     load::{Errand, Gateways, Recorder, Reply},
 };
-use crate::client::{Answer, Failure};
 
 pub(super) const SCHEMA: [&str; 3] = [
     "CREATE TABLE IF NOT EXISTS debits (transfer BIGINT NOT NULL, amount BIGINT, padding TEXT)",

@@ -11,14 +11,12 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tallyfold_client::{Client, Failure, Format, QueryRequest};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::Footprint;
-use crate::{
-    client::{Client, Failure, Format, QueryRequest},
-    cluster::Node,
-};
+use crate::cluster::Node;
 
 /// Each node's `memory_bytes`.
 pub const MEMORY_BYTES: u64 = 512 << 20;

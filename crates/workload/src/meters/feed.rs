@@ -7,11 +7,10 @@ use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use parking_lot::{Mutex, MutexGuard};
+use tallyfold_client::{Failure, Gateways, QueryRequest, Receipt, arrow_stream};
 use tokio::time::Instant;
 
 use super::{Batch, Delivery, Fleet, Schedule, Variant, body, now_s};
-use crate::client::{Failure, QueryRequest, Receipt, arrow_stream};
-use crate::gateways::Gateways;
 
 /// Enough batches at once to keep group commits full.
 pub const IN_FLIGHT: usize = 256;

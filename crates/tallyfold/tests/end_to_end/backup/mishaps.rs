@@ -4,7 +4,7 @@ use std::{fs, path::Path, process::Command};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tallyfold_workload::client::{Format, QueryRequest};
+use tallyfold_client::{Format, QueryRequest};
 use tempfile::TempDir;
 
 use super::{back_up, files, restore, run};

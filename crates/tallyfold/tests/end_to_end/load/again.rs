@@ -9,7 +9,7 @@ use parquet::{
     schema::parser::parse_message_type,
 };
 use serde_json::json;
-use tallyfold_workload::client::Format;
+use tallyfold_client::Format;
 
 use super::{BATCH, batches, csv, holds_once_each, load, says};
 use crate::{

@@ -4,7 +4,7 @@ use std::{net::TcpStream, sync::Barrier, thread};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
-use tallyfold_workload::client::QueryRequest;
+use tallyfold_client::QueryRequest;
 
 use super::Client;
 use crate::harness::{Cluster, refusal, signal};

@@ -6,11 +6,11 @@ use anyhow::{Context, Result, ensure};
 use chrono::DateTime;
 use serde::Serialize;
 use serde_json::Value;
+use tallyfold_client::Column;
 
 use super::recompute::{Group, GroupKey, Recomputation, tariff_rank};
 use crate::bench::query::{Key, Kind, Measure, TOP, kwh};
 use crate::bench::record::Kept;
-use crate::client::Column;
 use crate::meters::{DAY_S, HOUR_S, TARIFFS};
 
 const DISTINCT_ERROR: f64 = 0.02;

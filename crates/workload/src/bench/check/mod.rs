@@ -16,12 +16,12 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use serde::Serialize;
+use tallyfold_client::{Listed, Receipt};
 
 pub use self::compare::{Tally, compare};
 pub use self::recompute::{Recomputation, rounded_once};
 use super::query::{Kind, Query};
 use super::record::{Behind, Kept, Record};
-use crate::client::{Listed, Receipt};
 use crate::meters::{Batch, Fleet, HOUR_S};
 
 /// How far a gateway's clock may be from ours.

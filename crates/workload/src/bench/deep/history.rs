@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use chrono::DateTime;
 use futures::{StreamExt, stream};
+use tallyfold_client::{Client, Receipt};
 use tokio::task::block_in_place;
 
 use super::rig::{PATIENCE, Rig};
@@ -18,7 +19,6 @@ use crate::bench::check::{Recomputation, Tally, compare};
 use crate::bench::load::query_request;
 use crate::bench::query::{Kind, Query};
 use crate::bench::record::Kept;
-use crate::client::{Client, Receipt};
 use crate::meters::{Batch, Feed, Fleet, HOUR_S, REPORT_EVERY_S, Schedule, Sent, now_s};
 
 /// No batch is later than this.

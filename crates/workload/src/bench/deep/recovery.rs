@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde_json::Value;
+use tallyfold_client::{Client, Failure};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -15,7 +16,6 @@ use super::report::{Figures, Unit};
 use super::rig::{PATIENCE, Rig, sent_bytes};
 use crate::bench::query::{Kind, Query};
 use crate::bench::usage::KERNEL_RECEIVED;
-use crate::client::{Client, Failure};
 use crate::cluster::Node;
 
 /// Kills every node, starts them again, and asks Q3 until it is answered.

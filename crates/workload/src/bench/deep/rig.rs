@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use tallyfold_client::Client;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use super::report::{Figures, Unit};
 use crate::bench::Args;
 use crate::bench::usage::SENT;
-use crate::client::Client;
 use crate::cluster::{DiskUsage, LocalCluster, Node};
 use crate::greedy;
 

@@ -7,13 +7,12 @@ use anyhow::{Context, Result};
 use arrow::array::{ArrayRef, Int32Array, RecordBatch};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tallyfold_client::{Gateways, arrow_stream};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use crate::bench::{Args, load::query_request, target::Target};
-use crate::client::arrow_stream;
 use crate::cluster::{LocalCluster, Node};
-use crate::gateways::Gateways;
 
 const UNHURRIED: Duration = Duration::from_secs(1800);
 const BATCHES_AT_ONCE: usize = 12;

@@ -4,19 +4,17 @@ use std::collections::BTreeMap;
 
 use chrono::DateTime;
 use serde_json::Value;
+use tallyfold_client::{Answer, OnUnreachable};
 
 use super::{
     Promise, Verdict,
     truth::{Tally, Truth},
     writes::{Batch, Saved},
 };
-use crate::{
-    client::{Answer, OnUnreachable},
-    faults::{
-        data::Kind,
-        history::{History, replies},
-        query::{Cut, Query, Statistic},
-    },
+use crate::faults::{
+    data::Kind,
+    history::{History, replies},
+    query::{Cut, Query, Statistic},
 };
 
 /// How often an estimate may miss its bound.

@@ -2,16 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use tallyfold_client::Answer;
+
 use super::{
     Promise, Verdict,
     writes::{Batch, Saved},
 };
-use crate::{
-    client::Answer,
-    faults::{
-        data::Table,
-        history::{Ask, Call, History, Moment, replies},
-    },
+use crate::faults::{
+    data::Table,
+    history::{Ask, Call, History, Moment, replies},
 };
 
 /// Checks each table's answers, apart from those that look back on purpose.

@@ -6,16 +6,15 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use tallyfold_client::{Answer, Failure};
+
 use super::{
     Errors, Promise, Truth, Verdict,
     answers::{Complaint, check_columns, check_coverage, check_rows},
 };
-use crate::{
-    client::{Answer, Failure},
-    faults::{
-        data::{Identity, Row},
-        history::{Ask, Call, Correction, History, replies},
-    },
+use crate::faults::{
+    data::{Identity, Row},
+    history::{Ask, Call, Correction, History, replies},
 };
 
 /// A correction that has taken effect, or may have.
@@ -182,14 +181,12 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::{
-        client::{Format, OnUnreachable},
-        faults::{
-            data::{Column, Content, Table},
-            history::{Deletion, Moment, Save, Visit},
-            query::{Cut, Filter, Query, Statistic},
-        },
+    use crate::faults::{
+        data::{Column, Content, Table},
+        history::{Deletion, Moment, Save, Visit},
+        query::{Cut, Filter, Query, Statistic},
     };
+    use tallyfold_client::{Format, OnUnreachable};
 
     fn save(seq: u64, rows: u32) -> Save {
         let identity = Identity { table: Table::Corrected, producer: 0, seq };

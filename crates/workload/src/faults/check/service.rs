@@ -1,12 +1,11 @@
 //! Checks that requests fail only when a fault excuses it, and only in the ways allowed.
 
+use tallyfold_client::{Answer, Failure, OnUnreachable};
+
 use super::{Promise, Verdict, removals::is_refused_as};
-use crate::{
-    client::{Answer, Failure, OnUnreachable},
-    faults::{
-        history::Correction,
-        history::{Ask, Call, Expect, Fault, History, Visit, replies},
-    },
+use crate::faults::{
+    history::Correction,
+    history::{Ask, Call, Expect, Fault, History, Visit, replies},
 };
 
 /// Checks every failure, and the service during every fault.

@@ -10,16 +10,14 @@ use std::{
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde_json::json;
+use tallyfold_client::{self as client, Answer, Failure, Listed, OnUnreachable, Receipt, Refusal};
 
 use super::{Promise, answers::epsilon, check, truth::Truth};
-use crate::{
-    client::{self, Answer, Failure, Listed, OnUnreachable, Receipt, Refusal},
-    faults::{
-        data::{Column, Identity, Row, Table},
-        history::{Correction, Expect, History, List, Save},
-        load::{Gateways, Load, Pace},
-        query::{Cut, Query, Statistic},
-    },
+use crate::faults::{
+    data::{Column, Identity, Row, Table},
+    history::{Correction, Expect, History, List, Save},
+    load::{Gateways, Load, Pace},
+    query::{Cut, Query, Statistic},
 };
 
 const SEED: u64 = 1;

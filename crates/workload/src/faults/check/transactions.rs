@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use tallyfold_client::Failure;
+
 use super::{Promise, Verdict, service::may_fail};
-use crate::{
-    client::Failure,
-    faults::{
-        history::{Call, History, Moment, Visit, replies},
-        transactions::{Totals, Transactions, Transfer},
-    },
+use crate::faults::{
+    history::{Call, History, Moment, Visit, replies},
+    transactions::{Totals, Transactions, Transfer},
 };
 
 /// What a transfer's client knows of it.
@@ -157,7 +156,8 @@ fn check_failures(history: &History, verdict: &mut Verdict) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{client::Refusal, faults::transactions::Extra};
+    use crate::faults::transactions::Extra;
+    use tallyfold_client::Refusal;
 
     fn call<Sent, Got>(at: u64, sent: Sent, got: Result<Got, Failure>) -> Call<Sent, Got> {
         let [start, end] = [at, at + 1].map(|order| Moment { order, micros: order });

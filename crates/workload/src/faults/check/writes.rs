@@ -2,13 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use tallyfold_client::{Failure, Listed, Missing, Receipt};
+
 use super::{Promise, Verdict};
-use crate::{
-    client::{Failure, Listed, Missing, Receipt},
-    faults::{
-        data::{Content, Identity, Row, Table},
-        history::{Call, History, List, Save, replies},
-    },
+use crate::faults::{
+    data::{Content, Identity, Row, Table},
+    history::{Call, History, List, Save, replies},
 };
 
 /// Each table's batches, in the order of their snapshots.

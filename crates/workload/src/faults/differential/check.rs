@@ -8,6 +8,7 @@ use std::{
 };
 
 use serde_json::Value;
+use tallyfold_client::{self as client, Answer, Client, OnUnreachable};
 use tokio::task::block_in_place;
 
 use super::{
@@ -16,13 +17,10 @@ use super::{
     querier::Protocol,
     tables::{Identity, Incarnation, Listing},
 };
-use crate::{
-    client::{self, Answer, Client, OnUnreachable},
-    faults::{
-        Promise,
-        check::{Batch, Complaint, check_columns, check_coverage, check_gaps},
-        query::Query,
-    },
+use crate::faults::{
+    Promise,
+    check::{Batch, Complaint, check_columns, check_coverage, check_gaps},
+    query::Query,
 };
 
 /// How many of a table's listings are kept for `as_of` to choose from.

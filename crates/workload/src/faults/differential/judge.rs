@@ -6,14 +6,13 @@
 
 use std::collections::BTreeSet;
 
+use tallyfold_client::Answer;
+
 use super::floor;
-use crate::{
-    client::Answer,
-    faults::{
-        check::{Batch, Complaint, Errors, Truth, check_rows},
-        data::{Column, Row, SECOND},
-        query::Query,
-    },
+use crate::faults::{
+    check::{Batch, Complaint, Errors, Truth, check_rows},
+    data::{Column, Row, SECOND},
+    query::Query,
 };
 
 /// An answer that took so long that more instants would have to be tried is not judged.

@@ -32,6 +32,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Chance};
 use serde_json::json;
+use tallyfold_client::{Client, Failure};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
@@ -48,10 +49,7 @@ use super::{
         stage::{CRAMPED, Stage},
     },
 };
-use crate::{
-    client::{Client, Failure},
-    cluster::{Node, Spec},
-};
+use crate::cluster::{Node, Spec};
 
 const PRODUCERS: i64 = 6;
 const QUERIERS: usize = 24;

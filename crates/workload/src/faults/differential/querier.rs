@@ -8,6 +8,7 @@ use std::{
 };
 
 use rand::{RngExt, seq::IteratorRandom};
+use tallyfold_client::{self as client, Answer, Failure, OnUnreachable};
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -17,7 +18,6 @@ use super::{
     tables::View,
 };
 use crate::{
-    client::{self, Answer, Failure, OnUnreachable},
     faults::{Promise, query::Query},
     postgres::Connection,
 };

@@ -10,20 +10,18 @@ use std::{
 };
 
 use rand::{RngExt, seq::IndexedRandom};
+use tallyfold_client::{self as client, Client, Failure};
 
 use super::{
     Chance, PATIENCE, World, code, family, is_passing, now, pick,
     tables::{Identity, Incarnation, Saved},
 };
-use crate::{
-    client::{self, Client, Failure},
-    faults::{
-        Promise,
-        check::Batch,
-        data::{Row, Table},
-        query::{Filter, Query},
-        sql,
-    },
+use crate::faults::{
+    Promise,
+    check::Batch,
+    data::{Row, Table},
+    query::{Filter, Query},
+    sql,
 };
 
 /// What has been removed from one table. A snapshot is `None` until the reply has come.

@@ -12,16 +12,14 @@ use std::{
 
 use parking_lot::Mutex;
 use rand::{RngExt, seq::SliceRandom};
+use tallyfold_client::{self as client, Failure, Receipt};
 
 use super::{Chance, PATIENCE, World, family::Family, now, pick, removals::Removals};
-use crate::{
-    client::{self, Failure, Receipt},
-    faults::{
-        Promise,
-        check::Batch,
-        data::{Column, MINUTE, Row, SECOND, Table},
-        query::Query,
-    },
+use crate::faults::{
+    Promise,
+    check::Batch,
+    data::{Column, MINUTE, Row, SECOND, Table},
+    query::Query,
 };
 
 const VIEWS: usize = 4;

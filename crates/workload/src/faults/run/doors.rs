@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use parking_lot::Mutex;
+use tallyfold_client::{self as client, Answer, Client, Failure, Listed, Receipt};
 
 use super::stage::{Stage, members_in};
 use crate::{
-    client::{self, Answer, Client, Failure, Listed, Receipt},
     faults::{Connections, Correction, Gateways, List, Save},
     postgres::Connection,
 };

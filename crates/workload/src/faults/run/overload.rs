@@ -7,13 +7,13 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::Serialize;
+use tallyfold_client::{Client, Failure, Format, QueryRequest};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
 };
 
 use super::stage::{Stage, eventually};
-use crate::client::{Client, Failure, Format, QueryRequest};
 
 const BATCH_ROWS: u64 = 20_000;
 /// Enough requests at once to keep every core of a local cluster busy.

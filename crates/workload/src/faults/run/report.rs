@@ -3,14 +3,12 @@
 use std::{fmt, ops::Range, time::Duration};
 
 use serde::Serialize;
+use tallyfold_client::Failure;
 
 use super::overload::Overload;
-use crate::{
-    client::Failure,
-    faults::{
-        Verdict, check,
-        history::{Call, History, Moment, Visit, replies},
-    },
+use crate::faults::{
+    Verdict, check,
+    history::{Call, History, Moment, Visit, replies},
 };
 
 /// The outcome of a run.

@@ -13,6 +13,7 @@ use nix::{
     unistd::Pid,
 };
 use serde_json::Value;
+use tallyfold_client::{Client, Status};
 use tokio::{
     net::TcpStream,
     task::block_in_place,
@@ -20,10 +21,7 @@ use tokio::{
 };
 
 use super::relay::Relays;
-use crate::{
-    client::{Client, Status},
-    cluster::{LocalCluster, Node, PORTS_PER_NODE, Spec, free_ports, nodes_in},
-};
+use crate::cluster::{LocalCluster, Node, PORTS_PER_NODE, Spec, free_ports, nodes_in};
 
 /// Longer than any other fault lasts, yet not long to wait for.
 const REPLACE_AFTER_MS: u64 = 12_000;

@@ -12,6 +12,7 @@ use chrono::{DateTime, Utc};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
+use tallyfold_client::{Answer, Gateways, OnUnreachable, QueryRequest, arrow_stream};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::TABLE;
@@ -19,8 +20,6 @@ use super::rows::{BATCH_ROWS, DEFINITION, HOSTS_EACH, SERVICES, WebLog};
 use crate::bench::Args;
 use crate::bench::deep::rig::{PATIENCE, Rig, sent_bytes};
 use crate::bench::usage::{HEADER_BYTES, KERNEL_SEGMENTS, KERNEL_SENT};
-use crate::client::{Answer, OnUnreachable, QueryRequest, arrow_stream};
-use crate::gateways::Gateways;
 use crate::meters::IN_FLIGHT;
 
 const PRODUCERS: u32 = 100;

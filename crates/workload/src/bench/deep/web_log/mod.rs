@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
+use tallyfold_client::{Gateways, QueryRequest, arrow_stream};
 use tokio::task::block_in_place;
 
 use self::query::{QUERIES, compare};
@@ -19,8 +20,6 @@ use super::rig::{PATIENCE, Rig, Saving};
 use super::{Part, duckdb};
 use crate::bench::Args;
 use crate::bench::load::query_request;
-use crate::client::{QueryRequest, arrow_stream};
-use crate::gateways::Gateways;
 use crate::meters::{HOUR_S, IN_FLIGHT, now_s};
 
 const TABLE: &str = "requests";

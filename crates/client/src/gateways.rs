@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{Client, Failure, Format, QueryRequest, Receipt, Saved};
+use crate::{Client, Failure, Format, QueryRequest, Receipt, Saved};
 
 /// How long a request is tried again before the client gives up.
 const PATIENCE: Duration = Duration::from_secs(60);

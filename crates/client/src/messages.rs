@@ -1,0 +1,293 @@
+//! The bodies of requests and replies, as `docs/http.md` defines them.
+
+use arrow::array::RecordBatch;
+use arrow::error::ArrowError;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// How a batch's rows are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    /// With a header row.
+    Csv,
+    /// One JSON object a line.
+    Ndjson,
+    /// An Arrow IPC stream.
+    Arrow,
+    /// A Parquet file.
+    Parquet,
+}
+
+impl Format {
+    /// Its media type.
+    pub fn content_type(self) -> &'static str {
+        match self {
+            Self::Csv => "text/csv",
+            Self::Ndjson => "application/x-ndjson",
+            Self::Arrow => "application/vnd.apache.arrow.stream",
+            Self::Parquet => "application/vnd.apache.parquet",
+        }
+    }
+}
+
+/// Rows as a body of [`Format::Arrow`].
+pub fn arrow_stream(rows: &RecordBatch) -> Result<Bytes, ArrowError> {
+    let body = Vec::with_capacity(rows.get_array_memory_size() + 2_048);
+    let mut writer = StreamWriter::try_new(body, &rows.schema())?;
+    writer.write(rows)?;
+    Ok(writer.into_inner()?.into())
+}
+
+/// The acknowledgement of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The first snapshot that holds it.
+    pub snapshot: u64,
+    /// How many rows it has.
+    pub rows: u64,
+    /// Whether it had been saved before.
+    pub duplicate: bool,
+}
+
+/// All of the reply to a saved batch.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    /// Its body.
+    pub receipt: Receipt,
+    /// The URL in its header `Tallyfold-Home`.
+    pub home: Option<String>,
+}
+
+/// A query with its options. `None` leaves the choice to the gateway.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct QueryRequest {
+    /// One statement.
+    pub sql: String,
+    /// From the client's last answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<String>,
+    /// An earlier snapshot to look back to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub as_of: Option<u64>,
+    /// What to do about a partition that is out of reach.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub on_unreachable: Option<OnUnreachable>,
+    /// How long the gateway may take.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+    /// `false` forbids using what earlier queries left in any cache.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cache: Option<bool>,
+}
+
+impl QueryRequest {
+    /// A query with no options set.
+    pub fn new(sql: impl Into<String>) -> Self {
+        Self { sql: sql.into(), ..Self::default() }
+    }
+}
+
+/// What a query does about a partition that is out of reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum OnUnreachable {
+    /// Until the timeout.
+    Wait,
+    /// At once.
+    Refuse,
+    /// Answer without it, and say so.
+    Partial,
+}
+
+/// The answer to a query.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// What each value of a row is.
+    pub columns: Vec<Column>,
+    /// Integers keep all their digits; decimals and timestamps are strings.
+    pub rows: Vec<Vec<Value>>,
+    /// The snapshot that it covers.
+    pub snapshot: u64,
+    /// The snapshot at which a `DELETE` has counted its rows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted_through: Option<u64>,
+    /// Whether it covers all of that snapshot.
+    pub complete: bool,
+    /// What it does not cover.
+    pub missing: Vec<Missing>,
+    /// The batches of its tables that an operator has given up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub given_up: Vec<Value>,
+    /// What must be known of its rows as a whole, such as `picked_by_estimate`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub caveats: Vec<String>,
+    /// To send with the client's next query.
+    pub session: String,
+    /// What it cost, by the gateway's own account.
+    pub stats: Stats,
+}
+
+/// One column of an answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// Its SQL type.
+    #[serde(rename = "type")]
+    pub sql_type: String,
+    /// Whether its values are exact.
+    pub exact: bool,
+    /// How far off an estimate may be.
+    pub bound: Option<Bound>,
+}
+
+/// The promise that comes with an estimate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bound {
+    /// What `epsilon` measures: `relative`, `rank`, and so on.
+    pub kind: String,
+    /// The largest error.
+    pub epsilon: Option<f64>,
+    /// How often it holds.
+    pub confidence: Option<f64>,
+}
+
+/// A gap in a partial answer: one partition's batches first held by snapshots above `after`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Missing {
+    /// The partition.
+    pub partition: u64,
+    /// The last snapshot through which it is covered.
+    pub after: u64,
+    /// The rest of what is said about the gap: its batches, rows, keys and times.
+    #[serde(flatten)]
+    pub details: serde_json::Map<String, Value>,
+}
+
+/// What an answer cost.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    /// Payload between nodes.
+    pub bytes_moved: u64,
+    /// What the rows that it covers would take, unencoded.
+    #[serde(default)]
+    pub row_bytes: u64,
+    /// Time at the gateway.
+    pub elapsed_ms: f64,
+}
+
+/// A table.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Table {
+    /// Its name.
+    pub name: String,
+    /// It changes when the name passes to another table, or a column is renamed.
+    #[serde(default)]
+    pub version: String,
+    /// Its columns, in order.
+    pub columns: Vec<TableColumn>,
+    /// The name of its column of times.
+    pub time_column: Option<String>,
+    /// The name of the column whose equal values are kept together.
+    pub cluster_by: Option<String>,
+    /// Its materialized views.
+    pub views: Vec<View>,
+    /// Present if it is from before the upgrade, and has had a row with a time.
+    pub old_times: Option<OldTimes>,
+}
+
+/// How far the rows and the retention of a table have come, in microseconds since 1970.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct OldTimes {
+    /// Every batch that has expired was wholly below this.
+    #[serde(rename = "floor")]
+    pub watermark: i64,
+    /// A batch that is wholly below this is refused.
+    pub limit: i64,
+    /// The newest time in any batch that it has had.
+    pub newest: i64,
+}
+
+/// One column of a table.
+#[derive(Clone, Debug, Deserialize)]
+pub struct TableColumn {
+    /// Its name.
+    pub name: String,
+    /// Its SQL type.
+    #[serde(rename = "type")]
+    pub sql_type: String,
+    /// Whether it may hold NULL.
+    pub nullable: bool,
+}
+
+/// A materialized view.
+#[derive(Clone, Debug, Deserialize)]
+pub struct View {
+    /// Its name.
+    pub name: String,
+    /// The query that it stands for.
+    pub select: String,
+}
+
+/// One batch of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listed {
+    /// Who sent it.
+    pub producer: String,
+    /// Its number among that producer's.
+    pub seq: u64,
+    /// How many rows it has.
+    pub rows: u64,
+    /// The first snapshot that holds it.
+    pub snapshot: u64,
+    /// Where it lives.
+    pub partition: u64,
+}
+
+/// A batch whose identity is taken.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Identity {
+    /// What any listing says of it.
+    #[serde(flatten)]
+    pub listed: Listed,
+    /// The hash of its rows, in hexadecimal.
+    pub digest: String,
+    /// Whether it has been retracted, replaced or truncated.
+    pub removed: bool,
+}
+
+/// How far a producer has come in the log that it copies from.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ListedOffset {
+    /// Its name.
+    pub producer: String,
+    /// The first position that it has not dealt with.
+    pub offset: u64,
+}
+
+/// The cluster as a gateway sees it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The node that leads the ledger, if one does.
+    pub ledger_leader: Option<String>,
+    /// Every partition.
+    pub partitions: Vec<Partition>,
+    /// Why it is not healthy.
+    #[serde(default)]
+    pub problems: Vec<String>,
+}
+
+/// One partition, over all tables.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Partition {
+    /// Its number.
+    pub id: u64,
+    /// The nodes that hold it.
+    pub replicas: Vec<String>,
+    /// How many rows it has.
+    pub rows: u64,
+    /// Whether some batch of it has too few copies.
+    pub under_replicated: bool,
+}
