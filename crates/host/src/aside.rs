@@ -28,7 +28,7 @@ pub async fn aside<T>(is_heavy: bool, work: impl Future<Output = T>) -> T {
         return work.await;
     }
     loop {
-        // Within another `aside`, to wait for a second turn could deadlock.
+        // Within another `aside`, to wait for a second permit could deadlock.
         let permit = if IS_ASIDE.get() { None } else { PERMITS.acquire().await.ok() };
         let polled = poll_fn(|task| {
             let _restore = Restore(IS_ASIDE.replace(true));

@@ -26,7 +26,7 @@ thread_local! {
 pub(crate) struct Running {
     /// Cancelled when the future that waits for the job is dropped.
     pub(crate) abandoned: CancellationToken,
-    /// Its turn at a core, or else its place among the waiting.
+    /// Its permit at a core, or else its place among the waiting.
     pub(crate) permit: Option<OwnedSemaphorePermit>,
     /// The machine's [`MOST_WAITING`] places.
     pub(crate) waiting: Arc<Semaphore>,

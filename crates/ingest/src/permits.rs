@@ -1,6 +1,6 @@
 //! Bounds how many batches a gateway has in transfer or half decoded for its clients.
 //!
-//! The size of a batch is known only once it is decoded, so a fetch takes one of a few turns for that. It
+//! The size of a batch is known only once it is decoded, so a fetch takes one of a few permits for that. It
 //! has none while it waits for the ledger, and no holder may keep more than half of them waiting. So one
 //! that is frozen, or whose disk hangs, holds up only the fetches that need it.
 
@@ -10,14 +10,14 @@ use parking_lot::Mutex;
 use tallyfold_model::NodeId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
-/// The turns of all fetches.
+/// The permits of all fetches.
 pub struct Permits {
     all: Semaphore,
     share: usize,
     shares: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
 }
 
-/// One fetch's claim. It holds a turn from when its rows are asked for until it is dropped. The default
+/// One fetch's claim. It holds a permit from when its rows are asked for until it is dropped. The default
 /// has no limit.
 #[derive(Default)]
 pub struct Permit<'a> {
@@ -39,7 +39,7 @@ impl Permits {
 }
 
 impl Permit<'_> {
-    /// Waits for a turn, unless it has one. What it gives is to be kept until the holder has answered.
+    /// Waits for a permit, unless it has one. What it gives is to be kept until the holder has answered.
     pub(crate) async fn take(&mut self, holder: NodeId) -> Option<OwnedSemaphorePermit> {
         let permits = self.permits.filter(|_| self.held.is_none())?;
         let new_share = || Arc::new(Semaphore::new(permits.share));

@@ -1,7 +1,7 @@
-//! The places for a port's connections, which no one client must be able to take up.
+//! The permits for a port's connections, which no one client must be able to take up.
 //!
 //! A connection is a *stranger* until it has shown a token or a certificate. A port always accepts, since
-//! the others may have only some of its places. When all are taken, the address with the most strangers
+//! the others may have only some of its permits. When all are taken, the address with the most strangers
 //! loses its oldest. When too many are known, the client with the most loses the one that it used longest ago.
 
 use std::{
@@ -41,7 +41,7 @@ struct Crowd<Owner> {
     count: usize,
 }
 
-/// One connection's place, which is free once all its clones are dropped.
+/// One connection's permit, which is free once all its clones are dropped.
 #[derive(Clone)]
 pub struct Visitor(Arc<Permit>);
 
@@ -61,7 +61,7 @@ impl Lobby {
         Self { listener, most, most_strangers: most, permits: Arc::new(permits.into()) }
     }
 
-    /// Keeps strangers, whose greetings take memory, from filling the places that the others leave free.
+    /// Keeps strangers, whose greetings take memory, from filling the permits that the others leave free.
     pub fn with_most_strangers(self, most_strangers: usize) -> Self {
         Self { most_strangers, ..self }
     }
@@ -170,7 +170,7 @@ impl Visitor {
         self.0.permits.lock().note_known(&self.0, client);
     }
 
-    /// The same for a stranger, where a connection is dear to its client. It is refused if the place would
+    /// The same for a stranger, where a connection is dear to its client. It is refused if the permit would
     /// be taken from the same client, or from one that has hardly more.
     pub fn try_note_known(&self, client: Client) -> bool {
         let mut permits = self.0.permits.lock();
@@ -185,7 +185,7 @@ impl Visitor {
         self.0.evicted.cancel();
     }
 
-    /// Serves the connection, unless it loses its place first.
+    /// Serves the connection, unless it loses its permit first.
     pub async fn stay<T>(&self, serving: impl Future<Output = T>) -> Option<T> {
         self.0.evicted.run_until_cancelled(serving).await
     }

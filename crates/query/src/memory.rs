@@ -4,7 +4,7 @@
 //! with `TooLarge`, which its gateway takes as the sign to shuffle. The other half is for shuffles,
 //! whose steps are all of a known size, and so simply take turns.
 //!
-//! A large row on its way to a client can be neither spilled nor cut, so it waits for its turn too.
+//! A large row on its way to a client can be neither spilled nor cut, so it waits for its permit too.
 
 use std::sync::Arc;
 
@@ -19,7 +19,7 @@ use crate::{QueryConfig, fold::FirstRows, tuning::sort::LARGE_ROW_BYTES};
 /// So little is never refused, or one heavy query would send every dashboard to the disk.
 const ALWAYS_GRANTED_BYTES: usize = 1 << 20;
 /// The smallest node's half of the budget holds so many slices. One that holds a multiple of them has
-/// that many times the turns, up to a point: a merger spends most of its turn waiting for sources.
+/// that many times the permits, up to a point: a merger spends most of its permit waiting for sources.
 const SLICES_IN_SMALLEST_BUDGET: usize = 9;
 const MOST_PLENTY: usize = 4;
 
@@ -32,11 +32,11 @@ pub struct Memory {
     answers: Budget,
     /// The sides of joins have a third of their budget to themselves, and borrow the rest as rows do.
     pub(crate) sides: SidePool,
-    /// For fetching a large row and setting it aside. Whoever has this turn waits for no client.
+    /// For fetching a large row and setting it aside. Whoever has this permit waits for no client.
     pub(crate) receiving: Permits,
     /// For folding rows into runs on disk.
     pub(crate) spilling: Permits,
-    /// For reading a slice back. Whoever has such a turn waits for no other node.
+    /// For reading a slice back. Whoever has such a permit waits for no other node.
     pub(crate) serving: Permits,
     /// For merging a slice.
     pub(crate) merging: Permits,

@@ -53,7 +53,7 @@ impl Tree {
     ) -> Result<Merged<Rows>> {
         let MergeSlice { ticket, sources, slice, .. } = request;
         let _permit = self.memory.merging.take().await;
-        // The sources were named before the wait for a turn. If each slice in the queue waited out
+        // The sources were named before the wait for a permit. If each slice in the queue waited out
         // the same silence, a few at a time, one frozen worker would hold them all up for seconds.
         let mut lost = self.silent_sources(request);
         if !lost.is_empty() {
@@ -93,7 +93,7 @@ impl Tree {
             drop(partial);
             Ok(Merged::Rows { rows: pack(plan.present(&rows)?)?, pulled_bytes })
         };
-        // The turns bound how many merge at once. In the background's queue they would have half the
+        // The permits bound how many merge at once. In the background's queue they would have half the
         // cores, and share those with the slices that this node serves.
         match bytes < BRIEF_BYTES {
             true => self.host.compute(finish).await,
@@ -102,8 +102,8 @@ impl Tree {
     }
 }
 
-/// Repeats a call, ever more seldom, beside the first, which may only be waiting for its turn. Else a
-/// lost message would keep one of the few turns to merge for good, if the gateway's cancel is lost too.
+/// Repeats a call, ever more seldom, beside the first, which may only be waiting for its permit. Else a
+/// lost message would keep one of the few permits to merge for good, if the gateway's cancel is lost too.
 async fn until_answered<Call: Future>(call: impl Fn() -> Call) -> Call::Output {
     let again = async {
         let mut patience = PULL_AGAIN_AFTER;

@@ -68,11 +68,11 @@ pub struct Proof {
     pub directory: u32,
 }
 
-/// One partition's part in a query, as the asker's ledger has it.
+/// One partition's part in a query, as the caller's ledger has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub partition: PartitionId,
-    /// The asker has what came before. It ends at the partition's last commit, so a worker can
+    /// The caller has what came before. It ends at the partition's last commit, so a worker can
     /// answer even if it has not heard of the query's own snapshot.
     pub span: Span,
     /// How many batches the partition has by then. A worker that counts otherwise does not answer.
@@ -95,7 +95,7 @@ impl Piece {
 pub struct Listing {
     /// It has all the values that the partition held at this snapshot.
     pub registered: Snapshot,
-    /// The version that the asker's earlier partials were made with.
+    /// The version that the caller's earlier partials were made with.
     pub strays_before: u32,
     pub strays: u32,
 }
@@ -290,7 +290,7 @@ pub struct OpenRows {
     /// The part of the piece whose batches are read.
     pub span: Span,
     pub share: Share,
-    /// How many of these rows the asker has had already, perhaps from another replica.
+    /// How many of these rows the caller has had already, perhaps from another replica.
     pub offset: u64,
     pub page_bytes: u32,
 }

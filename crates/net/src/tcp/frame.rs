@@ -7,7 +7,7 @@
 //!
 //! Each checksum continues the one before, so a packet that is lost or repeated is caught as surely
 //! as one that is damaged. A small call costs 8 bytes of framing there and 7 back. The length is
-//! the body's own; a small one is written as an [echo](super::header_compression) of earlier ones.
+//! the body's own; a small one is [compressed](super::header_compression) against earlier ones.
 
 use std::io::{Error, ErrorKind, Result};
 

@@ -110,7 +110,7 @@ impl Cluster {
                 .try_concat()
                 .await
         };
-        timeout(PATIENCE, querying).await.expect("a question ends by its timeout")
+        timeout(PATIENCE, querying).await.expect("a query ends by its timeout")
     }
 
     async fn save(&self, seq: u64) -> Result<()> {

@@ -199,7 +199,7 @@ async fn one_clock() -> Result<()> {
     let (alone, _) = trial.crowd(10, uncached, at_the_edge).await?;
     let (shared, replies) = trial.crowd(200, |_| QueryRequest::new(SLIDING), at_the_edge).await?;
     replies.iter().try_for_each(|reply| trial.check_window(reply))?;
-    ensure!(shared * 5 < alone, "{shared} B each, where one asking takes {alone}");
+    ensure!(shared * 5 < alone, "{shared} B each, where one query takes {alone}");
 
     // Those who look back, in the midst of such a crowd, get their own snapshot.
     let as_of = |nth: i64| (nth % 5 == 0).then(|| replies[nth as usize].snapshot);
@@ -233,7 +233,7 @@ async fn no_waiting() -> Result<()> {
     ensure!(slow_ones(SLIDING, long, 1).await? <= 4, "a client on its own is kept waiting");
     ensure!(slow_ones(SLIDING, short, 2).await? == 0, "a client in a hurry is kept waiting");
     let by_steps = SLIDING.replace(">= now()", ">= date_trunc('second', now())");
-    ensure!(slow_ones(&by_steps, long, 2).await? == 0, "a question that stands is kept waiting");
+    ensure!(slow_ones(&by_steps, long, 2).await? == 0, "a query that stands is kept waiting");
     Ok(())
 }
 
@@ -243,7 +243,7 @@ async fn many_constants() -> Result<()> {
     trial.stores((200, STORES), "n", late).await?;
     // With two that have no rows.
     let wide = trial.stores((100, STORES + 2), "n", late).await?;
-    ensure!(wide * 2 < narrow, "{wide} B each, where the narrow questions take {narrow}");
+    ensure!(wide * 2 < narrow, "{wide} B each, where the narrow queries take {narrow}");
 
     let (first, _) = trial.saved.borrow()[0];
     let look_back = trial.cluster.ask(&of_store(7, "n"), Some(first)).await?;
@@ -261,7 +261,7 @@ async fn too_wide() -> Result<()> {
     let narrow = trial.never_widened(10, elsewhere).await?;
     trial.stores((100, 10), "n", elsewhere).await?;
     let after = trial.stores((200, 10), "n", elsewhere).await?;
-    ensure!(after * 2 < narrow * 3, "{after} B each, where the narrow questions take {narrow}");
+    ensure!(after * 2 < narrow * 3, "{after} B each, where the narrow queries take {narrow}");
     Ok(())
 }
 

@@ -76,7 +76,7 @@ async fn held_up() -> Result<()> {
         (dusk.cluster.put_at(0, since(2)).await, began.elapsed())
     };
     let (wider, (narrower, took)) = tokio::join!(dusk.cluster.put_at(0, since(1)), narrower);
-    ensure!(wider.is_err(), "the wider question needs the partition");
+    ensure!(wider.is_err(), "the wider query needs the partition");
     ensure!(narrower?.rows == [[PRODUCERS - dusk.dark_rows]]);
     ensure!(took < Duration::from_secs(3), "it took {took:?}");
     Ok(())

@@ -161,7 +161,7 @@ async fn a_crowd() -> Result<()> {
         ensure!(trial.cost([since(shape, 0)]).await? == 0, "nothing has changed");
         trial.save(seq, 7_000_000).await?;
         let crowd = trial.cost(vec![since(shape, 0); 50]).await?;
-        ensure!(0 < crowd && crowd < 2 * alone, "{crowd} B, where one asking takes {alone}");
+        ensure!(0 < crowd && crowd < 2 * alone, "{crowd} B, where one query takes {alone}");
     }
     Ok(())
 }
@@ -192,7 +192,7 @@ async fn impatient() -> Result<()> {
     trial.dark_nodes().into_iter().for_each(|node| trial.0.wires.isolate(node));
     for (shape, alone) in alone.into_iter().enumerate() {
         let crowd = cost(OnUnreachable::Partial, shape, 50).await?;
-        ensure!(crowd < 5 * alone + 2000, "{crowd} B, where one asking takes {alone}");
+        ensure!(crowd < 5 * alone + 2000, "{crowd} B, where one query takes {alone}");
     }
     Ok(())
 }

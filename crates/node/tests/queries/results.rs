@@ -134,7 +134,7 @@ async fn a_crowd() -> Result<()> {
     let times = BTreeSet::from_iter(try_join_all((0..200).map(ask)).await?);
     ensure!(times.len() <= 5, "there were {} runs", times.len());
     let later = value(&cluster, QueryRequest::new(sql)).await?;
-    ensure!(!times.contains(&later), "a question was given a time from before it was asked");
+    ensure!(!times.contains(&later), "a query was given a time from before it was asked");
     Ok(())
 }
 

@@ -191,7 +191,7 @@ async fn a_cached_top() -> Result<()> {
         }
     }
     let moved = trial.ask_anew(TOP).await?[0];
-    ensure!(moved < 1500, "a first asking moved {moved} bytes");
+    ensure!(moved < 1500, "a first query moved {moved} bytes");
     Ok(())
 }
 
@@ -252,7 +252,7 @@ async fn a_long_tail() -> Result<()> {
         trial.save(producer, (0..12_000).map(line)).await?;
     }
     let moved = trial.ask_anew("SELECT k FROM t GROUP BY k ORDER BY count(*) DESC LIMIT 3").await?;
-    ensure!(moved[0] < 4000, "{moved:?} bytes, with the census that is given up");
+    ensure!(moved[0] < 4000, "{moved:?} bytes, with the directory refresh that is given up");
     trial
         .hold_to(&[
             (10, "SELECT k FROM t GROUP BY k ORDER BY approx_count_distinct(n) DESC LIMIT 3"),
@@ -261,7 +261,7 @@ async fn a_long_tail() -> Result<()> {
         .await
 }
 
-/// Each asking fetches the sets of the first few groups, which hold most of the rows.
+/// Each query fetches the sets of the first few groups, which hold most of the rows.
 async fn dear_rounds() -> Result<()> {
     const TOP: &str = "SELECT k, count(DISTINCT n) FROM t GROUP BY k ORDER BY 2 DESC LIMIT 3";
     let chance = &mut Chance::seed_from_u64(0);

@@ -134,7 +134,7 @@ impl Pair {
             if self.both(query).await.map_err(|Failure(why)| fail(&why))?.is_empty() {
                 return Err(fail("no rows to compare"));
             }
-            // Without the cache, which reads the batches since the last asking and not a rollup.
+            // Without the cache, which reads the batches since the last query and not a rollup.
             let before = self.tested.cluster.read_bytes();
             self.both(&format!("AFRESH\n{query}")).await.map_err(|Failure(why)| fail(&why))?;
             if must_spare_the_disk && self.tested.cluster.read_bytes() > before {

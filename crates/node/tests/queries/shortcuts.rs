@@ -316,11 +316,7 @@ async fn no_avalanche() -> Result<()> {
         elsewhere
     };
     try_join(try_join_all((0..100).map(|_| grid.ask(&BY_BOTH))), meanwhile).await?;
-    ensure!(
-        moved() - before < 10 * first,
-        "{} B, where one asking takes {first}",
-        moved() - before
-    );
+    ensure!(moved() - before < 10 * first, "{} B, where one query takes {first}", moved() - before);
     Ok(())
 }
 

@@ -158,7 +158,7 @@ async fn a_death() -> Result<()> {
     Ok(())
 }
 
-/// Three queries have all their slices queued at a merger with few turns. The clock is simulated.
+/// Three queries have all their slices queued at a merger with few permits. The clock is simulated.
 async fn a_frozen_source() -> Result<()> {
     const NARROW: Setup = Setup {
         name: "narrow",
@@ -229,7 +229,7 @@ async fn abandoned() -> Result<()> {
     let stats = answer.stats.clone();
     sleep(timeout / 2).await;
     let (early, scanned) = (stats.bytes_moved(), stats.rows_scanned());
-    ensure!(cluster.spills() == 6, "each partition is parked once");
+    ensure!(cluster.spills() == 6, "each partition is spilled once");
     check_sums(answer, got, skewed).await?;
     ensure!(early < stats.bytes_moved() / 2 && scanned == stats.rows_scanned());
 

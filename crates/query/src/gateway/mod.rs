@@ -123,7 +123,7 @@ impl Gateway {
     pub async fn erase_keys(&self, table: TableId) -> Result<Snapshot> {
         let (done, outcome) = oneshot::channel();
         let gateway = self.0.clone();
-        // In a task of its own, so that it ends even if it takes longer than its asker waits.
+        // In a task of its own, so that it ends even if it takes longer than its caller waits.
         self.0.tree.host.spawn(async move {
             done.send(contained(directory::maintenance::erase(&gateway, table)).await.flatten())
                 .ok();

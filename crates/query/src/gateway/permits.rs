@@ -1,4 +1,4 @@
-//! The places of the statements that run at a gateway. No token but an admin's may hold more than its share.
+//! The permits of the statements that run at a gateway. No token but an admin's may hold more than its share.
 
 use std::{
     collections::BTreeMap,
@@ -14,7 +14,7 @@ use super::QueryRequest;
 pub struct Permits {
     all: Arc<Semaphore>,
     share: usize,
-    /// Those of the tokens that hold a place, or wait for one.
+    /// Those of the tokens that hold a permit, or wait for one.
     shares: Mutex<BTreeMap<u64, Weak<Semaphore>>>,
 }
 
@@ -44,7 +44,7 @@ impl Permits {
         Some(Permit { _of_token: of_token, _of_all: self.all.clone().acquire_owned().await.ok()? })
     }
 
-    /// `None` if its asker may have no more now.
+    /// `None` if its caller may have no more now.
     pub fn try_take(&self, request: &QueryRequest) -> Option<Permit> {
         let of_token = self.share_of(request).map(Semaphore::try_acquire_owned).transpose().ok()?;
         Some(Permit { _of_token: of_token, _of_all: self.all.clone().try_acquire_owned().ok()? })

@@ -44,9 +44,9 @@ pub struct QueryRequest {
     pub cache: bool,
     /// Whether its client asks in a loop, and so should not be made to wait for the ledger's tick.
     pub is_looping: bool,
-    /// What its asker may do.
+    /// What its caller may do.
     pub rights: Rights,
-    /// Tells its asker's token from others, if it has one.
+    /// Tells its caller's token from others, if it has one.
     pub token: Option<u64>,
     /// The open transaction that it is part of. Without one, it commits whatever it changes.
     pub transaction: Option<Transaction>,
@@ -81,7 +81,7 @@ impl QueryRequest {
         self.began_micros.as_ref().map_or(clock_micros, |began| *began.get_or_init(|| clock_micros))
     }
 
-    /// Its asker's token, unless that is an admin's. No other may take all of what clients share.
+    /// Its caller's token, unless that is an admin's. No other may take all of what clients share.
     pub fn rationed_token(&self) -> Option<u64> {
         self.token.filter(|_| self.rights.require(Right::Admin).is_err())
     }

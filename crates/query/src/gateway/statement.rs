@@ -148,7 +148,7 @@ impl<'a> Statement<'a> {
         if self.gateway.has_no_ddl_after(self.catalog.last_ddl) { newest } else { self.required }
     }
 
-    /// Fails if the asker lacks the right to what was planned.
+    /// Fails if the caller lacks the right to what was planned.
     pub async fn plan(&mut self) -> Result<Planned> {
         self.take_place().await?;
         let QueryRequest { sql, .. } = self.request;

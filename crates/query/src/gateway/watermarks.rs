@@ -87,7 +87,7 @@ impl Shared {
             Some(now)
                 if now.watermark != table.watermark || now.losses.len() != table.losses.len() =>
             {
-                Err(Error::new(Code::Expired, "the floor has risen under this question"))
+                Err(Error::new(Code::Expired, "the retention watermark has risen under this query"))
             }
             _ => Ok(()),
         }

@@ -54,7 +54,7 @@ impl RoundsConfig {
 /// What one round asks of each partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Focus {
-    /// A note: its best scores, or its samples. Unless the asker insists, a partition whose groups
+    /// A note: its best scores, or its samples. Unless the caller insists, a partition whose groups
     /// are better sent as they are leaves its note empty.
     Survey { insists: bool },
     /// A note with all its scores above a bar. It is empty if they are too many.

@@ -147,7 +147,7 @@ impl Worker {
     ) -> Result<(SortedRows, u64)> {
         let shard = Shard { table: task.table, partition: piece.partition };
         if piece.listings.iter().any(|listing| listing.registered < piece.span.through) {
-            return Err(Error::corrupt("a stream began before its census had ended"));
+            return Err(Error::corrupt("a stream began before its directory refresh had ended"));
         }
         let strays = match &task.privacy {
             Privacy::Proven(proofs) if stream.has_windows() => {

@@ -1,4 +1,4 @@
-//! From a worker's cells to the fewest bytes that tell the asker what is new.
+//! From a worker's cells to the fewest bytes that tell the caller what is new.
 //!
 //! | a group is | if | and is sent as |
 //! | --- | --- | --- |
@@ -6,7 +6,7 @@
 //! | open | another may | the states of its new rows, to be merged in |
 //!
 //! An open group's distinct count is sent as the number of its private values, and the strays among
-//! them. Its quantiles are sent as a sample, and its sets without what the asker has, or as the subsets that they share: see `venn`. And a group of either sort is sent as its rows
+//! them. Its quantiles are sent as a sample, and its sets without what the caller has, or as the subsets that they share: see `venn`. And a group of either sort is sent as its rows
 //! if they are smaller: see `aggregation_bypass`.
 
 use std::{cmp::min_by_key, sync::Arc};
@@ -35,7 +35,7 @@ pub struct Known {
     pub is_alone: bool,
     /// Positions among the group's keys, each with the values that others hold too.
     pub keys: Vec<(usize, Arc<StraySet>)>,
-    /// Positions among the states, each with its strays and the version that the asker has used.
+    /// Positions among the states, each with its strays and the version that the caller has used.
     pub counts: Vec<(usize, Arc<StraySet>, u32)>,
 }
 
@@ -65,7 +65,7 @@ impl Known {
 
 type Revise<'a> = &'a mut dyn FnMut(&mut Outgoing) -> Result<()>;
 
-/// The sketches that an asker has of some open groups, for the states that a worker keeps as exact
+/// The sketches that a caller has of some open groups, for the states that a worker keeps as exact
 /// sets of numbers. Most values that are new to such a set change nothing in its sketch.
 pub struct Sketches {
     /// Their positions among the plan's states.
@@ -106,7 +106,7 @@ pub struct Export {
 }
 
 impl Export {
-    /// For an asker that has nothing yet, or to whom nothing is sent that replaces.
+    /// For a caller that has nothing yet, or to whom nothing is sent that replaces.
     pub fn all(&self, cells: &Cells) -> Result<Bytes> {
         self.write(cells, cells.keys().len(), None, None)
     }
@@ -132,7 +132,7 @@ impl Export {
         Ok((0..are_private.len()).partition(|&group| are_private[group]))
     }
 
-    /// The sketches that an asker has once it has been sent all of `whole`.
+    /// The sketches that a caller has once it has been sent all of `whole`.
     pub fn sketches(&self, whole: &Cells) -> Result<Sketches> {
         let types = &self.folder.plan.types;
         let is_sent_as_sketch = |&state: &usize| {
@@ -156,7 +156,7 @@ impl Export {
         Ok(sketches)
     }
 
-    /// For an asker that has all of `whole` but `news`. If its sketches are `known`, they are
+    /// For a caller that has all of `whole` but `news`. If its sketches are `known`, they are
     /// brought up to date too.
     pub fn changes(
         &self,
@@ -191,12 +191,12 @@ impl Export {
         self.write(&news, with_rows, Some(whole), Some(&mut revise))
     }
 
-    /// An asker that now tallies a state has only its strays, whatever an earlier one was sent.
+    /// A caller that now tallies a state has only its strays, whatever an earlier one was sent.
     fn may_rely_on(&self, known: &Sketches) -> bool {
         self.known.counts.iter().all(|(counted, ..)| !known.states.contains(counted))
     }
 
-    /// For an asker that has all of `whole`, and wants to know what some more rows would change.
+    /// For a caller that has all of `whole`, and wants to know what some more rows would change.
     pub fn extension(&self, mut more: Cells, whole: &Cells, known: &Sketches) -> Result<Bytes> {
         if more.keys().len() == 0 {
             return Ok(encode_no_groups());

@@ -70,7 +70,7 @@ pub fn reply(
             });
             Ok((groups?, None))
         }
-        _ => Err(Error::corrupt("a round does not suit its question")),
+        _ => Err(Error::corrupt("a round does not suit its query")),
     }
 }
 

@@ -174,7 +174,7 @@ impl Worker {
         loop {
             maintenance.rest().await;
             if contained(maintenance.round(&self.follower.catalog())).await.is_err() {
-                tracing::warn!("the upkeep of summaries has panicked, and goes on");
+                tracing::warn!("the maintenance of summaries has panicked, and goes on");
             }
             self.readiness.note_warm(maintenance.warm());
         }
@@ -214,7 +214,7 @@ impl Worker {
         Ok(self.summaries.of(shard, reader, &catalog, &table).await)
     }
 
-    /// The asker's catalog may be newer than ours, so an unknown table is no fault of the query.
+    /// The caller's catalog may be newer than ours, so an unknown table is no fault of the query.
     fn table_in(&self, catalog: &Catalog, id: TableId) -> Result<Arc<Table>> {
         catalog.tables.get(&id).cloned().ok_or_else(|| {
             Error::unavailable(format!("{} does not know table {id}", self.net.me()))
@@ -259,7 +259,7 @@ impl Worker {
         Ok(plan)
     }
 
-    /// Gives nothing if it is overloaded and may decline. On an error the asker's hedge would take this
+    /// Gives nothing if it is overloaded and may decline. On an error the caller's hedge would take this
     /// very request to the next replica, and the last of them would be free to decline it too.
     async fn fold(
         self: Arc<Self>,
@@ -346,7 +346,7 @@ impl Worker {
         };
         let mut values =
             self.tree.host.compute(move || keys.directory_refresh(span.after, is_trial)).await?;
-        // Only within the span is it proven that the asker's batches have not expired here.
+        // Only within the span is it proven that the caller's batches have not expired here.
         if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {
             values.through = span.through;
         }

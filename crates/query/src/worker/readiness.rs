@@ -11,7 +11,7 @@ use tallyfold_store::{ShardReader, Store};
 
 use crate::messages::Health;
 
-/// How long a worker that is behind keeps a query waiting. The asker hedges long before.
+/// How long a worker that is behind keeps a query waiting. The caller hedges long before.
 const CATCH_UP: Duration = Duration::from_millis(1500);
 /// The same, if it has got no further since the last query gave up: nobody has what it lacks.
 const CATCH_UP_AGAIN: Duration = Duration::from_millis(100);

@@ -45,7 +45,7 @@ impl Fetches {
         self.permits.claim()
     }
 
-    /// Trades the turn in which rows were fetched for space. A batch that is larger than the budget
+    /// Trades the permit in which rows were fetched for space. A batch that is larger than the budget
     /// is given all of it.
     pub async fn hold(&self, rows: RecordBatch, _permit: Permit<'_>) -> Result<Fetched> {
         let bytes = batch_bytes(&rows).saturating_sub(FREE_BYTES);

@@ -37,7 +37,7 @@ pub async fn run(gateway: Arc<Shared>) {
 
 async fn despite_panics<F: Future>(maintenance: impl Fn() -> F) {
     while contained(maintenance()).await.is_err() {
-        tracing::warn!("the upkeep of key directories has panicked, and begins again");
+        tracing::warn!("the maintenance of key directories has panicked, and begins again");
         sleep(QUIET_PAUSE).await;
     }
 }

@@ -267,7 +267,10 @@ impl ColumnKeys {
     }
 
     fn watermarks_differ(&self) -> Error {
-        Error::unavailable(format!("the keys of {} are under another floor or erasure", self.shard))
+        Error::unavailable(format!(
+            "the keys of {} are under another watermark or erasure",
+            self.shard
+        ))
     }
 }
 

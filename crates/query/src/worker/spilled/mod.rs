@@ -130,10 +130,10 @@ impl Worker {
             GroupMemory::OnDisk { runs: runs.clone(), run_bytes, host: host.clone() };
         let mut folding = self.folding(&task, piece, group_memory).await?;
         let groups = folding.plan.groups().cloned();
-        let groups = groups.ok_or_else(|| Error::corrupt("only groups can be parked"))?;
+        let groups = groups.ok_or_else(|| Error::corrupt("only groups can be spilled"))?;
         let export = folding.export(&task, &groups, Allowance::BOUNDLESS).await?;
         if folding.is_unregistered {
-            return Err(Error::corrupt("a shuffle began before its census had ended"));
+            return Err(Error::corrupt("a shuffle began before its directory refresh had ended"));
         }
         let (last, salt) = (folding.whole(&export).await?, host.random());
         let (bytes, spilled) = (last.heap_bytes(), runs.clone());
@@ -189,7 +189,7 @@ impl Worker {
 
     pub(super) async fn pull(self: Arc<Self>, pull: Pull) -> Result<Pulled> {
         let (Pull { ticket, partition, slice }, memory) = (pull, self.tree.memory.clone());
-        let lost = || Error::unavailable(format!("{} has lost what it parked", self.net.me()));
+        let lost = || Error::unavailable(format!("{} has lost what it spilled", self.net.me()));
         let spilled = self.lot.get(ticket, partition).ok_or_else(lost)?;
         let _permit = self.tree.memory.serving.take().await;
         let bytes = spilled.runs.read().bytes().min(self.tree.config.slice_bytes);
