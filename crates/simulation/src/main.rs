@@ -15,6 +15,7 @@
 //! - [`tailing`] adds, from seed 5,000,000 on, offsets, `TRUNCATE` and streamed rows to any of those
 //!   troubles, or to wrong [`clocks`].
 //! - [`forgetting`] is the trouble from seed 6,000,000 on: most voters go back to older disks at once.
+//! - [`stalls`] is the trouble from seed 8,000,000 on: the syncs of some files are far slower than others.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -32,6 +33,7 @@ mod outages;
 mod reconfiguration;
 mod scene;
 mod sealing;
+mod stalls;
 mod storm;
 mod story;
 mod tailing;
@@ -168,7 +170,7 @@ mod tests {
         let seeds = (0..6).chain(reconfiguration::FIRST_SEED..reconfiguration::FIRST_SEED + 2);
         let seeds = seeds.chain(mixing::FIRST_SEED..mixing::FIRST_SEED + 2);
         let seeds = seeds.chain(sealing::FIRST_SEED..sealing::FIRST_SEED + 2);
-        let seeds = seeds.chain([outages::FIRST_SEED, tailing::FIRST_SEED]);
+        let seeds = seeds.chain([outages::FIRST_SEED, tailing::FIRST_SEED, stalls::FIRST_SEED]);
         std::thread::scope(|scope| seeds.for_each(|seed| drop(scope.spawn(move || passes(seed)))));
     }
 

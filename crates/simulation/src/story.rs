@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::{
     audit, clocks,
     fading::Fading,
-    forgetting, mixing, outages, reconfiguration, scene, sealing, storm,
+    forgetting, mixing, outages, reconfiguration, scene, sealing, stalls, storm,
     tailing::{self, Tailing},
     world::World,
 };
@@ -34,6 +34,7 @@ enum Plot {
     Clocks,
     Forgetting,
     AcceptedLoss,
+    Stalls,
 }
 
 /// What the clients saw, and whether the cluster came out of it whole.
@@ -43,6 +44,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     audit::healthy(&world).await?;
     let load = Load::start(world.clone(), seed, PACE).await?.with_transactions().await?;
     let plot = match seed {
+        stalls::FIRST_SEED.. => Stalls,
         forgetting::FIRST_SEED.. => [Forgetting, AcceptedLoss][world.draw(2) as usize],
         tailing::FIRST_SEED.. => {
             [Storm, Storm, Storm, Reconfiguration, Mixing, Sealing, Outages, Clocks]
@@ -95,6 +97,7 @@ async fn trouble(world: &World, load: &Load<World>, plot: Plot, is_unruly: bool)
         Plot::Forgetting => return forgetting::play(world, load, is_unruly).await,
         Plot::Outages => return outages::play(world, load).await,
         Plot::Sealing => return sealing::play(world, load).await,
+        Plot::Stalls => return stalls::play(world, load).await,
         _ => {}
     }
     scene::play(world, load).await?;

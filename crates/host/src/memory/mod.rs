@@ -4,6 +4,7 @@
 //! incarnation: its files fail from then on, so that a task which lingers cannot touch the disk of
 //! the next. The methods that order faults work through a handle on any incarnation.
 
+mod stalls;
 mod volume;
 
 use std::{
@@ -19,6 +20,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
 
 use crate::{Disk, File, Job, Lane, Machine, Reserve};
+use stalls::{Stall, SyncDelays};
 pub use volume::DiskImage;
 use volume::{Change, Inode, Volume};
 
@@ -43,6 +45,8 @@ struct State {
     booted: (u64, Instant),
     clock_offset_micros: i64,
     disk_delay: Duration,
+    sync_delays: SyncDelays,
+    stall: Stall,
     core_delay: Duration,
     capacity_bytes: Option<u64>,
     reserve: Reserve,
@@ -71,6 +75,8 @@ impl MemoryMachine {
             booted: (0, Instant::now()),
             clock_offset_micros: 0,
             disk_delay: Duration::ZERO,
+            sync_delays: Box::new(|_| Duration::ZERO),
+            stall: Stall::default(),
             core_delay: Duration::ZERO,
             capacity_bytes: None,
             reserve: Reserve::default(),
@@ -217,6 +223,12 @@ impl MemoryMachine {
         self.state.lock().disk_delay = delay;
     }
 
+    /// Makes each sync of a file take as much longer as `delay` says for its path. What a job syncs last
+    /// can be lost to a power loss meanwhile.
+    pub fn slow_syncs(&self, delay: impl FnMut(&str) -> Duration + Send + 'static) {
+        self.state.lock().sync_delays = Box::new(delay);
+    }
+
     /// Makes each computation take this much longer.
     pub fn slow_cores(&self, delay: Duration) {
         self.state.lock().core_delay = delay;
@@ -237,6 +249,7 @@ impl MemoryMachine {
     /// Comes before each change to the disk.
     fn step(&self) -> Result<MutexGuard<'_, State>> {
         let mut state = self.alive()?;
+        state.stall.finish_sync();
         match &mut state.steps_left {
             Some(0) => state.incarnation += 1,
             Some(steps) => *steps -= 1,
@@ -272,9 +285,12 @@ impl Machine for MemoryMachine {
             }
         };
         let wait = delay + Duration::from_millis(state.chance.random_range(0..=longest_ms));
+        let machine = self.clone();
         Box::pin(async move {
             tokio::time::sleep(wait).await;
             job();
+            let stall = std::mem::take(&mut machine.state.lock().stall);
+            stall.wait_out().await;
         })
     }
 
@@ -396,13 +412,13 @@ impl File for MemoryFile {
 
     fn sync(&self) -> Result<()> {
         let works = self.machine.step().is_ok_and(|state| !state.syncs_fail);
-        let _state = self.machine.alive()?;
-        let mut file = self.inode.lock();
+        let mut state = self.machine.alive()?;
         if !works {
-            file.unsynced.retain(|change| matches!(change, Change::Resize(_)));
+            self.inode.lock().fail_sync();
             return Err(io_failure());
         }
-        file.sync();
+        let delay = (state.sync_delays)(&self.path);
+        state.stall.begin_sync(&self.inode, delay);
         Ok(())
     }
 }

@@ -18,7 +18,9 @@ pub type Inode = Arc<Mutex<Contents>>;
 pub struct Contents {
     pub seen: Vec<u8>,
     pub durable: Vec<u8>,
-    pub unsynced: Vec<Change>,
+    unsynced: Vec<Change>,
+    /// How many of those changes are covered by a sync that has begun.
+    syncing: usize,
 }
 
 pub enum Change {
@@ -52,11 +54,24 @@ impl Contents {
         self.unsynced.push(change);
     }
 
-    pub fn sync(&mut self) {
-        self.unsynced.drain(..).for_each(|change| change.apply(&mut self.durable));
+    pub fn begin_sync(&mut self) {
+        self.syncing = self.unsynced.len();
+    }
+
+    /// Makes durable what was written before the last sync began.
+    pub fn finish_sync(&mut self) {
+        let covered = self.unsynced.drain(..std::mem::take(&mut self.syncing));
+        covered.for_each(|change| change.apply(&mut self.durable));
+    }
+
+    /// Drops the writes that no earlier sync covers. They can still be read.
+    pub fn fail_sync(&mut self) {
+        self.finish_sync();
+        self.unsynced.retain(|change| matches!(change, Change::Resize(_)));
     }
 
     fn after_power_loss(&mut self, chance: &mut SmallRng) -> Vec<u8> {
+        self.syncing = 0;
         let loses_all = chance.random_ratio(1, 3);
         for change in self.unsynced.drain(..).filter(|_| !loses_all) {
             match chance.random_range(0..4) {
@@ -114,7 +129,7 @@ impl Volume {
         let mut volume = Self::default();
         for (path, seen) in image.files {
             volume.make_folder(split(&path).0);
-            let contents = Contents { durable: seen.clone(), seen, unsynced: Vec::new() };
+            let contents = Contents { durable: seen.clone(), seen, ..Contents::default() };
             volume.names.insert(path, Arc::new(Mutex::new(contents)));
         }
         volume.durable_names = volume.names.clone();
