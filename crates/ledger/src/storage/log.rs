@@ -2,6 +2,9 @@
 //!
 //! All of the log that is not purged is in memory, so the files are read only at a start, and to
 //! check them. One task writes them: whatever arrives during one sync goes into the next.
+//!
+//! Raft counts its writes as one sequence: once a vote is saved, it takes every earlier append for
+//! synced, and acknowledges it. The ballot has a file of its own, so a vote first waits for that task.
 
 use std::{
     fmt::Debug,
@@ -74,6 +77,8 @@ enum Write {
     Purge(u64),
     /// Leaves no purged entry on the disk.
     Rewrite,
+    /// Is answered once all earlier appends are synced.
+    Barrier(oneshot::Sender<()>),
     /// Asks what the files should have.
     List(oneshot::Sender<Vec<Segment>>),
 }
@@ -211,9 +216,20 @@ impl Log {
         listed.await.map_err(io::Error::other)
     }
 
-    async fn enqueue(&self, write: Write) -> io::Result<()> {
-        self.writes.send(write).await.map_err(|_| io::Error::other("the log cannot be written"))
+    /// Returns once all that has been appended is synced, and fails if it never will be.
+    async fn drain(&self) -> io::Result<()> {
+        let (barrier, passed) = oneshot::channel();
+        self.enqueue(Write::Barrier(barrier)).await?;
+        passed.await.map_err(|_| cannot_write())
     }
+
+    async fn enqueue(&self, write: Write) -> io::Result<()> {
+        self.writes.send(write).await.map_err(|_| cannot_write())
+    }
+}
+
+fn cannot_write() -> io::Error {
+    io::Error::other("the log cannot be written")
 }
 
 pub(super) fn command_bytes(entry: &LogEntry) -> usize {
@@ -237,7 +253,7 @@ impl Writer {
         let mut writes = Vec::new();
         while queue.recv_many(&mut writes, QUEUED_WRITES).await > 0 {
             let (mut runs, mut callbacks, mut purge_below) = (Vec::new(), Vec::new(), 0);
-            let mut must_rewrite = false;
+            let (mut barriers, mut must_rewrite) = (Vec::new(), false);
             for write in writes.drain(..) {
                 match write {
                     Write::Append(run, callback) => {
@@ -246,16 +262,22 @@ impl Writer {
                     }
                     Write::Purge(below) => purge_below = below,
                     Write::Rewrite => must_rewrite = true,
+                    Write::Barrier(barrier) => barriers.push(barrier),
                     Write::List(reply) => drop(reply.send(segments.all())),
                 }
             }
             let last = runs.iter().flat_map(|run| &run.entries).next_back().map(|e| e.log_id);
-            let work = move || {
-                segments.append(&runs).and_then(|()| segments.purge(purge_below)).map(|()| segments)
-            };
-            segments = watchdog.watch(host.io(work)).await?;
+            // A barrier alone must not cost an election a turn at a slow disk.
+            if !runs.is_empty() || purge_below > 0 {
+                let work = move || {
+                    segments.append(&runs)?;
+                    segments.purge(purge_below).map(|()| segments)
+                };
+                segments = watchdog.watch(host.io(work)).await?;
+            }
             synced.send_modify(|synced| *synced = last.or(*synced));
             callbacks.into_iter().for_each(|callback| callback.io_completed(Ok(())));
+            barriers.into_iter().for_each(|barrier| _ = barrier.send(()));
             if must_rewrite {
                 // Entries whose appends are still in the queue are written once more later, which
                 // changes nothing.
@@ -313,6 +335,8 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        // Even a vote that changes no file tells Raft that all before it is on the disk.
+        self.drain().await?;
         // It is held until the memory has the ballot too, or a check would write the last one again.
         let mut _file = None;
         if self.ballot() != Some(vote.leader_id) {

@@ -16,3 +16,4 @@ mod retention;
 mod sealing;
 mod starved;
 mod succession;
+mod write_order;
