@@ -2,7 +2,7 @@
 //!
 //! If enough voters have kept running, they [vouch](super::returning::is_vouched_for) for its
 //! floor. That is any ordinary restart, and costs no time. Otherwise several disks may be old, so
-//! it asks every member what it has [seen](crate::observer), and stays suspect until
+//! it asks every member what it has [seen](crate::high_water_mark), and stays suspect until
 //! [enough](are_enough) have answered and the floor has all that they saw. Old disks thus elect
 //! nobody and write nothing, and the ledger goes on by itself when a voter with the true log
 //! returns. Only an operator can end the wait otherwise.
@@ -11,7 +11,7 @@
 //! log.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -23,12 +23,17 @@ use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Layout, Member, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Ballot, Commands, Incarnation, LogId, returning::Report, unavailable};
+use super::{
+    Ballot, Commands, Incarnation, LogId,
+    attendance::{are_enough, why_held},
+    returning::Report,
+    unavailable,
+};
 use crate::{
     cluster::message,
     high_water_mark::{AskReplica, AskWorker, LossAccepted, given_up, read_slots},
     node::Node,
-    rules::{Appeal, Command, Finding, LogPosition, TimelineHistory, TimelineId, forgotten},
+    rules::{Appeal, Command, Finding, LogPosition, TimelineHistory, TimelineId},
     ticks::Lane,
 };
 
@@ -281,22 +286,6 @@ impl Node {
     }
 }
 
-fn why_held(missing: Option<Testimony>, awaited: &[NodeId]) -> Error {
-    let names = Vec::from_iter(awaited.iter().map(NodeId::to_string)).join(", ");
-    match missing {
-        Some((observer, seen)) if awaited.is_empty() => forgotten(observer, seen),
-        Some((observer, seen)) => Error::unavailable(format!(
-            "{}; but first start {names}, which may have what it lacks",
-            forgotten(observer, seen).message
-        )),
-        None => Error::unavailable(format!(
-            "the ledger waits for {names}, since its voters have restarted and cannot tell whether \
-             their disks are old: start those nodes, or run `tallyfold cluster accept-loss` to go on \
-             without what only they may have seen"
-        )),
-    }
-}
-
 /// One incarnation's questions to the members.
 #[derive(Default)]
 pub(super) struct Inquiry {
@@ -390,23 +379,6 @@ impl Inquiry {
             self.seen.entry(observer).or_insert(seen);
         }
     }
-}
-
-/// Whether the ledger may go on without the word of these members.
-///
-/// A confirmed batch is on most replicas of its partition, so most of each must answer. Those may be the
-/// voters themselves, whose disks are in doubt, so most other members must answer too. Only the loss that
-/// every cluster must bear is excused from that: of one node, or of one site among three.
-pub(super) fn are_enough(layout: &Layout, voters: &BTreeSet<NodeId>, silent: &[NodeId]) -> bool {
-    let have_most_answered = |nodes: &[NodeId]| {
-        2 * nodes.iter().filter(|node| !silent.contains(node)).count() > nodes.len()
-    };
-    let others = Vec::from_iter(layout.members.keys().copied().filter(|it| !voters.contains(it)));
-    let sites = BTreeSet::from_iter(layout.members.values().map(|member| &member.site));
-    let silent_sites = BTreeSet::from_iter(silent.iter().map(|&node| layout.site(node)));
-    let is_bearable = silent.len() <= 1 || silent_sites.len() == 1 && sites.len() >= 3;
-    layout.partitions.values().all(|partition| have_most_answered(&partition.replicas))
-        && (is_bearable || have_most_answered(&others))
 }
 
 /// A term beyond any that a replica which was left out is likely to hold. If its log is another one,

@@ -7,6 +7,7 @@
 //! `incarnation_number` tells a replica from its twin; and `inquiry` has voters that restart
 //! together ask whether the ledger has forgotten anything.
 
+mod attendance;
 mod damage;
 mod failover;
 mod incarnation;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::{damage::log_of, faults::short_log, feed::step, harness::*};
 
 /// Checks that a replica gives no snapshot, and says why.
-async fn has_stopped(ledger: Ledger) {
+pub async fn has_stopped(ledger: Ledger) {
     let refusal = soon(ledger.newest()).await.unwrap_err();
     assert!(refusal.message.contains("has forgotten"), "{refusal}");
 }
@@ -491,7 +491,7 @@ async fn a_ledger_that_has_forked_loses_nothing_if_only_the_true_one_is_kept() {
 }
 
 /// Checks that a replica gives no snapshot for a minute, and says whom it waits for.
-async fn waits_for(ledger: Ledger, names: &str) {
+pub async fn waits_for(ledger: Ledger, names: &str) {
     let refusal = soon(ledger.newest()).await.unwrap_err();
     assert!(refusal.message.contains(&format!("waits for {names},")), "{refusal}");
     sleep(ms(60_000)).await;

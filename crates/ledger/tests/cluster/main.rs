@@ -1,5 +1,6 @@
 //! The ledger on several nodes. Apart from `on_disk`, the clock is paused and every time is simulated.
 
+mod absent_site;
 mod catalog;
 mod clocks;
 mod damage;

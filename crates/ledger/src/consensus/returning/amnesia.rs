@@ -10,7 +10,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use tallyfold_model::{Layout, Member, Roles};
 
 use super::*;
-use crate::{consensus::inquiry::are_enough, rules::founding_layout};
+use crate::{consensus::attendance::are_enough, rules::founding_layout};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Voter {
