@@ -6,13 +6,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tallyfold_client::QueryRequest;
 use tallyfold_host::{DiskImage, MemoryMachine};
 use tallyfold_model::NodeId;
 use tallyfold_net::Weather;
 use tallyfold_workload::faults::{Expect, Gateways, Load};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     audit::{self, eventually},
@@ -26,12 +26,15 @@ pub const FIRST_SEED: u64 = 6_000_000;
 /// From here on, clocks jump and workers join after the disks were copied, and a loss is accepted twice.
 pub const FIRST_UNRULY_SEED: u64 = 7_000_000;
 const ROUNDS: usize = 2;
+/// Longer than any wait of the ledger that ends by itself.
+const OPERATOR_TAKES: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, Debug)]
 enum Trouble {
     /// The replicas of two sites go back, and the third site may be out of reach for a while.
     Relapse,
-    /// The power fails everywhere, and a site or a worker stays down. The others must serve.
+    /// The power fails everywhere, and a site or a worker stays down. The others must serve without a
+    /// worker, and without a site only at an operator's word.
     Blackout,
     RestartsInPairs,
     /// Most voters cannot sync, while all replicas of a partition are down.
@@ -100,7 +103,6 @@ fn stir(world: &World, is_unruly: bool) {
 async fn relapse(world: &World, is_unruly: bool) -> Result<()> {
     let spared = world.draw(SITES.into()) as u32;
     let backups = back_up(world, |site| site != spared);
-    let workers = world.all(|it| !it.roles.keeps_ledger() && it.id.0 % SITES != spared);
     stir(world, is_unruly);
     up_to(world, 5000).await;
     // With one site down first, nothing is committed or acknowledged without the spared one.
@@ -110,10 +112,7 @@ async fn relapse(world: &World, is_unruly: bool) -> Result<()> {
     sleep(Duration::from_secs(1)).await;
 
     let are_whole = world.draw(2) == 0;
-    // If the old disks know of no observer within reach, this is only a power loss that has cost a
-    // site.
-    let has_observer = !are_whole || !workers.is_empty();
-    let is_cut_off = has_observer && world.draw(4) > 0;
+    let is_cut_off = world.draw(4) > 0;
     tracing::info!(spared, are_whole, is_cut_off, "the other sites' replicas go back");
     for (node, backup) in backups {
         let backup = if world.draw(6) == 0 { DiskImage::default() } else { backup };
@@ -139,7 +138,8 @@ async fn answers(world: &World, gateway: u32) -> Result<()> {
 async fn blackout(world: &World) -> Result<()> {
     let (voters, site) = (scene::voters(world).await?, world.draw(SITES.into()) as u32);
     // One of three voters that has restarted must hear from both others.
-    let absent = match voters.len() >= 6 {
+    let is_site_absent = voters.len() >= 6;
+    let absent = match is_site_absent {
         true => in_site(world, site),
         false => Vec::from_iter(world.pick(&world.all(|it| !it.roles.keeps_ledger()))),
     };
@@ -149,7 +149,36 @@ async fn blackout(world: &World) -> Result<()> {
         up_to(world, 500).await;
         world.start(node);
     }
-    eventually(|| answers(world, (site + 1) % SITES)).await.context("the rest do not serve")
+    let gateways = [1, 2].map(|step| (site + step) % SITES);
+    if is_site_absent {
+        wait_for_the_operator(world, gateways, &absent).await?;
+        eventually(|| accept_loss(world, gateways[0])).await.context("the wait cannot be ended")?;
+    }
+    eventually(|| answers(world, gateways[0])).await.context("the rest do not serve")
+}
+
+/// Fails if a gateway answers during the next while, or does not say by then whom the ledger waits for
+/// and which command ends the wait.
+async fn wait_for_the_operator(world: &World, gateways: [u32; 2], absent: &[NodeId]) -> Result<()> {
+    let operator_comes = Instant::now() + OPERATOR_TAKES;
+    while Instant::now() < operator_comes {
+        for gateway in gateways {
+            ensure!(answers(world, gateway).await.is_err(), "n{gateway} answers without a site");
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+    for gateway in gateways {
+        let refusal = answers(world, gateway).await.err().context("it answers without a site")?;
+        let refusal = refusal.to_string();
+        let names_all = absent.iter().all(|node| refusal.contains(&format!("{node},")));
+        ensure!(names_all && refusal.contains("accept-loss"), "n{gateway} says only: {refusal}");
+    }
+    Ok(())
+}
+
+async fn accept_loss(world: &World, gateway: u32) -> Result<()> {
+    let node = world.node(NodeId(gateway)).context("the gateway has stopped")?;
+    Ok(node.ledger()?.accept_loss().await?)
 }
 
 async fn restart_in_pairs(world: &World) -> Result<()> {
@@ -258,10 +287,9 @@ async fn go_back(world: &World, tailing: Tailing, past: &Past, is_unruly: bool) 
     }
     world.forget_manifests(&manifests(world) - &past.manifests);
     let gateway = away.map_or(0, |site| (site + 1) % SITES);
-    let is_accepted = async || {
+    let is_accepted = || {
         world.start_all();
-        let node = world.node(NodeId(gateway)).context("the gateway has stopped")?;
-        Ok(node.ledger()?.accept_loss().await?)
+        accept_loss(world, gateway)
     };
     eventually(is_accepted).await.context("the loss cannot be accepted")?;
     tracing::info!("the loss is accepted");

@@ -660,16 +660,24 @@ async fn an_operator_can_end_the_wait_for_high_water_marks_that_are_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_sound_cluster_returns_from_a_power_loss_without_one_node_or_one_site() {
-    for (nodes, voters, gone) in
-        [(4, 3, &[3][..]), (9, 6, &[0, 3, 6]), (12, 6, &[2, 5, 8, 11]), (12, 3, &[3, 6, 9])]
-    {
+async fn a_sound_cluster_returns_from_a_power_loss_without_a_few_nodes_and_without_a_site_if_told()
+{
+    for (nodes, voters, gone, absent_site) in [
+        (4, 3, &[3][..], None),
+        (9, 6, &[0, 3, 6], Some("n0, n3, n6")),
+        (12, 6, &[2, 5, 8, 11], Some("n2, n5, n8, n11")),
+        (12, 3, &[3, 6, 9], None),
+    ] {
         let mut cluster = Cluster::new(13, nodes, voters, |_| {}).await;
         cluster.enrol_workers().await;
         cluster.save(0, 0..5).await;
         (0..nodes).for_each(|i| cluster.kill(i));
         for i in (0..nodes).filter(|i| !gone.contains(i)) {
             cluster.restart(i).await;
+        }
+        if let Some(names) = absent_site {
+            waits_for(cluster.ledger(1), names).await;
+            cluster.ledger(1).accept_loss().await.unwrap();
         }
         cluster.save(1, 5..10).await;
         for &i in gone {
@@ -698,17 +706,6 @@ async fn voters_that_keep_running_wait_for_no_high_water_mark() {
     cluster.settle().await;
     cluster.save(0, 5..10).await;
     cluster.check(0..3).await;
-}
-
-/// Shows an open bug: journal/bugs/ledger/only-witnesses-share-an-absent-site.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "batch 5")]
-async fn no_snapshot_lacks_a_batch_whose_only_high_water_mark_is_away() {
-    let mut cluster = Cluster::new(16, 4, 3, |_| {}).await;
-    forget(&mut cluster, true).await;
-    if let Ok(Ok(_)) = timeout(ms(30_000), cluster.ledger(0).newest()).await {
-        cluster.check([0]).await;
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -163,7 +163,11 @@ fn layout(nodes: u32, voters: u32) -> Layout {
 }
 
 fn is_lost(nodes: u32, voters: u32, observers: &[NodeId], rule: Rule) -> bool {
-    let (layout, observers) = (layout(nodes, voters), observers.to_vec());
+    is_lost_in(layout(nodes, voters), voters, observers, rule)
+}
+
+fn is_lost_in(layout: Layout, voters: u32, observers: &[NodeId], rule: Rule) -> bool {
+    let (nodes, observers) = (layout.members.len(), observers.to_vec());
     let model = Amnesia { layout, voters: voters as usize, observers, rule };
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     let loss = checker.discovery("keeps the entry").map(|path| path.into_actions());
@@ -187,9 +191,17 @@ fn whatever_the_voters_forget_an_entry_is_kept_that_two_replicas_of_a_partition_
 }
 
 #[test]
-fn an_entry_is_kept_that_only_the_other_members_saw_unless_they_share_a_site() {
+fn an_entry_is_kept_that_only_the_other_members_saw_unless_there_is_just_one() {
     assert!(!is_lost(5, 3, &[3, 4].map(NodeId), Rule::Whole));
     assert!(is_lost(4, 3, &[NodeId(3)], Rule::Whole));
+}
+
+#[test]
+fn an_entry_is_kept_that_all_members_of_one_site_saw() {
+    let (mut layout, observer) = (layout(6, 3), NodeId(5));
+    assert!(is_lost_in(layout.clone(), 3, &[observer], Rule::Whole));
+    layout.members.get_mut(&observer).unwrap().site = "s3".into();
+    assert!(!is_lost_in(layout, 3, &[observer], Rule::Whole));
 }
 
 #[test]
