@@ -1,8 +1,9 @@
 //! What an operator may choose.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use tallyfold_model::Member;
+use tokio::sync::SetOnce;
 
 /// How one node takes part in the ledger.
 #[derive(Clone, Debug)]
@@ -18,6 +19,8 @@ pub struct Config {
     pub has_quarantined: bool,
     /// Whether an operator has given it a new address. Otherwise its folder may be only a copy.
     pub has_moved: bool,
+    /// If given, the replica leaves its folder alone until this is set, since a migration is at work there.
+    pub may_open: Option<Arc<SetOnce<()>>>,
     /// How long requests gather before they are sent, while there are many. A longer tick means
     /// fewer bytes and later answers.
     pub tick: Duration,
@@ -65,6 +68,7 @@ impl Config {
             has_rows: false,
             has_quarantined: false,
             has_moved: false,
+            may_open: None,
             tick: Self::USUAL_TICK,
             heartbeat: Duration::from_millis(100),
             replace_voter_after: Duration::from_secs(60),

@@ -25,9 +25,13 @@ mod ledger;
 mod node;
 mod removals;
 mod retention;
-mod rules;
-mod sealing;
-mod storage;
+// These three are open only so that `migrate` can build a replica from an older one.
+#[doc(hidden)]
+pub mod rules;
+#[doc(hidden)]
+pub mod sealing;
+#[doc(hidden)]
+pub mod storage;
 mod tails;
 mod ticks;
 mod time;

@@ -38,7 +38,7 @@ use tallyfold_query::{
 };
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
-use tokio::task::unconstrained;
+use tokio::{sync::SetOnce, task::unconstrained};
 
 pub use ask::{Caller, encoded};
 pub use bearer::Bearer;
@@ -68,6 +68,8 @@ pub struct Config {
     pub planner: Planner,
     /// The folders that this node has [quarantined](Node::outdated), each as a disk of its own.
     pub quarantine: Vec<Host>,
+    /// If given, a worker leaves its stores alone until this is set, since a migration is at work there.
+    pub store_may_open: Option<Arc<SetOnce<()>>>,
 }
 
 impl Config {
@@ -85,6 +87,7 @@ impl Config {
             long_texts_bytes,
             planner,
             quarantine: Vec::new(),
+            store_may_open: None,
         }
     }
 }
@@ -103,7 +106,8 @@ pub struct Node {
     host: Host,
     ledger: Option<Ledger>,
     front: Option<Front>,
-    worker: Option<(Store, Follower)>,
+    /// The store, once it has been opened, and the follower that feeds it.
+    worker: Option<(Arc<SetOnce<Result<Store>>>, Follower)>,
     intake: Option<Intake>,
     tokens: Option<Tokens>,
 }
@@ -120,6 +124,7 @@ impl Node {
             query,
             planner,
             quarantine,
+            store_may_open,
         } = config;
         ingest.has_quarantined = !quarantine.is_empty();
         ledger_config.has_quarantined = ingest.has_quarantined;
@@ -203,36 +208,52 @@ impl Node {
             node.ledger = Some(ledger);
         }
         if let Some(bases) = bases {
-            let mut former_stores = Vec::new();
-            for disk in quarantine {
-                former_stores.push(Store::open(disk, store.clone()).await?);
-            }
-            let store = Store::open(host.clone(), store).await?;
             let follower = Follower::start(ledger_config, host.clone(), net.clone()).await?;
-            PartWorker::start(
-                host.clone(),
-                &net,
-                store.clone(),
-                follower.clone(),
-                compiler.clone(),
-            );
-            Replica::start(
-                &ingest,
-                host.clone(),
-                net.clone(),
-                (store.clone(), former_stores),
-                follower.clone(),
-                bases.clone(),
-                compiler,
-            );
             if !me.roles.gateway {
                 let relay = Relay::new(net.clone(), follower.clone());
                 node.tokens.get_or_insert_with(|| Tokens::by_relay(relay.clone()));
-                node.intake =
-                    Some(Intake::on_worker(&ingest, host.clone(), net.clone(), relay, bases));
+                node.intake = Some(Intake::on_worker(
+                    &ingest,
+                    host.clone(),
+                    net.clone(),
+                    relay,
+                    bases.clone(),
+                ));
             }
-            Worker::start(host, net, store.clone(), follower.clone(), planner, query, memory);
-            node.worker = Some((store, follower));
+            let opened = Arc::new(SetOnce::new());
+            node.worker = Some((opened.clone(), follower.clone()));
+            let open = async move {
+                let mut former_stores = Vec::new();
+                for disk in quarantine {
+                    former_stores.push(Store::open(disk, store.clone()).await?);
+                }
+                let store = Store::open(host.clone(), store).await?;
+                PartWorker::start(
+                    host.clone(),
+                    &net,
+                    store.clone(),
+                    follower.clone(),
+                    compiler.clone(),
+                );
+                Replica::start(
+                    &ingest,
+                    host.clone(),
+                    net.clone(),
+                    (store.clone(), former_stores),
+                    follower.clone(),
+                    bases.clone(),
+                    compiler,
+                );
+                Worker::start(host, net, store.clone(), follower.clone(), planner, query, memory);
+                Ok(store)
+            };
+            match store_may_open {
+                None => _ = opened.set(Ok(open.await?)),
+                Some(may_open) => node.host.spawn(async move {
+                    may_open.wait().await;
+                    let _ = opened.set(open.await);
+                }),
+            }
         }
         Ok(node)
     }
@@ -279,7 +300,9 @@ impl Node {
 
     /// Its copies of batches, if it is a worker.
     pub fn store(&self) -> Result<&Store> {
-        self.worker.as_ref().map(|(store, _)| store).ok_or_else(|| self.lacks("worker"))
+        let (store, _) = self.worker.as_ref().ok_or_else(|| self.lacks("worker"))?;
+        let store = store.get().ok_or_else(|| Error::unavailable("the store is not open yet"))?;
+        store.as_ref().map_err(Error::clone)
     }
 
     /// Returns once the node is a member and has heard from the ledger. The caller sets a timeout.
@@ -299,6 +322,15 @@ impl Node {
 
     /// Returns only if the node cannot go on, and says why.
     pub async fn refused(&self) -> Error {
+        let unopened = async { self.worker.as_ref()?.0.wait().await.clone().err() };
+        tokio::select! {
+            biased;
+            Some(why) = unopened => why,
+            why = self.refused_by_ledger() => why,
+        }
+    }
+
+    async fn refused_by_ledger(&self) -> Error {
         match (&self.ledger, &self.worker) {
             (Some(ledger), Some((_, follower))) => tokio::select! {
                 biased;

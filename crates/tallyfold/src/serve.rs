@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{FutureExt, OptionFuture, join};
 use tallyfold_host::{Host, LocalMachine, MOST_ASIDE, Share, job};
 use tallyfold_ledger::Storage;
+use tallyfold_migrate::Migration;
 use tallyfold_model::{Member, NodeId};
 use tallyfold_net::Net;
 use tallyfold_node::{Config, Front, Node};
@@ -78,7 +79,13 @@ async fn serve(settings: &Settings) -> Result<()> {
         config.quarantine.push(Host::new(LocalMachine::new(folder, 1, STACK_BYTES)?));
     }
     config.ingest.url = settings.url(clients.local_addr()?);
+    let (seeds, data_dir) = (settings.seeds.clone(), folder.clone());
+    let migration = tallyfold_migrate::Config { me: me.clone(), seeds, data_dir };
+    let migration = Migration::prepare(migration, host.clone(), net.clone())?;
+    config.ledger.may_open = migration.ledger_may_open();
+    config.store_may_open = migration.store_may_open();
     let node = Node::start(config, host.clone(), net.clone()).await?;
+    let migrating = migration.clone().run(node.ledger().ok().cloned());
     if let Ok(front) = node.front() {
         // Not a task of the host, where a panic would stop the node.
         tokio::spawn(front.clone().warm_up());
@@ -96,7 +103,8 @@ async fn serve(settings: &Settings) -> Result<()> {
         tracing::warn!("insecure: whoever can reach this node may read and delete everything");
     }
     let guard = Guard::new(node.clone(), keys);
-    let router = http::router(settings, node.clone(), net, sandboxes, guard.clone());
+    let router =
+        http::router(settings, node.clone(), net, sandboxes, guard.clone(), migration.clone());
     let server =
         http::Server::start(clients, guard.tls(b"http/1.1"), router, settings.memory_bytes);
     tracing::info!("{} serves HTTP at {} and peers at {}", me.id, settings.http, settings.peer);
@@ -104,7 +112,12 @@ async fn serve(settings: &Settings) -> Result<()> {
     let mut pg_server = None;
     if let Some(listener) = pg_clients {
         tracing::info!("{} serves PostgreSQL's clients at {}", me.id, listener.local_addr()?);
-        let door = door(node.front()?.clone(), guard, Share::Sessions.of(settings.memory_bytes));
+        let door = door(
+            node.front()?.clone(),
+            guard,
+            migration,
+            Share::Sessions.of(settings.memory_bytes),
+        );
         pg_server = Some(tokio::spawn(tallyfold_postgres::serve(listener, door, closing.clone())));
     }
 
@@ -115,6 +128,7 @@ async fn serve(settings: &Settings) -> Result<()> {
             node.outdated().map(|outdated| quarantine::leave_note(&host, outdated)).transpose()?;
             return Err(anyhow!(why).context("this node cannot go on"));
         }
+        Err(why) = migrating => return Err(anyhow!(why).context("migrating this node's data")),
         () = host.stopped() => bail!("a task has panicked, so the node stops"),
     }
     if let Ok(ledger) = node.ledger() {
@@ -204,11 +218,12 @@ async fn listen_for_pg(
     Ok(listener.inspect_err(|why| tracing::warn!("no port for PostgreSQL: {why:#}; see --pg")).ok())
 }
 
-fn door(front: Front, guard: Guard, budget_bytes: usize) -> Door {
+fn door(front: Front, guard: Guard, migration: Arc<Migration>, budget_bytes: usize) -> Door {
     let tls = guard.tls(b"postgresql");
     let rights = move |token: Option<String>| {
-        let guard = guard.clone();
-        async move { guard.rights(token.as_deref()).await }.boxed()
+        let (guard, migrated) = (guard.clone(), migration.check_finished());
+        async move { guard.rights(token.as_deref()).await.and_then(|it| migrated.map(|()| it)) }
+            .boxed()
     };
     Door { front, budget_bytes, tls, rights: Box::new(rights) }
 }

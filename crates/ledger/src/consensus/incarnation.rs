@@ -167,6 +167,9 @@ pub(crate) async fn found(node: &Node, cluster: ClusterId, layout: Layout) -> Re
 /// Keeps a replica running for as long as the node does.
 pub(crate) async fn live(node: Arc<Node>) {
     let folder = node.cluster.find().await.folder();
+    if let Some(may_open) = &node.config.may_open {
+        may_open.wait().await;
+    }
     loop {
         node.reserve_space().await;
         let replica =

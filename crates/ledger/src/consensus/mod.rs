@@ -43,7 +43,7 @@ use crate::{
 };
 
 openraft::declare_raft_types!(
-    pub(crate) Types:
+    pub Types:
         D = Commands,
         R = Answers,
         NodeId = NodeId,
@@ -54,17 +54,21 @@ openraft::declare_raft_types!(
 /// A term and the node that campaigned in it. Ballots are totally ordered, so no vote is split.
 pub(crate) type Ballot = alias::LeaderIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
-pub(crate) type LogId = alias::LogIdOf<Types>;
-pub(crate) type LogEntry = alias::EntryOf<Types>;
-pub(crate) type Membership = alias::StoredMembershipOf<Types>;
+/// The ballot and the index of an entry of the log.
+pub type LogId = alias::LogIdOf<Types>;
+/// An entry of the log.
+pub type LogEntry = alias::EntryOf<Types>;
+/// The replicas and the voters, with the entry that made them so.
+pub type Membership = alias::StoredMembershipOf<Types>;
 pub(crate) type Answers = Vec<Result<Done>>;
 type Raft = openraft::Raft<Types, machine::Machine>;
 
 /// The commands of one log entry. They stay encoded until applied: small, and free to clone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Commands(pub Bytes);
+pub struct Commands(pub Bytes);
 
 impl Commands {
+    /// Encodes some commands.
     pub fn of(commands: &[Command]) -> Self {
         Self(encode(&commands).into())
     }

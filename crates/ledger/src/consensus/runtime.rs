@@ -13,7 +13,7 @@ tokio::task_local! {
 }
 
 #[derive(Debug)]
-pub(crate) struct OnHost(TokioRuntime);
+pub struct OnHost(TokioRuntime);
 
 impl OnHost {
     /// Runs work that starts openraft. All tasks that it spawns inherit the host.

@@ -10,13 +10,13 @@ use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Snapshot};
 
 /// When each member and each partition last changed. A member that was removed stays listed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Stamps {
+pub struct Stamps {
     pub members: BTreeMap<NodeId, Snapshot>,
     pub partitions: BTreeMap<PartitionId, Snapshot>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Amendment {
+pub struct Amendment {
     version: Snapshot,
     /// None for one that was removed.
     members: Vec<(NodeId, Option<Member>)>,

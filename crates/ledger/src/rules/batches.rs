@@ -94,14 +94,14 @@ impl ShardStatus {
 /// A committed batch, with its shard's running totals so that any past status is one look-up away.
 /// They count the expired too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub struct Record {
     pub entry: Entry,
     pub batches: u64,
     pub rows: u64,
 }
 
 /// The records of batches and epochs, which are too many for memory.
-pub(crate) trait Records {
+pub trait Records {
     /// The batch with this identity that `counts`.
     fn find(
         &self,

@@ -26,7 +26,7 @@ const DOUBT_MICROS: i64 = 3_600_000_000;
 
 /// A record of the time. All times here are microseconds since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Anchor {
+pub struct Anchor {
     /// The version of the clock that it was worked out from.
     pub basis: Option<Snapshot>,
     pub steady_micros: i64,
@@ -39,7 +39,7 @@ pub(crate) struct Anchor {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Clock {
+pub struct Clock {
     /// The snapshot at which an offset was last given.
     pub version: Snapshot,
     /// The steady time of the last anchor.

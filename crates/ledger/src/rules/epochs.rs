@@ -41,19 +41,20 @@ pub struct Epoch {
     /// Under a watermark above this one all of them have.
     pub last_expiry: RetentionWatermark,
     /// The shard's running totals at its last batch. They count expired batches too.
-    pub(crate) total_batches: u64,
-    pub(crate) total_rows: u64,
+    pub total_batches: u64,
+    /// The same of its rows.
+    pub total_rows: u64,
 }
 
 impl Epoch {
     /// Whether all its batches have expired.
-    pub(crate) fn is_below(&self, watermark: RetentionWatermark) -> bool {
+    pub fn is_below(&self, watermark: RetentionWatermark) -> bool {
         // Format 3 rounded the expiry of a tombstone by another retention than that of its batch.
         self.last_expiry < watermark && watermark.is_above(self.times)
     }
 
     /// Whether it has neither expired nor been given up as a whole.
-    pub(crate) fn needs_manifest(&self, table: &Table, shard: Shard) -> bool {
+    pub fn needs_manifest(&self, table: &Table, shard: Shard) -> bool {
         let is_given_up =
             table.losses_in(shard.partition).any(|loss| match shard.table.is_of_tombstones() {
                 true => loss.tombstone_spans.contains(&self.span),
@@ -65,7 +66,7 @@ impl Epoch {
 
 /// A request to close the next epoch of a shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Closing {
+pub struct Closing {
     pub shard: Shard,
     pub epoch: Epoch,
     /// See [`crate::storage::EpochTimeline`].
@@ -74,7 +75,7 @@ pub(crate) struct Closing {
 
 /// A request to give a sealed epoch a new manifest, since no holder has the first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Resealing {
+pub struct Resealing {
     pub shard: Shard,
     /// As it was, but for its digest. The manifest lacks the batches that no longer counted.
     pub epoch: Epoch,
@@ -84,7 +85,7 @@ pub(crate) struct Resealing {
 
 /// How far one shard has been closed and sealed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seals {
+pub struct Seals {
     /// The end of its last closed epoch.
     pub closed: Snapshot,
     /// The shard's running total of batches there.
@@ -97,8 +98,8 @@ pub(crate) struct Seals {
 
 /// The seals of one table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TableSeals {
-    shards: BTreeMap<PartitionId, Seals>,
+pub struct TableSeals {
+    pub shards: BTreeMap<PartitionId, Seals>,
     /// The newest snapshot that is sealed in any shard. Every later batch still has its record.
     horizon: Snapshot,
     /// The newest that is closed in any, which is as far as the horizon can go without another closing.

@@ -21,7 +21,7 @@ use super::{ShardStatus, State};
 
 /// Some batches of one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tally {
+pub struct Tally {
     pub batches: u64,
     pub rows: u64,
     /// The snapshots of their first commit and of their last.
@@ -31,14 +31,14 @@ pub(crate) struct Tally {
 }
 
 /// By the highest watermark that all their batches outlast.
-pub(crate) type TtlBuckets = BTreeMap<RetentionWatermark, Tally>;
+pub type TtlBuckets = BTreeMap<RetentionWatermark, Tally>;
 
 /// All the TTL buckets of some of a table's losses, by their places in its list.
-pub(crate) type LossTtlBuckets = BTreeMap<usize, BTreeMap<RetentionWatermark, Amount>>;
+pub type LossTtlBuckets = BTreeMap<usize, BTreeMap<RetentionWatermark, Amount>>;
 
 /// A request to tally some batches of a table in narrower TTL buckets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Split {
+pub struct Split {
     pub table: TableId,
     /// The snapshot at which they were counted.
     pub basis: Snapshot,
@@ -77,7 +77,7 @@ pub(crate) struct Ages {
 
 impl ShardStatus {
     /// Adds a batch to the TTL bucket with which it will expire, unless it has no times.
-    pub(crate) fn enrol(&mut self, outlasts: RetentionWatermark, entry: &Entry) {
+    pub fn enrol(&mut self, outlasts: RetentionWatermark, entry: &Entry) {
         let Some(times) = entry.zone_map.times else { return };
         let one = Tally::of_batch(entry.snapshot, entry.rows, times.last);
         Arc::make_mut(&mut self.ages).ttl_buckets.entry(outlasts).or_default().add(one);

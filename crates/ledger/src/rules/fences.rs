@@ -37,7 +37,7 @@ impl Writer {
 
 impl Fences {
     /// Fences that spare nothing, from the node and the fence of each open writer.
-    pub(crate) fn plain(
+    pub fn plain(
         version: Snapshot,
         newest: WriterId,
         open: BTreeMap<WriterId, (NodeId, u64)>,

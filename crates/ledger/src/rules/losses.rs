@@ -69,7 +69,7 @@ impl State {
     }
 
     /// Has every table name the forgotten entries, since any may have had batches or removals in them.
-    pub(super) fn give_up_forgotten(&mut self, at: Snapshot) {
+    pub fn give_up_forgotten(&mut self, at: Snapshot) {
         let loss = Arc::new(Loss { partition: Loss::FORGOTTEN, snapshot: at, ..Loss::default() });
         for table in self.catalog_mut(at).tables.values_mut() {
             Arc::make_mut(table).losses.push(loss.clone());

@@ -42,28 +42,28 @@ use tallyfold_model::{
 };
 
 pub use alter::AlterTable;
-pub(crate) use amendment::{Amendment, Stamps};
+pub use amendment::{Amendment, Stamps};
 pub use batches::{Clause, Commit, Outcome, ShardStatus};
-pub(crate) use batches::{Record, Records};
-pub(crate) use clock::{Anchor, Clock, TOLERANCE_MICROS};
+pub use batches::{Record, Records};
+pub(crate) use clock::TOLERANCE_MICROS;
+pub use clock::{Anchor, Clock};
 pub use dependencies::Dependencies;
 pub use epochs::Epoch;
-pub(crate) use epochs::{Closing, Resealing, Seals, TableSeals};
+pub use epochs::{Closing, Resealing, Seals, TableSeals};
 pub use expiry::too_old;
-pub(crate) use expiry::{LossTtlBuckets, Split, Tally, TtlBuckets};
+pub use expiry::{LossTtlBuckets, Split, Tally, TtlBuckets};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
-pub(crate) use homes::{Homes, Stream};
+pub use homes::{Homes, Stream};
 pub(crate) use losses::overtaken;
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets, UPGRADE_NOTE};
-pub(crate) use removals::Retraction;
+pub use removals::Retraction;
 pub use removals::{ErasureStep, has_capacity_for};
 pub use staged::Staged;
 pub(crate) use staged::taken;
-pub(crate) use timeline_ids::{
-    Appeal, Finding, LogPosition, TimelineHistory, TimelineId, forgotten,
-};
+pub(crate) use timeline_ids::forgotten;
+pub use timeline_ids::{Appeal, Finding, LogPosition, TimelineHistory, TimelineId};
 pub use transaction::{CountedRows, Step, Transaction, conflict};
 pub(crate) use voter_set::{Health, are_settled, choose_voters};
 
@@ -74,7 +74,7 @@ const REMEMBERED_CHANGES: usize = 1024;
 
 /// What the log is made of. It stores these by position, so a new variant goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
+pub enum Command {
     /// This is only read, from logs that were written before there were epochs.
     Commit(Commit),
     /// This is only read, from logs that were written before a fence could spare attempts.
@@ -147,7 +147,7 @@ pub(crate) enum Command {
 /// The log stores these by position, so a new variant goes last. The first four are only read, from
 /// logs that were written before there were transactions. So are `OpenWriter`, `GiveUp`, `ReserveTable` and `Move`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Change {
+pub enum Change {
     CreateTable { spec: TableSpec, watermark: RetentionWatermark, if_not_exists: bool },
     DropTable(TableId),
     CreateView { name: String, table: TableId, select: String, if_not_exists: bool },
@@ -177,7 +177,7 @@ pub(crate) enum Change {
 
 /// What a command answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Done {
+pub enum Done {
     Commit(Outcome),
     Changed(Snapshot),
     Writer(WriterId),
@@ -198,7 +198,7 @@ pub(crate) fn unexpected(done: Done) -> Error {
 
 /// All that the ledger knows, apart from its records of single batches. Cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct State {
+pub struct State {
     pub catalog: Arc<Catalog>,
     pub layout: Arc<Layout>,
     pub stamps: Arc<Stamps>,
@@ -236,7 +236,7 @@ pub(crate) struct State {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Answer {
+pub struct Answer {
     nonce: u64,
     at: Snapshot,
     result: Result<Done>,

@@ -22,7 +22,7 @@ const MOST_PREDICATE_BYTES: usize = 4 << 20;
 
 /// A request that a batch stop counting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Retraction {
+pub struct Retraction {
     /// Where the batch is.
     pub shard: Shard,
     pub tombstone: Tombstone,

@@ -15,7 +15,7 @@ use tallyfold_model::{Error, NodeId, Result, Snapshot};
 
 /// Zero is the time before any leader drew one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct TimelineId(#[serde(with = "postcard::fixint::le")] u32);
+pub struct TimelineId(#[serde(with = "postcard::fixint::le")] u32);
 
 impl TimelineId {
     const UNKNOWN: Self = Self(u32::MAX);
@@ -27,7 +27,7 @@ impl TimelineId {
 
 /// An entry that has commands. Of two in one history, the later is the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LogPosition {
+pub struct LogPosition {
     /// How many losses had been accepted by then.
     pub losses: u32,
     pub snapshot: Snapshot,
@@ -48,7 +48,7 @@ impl LogPosition {
 
 /// What a ledger makes of a log position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Finding {
+pub enum Finding {
     Held,
     /// It has forgotten the entry, or has yet to apply it.
     Lacking,
@@ -67,7 +67,7 @@ pub(crate) fn forgotten(observer: NodeId, seen: LogPosition) -> Error {
 
 /// The commands that a ledger takes even when it has stopped.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Appeal {
+pub enum Appeal {
     Testify {
         observer: NodeId,
         seen: LogPosition,
@@ -80,7 +80,7 @@ pub(crate) enum Appeal {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TimelineHistory {
+pub struct TimelineHistory {
     newest: LogPosition,
     /// The last snapshot with commands of each earlier timeline.
     ended: Arc<BTreeMap<TimelineId, Snapshot>>,

@@ -19,7 +19,7 @@ mod given_up;
 mod guess;
 mod lookup;
 mod losses;
-mod manifest;
+pub mod manifest;
 mod messages;
 #[cfg(test)]
 mod model;

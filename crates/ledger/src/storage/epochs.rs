@@ -50,7 +50,7 @@ impl View {
     }
 
     /// The closed epochs that end after a snapshot, with the expired that have yet to be swept.
-    pub(super) fn all_epochs(
+    pub fn all_epochs(
         &self,
         shard: Shard,
         after: Snapshot,

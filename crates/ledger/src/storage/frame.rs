@@ -5,7 +5,7 @@
 //! That search passes over bytes that clients chose, which may look like a frame. So in a file of many
 //! frames the checksums are mixed with a [`Salt`] that no client knows, and a file of one is not searched.
 
-use std::io::ErrorKind;
+use std::{io::ErrorKind, ops::RangeInclusive};
 
 use bytes::Bytes;
 use crc32c::crc32c;
@@ -13,17 +13,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Result};
 
-/// The earlier formats have fewer kinds of command, and their checkpoints are laid out otherwise.
-const FORMAT: u8 = 4;
-/// See [`super::format3`].
-pub(super) const FORMAT_3: u8 = 3;
-/// That of version 0.1.
-pub(super) const LEGACY_FORMAT: u8 = 2;
+/// Only the crate `migrate` reads the earlier ones.
+const FORMAT: u8 = 5;
 const HEADER_BYTES: usize = 12;
 
-/// A random number for each file of the log. Those of format 3 and before had none, which is zero.
+/// A random number for each file of the log.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Salt(pub u64);
+pub struct Salt(pub u64);
 
 impl Salt {
     fn length_sum(self, length: &[u8; 4]) -> [u8; 4] {
@@ -35,7 +31,7 @@ impl Salt {
     }
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the ledger's types all have a known length")
 }
 
@@ -44,12 +40,12 @@ pub(crate) fn encoded_bytes(value: &impl Serialize) -> usize {
         .expect("the ledger's types all have a known length")
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     postcard::from_bytes(bytes)
         .map_err(|error| Error::corrupt(format!("a ledger record cannot be read: {error}")))
 }
 
-pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
+pub fn seal(value: &impl Serialize) -> Vec<u8> {
     seal_salted(value, Salt::default())
 }
 
@@ -60,24 +56,32 @@ pub(super) fn seal_salted(value: &impl Serialize, salt: Salt) -> Vec<u8> {
 }
 
 /// The value in a frame whose checksum is true. If it cannot be read, another version wrote it.
-pub(super) fn value<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+pub fn value<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     match postcard::take_from_bytes(body) {
         Ok((value, [])) => Ok(value),
         _ => Err(unknown_layout()),
     }
 }
 
-pub(super) fn unknown_layout() -> Error {
+fn unknown_layout() -> Error {
     Error::new(Code::Unsupported, "the ledger on disk is laid out in a way that I do not know")
 }
 
 /// The value of every frame that is whole. Fails only on what another version wrote.
-pub(super) fn unseal<T: DeserializeOwned>(mut bytes: &[u8], salt: Salt) -> Result<Vec<T>> {
+pub(super) fn unseal<T: DeserializeOwned>(bytes: &[u8], salt: Salt) -> Result<Vec<T>> {
+    unseal_formats(bytes, salt, FORMAT..=FORMAT)
+}
+
+/// The same for a reader of some other formats.
+pub fn unseal_formats<T: DeserializeOwned>(
+    mut bytes: &[u8],
+    salt: Salt,
+    formats: RangeInclusive<u8>,
+) -> Result<Vec<T>> {
     let mut values = Vec::new();
     let mut is_past_damage = false;
     while !bytes.is_empty() {
-        let body = first_body(bytes, salt).transpose();
-        match body.map(|body| value(body?.1)) {
+        match first_frame(bytes, salt).map(|frame| value(body_in(frame, &formats)?)) {
             Some(Ok(value)) => values.push(value),
             Some(Err(error)) if !is_past_damage => return Err(error),
             _ => is_past_damage = true,
@@ -89,16 +93,23 @@ pub(super) fn unseal<T: DeserializeOwned>(mut bytes: &[u8], salt: Salt) -> Resul
 }
 
 /// The format and the encoded value of the frame at the very start, if that is whole.
-pub(super) fn first_body(bytes: &[u8], salt: Salt) -> Result<Option<(u8, &[u8])>> {
-    let body = first_length(bytes, salt).and_then(|it| bytes.get(HEADER_BYTES..)?.get(..it));
-    match body.filter(|body| bytes[HEADER_BYTES - 4..HEADER_BYTES] == salt.body_sum(body)) {
-        Some([format @ LEGACY_FORMAT..=FORMAT, value @ ..]) => Ok(Some((*format, value))),
-        Some([format, ..]) => {
-            let message = format!("the ledger on disk has format {format}; I know {FORMAT}");
-            Err(Error::new(Code::Unsupported, message))
-        }
-        _ => Ok(None),
+pub fn first_frame(bytes: &[u8], salt: Salt) -> Option<(u8, &[u8])> {
+    let body = bytes.get(HEADER_BYTES..)?.get(..first_length(bytes, salt)?)?;
+    let (format, value) = body.split_first()?;
+    (bytes[HEADER_BYTES - 4..HEADER_BYTES] == salt.body_sum(body)).then_some((*format, value))
+}
+
+/// That value, which must be of today's format.
+pub(super) fn first_body(bytes: &[u8], salt: Salt) -> Result<Option<&[u8]>> {
+    first_frame(bytes, salt).map(|frame| body_in(frame, &(FORMAT..=FORMAT))).transpose()
+}
+
+fn body_in<'a>((format, body): (u8, &'a [u8]), known: &RangeInclusive<u8>) -> Result<&'a [u8]> {
+    if !known.contains(&format) {
+        let message = format!("the ledger on disk has format {format}; I know {}", known.end());
+        return Err(Error::new(Code::Unsupported, message));
     }
+    Ok(body)
 }
 
 fn first_length(bytes: &[u8], salt: Salt) -> Option<usize> {
@@ -112,8 +123,8 @@ pub(crate) fn load<T: DeserializeOwned>(host: &Host, path: &str) -> Result<Optio
 }
 
 /// The value in the frame at the very start, if that is whole.
-pub(crate) fn first_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<T>> {
-    first_body(bytes, Salt::default())?.map(|(_, body)| value(body)).transpose()
+pub fn first_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<Option<T>> {
+    first_body(bytes, Salt::default())?.map(value).transpose()
 }
 
 /// The value of a frame whatever its checksums say, for a caller that can verify it otherwise.
@@ -122,7 +133,7 @@ pub(crate) fn unchecked_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 }
 
 /// All of a file, or nothing if it is missing.
-pub(crate) fn read(host: &Host, path: &str) -> Result<Bytes> {
+pub fn read(host: &Host, path: &str) -> Result<Bytes> {
     match host.read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Bytes::new()),
         bytes => Ok(bytes?),

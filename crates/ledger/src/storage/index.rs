@@ -9,12 +9,12 @@ use tallyfold_model::Result;
 use super::{lsm_index::LsmIndex, plain_index::PlainIndex};
 use crate::Storage;
 
-pub(crate) type Pair = (Bytes, Bytes);
-pub(crate) type Pairs = Box<dyn DoubleEndedIterator<Item = Result<Pair>> + Send>;
+pub type Pair = (Bytes, Bytes);
+pub type Pairs = Box<dyn DoubleEndedIterator<Item = Result<Pair>> + Send>;
 /// The new value of each key, or `None` to delete it.
-pub(crate) type Writes = BTreeMap<Bytes, Option<Bytes>>;
+pub type Writes = BTreeMap<Bytes, Option<Bytes>>;
 
-pub(crate) trait Index: Send + Sync {
+pub trait Index: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>>;
     /// The pairs in a range, as they are now, whatever is written later.
     fn range(&self, keys: Range<Bytes>) -> Pairs;
@@ -31,7 +31,7 @@ pub(crate) trait Index: Send + Sync {
 }
 
 /// Opens the index at `path`, or makes an empty one.
-pub(super) fn open(storage: &Storage, host: &Host, path: String) -> Result<Arc<dyn Index>> {
+pub fn open(storage: &Storage, host: &Host, path: String) -> Result<Arc<dyn Index>> {
     Ok(match storage {
         Storage::Lsm(root) => Arc::new(LsmIndex::open(&root.join(path))?),
         Storage::Plain => Arc::new(PlainIndex::open(host.clone(), path)?),

@@ -137,7 +137,7 @@ fn check_file(path: &Path, checksum: u128) -> Result<()> {
 }
 
 /// Tells a disk that fails for now from files that will never be right again.
-pub(super) fn blame(error: impl std::error::Error + 'static) -> Error {
+pub fn blame(error: impl std::error::Error + 'static) -> Error {
     use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     let first: &dyn std::error::Error = &error;
     let mut causes = std::iter::successors(Some(first), |cause| cause.source());

@@ -10,12 +10,10 @@
 //! and still cannot be read is no damage: it is left alone, and the replica does not start.
 
 mod epochs;
-mod format3;
-pub(crate) mod frame;
+pub mod frame;
 mod identities;
 mod index;
-mod keys;
-mod legacy;
+pub mod keys;
 mod log;
 mod lsm_index;
 #[cfg(test)]
@@ -33,13 +31,18 @@ mod timeline;
 mod ttl_buckets;
 mod watchdog;
 
-pub(crate) use frame::{decode, encode, encoded_bytes};
+pub use crate::consensus::{Commands, LogEntry, LogId, Membership};
+pub(crate) use frame::encoded_bytes;
+pub use frame::{decode, encode};
 use identities::Identities;
 pub use identities::IdentitySet;
 pub(crate) use identities::Whereabouts;
-pub(crate) use index::{Index, Pair, Pairs, Writes};
+pub use index::{Index, Pair, Pairs, Writes, open as open_index};
 pub(crate) use log::Log;
-pub(crate) use replica::{Head, Replica, View};
-pub(crate) use salvage::{Run, Salvage};
-pub(crate) use timeline::{EpochTimeline, Mark, fingerprint};
+pub use lsm_index::blame;
+pub use records::keys_of;
+pub use replica::{Head, Replica, View};
+pub use salvage::{Run, Salvage};
+pub use segments::parse_name;
+pub use timeline::{EpochTimeline, Mark, fingerprint};
 pub(crate) use watchdog::Watchdog;

@@ -17,7 +17,7 @@ use super::{Identities, Index, Pairs, View, Writes, decode, encode, keys};
 use crate::rules::{Closing, Record, Records, Resealing};
 
 /// The key of a record's identity, and its own.
-pub(super) fn keys_of(shard: Shard, Record { entry, batches, .. }: &Record) -> [Bytes; 2] {
+pub fn keys_of(shard: Shard, Record { entry, batches, .. }: &Record) -> [Bytes; 2] {
     let place = encode(&(shard.partition, entry.snapshot, batches));
     let identity = [&keys::identity(shard.table, &entry.batch).start[..], &place].concat();
     [identity.into(), keys::record(shard, entry.snapshot, *batches)]
@@ -43,8 +43,7 @@ impl dyn Index {
 
     fn note(&self) -> Result<Option<(Snapshot, Snapshot)>> {
         let Some(bytes) = self.get(keys::SYNCED)? else { return Ok(None) };
-        // Format 3 did not note its sweeps.
-        decode(&bytes).or_else(|_| Ok((decode(&bytes)?, Snapshot::EMPTY))).map(Some)
+        decode(&bytes).map(Some)
     }
 
     fn write_note(&self, synced: Snapshot, swept: Snapshot) -> Result<()> {
@@ -60,7 +59,7 @@ impl dyn Index {
 }
 
 impl View {
-    pub fn identities(&self, table: TableId) -> Identities<'_> {
+    pub(crate) fn identities(&self, table: TableId) -> Identities<'_> {
         Identities { index: &*self.index, table }
     }
 

@@ -5,7 +5,6 @@
 
 use std::{
     collections::BTreeSet,
-    io::ErrorKind,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -19,9 +18,9 @@ use tallyfold_host::Host;
 use tallyfold_model::{Code, PartitionId, Result, Snapshot};
 
 use super::{
-    Index, decode, format3,
+    Index, decode,
     frame::{self, Salt},
-    index, legacy,
+    index,
     records::Additions,
     sweep::Sweeper,
 };
@@ -37,7 +36,7 @@ const MOST_REPLAY_BYTES: u64 = 1 << 20;
 
 /// The state, and the place in the log at which it stands.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Head {
+pub struct Head {
     pub applied: Option<LogId>,
     pub membership: Arc<Membership>,
     pub state: State,
@@ -51,7 +50,7 @@ impl Head {
 
 /// The whole ledger as of one snapshot.
 #[derive(Clone)]
-pub(crate) struct View {
+pub struct View {
     pub head: Head,
     pub index: Arc<dyn Index>,
     /// Names the index on disk.
@@ -107,7 +106,7 @@ impl View {
 }
 
 /// Where views are kept between lives.
-pub(crate) struct Replica {
+pub struct Replica {
     host: Host,
     storage: Storage,
     folder: String,
@@ -136,13 +135,7 @@ impl Replica {
 
     /// The last checkpoint, if there is one and it can be read.
     pub fn load(&self) -> Result<Option<View>> {
-        let file = frame::read(&self.host, &self.head_path())?;
-        let opened = match frame::first_body(&file, Salt::default())? {
-            Some((frame::LEGACY_FORMAT, body)) => Some(self.convert(legacy::head(body)?)),
-            Some((frame::FORMAT_3, body)) => Some(self.open_view(format3::head(body)?)),
-            Some((_, body)) => Some(self.open_view(frame::value(body)?)),
-            None => None,
-        };
+        let opened = frame::load(&self.host, &self.head_path())?.map(|it| self.open_view(it));
         let checked =
             opened.map(|view| view.and_then(|it| Ok((it.index.fits(it.head.snapshot())?, it))));
         match checked {
@@ -157,22 +150,6 @@ impl Replica {
 
     fn open_view(&self, (generation, head): (u64, Head)) -> Result<View> {
         Ok(View { head, index: self.open_index(generation)?, generation, applied_bytes: 0 })
-    }
-
-    /// The old index stays as it is until the new one has a checkpoint.
-    fn convert(&self, (generation, head): (u64, Head)) -> Result<View> {
-        let Storage::Lsm(root) = &self.storage else { return self.open_view((generation, head)) };
-        tracing::info!("converting a ledger of version 0.1");
-        // Each try has the same name, so that failed ones do not pile up.
-        let converted = !generation;
-        match self.host.remove(&self.index_path(converted)) {
-            // Half an index would pass for damage to the old one.
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
-            _ => {}
-        }
-        let mut view = self.open_view((converted, head))?;
-        legacy::import(&root.join(self.index_path(generation)), &*view.index)?;
-        legacy::enrol_unlimited_tables(&mut view).map(|()| view)
     }
 
     /// A view of nothing, with an index of its own.
@@ -263,24 +240,5 @@ impl Replica {
 
     fn head_path(&self) -> String {
         format!("{}/head", self.folder)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tallyfold_host::MemoryMachine;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn no_conversion_begins_on_what_is_left_of_an_earlier_one() {
-        let (root, machine) = (tempfile::tempdir().unwrap(), MemoryMachine::new(0));
-        let storage = Storage::Lsm(root.path().into());
-        let replica = Replica::new(Host::new(machine.clone()), storage, "ledger".into());
-        let remnant = root.path().join(replica.index_path(!7));
-        std::fs::create_dir_all(remnant.join("tables")).unwrap();
-        machine.fail_removals(Some("index-"));
-        let failure = replica.convert((7, Head::default())).err();
-        assert_eq!(failure.map(|error| error.code), Some(Code::Disk));
     }
 }

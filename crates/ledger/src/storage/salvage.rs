@@ -24,7 +24,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Run {
+pub struct Run {
     pub previous: Option<LogId>,
     pub entries: Vec<LogEntry>,
 }
@@ -92,7 +92,7 @@ impl Entries {
 
 /// What could be read of a log and its ballot.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Salvage {
+pub struct Salvage {
     pub(super) entries: Entries,
     pub(super) ballot: Option<Ballot>,
     /// All that was read, also beyond a hole.
@@ -173,7 +173,13 @@ impl Salvage {
         Run::ending_in(last, |id| all.get(&id).copied())
     }
 
-    fn of(runs: Vec<Run>, ballot: Option<Ballot>, applied: Option<LogId>) -> Self {
+    /// The entries before the first hole.
+    pub fn kept(&self) -> Vec<LogEntry> {
+        self.entries.as_run().entries
+    }
+
+    /// The log that some runs make, in the order in which they were written.
+    pub fn of(runs: Vec<Run>, ballot: Option<Ballot>, applied: Option<LogId>) -> Self {
         let (mut entries, mut hole) = (Entries::default(), None);
         for (position, Run { previous, entries: more }) in runs.iter().cloned().enumerate() {
             if entries.holds(previous) {

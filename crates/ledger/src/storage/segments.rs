@@ -16,7 +16,7 @@ use super::{
 const SEGMENT_BYTES: u64 = 1 << 20;
 
 /// The number and the salt of a file of the log, unless it is a draft.
-pub(super) fn parse_name(name: &str) -> Option<(u64, Salt)> {
+pub fn parse_name(name: &str) -> Option<(u64, Salt)> {
     let (number, salt) = name.split_once('-').unwrap_or((name, "0"));
     Some((number.parse().ok()?, Salt(u64::from_str_radix(salt, 16).ok()?)))
 }

@@ -19,7 +19,7 @@ use crate::rules::Epoch;
 
 /// One batch of a timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Mark {
+pub struct Mark {
     pub snapshot: Snapshot,
     pub rows: u32,
     /// The highest watermark under which it has not expired, whatever retention its table is given.
@@ -37,15 +37,15 @@ impl Mark {
 }
 
 /// A hash of a batch's attempt and digest, which every list of it has and no erasure changes.
-pub(crate) type Fingerprint = [u8; 4];
+pub type Fingerprint = [u8; 4];
 
-pub(crate) fn fingerprint(entry: &Entry) -> Fingerprint {
+pub fn fingerprint(entry: &Entry) -> Fingerprint {
     (xxh3_64(&encode(&(entry.attempt, entry.digest))) as u32).to_le_bytes()
 }
 
 /// The batches of an epoch, in order.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct EpochTimeline {
+pub struct EpochTimeline {
     pub marks: Vec<Mark>,
     /// One for each mark, or none if the epoch was closed before they were kept.
     pub fingerprints: Vec<Fingerprint>,

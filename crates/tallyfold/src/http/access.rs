@@ -57,6 +57,9 @@ pub async fn admit(
         rights.require_table(table.unwrap_or_default())?;
     }
     authorize(&rights, method, route)?;
+    if !matches!(route, "/v1/cluster" | "/v1/cluster/accept-loss") {
+        app.migration.check_finished()?;
+    }
     Ok(rights)
 }
 

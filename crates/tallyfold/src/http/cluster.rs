@@ -30,6 +30,7 @@ pub async fn health(State(app): Shared) -> Json<Identity> {
 
 /// Succeeds only if the node has its place in a cluster, so that it is worth sending requests to.
 pub async fn readiness(app: Shared) -> Reply<Json<Identity>> {
+    app.migration.check_finished()?;
     let otherwise = "this node has not heard from a majority of the ledger";
     let limit = app.node.ledger().map_or(READY_WITHIN, |ledger| ledger.stretched(READY_WITHIN));
     within(limit, otherwise, app.node.ready()).await?;
@@ -44,6 +45,10 @@ pub async fn status(State(app): Shared) -> Reply<Json<ClusterStatus>> {
     let mut status = app.node.front()?.controller.status().await;
     if let Some(why) = app.sandboxes.why_stuck() {
         status.problems.push(format!("{} {}", app.node.me().id, why.message));
+        status.healthy = false;
+    }
+    if let Err(why) = app.migration.check_finished() {
+        status.problems.insert(0, why.message);
         status.healthy = false;
     }
     Ok(Json(status))
@@ -71,7 +76,9 @@ pub async fn set_time(State(app): Shared, request: Request) -> Reply<Json<Value>
 }
 
 pub async fn accept_loss(State(app): Shared) -> Reply<Json<Value>> {
-    within(TIMEOUT, Error::NO_LEDGER, app.node.ledger()?.accept_loss()).await?;
+    if !app.migration.go_on().await {
+        within(TIMEOUT, Error::NO_LEDGER, app.node.ledger()?.accept_loss()).await?;
+    }
     Ok(Json(json!({"accepted": true})))
 }
 

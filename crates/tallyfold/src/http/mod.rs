@@ -29,6 +29,7 @@ use axum::{
 };
 use futures::FutureExt;
 use tallyfold_host::Share;
+use tallyfold_migrate::Migration;
 use tallyfold_model::{Code, Error, Result, Right};
 use tallyfold_net::{Net, Visitor};
 use tallyfold_node::Node;
@@ -56,6 +57,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 struct App {
     node: Node,
     guard: Guard,
+    migration: Arc<Migration>,
     is_only_for_this_machine: bool,
     uploads: Uploads,
     /// A batch that came as terse text, or from an `INSERT`, is larger as Arrow than a new one may be.
@@ -75,6 +77,7 @@ pub fn router(
     net: Net,
     sandboxes: Arc<Pool>,
     guard: Guard,
+    migration: Arc<Migration>,
 ) -> Router {
     let queries_bytes = Share::Queries.of(settings.memory_bytes);
     let uploads =
@@ -87,6 +90,7 @@ pub fn router(
     let app = Arc::new(App {
         node,
         guard,
+        migration,
         is_only_for_this_machine,
         uploads,
         restored_uploads,

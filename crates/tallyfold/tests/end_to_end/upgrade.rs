@@ -1,4 +1,4 @@
-//! A folder whose ledger is in format 3 gives the replies that the version which wrote it gave.
+//! The folders of earlier releases are migrated, and then give the replies that those releases gave.
 
 use std::{
     fs,
@@ -14,8 +14,8 @@ use crate::{
     removals::files_with,
 };
 
-/// `write.py` there says what the folder holds.
-const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/golden-3");
+/// The `write.py` in each of its folders `golden-*` says what that holds.
+const GOLDEN: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end");
 /// Its deletions must go on waiting, and its dropped tables stay, whenever this test runs.
 const SETTINGS: [&str; 2] = ["epoch_batches=4", "erase_within_ms=3153600000000"];
 
@@ -33,45 +33,75 @@ fn essence(body: &str) -> Vec<Value> {
     values.map(essence).collect()
 }
 
-#[tokio::test]
-async fn a_folder_of_format_3_gives_the_same_answers_listings_and_replies_to_retries() {
-    let cluster = Cluster::with_settings(1, &SETTINGS);
-    let data = cluster.node(0).data_dir;
+/// A cluster that is stopped, and has a copy of a golden folder for each of its nodes.
+fn stopped_on_all(folders: &[&str], settings: &[&str]) -> Cluster {
+    let cluster = Cluster::with_settings(folders.len(), settings);
     cluster.local.command(&["down"]).unwrap();
-    fs::remove_dir_all(&data).unwrap();
-    let copied = Command::new("cp").arg("-r").arg(format!("{GOLDEN}/data")).arg(&data).status();
-    assert!(copied.unwrap().success());
+    (0..).zip(folders).for_each(|(node, folder)| put_back(folder, &cluster.node(node).data_dir));
+    cluster
+}
 
-    let exchanges = fs::read(format!("{GOLDEN}/replies.json")).unwrap();
+fn put_back(golden: &str, to: &Path) {
+    fs::remove_dir_all(to).unwrap();
+    let copied = Command::new("cp").arg("-r").arg(format!("{GOLDEN}/{golden}")).arg(to).status();
+    assert!(copied.unwrap().success());
+}
+
+/// The four nodes of format 4, at other addresses than they had.
+fn crashed_cluster() -> Cluster {
+    let folders = ["golden-4/n0", "golden-4/n1", "golden-4/n2", "golden-4/n3"];
+    stopped_on_all(&folders, &[SETTINGS[0], SETTINGS[1], "has_moved=true"])
+}
+
+#[track_caller]
+fn assert_same_replies(cluster: &Cluster, golden: &str) {
+    let exchanges = fs::read(format!("{GOLDEN}/{golden}/replies.json")).unwrap();
     let exchanges: Vec<Exchange> = serde_json::from_slice(&exchanges).unwrap();
+    for (method, path, body, status, reply) in &exchanges {
+        let headers = format!("content-type: text/csv\r\ncontent-length: {}", body.len());
+        let request =
+            format!("{method} {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n{headers}\r\n\r\n{body}");
+        let (given_status, given) = raw_text(cluster.node(0).http, &request, false);
+        let expected = (*status, essence(reply));
+        assert_eq!((given_status, essence(&given)), expected, "{request}\n{given}");
+    }
+}
+
+/// Starts a cluster twice, and checks all that it has each time.
+async fn assert_opens_whole(cluster: &Cluster, golden: &str, sum_of_dropped: u32) {
     for dropped in ["dropped1", "dropped2"] {
         cluster.local.up().unwrap();
-        for (method, path, body, status, reply) in &exchanges {
-            let headers = format!("content-type: text/csv\r\ncontent-length: {}", body.len());
-            let request =
-                format!("{method} {path} HTTP/1.1\r\nhost: 127.0.0.1\r\n{headers}\r\n\r\n{body}");
-            let (given_status, given) = raw_text(cluster.node(0).http, &request, false);
-            assert_eq!((given_status, essence(&given)), (*status, essence(reply)), "{request}");
-        }
+        assert_same_replies(cluster, golden);
         cluster.ask(&format!("UNDROP TABLE {dropped}")).await;
-        assert_eq!(cluster.rows(&format!("SELECT sum(n) FROM {dropped}")).await, json!([[102]]));
-        // This has the ledger make a checkpoint in today's format.
+        let sum = cluster.rows(&format!("SELECT sum(n) FROM {dropped}")).await;
+        assert_eq!(sum, json!([[sum_of_dropped]]));
         cluster.ask(&format!("DROP TABLE {dropped} PURGE")).await;
-        let head = fs::read_dir(data.join("ledger")).unwrap().flatten();
-        let head = head.map(|it| it.path().join("head")).find(|it| it.exists()).unwrap();
-        eventually("it is converted", || fs::read(&head).unwrap()[12] == 4);
+        for node in cluster.local.nodes().unwrap() {
+            assert!(!node.data_dir.join("migrating").exists());
+        }
         cluster.local.command(&["down"]).unwrap();
     }
 }
 
+#[tokio::test]
+async fn a_folder_of_format_3_gives_the_same_answers_listings_and_replies_to_retries() {
+    assert_opens_whole(&stopped_on_all(&["golden-3/data"], &SETTINGS), "golden-3", 102).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_format_4_had_begun_to_convert() {
+    assert_opens_whole(&stopped_on_all(&["golden-4/from-3"], &SETTINGS), "golden-3", 102).await;
+}
+
+#[tokio::test]
+async fn so_does_a_cluster_of_format_4_that_crashed_with_different_logs() {
+    assert_opens_whole(&crashed_cluster(), "golden-4", 116).await;
+}
+
 /// A node that is stopped, and has a copy of one of the small folders.
 pub fn stopped_on(folder: &str) -> (Cluster, PathBuf) {
-    let cluster = Cluster::with_settings(1, &["epoch_batches=2"]);
+    let cluster = stopped_on_all(&[&format!("golden-3/{folder}")], &["epoch_batches=2"]);
     let data = cluster.node(0).data_dir;
-    cluster.local.command(&["down"]).unwrap();
-    fs::remove_dir_all(&data).unwrap();
-    let copied = Command::new("cp").arg("-r").arg(format!("{GOLDEN}/{folder}")).arg(&data).status();
-    assert!(copied.unwrap().success());
     (cluster, data)
 }
 
@@ -108,32 +138,15 @@ async fn a_segment_of_format_3_learns_its_seqs_while_the_manifests_are_there() {
 #[tokio::test]
 async fn retractions_that_format_3_has_sealed_outlast_their_manifests() {
     let (cluster, data) = stopped_on("tombstones");
-    let manifests = data.join("manifests/1073741824-0");
-    let count = || {
-        fs::read_dir(&manifests)
-            .map_or(0, |files| files.flatten().filter(|it| it.path().extension().is_none()).count())
-    };
-    let sealed = count();
     cluster.local.up().unwrap();
-    cluster.ask("CREATE TABLE other (n INT)").await;
-    let log = || fs::read_to_string(data.with_file_name("node.log")).unwrap();
-    eventually("all are kept", || log().matches("keeps these retractions").count() == sealed);
-
-    cluster.local.command(&["down"]).unwrap();
-    fs::remove_dir_all(&manifests).unwrap();
-    cluster.local.up().unwrap();
-    eventually("they are back", || count() == sealed);
+    assert!(!data.join("manifests/1073741824-0").exists());
     assert_eq!(cluster.client(0).all_batches("t").await.unwrap().len(), 1);
 }
 
 #[tokio::test]
 async fn an_erasure_takes_a_cluster_by_value_out_of_all_that_format_3_has_written() {
-    let cluster = Cluster::with_settings(1, &["epoch_batches=4", "erase_within_ms=600"]);
+    let cluster = stopped_on_all(&["golden-3/data"], &["epoch_batches=4", "erase_within_ms=600"]);
     let data = cluster.node(0).data_dir;
-    cluster.local.command(&["down"]).unwrap();
-    fs::remove_dir_all(&data).unwrap();
-    let copied = Command::new("cp").arg("-r").arg(format!("{GOLDEN}/data")).arg(&data).status();
-    assert!(copied.unwrap().success());
     // This is how a list of keys has the text "all".
     let places = || files_with(b"\x02\x03all", &data);
     for kind in ["manifests", "index-", "head", "shards"] {

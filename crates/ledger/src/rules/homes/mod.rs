@@ -34,7 +34,7 @@ const MOST_STREAMS_OF_A_SETTLER: usize = 8;
 
 /// A producer's batches with one `cluster_by` value. A clash of hashes only makes two share a home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Stream {
+pub struct Stream {
     #[serde(with = "postcard::fixint::le")]
     producer: u64,
     /// None if the table has no `cluster_by`, or the batch has several values.
@@ -73,7 +73,7 @@ impl Home {
 
 /// The homes of one table's streams. Cheap to clone, as every step of the ledger does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Homes {
+pub struct Homes {
     streams: SharedMap<Stream, Home>,
     /// Where each value has streams.
     values: SharedMap<Value, Vec<PartitionId>>,

@@ -1,36 +1,32 @@
-//! The checkpoint of format 3, which is converted when a replica first starts on one.
-//!
-//! Postcard stores fields by position, so these copies of the old types must never change. They name
-//! today's types where those are still laid out as they were. Whoever changes such a type first
-//! copies it here; the test of the golden folders fails otherwise.
+//! The checkpoint of commit 516628f. All else that its ledger stored is read as format 4.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
+use tallyfold_ledger::rules::{self, Answer, Homes, Offsets, ShardStatus, Stamps, TableSeals};
 use tallyfold_model::{
     self as model, Alteration, Hidden, Layout, Loss, NodeId, PartitionId, PlainView, Predicate,
-    RetentionWatermark, Snapshot, Span, TableId, TableSpec, Token, TokenHash, Uncommitted, View,
-    ViewId, WriterId,
+    RetentionWatermark, Snapshot, Span, TableId, TableSpec, Token, TokenHash, View, ViewId,
+    WriterId,
 };
 
-use crate::{
-    consensus::{LogId, Membership},
-    rules::{self, Answer, Homes, Offsets, ShardStatus, Stamps, TableSeals},
-};
-
-/// The generation of a checkpoint's index, and its head.
-pub(super) fn head(bytes: &[u8]) -> model::Result<(u64, super::Head)> {
-    let (generation, applied, membership, state): (u64, Option<LogId>, Arc<Membership>, State) =
-        super::frame::value(bytes)?;
-    Ok((generation, super::Head { applied, membership, state: state.into() }))
-}
+use crate::format4;
 
 #[derive(Deserialize)]
-struct State {
-    catalog: Catalog,
+pub struct State {
+    pub catalog: Catalog,
+    pub core: Core,
+    pub seals: BTreeMap<TableId, Arc<TableSeals>>,
+    pub offsets: BTreeMap<TableId, Offsets>,
+    pub removals: BTreeMap<TableId, Removals>,
+}
+
+/// The fields that release 0.1 had too.
+#[derive(Deserialize)]
+pub struct Core {
     layout: Arc<Layout>,
     stamps: Arc<Stamps>,
     fences: Fences,
@@ -42,23 +38,20 @@ struct State {
     retired: Arc<BTreeSet<NodeId>>,
     answers: Arc<VecDeque<Answer>>,
     forgotten: Snapshot,
-    seals: BTreeMap<TableId, Arc<TableSeals>>,
-    offsets: BTreeMap<TableId, Offsets>,
-    removals: BTreeMap<TableId, Removals>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Catalog {
+#[derive(Default, Deserialize)]
+pub struct Catalog {
     pub version: Snapshot,
     pub tables: BTreeMap<TableId, Table>,
     pub views: BTreeMap<ViewId, Arc<View>>,
     pub plain_views: BTreeMap<String, Arc<PlainView>>,
     /// Always empty on disk.
-    pub uncommitted: BTreeMap<TableId, Arc<Uncommitted>>,
+    pub _uncommitted: BTreeMap<TableId, ()>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct Table {
+#[derive(Deserialize)]
+pub struct Table {
     pub id: TableId,
     pub created: Snapshot,
     pub spec: TableSpec,
@@ -67,11 +60,11 @@ pub(super) struct Table {
     pub history: History,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct History {
+#[derive(Default, Deserialize)]
+pub struct History {
     alterations: Vec<Arc<Alteration>>,
     absences: Vec<Span>,
-    retention_set_micros: Option<i64>,
+    _retention_set_micros: Option<i64>,
     hidden: Option<Arc<Hidden>>,
 }
 
@@ -83,7 +76,7 @@ struct Fences {
 }
 
 #[derive(Deserialize)]
-struct Removals {
+pub struct Removals {
     version: Snapshot,
     deletions: Vec<Deletion>,
     truncated: Snapshot,
@@ -102,14 +95,10 @@ struct Deletion {
     predicate: Option<Predicate>,
 }
 
-fn converted<Old, New: From<Old>>(old: BTreeMap<TableId, Old>) -> BTreeMap<TableId, Arc<New>> {
-    old.into_iter().map(|(table, old)| (table, Arc::new(old.into()))).collect()
-}
-
-impl From<State> for rules::State {
-    fn from(old: State) -> Self {
+impl From<State> for format4::State {
+    fn from(State { catalog, core: old, seals, offsets, removals }: State) -> Self {
         Self {
-            catalog: Arc::new(old.catalog.into()),
+            catalog: catalog.into(),
             layout: old.layout,
             stamps: old.stamps,
             fences: rules::Fences::plain(old.fences.version, old.fences.newest, old.fences.open)
@@ -122,20 +111,20 @@ impl From<State> for rules::State {
             retired: old.retired,
             answers: old.answers,
             forgotten: old.forgotten,
-            seals: old.seals,
-            offsets: old.offsets,
-            removals: converted(old.removals),
+            seals,
+            offsets,
+            removals: removals.into_iter().map(|(id, old)| (id, Arc::new(old.into()))).collect(),
             ..Self::default()
         }
     }
 }
 
-impl From<Catalog> for model::Catalog {
+impl From<Catalog> for format4::Catalog {
     fn from(old: Catalog) -> Self {
         Self {
             version: old.version,
             last_ddl: old.version,
-            tables: converted(old.tables),
+            tables: old.tables.into_iter().map(|(id, old)| (id, old.into())).collect(),
             views: old.views,
             plain_views: old.plain_views,
             ..Self::default()
@@ -143,14 +132,16 @@ impl From<Catalog> for model::Catalog {
     }
 }
 
-impl From<Table> for model::Table {
+impl From<Table> for format4::Table {
     fn from(old: Table) -> Self {
         Self {
             watermark: old.watermark,
             limit: old.watermark,
             losses: old.losses,
             history: old.history.into(),
-            ..Self::new(old.id, old.created, old.spec)
+            id: old.id,
+            created: old.created,
+            spec: old.spec,
         }
     }
 }

@@ -1,0 +1,46 @@
+//! The tables and views.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::Deserialize;
+use tallyfold_model::{
+    self as model, History, Loss, NameHistory, PlainView, RetentionWatermark, Snapshot, TableId,
+    TableSpec, View, ViewId,
+};
+
+#[derive(Default, Deserialize)]
+pub struct Catalog {
+    pub version: Snapshot,
+    pub last_ddl: Snapshot,
+    pub names: Arc<NameHistory>,
+    pub tables: BTreeMap<TableId, Table>,
+    pub views: BTreeMap<ViewId, Arc<View>>,
+    pub plain_views: BTreeMap<String, Arc<PlainView>>,
+    /// Always empty on disk.
+    pub _uncommitted: BTreeMap<TableId, ()>,
+}
+
+#[derive(Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub created: Snapshot,
+    pub spec: TableSpec,
+    pub watermark: RetentionWatermark,
+    pub limit: RetentionWatermark,
+    pub losses: Vec<Arc<Loss>>,
+    pub history: History,
+}
+
+impl From<Catalog> for model::Catalog {
+    fn from(old: Catalog) -> Self {
+        let Catalog { version, last_ddl, names, tables, views, plain_views, .. } = old;
+        let tables = tables.into_iter().map(|(id, table)| (id, Arc::new(table.into()))).collect();
+        Self { version, last_ddl, names, tables, views, plain_views, uncommitted: BTreeMap::new() }
+    }
+}
+
+impl From<Table> for model::Table {
+    fn from(Table { id, created, spec, watermark, limit, losses, history }: Table) -> Self {
+        Self { id, created, spec, watermark, limit, losses, history }
+    }
+}

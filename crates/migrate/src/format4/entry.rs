@@ -1,0 +1,40 @@
+//! A batch's entry, as records, manifests and stores have it, and the request to commit one.
+
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::rules;
+use tallyfold_model::{self as model, Attempt, BatchId, Digest, Shard, Snapshot, ZoneMap};
+
+/// It is serialized too, since an epoch's digest was taken over these bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub batch: BatchId,
+    pub snapshot: Snapshot,
+    pub attempt: Attempt,
+    pub digest: Digest,
+    pub rows: u32,
+    pub zone_map: ZoneMap,
+}
+
+impl From<Entry> for model::Entry {
+    fn from(Entry { batch, snapshot, attempt, digest, rows, zone_map }: Entry) -> Self {
+        // Format 3 spelled out the `cluster_by` values.
+        Self { batch, snapshot, attempt, digest, rows, zone_map }.redacted()
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Commit {
+    pub shard: Shard,
+    epoch: Snapshot,
+    batch: BatchId,
+    attempt: Attempt,
+    digest: Digest,
+    rows: u32,
+    zone_map: ZoneMap,
+}
+
+impl From<Commit> for rules::Commit {
+    fn from(Commit { shard, epoch, batch, attempt, digest, rows, zone_map }: Commit) -> Self {
+        Self { shard, epoch, batch, attempt, digest, rows, zone_map }
+    }
+}

@@ -1,0 +1,87 @@
+//! Makes today's state from an old replica: its checkpoint and index, and then all of its log.
+//!
+//! The result is a view with an index of its own, which counts for nothing until it is made a checkpoint.
+
+use std::sync::Arc;
+
+use openraft::EntryPayload;
+use tallyfold_ledger::{
+    rules,
+    storage::{Commands, Head, LogEntry, Pair, Replica, View, frame},
+};
+use tallyfold_model::Result;
+
+use super::{old_replica::OldReplica, tombstones::SealedTombstones};
+use crate::{Migration, format2, format4};
+
+/// So many pairs go into the index in one write.
+const PAGE_PAIRS: usize = 8192;
+
+impl Migration {
+    pub(super) async fn convert_ledger(
+        self: &Arc<Self>,
+        mut old: OldReplica,
+        replica: Arc<Replica>,
+    ) -> Result<View> {
+        let tail = std::mem::take(&mut old.tail);
+        let (mut view, mut tombstones) =
+            self.on_disk(move |it| it.convert_checkpoint(old, &replica)).await?;
+        self.unseal_tombstones(&mut view, &mut tombstones).await?;
+        let view = self.host.io(move || replay(view, tail, tombstones)).await?;
+        self.restate_epochs(&view).await?;
+        // Old manifests have passed through the index, and they may spell out erased values.
+        self.host.io(move || view.index.purge().map(|()| view)).await
+    }
+
+    fn convert_checkpoint(
+        &self,
+        old: OldReplica,
+        replica: &Replica,
+    ) -> Result<(View, SealedTombstones)> {
+        let mut view = replica.empty_view()?;
+        replica.keep_only(&view)?;
+        let mut tombstones = SealedTombstones::of(&old.checkpoint.state);
+        let mut page = Vec::new();
+        for pair in old.pairs(&self.host, &self.config.data_dir)? {
+            let pair = pair?;
+            if !tombstones.takes(&pair)? {
+                page.extend(format4::index::convert(pair, old.snapshot())?);
+            }
+            if page.len() >= PAGE_PAIRS {
+                write(&view, std::mem::take(&mut page))?;
+            }
+        }
+        write(&view, page)?;
+        let checkpoint = old.checkpoint;
+        let state = checkpoint.state.into();
+        view.head = Head { applied: checkpoint.applied, membership: checkpoint.membership, state };
+        if old.format == Some(2) {
+            format2::enrol_unlimited_tables(&mut view)?;
+        }
+        Ok((view, tombstones))
+    }
+}
+
+pub fn write(view: &View, pairs: Vec<Pair>) -> Result<()> {
+    view.index.write(pairs.into_iter().map(|(key, value)| (key, Some(value))).collect())
+}
+
+fn replay(mut view: View, tail: Vec<LogEntry>, mut tombstones: SealedTombstones) -> Result<View> {
+    for mut entry in tail {
+        if let EntryPayload::Normal(commands) = &mut entry.payload {
+            let old: Vec<format4::Command> = frame::value(&commands.0)?;
+            // The entry must count as one that has commands, since nodes may have seen it as such.
+            let nothing =
+                || rules::Command::UnlessRevokedSince(tallyfold_model::Snapshot(u64::MAX));
+            let new =
+                old.into_iter().map(|it| if tombstones.ends(&it) { nothing() } else { it.into() });
+            *commands = Commands::of(&Vec::from_iter(new));
+        }
+        view = view.apply(vec![entry])?.0;
+    }
+    if let Some(log_id) = view.head.applied.filter(|_| !view.head.state.is_upgraded) {
+        let payload = EntryPayload::Normal(Commands::of(&[rules::Command::Upgrade]));
+        view = view.apply(vec![LogEntry { log_id, payload }])?.0;
+    }
+    Ok(view)
+}
