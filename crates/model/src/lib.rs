@@ -15,6 +15,7 @@ mod loss;
 mod names;
 mod removal;
 mod schema;
+pub mod time;
 mod watermark;
 
 pub use access::{RESTORING, Right, Rights, TableScope, Token, TokenHash};

@@ -104,7 +104,7 @@ pub use sandboxed::{
     Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideMetadata,
     SqlService, rows_within,
 };
-pub use scalar::{as_text, client_text, date_bin, parse_instant};
+pub use scalar::{as_text, client_text, date_bin};
 pub use size::{batch_bytes, widest_bytes};
 pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};

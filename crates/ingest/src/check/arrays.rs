@@ -9,7 +9,7 @@ use std::{fmt::Display, ops::RangeInclusive, sync::Arc};
 use arrow::{
     array::{
         Array, ArrayRef, AsArray, PrimitiveArray, RecordBatch, make_array, new_empty_array,
-        new_null_array, timezone::Tz,
+        new_null_array,
     },
     compute::{cast, concat, take},
     datatypes::{
@@ -19,8 +19,7 @@ use arrow::{
     },
     util::display::array_value_to_string,
 };
-use chrono::{DateTime, Offset};
-use tallyfold_model::{Column, ColumnType, Error, Result, TableSpec, TimeSpan};
+use tallyfold_model::{Column, ColumnType, Error, Result, TableSpec, TimeSpan, time::Zone};
 
 use super::{
     Budget, Matcher, bad,
@@ -204,7 +203,7 @@ impl Conversion<'_> {
                 let ticks = cast(array, &DataType::Int64)?;
                 if to == Date {
                     let zone = zone_of(from).map_err(|error| error.at(place_of(self.column)))?;
-                    self.map::<Int64Type, Date32Type>(&ticks, |it| day_in(zone, nanos(it)))
+                    self.map::<Int64Type, Date32Type>(&ticks, |it| day_in(zone.as_ref(), nanos(it)))
                 } else {
                     self.map::<Int64Type, TimestampMicrosecondType>(&ticks, |it| {
                         text::micros_of(nanos(it))
@@ -314,18 +313,21 @@ impl Conversion<'_> {
     }
 }
 
-fn zone_of(time: &DataType) -> Result<Option<Tz>> {
+fn zone_of(time: &DataType) -> Result<Option<Zone>> {
     match time {
-        DataType::Timestamp(_, Some(zone)) => zone.parse().map(Some).map_err(bad),
+        DataType::Timestamp(_, Some(zone)) => {
+            let unknown = || bad(format!("there is no time zone {}", text::quoted(zone)));
+            Zone::of_arrow(zone).map(Some).ok_or_else(unknown)
+        }
         _ => Ok(None),
     }
 }
 
 /// The day that begins at an instant, in a zone or else in UTC.
-fn day_in(zone: Option<Tz>, nanos: i128) -> Option<i32> {
+fn day_in(zone: Option<&Zone>, nanos: i128) -> Option<i32> {
     let Some(zone) = zone else { return text::day_of(nanos) };
-    let local = DateTime::from_timestamp_micros(text::micros_of(nanos)?)?.with_timezone(&zone);
-    text::day_of(nanos + i128::from(local.offset().fix().local_minus_utc()) * 1_000_000_000)
+    let instant = text::micros_of(nanos)?;
+    text::day_of(nanos + i128::from(zone.wall_clock_at(instant)? - instant) * 1000)
 }
 
 /// Arrow counts from 1970 in UTC whatever time zone a type names, so only the unit matters.

@@ -2,15 +2,14 @@
 
 use std::ops::RangeInclusive;
 
-use arrow::compute::kernels::cast_utils::string_to_datetime;
-use chrono::{Datelike, NaiveDate, Utc};
-use tallyfold_model::TimeSpan;
+use tallyfold_model::{
+    TimeSpan,
+    time::{Source, Written, Zone},
+};
 
 /// The years 1 to 9999, which are those that an answer can spell in RFC 3339.
 pub const TIMES_MICROS: RangeInclusive<i64> = -62_135_596_800_000_000..=253_402_300_799_999_999;
 const NANOS_PER_DAY: i128 = TimeSpan::MICROS_PER_DAY as i128 * 1000;
-/// The library's tables of time zones have no summer time after this year.
-const LAST_ZONED_YEAR: i32 = 2099;
 
 pub fn boolean(text: &str) -> Option<bool> {
     let among = |words: [&str; 6]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
@@ -71,59 +70,14 @@ pub fn canonical(value: f64) -> f64 {
 
 /// A time with no offset is in UTC.
 pub fn timestamp(text: &str) -> Option<i64> {
-    if let Some(with_offset) = with_fixed_offset(text) {
-        return timestamp(&with_offset);
-    }
-    if text.get(..4).is_none_or(|year| year.parse().is_ok_and(|it: i32| it <= LAST_ZONED_YEAR)) {
-        return micros_of(nanos(text)?);
-    }
-    // The rules of zones go by the month, the day and the weekday, so an earlier year can stand in.
-    let (day, time) = split_day(text)?;
-    let mut earlier = (0..=LAST_ZONED_YEAR).rev().filter_map(|year| day.with_year(year));
-    let is_leap_day = (day.month(), day.day()) == (2, 29);
-    let twin = earlier.find(|it| is_leap_day || it.weekday() == day.weekday())?;
-    micros_of(
-        nanos(&format!("{twin}{time}"))? + i128::from((day - twin).num_days()) * NANOS_PER_DAY,
-    )
+    Written::parse(text, Source::Batch)?.instant(&Zone::UTC).filter(|it| TIMES_MICROS.contains(it))
 }
 
 /// The day that is spelled, counted from 1970. A time may follow if it is midnight, in any zone.
 pub fn date(text: &str) -> Option<i64> {
-    let (day, time) = split_day(text)?;
-    let mut digits = time.bytes().skip(1).take_while(|byte| matches!(byte, b'0'..=b':' | b'.'));
-    let is_midnight = digits.all(|byte| !matches!(byte, b'1'..=b'9')) && nanos(text).is_some();
-    let days = (day - NaiveDate::default()).num_days();
-    day_of(i128::from(days) * NANOS_PER_DAY).filter(|_| is_midnight).map(i64::from)
-}
-
-fn split_day(text: &str) -> Option<(NaiveDate, &str)> {
-    let (day, time) = text.split_at_checked("2027-01-01".len())?;
-    Some((string_to_datetime(&Utc, day).ok()?.date_naive(), time))
-}
-
-fn nanos(text: &str) -> Option<i128> {
-    // Arrow takes any two digits for the minutes of an offset.
-    if let [.., b'+' | b'-', _, _, b':', b'6'..=b'9', _]
-    | [.., b'+' | b'-', _, b'0'..=b'9', b'6'..=b'9', _] = text.as_bytes()
-    {
-        return None;
-    }
-    let time = string_to_datetime(&Utc, text).ok()?;
-    Some(i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos()))
-}
-
-/// Arrow gives these abbreviations some city's past and summer time. To PostgreSQL they are fixed offsets.
-fn with_fixed_offset(text: &str) -> Option<String> {
-    let zones = [
-        ("WET", "+00"),
-        ("CET", "+01"),
-        ("MET", "+01"),
-        ("EET", "+02"),
-        ("EST", "-05"),
-        ("MST", "-07"),
-        ("HST", "-10"),
-    ];
-    zones.iter().find_map(|(zone, offset)| Some(format!("{}{offset}", text.strip_suffix(zone)?)))
+    let written = Written::parse(text, Source::Batch)?;
+    let is_midnight = written.time_of_day.unwrap_or(0) == 0;
+    (is_midnight && TIMES_MICROS.contains(&written.midnight)).then(|| written.date().into())
 }
 
 pub fn micros_of(nanos: i128) -> Option<i64> {

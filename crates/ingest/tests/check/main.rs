@@ -2,6 +2,7 @@
 
 mod hostile;
 mod text_formats;
+mod times;
 mod typed_formats;
 
 use std::sync::Arc;

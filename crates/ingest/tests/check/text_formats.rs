@@ -54,7 +54,7 @@ fn values_are_read_exactly_or_refused() {
         (Timestamp, "1900-07-01 12:00:00 EST", Some("1900-07-01T17:00:00")),
         (Timestamp, "1967-07-01 12:00:00 MST", Some("1967-07-01T19:00:00")),
         (Timestamp, "1944-07-01 12:00:00 HST", Some("1944-07-01T22:00:00")),
-        (Timestamp, "2027-07-01 12:00:00 CEST", None),
+        (Timestamp, "2027-07-01 12:00:00 CEST", Some("2027-07-01T10:00:00")),
         (Timestamp, "1969-12-31T23:59:59.9999995Z", Some("1970-01-01T00:00:00")),
         (Timestamp, "2027-01-01T25:00:00", None),
         (Timestamp, "2027-01-01 10:00:00+05:59", Some("2027-01-01T04:01:00")),

@@ -272,7 +272,7 @@ impl Cells<'_> {
 
 /// A timestamp in any form that SQL takes, in one that a batch does.
 fn as_in_sql(written: &[u8]) -> Option<String> {
-    let micros = tallyfold_sql::parse_instant(str::from_utf8(written).ok()?.trim_ascii())?;
+    let micros = tallyfold_model::time::parse_instant(str::from_utf8(written).ok()?.trim_ascii())?;
     Some(chrono::DateTime::from_timestamp_micros(micros)?.to_rfc3339())
 }
 

@@ -11,12 +11,11 @@ use arrow::{
         TimestampMicrosecondType,
     },
 };
-use tallyfold_model::TimeSpan;
+use tallyfold_model::{TimeSpan, time};
 
 use super::{
     Builtin, Evaluated, bytes, calendar, canonical_nan, decimal, format, nested, power_of_ten,
-    rescale, takes,
-    time::{interval, text},
+    rescale, takes, time::interval,
 };
 use crate::{
     error::{bad_value, overflow},
@@ -204,14 +203,14 @@ fn parse(texts: &StringArray, to: &DataType) -> Evaluated {
             };
             convert(&parse_each::<Decimal128Type>(texts, &wide, to, read)?, to)
         }
-        DataType::Date32 => parse_each::<Date32Type>(texts, to, to, text::parse_date),
+        DataType::Date32 => parse_each::<Date32Type>(texts, to, to, time::parse_date),
         _ if *to == TIMESTAMP => {
-            parse_each::<TimestampMicrosecondType>(texts, to, to, text::parse_instant)
+            parse_each::<TimestampMicrosecondType>(texts, to, to, time::parse_instant)
         }
         _ if is_wall_clock(to) => {
-            parse_each::<TimestampMicrosecondType>(texts, to, to, text::parse_wall_clock)
+            parse_each::<TimestampMicrosecondType>(texts, to, to, time::parse_wall_clock)
         }
-        _ if *to == TIME => parse_each::<Time64MicrosecondType>(texts, to, to, text::parse_time),
+        _ if *to == TIME => parse_each::<Time64MicrosecondType>(texts, to, to, time::parse_time),
         _ if *to == INTERVAL => {
             parse_each::<IntervalMonthDayNanoType>(texts, to, to, interval::parse)
         }

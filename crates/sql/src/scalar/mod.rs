@@ -46,7 +46,6 @@ pub use format::as_text;
 pub use output::client_text;
 use output::output_text;
 use time::calendar;
-pub use time::text::parse_instant;
 pub(crate) use time::{
     calendar::shift, interval::plain as plain_interval, unit::named as unit_named,
 };

@@ -2,26 +2,23 @@
 
 use arrow::datatypes::IntervalMonthDayNano as Interval;
 use chrono::{DateTime, Months, NaiveDateTime};
-use tallyfold_model::TimeSpan;
+use tallyfold_model::time::{self, DAYS};
+pub(crate) use tallyfold_model::time::{DAY, HOUR, MINUTE, SECOND};
 
 use super::interval::length_micros;
 use crate::{error::overflow, scalar::Evaluated};
 
-pub(crate) const SECOND: i64 = 1_000_000;
-pub(crate) const MINUTE: i64 = 60 * SECOND;
-pub(crate) const HOUR: i64 = 60 * MINUTE;
-pub(crate) const DAY: i64 = TimeSpan::MICROS_PER_DAY;
-
 /// PostgreSQL counts from the start of 2000, which shows wherever it rounds a timestamp.
 pub(super) const YEAR_2000: i64 = 10_957 * DAY;
 
-/// Days since 1970: from 4714 BC, as in PostgreSQL, to the year 262,000.
-const DAYS: std::ops::Range<i64> = -2_440_588..94_974_000;
-
 /// These microseconds, if a timestamp can have them.
 pub(crate) fn timestamp(micros: i128) -> Evaluated<i64> {
-    let range = i128::from(DAYS.start * DAY)..i128::from(DAYS.end * DAY);
-    if range.contains(&micros) { Ok(micros as i64) } else { Err(overflow("TIMESTAMP")) }
+    in_range(micros.try_into().ok().and_then(time::timestamp))
+}
+
+/// The time, or the error for one that no timestamp can hold.
+pub(super) fn in_range(micros: Option<i64>) -> Evaluated<i64> {
+    micros.ok_or_else(|| overflow("TIMESTAMP"))
 }
 
 /// These days, if a date can have them.

@@ -1,11 +1,11 @@
 //! Intervals: months, days and time, which are kept apart because months and days vary in length.
 
 use arrow::datatypes::IntervalMonthDayNano as Interval;
+use tallyfold_model::time::{self, digits};
 
 use super::{
     calendar::{DAY, HOUR, MINUTE, SECOND},
-    text::{self, digits},
-    unit,
+    text, unit,
 };
 use crate::{
     error::{bad_value, overflow},
@@ -106,7 +106,7 @@ impl Sum {
             let (sign, unsigned) = signed(number);
             match (unit, unsigned.split_once('-')) {
                 ("", None) if number.contains(':') && rest.is_empty() => {
-                    self.micros += i128::from(sign * text::parse_clock(unsigned)?);
+                    self.micros += i128::from(sign * time::parse_clock(unsigned)?);
                 }
                 ("", Some((years, months))) => {
                     let months = digits(months, 1..=2).filter(|&months| months < 12)?;
@@ -148,7 +148,7 @@ impl Sum {
         let (sign, unsigned) = signed(number);
         let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
         let whole = i128::from(sign * digits(&format!("0{whole}"), 1..=19)?);
-        let fraction = sign as f64 * text::fraction(fraction)?;
+        let fraction = sign as f64 * time::fraction(fraction)?;
         match unit {
             "microsecond" => self.add_micros(whole, fraction, 1),
             "millisecond" => self.add_micros(whole, fraction, 1000),

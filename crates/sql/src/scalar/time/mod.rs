@@ -9,7 +9,6 @@ pub(super) mod interval;
 pub(super) mod template;
 pub(super) mod text;
 pub(super) mod unit;
-mod zone;
 
 use std::{cmp::Ordering, sync::Arc};
 
@@ -24,11 +23,11 @@ use arrow::{
 };
 use chrono::{Datelike, NaiveDate, NaiveTime};
 use datafusion::common::ScalarValue;
+use tallyfold_model::time::{Zone, midnight_of};
 
 use self::{
-    calendar::{DAY, HOUR, MINUTE, SECOND, YEAR_2000, civil},
+    calendar::{DAY, HOUR, MINUTE, SECOND, YEAR_2000, civil, in_range},
     interval::length_micros,
-    zone::Zone,
 };
 use super::{Builtin, Call, Evaluated, Typed, convert, format, takes};
 use crate::{
@@ -84,7 +83,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
         types: typed_with_zone,
         kernel: |call| {
             let zone = zone_in(call, 0)?;
-            call.map::<Timestamp, Timestamp>(1, |instant| zone.wall_clock_at(instant))
+            call.map::<Timestamp, Timestamp>(1, |instant| in_range(zone.wall_clock_at(instant)))
         },
     },
     Builtin {
@@ -92,7 +91,7 @@ pub(super) const BUILTINS: &[Builtin] = &[
         types: typed_with_zone,
         kernel: |call| {
             let zone = zone_in(call, 0)?;
-            call.map::<Timestamp, Timestamp>(1, |wall_clock| zone.instant_of(wall_clock))
+            call.map::<Timestamp, Timestamp>(1, |wall_clock| in_range(zone.instant_of(wall_clock)))
         },
     },
     // The two casts in which an instant and a wall-clock time differ.
@@ -159,7 +158,9 @@ fn zone_in(call: &Call, at: usize) -> Evaluated<Zone> {
     let unknown = |name: &str| bad_value(format!("there is no time zone \"{name}\""));
     match ScalarValue::try_from_array(&call.operands[at], 0) {
         Ok(ScalarValue::IntervalMonthDayNano(Some(east))) if call.operands[at].len() == 1 => {
-            Zone::of_interval(east).ok_or_else(|| unknown(&interval::as_text(east)))
+            let seconds = (east.nanoseconds / 1000 / SECOND).try_into().ok();
+            let zone = seconds.and_then(Zone::fixed).filter(|_| east.months == 0 && east.days == 0);
+            zone.ok_or_else(|| unknown(&interval::as_text(east)))
         }
         _ if *call.operand_type(at) == INTERVAL => Err(bad_value("a time zone must be a constant")),
         _ => call.setting(at).and_then(|name| Zone::named(name).ok_or_else(|| unknown(name))),
@@ -217,12 +218,12 @@ impl Buckets {
     }
 
     fn start_in_zone(self, instant: i64, zone: &Zone) -> Evaluated<i64> {
-        let wall_clock = zone.wall_clock_at(instant)?;
+        let wall_clock = in_range(zone.wall_clock_at(instant))?;
         let start = self.start(wall_clock)?;
         match self {
             // The instant's own offset is kept, so that an hour which the clocks repeat stays two.
             Self::Fixed { width: ..DAY, .. } => Ok(instant - (wall_clock - start)),
-            _ => zone.instant_of(start),
+            _ => in_range(zone.instant_of(start)),
         }
     }
 }
@@ -275,7 +276,7 @@ fn make_date(call: &Call) -> Evaluated {
     let days = call.primitive::<Int32Type>(2)?;
     let dates = years.iter().zip(&months).zip(&days).map(|row| {
         let ((Some(year), Some(month)), Some(day)) = row else { return Ok(None) };
-        let midnight = text::midnight_of(year, month, day)
+        let midnight = midnight_of(year, month, day)
             .ok_or_else(|| bad_value(format!("there is no date {year}-{month:02}-{day:02}")))?;
         Ok(Some((midnight / DAY) as i32))
     });

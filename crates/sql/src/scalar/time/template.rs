@@ -5,11 +5,9 @@
 
 use arrow::array::{Date32Array, TimestampMicrosecondArray};
 use arrow::datatypes::DataType::{Date32, Utf8};
+use tallyfold_model::time::{digits, midnight_of};
 
-use super::{
-    calendar::{DAY, HOUR, MINUTE, SECOND},
-    text::{digits, midnight_of},
-};
+use super::calendar::{DAY, HOUR, MINUTE, SECOND};
 use crate::{
     error::bad_value,
     scalar::{Builtin, Call, Evaluated, takes},
