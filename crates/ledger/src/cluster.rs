@@ -182,6 +182,8 @@ pub(crate) struct Cluster {
     pub id: SetOnce<ClusterId>,
     adopting: AsyncMutex<()>,
     replicas: Mutex<BTreeMap<NodeId, Member>>,
+    /// Set once anybody has listed this node among the replicas.
+    pub listed_as_replica: SetOnce<()>,
     /// Why this node can never take part.
     pub refusal: SetOnce<Error>,
 }
@@ -215,6 +217,7 @@ impl Cluster {
             id: SetOnce::new_with(id),
             adopting: AsyncMutex::default(),
             replicas: Mutex::new(own.into_iter().collect()),
+            listed_as_replica: SetOnce::new(),
             refusal: SetOnce::new(),
         }))
     }
@@ -436,6 +439,13 @@ impl Cluster {
                 replica.clone()
             });
         }
+        self.look_for_me(&known);
+    }
+
+    fn look_for_me(&self, replicas: &BTreeMap<NodeId, Member>) {
+        if replicas.contains_key(&self.me.id) {
+            let _ = self.listed_as_replica.set(());
+        }
     }
 
     /// Notes where every member is.
@@ -454,6 +464,7 @@ impl Cluster {
                 replicas.extend(member.roles.keeps_ledger().then(|| (member.id, member.clone())));
             }
         }
+        self.look_for_me(&replicas);
     }
 
     /// Answers one kind of message, from nodes of this cluster only.

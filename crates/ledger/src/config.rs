@@ -29,6 +29,9 @@ pub struct Config {
     pub heartbeat: Duration,
     /// How long a voter is silent before its vote goes to another replica, if there is one.
     pub replace_voter_after: Duration,
+    /// Whether this node, as the leader, makes voters of plain workers. Only tests turn it off, to
+    /// keep the faults of their workers away from the ledger.
+    pub promotes_workers: bool,
     /// How many log entries lie between two checkpoints of the state. Twice as many are kept for
     /// replicas that lag; one that lags by more is sent the whole state.
     pub checkpoint_entries: u64,
@@ -72,6 +75,7 @@ impl Config {
             tick: Self::USUAL_TICK,
             heartbeat: Duration::from_millis(100),
             replace_voter_after: Duration::from_secs(60),
+            promotes_workers: true,
             checkpoint_entries: 4096,
             kept_log_bytes: 4 << 20,
             reserved_bytes: None,

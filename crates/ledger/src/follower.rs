@@ -161,6 +161,10 @@ impl Follower {
         Ok(Self(inner))
     }
 
+    pub(crate) fn cluster(&self) -> &Cluster {
+        &self.0.cluster
+    }
+
     /// Says before the first poll how far the furthest shard on the disk has come. A [`Cursor`] tells
     /// only of the hindmost of each partition.
     pub fn note_followed(&self, snapshot: Snapshot) {

@@ -53,10 +53,15 @@ pub struct Ledger(pub(crate) Arc<Node>);
 impl Ledger {
     /// Returns at once. The replica finds its cluster, joins it and catches up by itself.
     pub async fn start(config: Config, host: Host, net: Net, storage: Storage) -> Result<Self> {
-        let cluster = Cluster::open(&config, "replica", host.clone(), net).await?;
+        let cluster = Cluster::open(&config, "replica", host, net).await?;
+        cluster.serve_hello();
+        Ok(Self::start_in(cluster, config, storage))
+    }
+
+    pub(crate) fn start_in(cluster: Arc<Cluster>, config: Config, storage: Storage) -> Self {
+        let host = cluster.host.clone();
         let (ticks, queue) = Ticks::new(config.tick);
         let node = Arc::new(Node::new(config, storage, cluster, ticks));
-        node.cluster.serve_hello();
         consensus::serve(&node);
         ticks::serve(&node);
         feed::serve(&node);
@@ -78,7 +83,7 @@ impl Ledger {
         if node.config.me.roles.gateway {
             host.spawn(consensus::stay_within_reach(node.clone()));
         }
-        Ok(Self(node))
+        Self(node)
     }
 
     /// Creates a cluster of these nodes, which must be running and belong to none. This node must be
@@ -296,11 +301,12 @@ impl Ledger {
         self.voters().contains(&node) || committed.is_none_or(|it| it.concat().contains(&node))
     }
 
-    /// Whether no vote has yet to be filled or moved, given which replicas are up.
-    pub fn are_voters_settled(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
-        let voters = self.voters();
+    /// Whether no vote has yet to be filled or moved, given which members are
+    /// [sound](Self::note_sound_members).
+    pub fn are_voters_settled(&self) -> bool {
+        let (voters, sound) = (self.voters(), self.0.sound_members.lock().clone());
         self.committed_voters().is_some_and(|committed| committed == [voters.clone()])
-            && are_settled(&self.layout(), &voters.into_iter().collect(), is_up)
+            && are_settled(&self.layout(), &voters.into_iter().collect(), |it| sound.contains(&it))
     }
 
     /// One list, or two while a change is half made.
@@ -705,8 +711,13 @@ impl Ledger {
     }
 
     /// This replica must be up to date.
-    async fn admit(&self, member: Member, has_moved: bool) -> Result<()> {
+    async fn admit(&self, mut member: Member, has_moved: bool) -> Result<()> {
         let layout = self.layout();
+        // A member is the same with the role `ledger` and without, since a worker may be promoted.
+        let would_vote = member.roles.ledger;
+        if let Some(known) = layout.members.get(&member.id) {
+            member.roles.ledger = known.roles.ledger;
+        }
         if let Some(known) = layout.members.get(&member.id)
             && has_moved
             && (&known.site, known.roles) == (&member.site, member.roles)
@@ -718,6 +729,10 @@ impl Ledger {
             tracing::info!(node = %member.id, from = known.peer, to = member.peer, "a node has moved");
         }
         if self.0.state(|state| state.has_member(&member))? {
+            // An operator has given it the role, or the ledger has forgotten its promotion.
+            if would_vote && !member.roles.ledger {
+                self.command(Command::Promote(member.id)).await?;
+            }
             return Ok(());
         }
         let Config { me, seeds, .. } = &self.0.config;

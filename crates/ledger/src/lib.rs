@@ -23,6 +23,7 @@ mod head;
 mod high_water_mark;
 mod ledger;
 mod node;
+mod promotion;
 mod removals;
 mod retention;
 // These three are open only so that `migrate` can build a replica from an older one.

@@ -33,6 +33,8 @@ pub(crate) struct Node {
     pub bells: Bells,
     pub rivals: Rivals,
     pub peer_reports: PeerReports,
+    /// See [`crate::Ledger::note_sound_members`].
+    pub sound_members: Mutex<BTreeSet<NodeId>>,
     /// That of the running incarnation, or of the next.
     pub lease: Mutex<Duration>,
     /// The lease that its links call for, if it does without that since it only follows.
@@ -85,6 +87,7 @@ impl Node {
             bells: Bells::default(),
             rivals: Rivals::default(),
             peer_reports: PeerReports::default(),
+            sound_members: Mutex::default(),
             left_off: Mutex::default(),
             leader: watch::Sender::default(),
             applied: watch::Sender::default(),

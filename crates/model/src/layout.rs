@@ -9,7 +9,7 @@ use crate::{NodeId, PartitionId, Snapshot};
 /// What a node does. Any mix is allowed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
-    /// Votes in the ledger.
+    /// Keeps a replica of the ledger, and may vote. The cluster gives this role to workers as it needs.
     pub ledger: bool,
     /// Takes batches and queries from clients.
     pub gateway: bool,

@@ -6,6 +6,8 @@
 //! | gateway | a replica of the ledger that need not vote, the placement controller, the [`Front`], and an intake for batches |
 //! | worker | the store, a follower of the ledger, the keeper of copies, the query worker, and an intake too |
 //!
+//! A plain worker also takes the role ledger once the cluster has promoted it.
+//!
 //! This crate must not know about HTTP, sockets or processes, so that a simulation can run the very
 //! node that production does.
 
@@ -104,7 +106,7 @@ pub fn seed_sketches(cluster_id: u32) {
 pub struct Node {
     me: Member,
     host: Host,
-    ledger: Option<Ledger>,
+    ledger: Arc<SetOnce<Ledger>>,
     front: Option<Front>,
     /// The store, once it has been opened, and the follower that feeds it.
     worker: Option<(Arc<SetOnce<Result<Store>>>, Follower)>,
@@ -135,7 +137,7 @@ impl Node {
         let mut node = Self {
             me: me.clone(),
             host: host.clone(),
-            ledger: None,
+            ledger: Arc::default(),
             front: None,
             worker: None,
             intake: None,
@@ -152,7 +154,8 @@ impl Node {
 
         if me.roles.keeps_ledger() {
             let ledger =
-                Ledger::start(ledger_config.clone(), host.clone(), net.clone(), storage).await?;
+                Ledger::start(ledger_config.clone(), host.clone(), net.clone(), storage.clone())
+                    .await?;
             let controller =
                 PlacementController::start(&ingest, host.clone(), net.clone(), ledger.clone());
             node.front = me.roles.gateway.then(|| {
@@ -205,10 +208,21 @@ impl Node {
             }
             node.intake = node.front.as_ref().map(|front| front.intake.clone());
             node.tokens = Some(Tokens::in_ledger(&net, ledger.clone()));
-            node.ledger = Some(ledger);
+            let _ = node.ledger.set(ledger);
         }
         if let Some(bases) = bases {
-            let follower = Follower::start(ledger_config, host.clone(), net.clone()).await?;
+            let follower =
+                Follower::start(ledger_config.clone(), host.clone(), net.clone()).await?;
+            if !me.roles.keeps_ledger() {
+                let (host, net, ingest) = (host.clone(), net.clone(), ingest.clone());
+                let (slot, follower) = (node.ledger.clone(), follower.clone());
+                node.host.spawn(async move {
+                    let ledger =
+                        Ledger::start_once_promoted(ledger_config, &follower, storage).await;
+                    PlacementController::start(&ingest, host, net, ledger.clone());
+                    let _ = slot.set(ledger);
+                });
+            }
             if !me.roles.gateway {
                 let relay = Relay::new(net.clone(), follower.clone());
                 node.tokens.get_or_insert_with(|| Tokens::by_relay(relay.clone()));
@@ -265,7 +279,7 @@ impl Node {
 
     /// The number that tells its cluster from others, once it belongs to one.
     pub fn cluster_id(&self) -> Option<u32> {
-        match &self.ledger {
+        match self.ledger.get() {
             Some(ledger) => unconstrained(ledger.cluster_id()).now_or_never(),
             None => self.worker.as_ref()?.1.cluster_id(),
         }
@@ -295,7 +309,7 @@ impl Node {
 
     /// Its replica of the ledger, if it has one.
     pub fn ledger(&self) -> Result<&Ledger> {
-        self.ledger.as_ref().ok_or_else(|| self.lacks("ledger"))
+        self.ledger.get().ok_or_else(|| self.lacks("ledger"))
     }
 
     /// Its copies of batches, if it is a worker.
@@ -307,7 +321,7 @@ impl Node {
 
     /// Returns once the node is a member and has heard from the ledger. The caller sets a timeout.
     pub async fn ready(&self) -> Result<()> {
-        if let Some(ledger) = &self.ledger {
+        if let Some(ledger) = self.ledger.get() {
             ledger.newest().await?;
         }
         while let Some((_, follower)) = &self.worker {
@@ -331,14 +345,13 @@ impl Node {
     }
 
     async fn refused_by_ledger(&self) -> Error {
-        match (&self.ledger, &self.worker) {
-            (Some(ledger), Some((_, follower))) => tokio::select! {
+        match (self.ledger.get(), &self.worker) {
+            (_, Some((_, follower))) => tokio::select! {
                 biased;
-                why = ledger.refused() => why,
+                why = self.ledger.wait().then(Ledger::refused) => why,
                 why = follower.refused() => why,
             },
             (Some(ledger), None) => ledger.refused().await,
-            (None, Some((_, follower))) => follower.refused().await,
             (None, None) => Error::new(Code::BadRequest, "a node needs at least one role"),
         }
     }
@@ -347,7 +360,7 @@ impl Node {
     /// [refused](Self::refused).
     pub fn outdated(&self) -> Option<Outdated> {
         let of_worker = || self.worker.as_ref()?.1.outdated();
-        self.ledger.as_ref().and_then(Ledger::outdated).or_else(of_worker)
+        self.ledger.get().and_then(Ledger::outdated).or_else(of_worker)
     }
 
     fn lacks(&self, role: &str) -> Error {

@@ -38,7 +38,7 @@ pub struct World {
 
 struct State {
     chance: Xoshiro256PlusPlus,
-    /// How many nodes may vote. Those beyond three or six stand by for a vote.
+    /// How many nodes start with the role `ledger`. The cluster promotes further ones as it needs.
     voters: u32,
     /// Whether thresholds are so low that a few batches reach the paths of a large cluster.
     is_cramped: bool,
@@ -55,6 +55,8 @@ struct State {
 
 struct Slot {
     member: Member,
+    /// Whether an earlier process has kept a replica of the ledger.
+    has_kept_ledger: bool,
     /// The incarnation that is running, or else the next.
     machine: MemoryMachine,
     /// The process, if there is one.
@@ -64,6 +66,19 @@ struct Slot {
     /// The folders with rows that it has quarantined, and the hosts on which the process reads
     /// them.
     quarantine: Vec<(MemoryMachine, Option<Host>)>,
+}
+
+impl Slot {
+    fn keeps_ledger(&self) -> bool {
+        self.has_kept_ledger || self.node.as_ref().is_some_and(|node| node.ledger().is_ok())
+    }
+
+    /// The member as it was configured, but with the role `ledger` if it is a promoted worker.
+    fn present_member(&self) -> Member {
+        let mut member = self.member.clone();
+        member.roles.ledger |= self.keeps_ledger();
+        member
+    }
 }
 
 impl World {
@@ -76,6 +91,7 @@ impl World {
         let network = MemoryNetwork::new(chance.random());
         network.set_weather(fair_weather.clone());
         let voters = nodes.min(if nodes < 6 { 3 } else { 6 } + u32::from(chance.random_bool(0.3)));
+        let voters = if seed % 11 < 4 { SITES } else { voters };
         let is_cramped = chance.random_bool(0.7);
         // Streamed rows come in many pages only if slices are small.
         let is_sliced = seed.is_multiple_of(3) != (seed >= tailing::FIRST_SEED);
@@ -125,6 +141,7 @@ impl World {
         let machine = MemoryMachine::new(state.chance.random());
         let slot = Slot {
             member: member.clone(),
+            has_kept_ledger: false,
             machine,
             host: None,
             node: None,
@@ -247,6 +264,7 @@ impl World {
         let mut state = self.state.lock();
         let Some(slot) = state.slots.get_mut(&id) else { return };
         slot.host.take().inspect(|host| host.stop());
+        slot.has_kept_ledger = slot.keeps_ledger();
         slot.node = None;
         for (folder, host) in &mut slot.quarantine {
             host.take().inspect(|host| host.stop());
@@ -272,7 +290,7 @@ impl World {
 
     /// All nodes, running or not.
     pub fn members(&self) -> Vec<Member> {
-        self.state.lock().slots.values().map(|slot| slot.member.clone()).collect()
+        self.state.lock().slots.values().map(Slot::present_member).collect()
     }
 
     /// The ids of those that pass a test.

@@ -117,8 +117,9 @@ impl Survey {
         let answers: Vec<_> = calls.collect().await;
         let answers: BTreeMap<_, _> =
             answers.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
-        let are_voters_settled = ledger.are_voters_settled(|node| answers.contains_key(&node));
-        Self { layout, rows, answers, are_voters_settled }
+        let sound = answers.iter().filter(|(_, answer)| !answer.is_disk_failing);
+        ledger.note_sound_members(sound.map(|(&node, _)| node).collect());
+        Self { layout, rows, answers, are_voters_settled: ledger.are_voters_settled() }
     }
 
     /// How many of a partition's batches a replica lacks, if that is known.

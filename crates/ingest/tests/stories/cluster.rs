@@ -119,6 +119,7 @@ impl Cluster {
         let net = self.wires.attach(&me, host.clone());
         let joining = tallyfold_ledger::Config {
             epoch_batches: self.epoch_batches,
+            promotes_workers: false,
             has_quarantined: !self.former_stores.is_empty(),
             ..tallyfold_ledger::Config::new(me, self.seeds.clone())
         };

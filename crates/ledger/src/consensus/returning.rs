@@ -20,6 +20,9 @@
 //! Otherwise this holds while one voter at a time has lost anything, or while those that have lost nothing
 //! [vouch](is_vouched_for) for the floor. If they do not, an `inquiry` follows. Two models in the tests
 //! check it.
+//!
+//! Step 1 asks for more than a majority where the voters are odd in number: two of three must hear from the
+//! third. An operator ends that wait by declaring the voters' own disks [trusted](OwnDisk::Trusted).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,7 +47,7 @@ pub(super) struct Report {
 
 impl Report {
     /// Whether its log names this node as a voter.
-    fn roles(&self, node: NodeId) -> bool {
+    fn names(&self, node: NodeId) -> bool {
         self.voters.iter().any(|voters| voters.contains(&node))
     }
 
@@ -56,6 +59,23 @@ impl Report {
             heard.count() >= voters.len().div_ceil(2).min(others().count())
         })
     }
+
+    /// Whether this node and those that are heard are a majority of the voters.
+    fn has_majority(&self, me: NodeId, is_heard: impl Fn(NodeId) -> bool) -> bool {
+        self.voters.iter().all(|voters| {
+            2 * voters.iter().filter(|&&voter| voter == me || is_heard(voter)).count()
+                > voters.len()
+        })
+    }
+}
+
+/// What a voter that has restarted assumes of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum OwnDisk {
+    /// It may have lost anything.
+    Suspect,
+    /// An operator has accepted the loss of whatever it lacks, so a majority is enough, as in plain Raft.
+    Trusted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,12 +106,12 @@ pub(super) fn may_forget(
     others: &BTreeMap<NodeId, Report>,
 ) -> bool {
     let Some(best) = best(others).filter(|_| !is_alone(me, others)) else { return false };
-    others.iter().any(|(&node, report)| best.roles(node) && report.last >= last)
+    others.iter().any(|(&node, report)| best.names(node) && report.last >= last)
         || best.is_met_by(me, |voter| others.contains_key(&voter))
 }
 
 /// Judges the reports of one poll, this node's own among them.
-pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
+pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>, own_disk: OwnDisk) -> Verdict {
     let Some(best) = best(reports) else { return Verdict::Wait };
     // A sole voter that lacks an entry of its own writing may have forgotten later voters as well.
     let is_mine = best.last.is_some_and(|last| last.leader_id.node_id == me);
@@ -101,15 +121,16 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>) -> Verdict {
     // Any report may be left out, as if it had not come. The log of one that cannot lead, such as a
     // leader that has just lost its vote, could set a floor that no candidate ever reaches.
     let mut voting = reports.clone();
-    voting.retain(|&node, _| best.roles(node) || node == me);
+    voting.retain(|&node, _| best.names(node) || node == me);
     // Their own logs may still name voters that have left. But the best log ends that change only once
     // it is committed, and from then on most of the new voters have all that counts.
     let tries = [
-        self::best(&voting).map(|roles| (&voting, roles)),
+        self::best(&voting).map(|named| (&voting, named)),
         (!is_alone(me, reports)).then_some((&voting, best)),
         Some((reports, best)),
     ];
-    let mut verdicts = tries.into_iter().flatten().map(|(these, roles)| weigh(me, these, roles));
+    let mut verdicts =
+        tries.into_iter().flatten().map(|(these, named)| weigh(me, these, named, own_disk));
     verdicts.find(|verdict| *verdict != Verdict::Wait).unwrap_or(Verdict::Wait)
 }
 
@@ -123,25 +144,32 @@ pub(super) fn is_vouched_for(
     let Some(best) = best(reports) else { return false };
     let vouches =
         |voter| reports.get(&voter).is_some_and(|it| it.remembers && it.ballot == Some(ballot));
-    !best.roles(me)
+    !best.names(me)
         || reports.get(&me).is_some_and(|own| own.remembers)
         || !is_alone(me, reports) && best.is_met_by(me, vouches)
 }
 
 /// Steps 1 to 3, on just these reports, and by the voters that one report names.
-fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>, named: &Report) -> Verdict {
+fn weigh(
+    me: NodeId,
+    reports: &BTreeMap<NodeId, Report>,
+    named: &Report,
+    own_disk: OwnDisk,
+) -> Verdict {
     let Some(best) = best(reports) else { return Verdict::Wait };
-    let ballots = reports.iter().filter(|&(&node, _)| named.roles(node) || node == me);
+    let ballots = reports.iter().filter(|&(&node, _)| named.names(node) || node == me);
     let Some(top) = ballots.filter_map(|(_, report)| report.ballot).max() else {
         return Verdict::Wait;
     };
     let enough = |counts: &dyn Fn(&Report) -> bool| {
-        named.is_met_by(me, |voter| reports.get(&voter).is_some_and(counts))
+        let is_heard = |voter| reports.get(&voter).is_some_and(counts);
+        named.is_met_by(me, is_heard)
+            || own_disk == OwnDisk::Trusted && named.has_majority(me, is_heard)
     };
     let is_owner_silent = !reports.contains_key(&top.node_id);
 
     // Only a voter may move the others to a ballot of its own.
-    if !enough(&|_| true) || is_owner_silent && !named.roles(me) {
+    if !enough(&|_| true) || is_owner_silent && !named.names(me) {
         Verdict::Wait
     } else if is_owner_silent {
         let ballot = Ballot { term: top.term + 1, node_id: me };
@@ -160,6 +188,8 @@ fn weigh(me: NodeId, reports: &BTreeMap<NodeId, Report>, named: &Report) -> Verd
 
 #[cfg(test)]
 mod amnesia;
+#[cfg(test)]
+mod availability;
 #[cfg(test)]
 mod model;
 #[cfg(test)]

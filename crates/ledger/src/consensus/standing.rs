@@ -18,7 +18,7 @@ use super::{
     Ballot, Incarnation, LogId, Vote,
     incarnation_number::{IncarnationNumber, Known},
     inquiry::Inquiry,
-    returning::{Report, Verdict, is_alone, is_vouched_for, judge},
+    returning::{OwnDisk, Report, Verdict, is_alone, is_vouched_for, judge},
     unavailable,
 };
 use crate::{
@@ -364,7 +364,11 @@ async fn poll(
         }
         reports.insert(from, report);
         is_new |= has_just_founded;
-        verdict = if reports.contains_key(&me.id) { judge(me.id, &reports) } else { Verdict::Wait };
+        verdict = if reports.contains_key(&me.id) {
+            judge(me.id, &reports, OwnDisk::Suspect)
+        } else {
+            Verdict::Wait
+        };
         match verdict {
             Verdict::Wait => {}
             // Enough have answered to disturb the cluster by, so the rest get only a moment more.

@@ -2,6 +2,7 @@
 //! voter that would lead better.
 //!
 //! Every member that keeps the ledger is at least a learner, and `choose_voters` says which vote.
+//! Where those members are too few, plain workers are [promoted](crate::promotion).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,7 +23,7 @@ use super::{
 };
 use crate::{
     node::Node,
-    rules::{Health, choose_voters},
+    rules::{Command, Health, choose_voters, workers_to_promote},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -43,14 +44,10 @@ pub(super) async fn tend(node: &Node, incarnation: &Incarnation) {
             let fresh = node.view().ok().filter(|view| {
                 view.head.applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
             });
-            let change = fresh.and_then(|view| {
-                let layout = &view.head.state.layout;
-                next_change(layout, &metrics, |it| health(node, layout, &metrics, it, since))
-            });
-            if let Some(change) = change {
-                tracing::info!(%change, "changing the ledger's replicas");
+            if let Some(layout) = fresh.map(|view| view.head.state.layout.clone()) {
+                let step = take_step(node, incarnation, &layout, &metrics, since);
                 // If it fails, the next look finds it still to do.
-                let _ = timeout(CHANGE_TIMEOUT, make(incarnation, &metrics, change)).await;
+                let _ = timeout(CHANGE_TIMEOUT, step).await;
             }
             // Gateways wait while a loss is accepted, and so seem cut off.
             if incarnation.service.try_read().is_err() {
@@ -68,6 +65,28 @@ pub(super) async fn tend(node: &Node, incarnation: &Incarnation) {
             sleep(LOOK_EVERY).await;
         }
     }
+}
+
+/// Makes the next change to Raft's membership, or else promotes the workers that are needed.
+async fn take_step(
+    node: &Node,
+    incarnation: &Incarnation,
+    layout: &Layout,
+    metrics: &RaftMetrics<Types>,
+    leading_since: Instant,
+) -> Result<()> {
+    let health = |member| health(node, layout, metrics, member, leading_since);
+    if let Some(change) = next_change(layout, metrics, health) {
+        tracing::info!(%change, "changing the ledger's replicas");
+        return make(incarnation, metrics, change).await;
+    }
+    let voters = metrics.membership_config.voter_ids().collect();
+    let workers = workers_to_promote(layout, &voters, health);
+    if !workers.is_empty() {
+        node.submit(workers.iter().copied().map(Command::Promote).collect()).await?;
+        tracing::info!(?workers, "promoted workers, so that they can vote");
+    }
+    Ok(())
 }
 
 /// Voters always change by way of a joint membership, which the next look completes. The library
@@ -132,12 +151,15 @@ fn health(
     leading_since: Instant,
 ) -> Health {
     let silence = last_heard(metrics, replica).map_or(leading_since.elapsed(), |at| at.elapsed());
+    let is_voter = metrics.membership_config.voter_ids().any(|voter| voter == replica);
     // A spare that has acknowledged the layout was alive when that freed a vote.
-    let may_sit = metrics.membership_config.voter_ids().any(|voter| voter == replica)
-        || matched(metrics, replica) >= Some(layout.version.0);
-    if replica == metrics.id || is_current(metrics, replica) && may_sit {
+    let may_vote = is_voter || matched(metrics, replica) >= Some(layout.version.0);
+    let keeps_ledger = layout.members.get(&replica).is_some_and(|it| it.roles.keeps_ledger());
+    // Raft has no word of a plain worker, nor of one that has only just been promoted.
+    let is_sound_spare = !is_voter && node.sound_members.lock().contains(&replica);
+    if replica == metrics.id || is_current(metrics, replica) && may_vote {
         Health::Current
-    } else if silence < node.config.replace_voter_after {
+    } else if keeps_ledger && silence < node.config.replace_voter_after || is_sound_spare {
         Health::Lagging
     } else {
         Health::Dead

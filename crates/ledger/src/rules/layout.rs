@@ -65,6 +65,13 @@ impl State {
         }
     }
 
+    pub(super) fn promote(&mut self, at: Snapshot, node: NodeId) {
+        if let Some(member) = self.layout.members.get(&node).filter(|it| !it.roles.ledger) {
+            let roles = Roles { ledger: true, ..member.roles };
+            self.set_member(at, node, Some(Member { roles, ..member.clone() }));
+        }
+    }
+
     pub(super) fn retire(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
         let member = self.layout.members.get(&node).cloned();
         let member = member

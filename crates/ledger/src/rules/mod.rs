@@ -65,7 +65,7 @@ pub(crate) use staged::taken;
 pub(crate) use timeline_ids::forgotten;
 pub use timeline_ids::{Appeal, Finding, LogPosition, TimelineHistory, TimelineId};
 pub use transaction::{CountedRows, Step, Transaction, conflict};
-pub(crate) use voter_set::{Health, are_settled, choose_voters};
+pub(crate) use voter_set::{Health, are_settled, choose_voters, workers_to_promote};
 
 use crate::IdentitySet;
 
@@ -140,6 +140,8 @@ pub enum Command {
     UnlessRevokedSince(Snapshot),
     /// A `Split`, with which some of the table's losses get other TTL buckets too.
     SplitWithLosses(Split, LossTtlBuckets),
+    /// Gives a member the role `ledger`.
+    Promote(NodeId),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -353,6 +355,7 @@ impl State {
             Command::SplitWithLosses(split, losses) => self.split(at, split, losses),
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => self.anchor(at, anchor),
+            Command::Promote(node) => self.promote(at, node),
             Command::Upgrade => self.upgrade(at),
             Command::Found(layout) => self.found(at, Arc::unwrap_or_clone(layout)),
         }

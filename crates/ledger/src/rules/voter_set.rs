@@ -1,120 +1,186 @@
-//! Which replicas vote.
+//! Which members vote in the ledger: plain functions of the layout and of who is alive.
 //!
-//! There are as many votes as nodes with the role `ledger`, up to six, and a vote that falls free
-//! is filled by any replica that is up to date. Votes are spread over sites, and a dead voter's
-//! moves to a site that would then have too many only if no other voter could restart meanwhile: a site
-//! that is down will come back.
+//! The voters take the first of these shapes that the living members can fill:
 //!
-//! With replicas in three sites, no site keeps half the votes: they move, or stay empty.
-//! Four never vote. Two of them would share one of three sites, and losing it would lose the quorum.
+//! | voters | at most in one site | survives |
+//! | --- | --- | --- |
+//! | 6 or 5 | 2 | any two voters, or a site |
+//! | 4, and one that is dead | 2 | one more voter; or another site, once the dead one has returned |
+//! | 3 | 1 | a site |
+//! | 6, 5, 4 and one that is dead, or 3 | all | a minority of the voters |
+//! | 2 or 1 | all | only restarts |
+//!
+//! Four never vote, since every quorum of four contains one of any three. A dead voter keeps its vote
+//! only as the fifth: a voter that restarts must hear from half of all, and beside two or three
+//! living ones the dead would be needed for that.
+//!
+//! A plain worker keeps no replica of the ledger. Where a shape needs it, it is first
+//! [promoted](workers_to_promote), and gets its vote when its new replica has caught up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyfold_model::{Layout, Member, NodeId};
 
-/// Two in each of three sites, so that a voter can restart while a site is down.
-const MOST_VOTERS: usize = 6;
+/// With two in each of three sites, a voter can restart while a site is down.
+const VOTERS_PER_SITE: usize = 2;
 /// With fewer, the loss of one voter's disk stops the cluster for good.
 pub(super) const FEWEST_SAFE_VOTERS: usize = 3;
+/// With fewer sites, one of them has half the voters wherever those are.
+const FEWEST_SAFE_SITES: usize = 3;
 
-/// What the leader sees of a replica.
+/// What the leader sees of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Health {
+    /// Its replica is up to date.
     Current,
+    /// It has been silent only briefly, or answers but has no replica that is up to date.
     Lagging,
+    /// It is not expected to be of use soon.
     Dead,
 }
 
-/// Who should vote, given who does now.
+/// How many vote, and how they are spread.
+struct Shape {
+    living: usize,
+    dead: usize,
+    most_in_a_site: usize,
+}
+
+/// The best first.
+const SHAPES: [Shape; 10] = [
+    Shape { living: 6, dead: 0, most_in_a_site: VOTERS_PER_SITE },
+    Shape { living: 5, dead: 0, most_in_a_site: VOTERS_PER_SITE },
+    Shape { living: 4, dead: 1, most_in_a_site: VOTERS_PER_SITE },
+    Shape { living: 3, dead: 0, most_in_a_site: 1 },
+    Shape { living: 6, dead: 0, most_in_a_site: usize::MAX },
+    Shape { living: 5, dead: 0, most_in_a_site: usize::MAX },
+    Shape { living: 4, dead: 1, most_in_a_site: usize::MAX },
+    Shape { living: 3, dead: 0, most_in_a_site: usize::MAX },
+    Shape { living: 2, dead: 0, most_in_a_site: usize::MAX },
+    Shape { living: 1, dead: 0, most_in_a_site: usize::MAX },
+];
+
+/// Who should vote next, given who does now.
 pub(crate) fn choose_voters(
     layout: &Layout,
     now: &BTreeSet<NodeId>,
     health: impl Fn(NodeId) -> Health,
 ) -> BTreeSet<NodeId> {
-    let staying = || layout.members.values().filter(|m| m.roles.keeps_ledger() && !m.retiring);
-    let voter_set = voter_count(layout, now);
-    let voters_in = |voters: &BTreeSet<NodeId>, site: &str| {
-        voters.iter().filter(|&&voter| layout.site(voter) == Some(site)).count()
-    };
-    // The best first.
-    let spares = |voters: &BTreeSet<NodeId>| {
-        let is_spare = |m: &&Member| !voters.contains(&m.id) && health(m.id) == Health::Current;
-        let mut spares = Vec::from_iter(staying().filter(is_spare));
-        spares.sort_by_key(|m| (!m.roles.ledger, voters_in(voters, &m.site)));
-        spares
-    };
+    let choice = Choice { layout, now, health: &health };
+    let next =
+        choice.best(|spare| spare.roles.keeps_ledger() && health(spare.id) == Health::Current);
 
-    let mut voters: BTreeSet<_> = staying().map(|m| m.id).filter(|id| now.contains(id)).collect();
-    while let Some(spare) = spares(&voters).first().filter(|_| voters.len() < voter_set) {
-        voters.insert(spare.id);
-    }
-    for dead in staying().filter(|m| now.contains(&m.id) && health(m.id) == Health::Dead) {
-        let heir = staying().find(|m| {
-            let fits =
-                m.site == dead.site || voters_in(&voters, &m.site) < voters_in(&voters, &dead.site);
-            fits && !voters.contains(&m.id) && health(m.id) == Health::Current
-        });
-        if let Some(heir) = heir {
-            voters.remove(&dead.id);
-            voters.insert(heir.id);
-        }
-    }
-    // The voter of the most crowded site that stands by first. One that sits goes before a newcomer
-    // only if it is dead.
-    let least_needed = |voters: &BTreeSet<NodeId>| {
-        staying().filter(|m| voters.contains(&m.id)).max_by_key(|m| {
-            let (is_dead, is_lagging) =
-                (health(m.id) == Health::Dead, health(m.id) == Health::Lagging);
-            (voters_in(voters, &m.site), is_dead, !now.contains(&m.id), is_lagging)
-        })
+    // A change needs a majority of the old voters and of the new.
+    let could_carry_on = |voters: &BTreeSet<NodeId>| {
+        2 * voters.iter().filter(|&&voter| health(voter) == Health::Current).count() > voters.len()
     };
-    let at_hand = staying().filter(|m| voters.contains(&m.id) || health(m.id) == Health::Current);
-    let has_three_sites = BTreeSet::from_iter(at_hand.map(|m| &m.site)).len() >= 3;
-    while let Some(going) = least_needed(&voters) {
-        let crowd = voters_in(&voters, &going.site);
-        let is_lopsided = has_three_sites && crowd > 1 && 2 * crowd >= voters.len();
-        if !is_lopsided && voters.len() != 4 {
-            break;
-        }
-        let heir = spares(&voters).into_iter().find(|m| voters_in(&voters, &m.site) + 1 < crowd);
-        voters.remove(&going.id);
-        voters.extend(heir.filter(|_| is_lopsided).map(|m| m.id));
-    }
-
-    // A change is made only if those who are up could carry on after it. A retiring voter that is
-    // one of the last few waits for its heir.
-    let current = voters.iter().filter(|&&voter| health(voter) == Health::Current).count();
-    let fewest = FEWEST_SAFE_VOTERS.min(now.len()).min(staying().count());
-    if current <= voters.len() / 2 || voters.len() < fewest {
-        voters = now.clone();
-    }
-
-    // A voter that restarts must hear from half of all. Where only the dead could make up that number,
-    // they stand by until they are back. The rest could not spare one more before, either.
-    let mut living = voters.clone();
-    living.retain(|&voter| health(voter) != Health::Dead);
-    let are_current = living.iter().all(|&voter| health(voter) == Health::Current);
-    let are_bare_majority = 2 * living.len() == voters.len() + 1;
-    if voters == *now && are_current && are_bare_majority { living } else { voters }
+    // A retiring voter that is one of the last few waits for its heir, and so does a dead one if it has any.
+    let replicas = choice.staying().filter(|member| member.roles.keeps_ledger()).count();
+    let is_retirement = choice.staying().filter(|it| now.contains(&it.id)).count() < now.len();
+    let awaits_an_heir = next.len() < FEWEST_SAFE_VOTERS.min(now.len()).min(replicas)
+        && (is_retirement || next.len() < choice.goal().len());
+    if could_carry_on(now) && could_carry_on(&next) && !awaits_an_heir { next } else { now.clone() }
 }
 
-/// Where there would be two votes, a gateway may take a third, which it may have held before it died.
-fn voter_count(layout: &Layout, now: &BTreeSet<NodeId>) -> usize {
-    let willing = layout.members.values().filter(|m| m.roles.ledger && !m.retiring).count();
-    match willing.min(MOST_VOTERS).max(now.len()) {
-        2 => FEWEST_SAFE_VOTERS,
-        voter_set => voter_set,
-    }
+/// The plain workers that should get a replica of the ledger, since they would then get a vote.
+pub(crate) fn workers_to_promote(
+    layout: &Layout,
+    now: &BTreeSet<NodeId>,
+    health: impl Fn(NodeId) -> Health,
+) -> BTreeSet<NodeId> {
+    let mut goal = Choice { layout, now, health: &health }.goal();
+    goal.retain(|voter| !layout.members[voter].roles.keeps_ledger());
+    goal
 }
 
-/// Whether the votes are as they should be, given which replicas are up.
+/// Whether the voters are as they should be, given which other members could become one.
 pub(crate) fn are_settled(
     layout: &Layout,
     now: &BTreeSet<NodeId>,
-    is_up: impl Fn(NodeId) -> bool,
+    could_vote: impl Fn(NodeId) -> bool,
 ) -> bool {
-    let health = |node| if is_up(node) { Health::Current } else { Health::Lagging };
-    let keepers = layout.members.values().filter(|m| m.roles.keeps_ledger() && !m.retiring);
-    let fewest = voter_count(layout, now).min(keepers.count()).min(FEWEST_SAFE_VOTERS);
-    now.len() >= fewest && choose_voters(layout, now, health) == *now
+    let is_alive = |node| now.contains(&node) || could_vote(node);
+    let health = |node| if is_alive(node) { Health::Lagging } else { Health::Dead };
+    let choice = Choice { layout, now, health: &health };
+    let replicas = choice.staying().filter(|member| member.roles.keeps_ledger()).count();
+    now.len() >= choice.most_voters().min(replicas).min(FEWEST_SAFE_VOTERS) && choice.goal() == *now
 }
+
+/// What a choice of voters goes by.
+struct Choice<'a> {
+    layout: &'a Layout,
+    now: &'a BTreeSet<NodeId>,
+    health: &'a dyn Fn(NodeId) -> Health,
+}
+
+impl Choice<'_> {
+    fn staying(&self) -> impl Iterator<Item = &Member> {
+        self.layout.members.values().filter(|member| !member.retiring)
+    }
+
+    /// As many as have the role `ledger`, or two for each site where that lets the cluster lose one.
+    /// A second voter calls for a third.
+    fn most_voters(&self) -> usize {
+        let mut sites = BTreeMap::<&str, usize>::new();
+        self.staying().for_each(|member| *sites.entry(&member.site).or_default() += 1);
+        let for_sites = match sites.len() {
+            ..FEWEST_SAFE_SITES => 0,
+            _ => sites.into_values().map(|nodes| nodes.min(VOTERS_PER_SITE)).sum(),
+        };
+        let willing = self.staying().filter(|member| member.roles.ledger).count();
+        match willing.max(for_sites).max(self.now.len()) {
+            2 => FEWEST_SAFE_VOTERS,
+            voters => voters,
+        }
+    }
+
+    /// Who would vote, if every member that is alive had a replica that is up to date.
+    fn goal(&self) -> BTreeSet<NodeId> {
+        self.best(|spare| (self.health)(spare.id) != Health::Dead)
+    }
+
+    /// Fills the first shape that it can, from the voters and from those others that are ready.
+    fn best(&self, is_ready: impl Fn(&Member) -> bool) -> BTreeSet<NodeId> {
+        let candidates = self.staying().filter(|it| self.now.contains(&it.id) || is_ready(it));
+        let (dead, living): (Vec<_>, Vec<_>) =
+            candidates.partition(|it| (self.health)(it.id) == Health::Dead);
+        let most_voters = self.most_voters();
+        let mut shapes = SHAPES.iter().filter(|shape| shape.living + shape.dead <= most_voters);
+        shapes.find_map(|shape| self.fill(shape, &living, &dead)).unwrap_or_default()
+    }
+
+    fn fill(
+        &self,
+        shape: &Shape,
+        living: &[&Member],
+        dead: &[&Member],
+    ) -> Option<BTreeSet<NodeId>> {
+        let mut voters = Vec::<&Member>::new();
+        while voters.len() < shape.living + shape.dead {
+            let neighbours = |of: &Member| voters.iter().filter(|it| it.site == of.site).count();
+            // A site's third voter is worth a further replica only as one of the last three.
+            let is_worth_promoting = |worker: &Member| {
+                neighbours(worker) < VOTERS_PER_SITE || shape.living <= FEWEST_SAFE_VOTERS
+            };
+            let fits = |member: &&Member| {
+                voters.iter().all(|voter| voter.id != member.id)
+                    && neighbours(member) < shape.most_in_a_site
+                    && (member.roles.keeps_ledger() || is_worth_promoting(member))
+            };
+            // A vote stays where it is, or else goes where the operator has asked for one.
+            let rank = |member: &&Member| {
+                let Member { id, roles, .. } = **member;
+                let is_lagging = (self.health)(id) == Health::Lagging;
+                let is_new = !self.now.contains(&id);
+                (is_new, !roles.ledger, !roles.keeps_ledger(), neighbours(member), is_lagging)
+            };
+            let candidates = if voters.len() < shape.living { living } else { dead };
+            let next = candidates.iter().copied().filter(fits).min_by_key(rank)?;
+            voters.push(next);
+        }
+        Some(voters.into_iter().map(|voter| voter.id).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests;

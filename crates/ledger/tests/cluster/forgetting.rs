@@ -176,7 +176,9 @@ async fn a_voter_restored_to_when_it_was_alone_waits_for_its_seeds() {
 
 #[tokio::test(start_paused = true)]
 async fn a_sole_voter_waits_for_a_seed_that_had_no_vote_when_its_disk_was_written() {
-    let mut cluster = Cluster::new(5, 4, 1, |_| {}).await;
+    // In three sites the gateways would vote too.
+    let members = (0..4).map(|i| tallyfold_model::Member { site: "s0".into(), ..member(i, 1) });
+    let mut cluster = Cluster::of(5, members.collect(), |_| {}).await;
     cluster.save(0, 0..5).await;
     cluster.nodes.get_mut(&0).unwrap().config.seeds = vec!["host1:1".into(), "host3:1".into()];
     // A gateway, and then a worker.

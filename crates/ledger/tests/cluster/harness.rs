@@ -185,7 +185,11 @@ impl Cluster {
 
     /// A cluster in service, with a table `t`.
     pub async fn new(seed: u64, nodes: u32, voters: u32, tune: fn(&mut Config)) -> Self {
-        let members: Vec<_> = (0..nodes).map(|i| member(i, voters)).collect();
+        Self::of(seed, (0..nodes).map(|i| member(i, voters)).collect(), tune).await
+    }
+
+    /// The same of any members.
+    pub async fn of(seed: u64, members: Vec<Member>, tune: fn(&mut Config)) -> Self {
         let cluster = Self::unfounded(seed, members.clone(), tune).await;
         soon(cluster.ledger(0).init(members)).await.unwrap();
         soon(cluster.ledger(0).transact(Step::CreateTable(table("t")).into())).await.unwrap();

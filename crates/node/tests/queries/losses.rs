@@ -38,6 +38,8 @@ const SEALING: Setup = Setup {
     sites: 3,
     tune: |it| {
         it.ledger.epoch_batches = 6;
+        // A wiped voter replays the log, from which it can make the lost manifests again.
+        it.ledger.promotes_workers = false;
         it.store.segment_batches = 4;
         it.store.log_slack_bytes = 0;
         it.store.merge_fan_in = 1000;

@@ -77,7 +77,9 @@ impl Amnesia {
                 .then_some((node, Report { ballot: Some(ballot), last, voters, remembers }))
         };
         let reports = voters.iter().zip(world).filter_map(report).collect();
-        let Verdict::Return { floor, .. } = judge(me, &reports) else { return None };
+        let Verdict::Return { floor, .. } = judge(me, &reports, OwnDisk::Suspect) else {
+            return None;
+        };
         let has_entry = floor == end(true);
 
         let silent =

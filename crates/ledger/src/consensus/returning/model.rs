@@ -138,6 +138,10 @@ pub enum Rule {
     NoFloor,
     AskOnce,
     NoJoint,
+    /// An operator has the voter trust its disk, which has in fact lost nothing.
+    TrustsSoundDisk,
+    /// The same, whatever that disk has lost.
+    TrustsAnyDisk,
 }
 
 pub struct Raft {
@@ -228,7 +232,11 @@ impl Raft {
             Some((NodeId(id as u32), report))
         };
         let reports = world.voters.iter().enumerate().filter_map(report);
-        judge(NodeId(self.forgetful as u32), &reports.collect())
+        let own_disk = match self.rule {
+            Rule::TrustsSoundDisk | Rule::TrustsAnyDisk => OwnDisk::Trusted,
+            _ => OwnDisk::Suspect,
+        };
+        judge(NodeId(self.forgetful as u32), &reports.collect(), own_disk)
     }
 
     /// One that is leaving may, since it cannot always tell that the change is committed.
@@ -305,7 +313,9 @@ impl Raft {
                 world.stage = Stage::Whole { backup: world.voters[me].disk };
             }
             (Step::Forget, Stage::Whole { backup }) => {
-                world.voters[me].disk = backup;
+                if self.rule != Rule::TrustsSoundDisk {
+                    world.voters[me].disk = backup;
+                }
                 if let Some(campaign) = world.campaigns.get_mut(me) {
                     campaign.abandoned = true;
                 }
@@ -391,7 +401,9 @@ impl Model for Raft {
             }
         }
         match world.stage {
-            Stage::Whole { .. } if self.rolls_back => steps.extend([Step::BackUp, Step::Forget]),
+            Stage::Whole { .. } if self.rolls_back && self.rule != Rule::TrustsSoundDisk => {
+                steps.extend([Step::BackUp, Step::Forget])
+            }
             Stage::Whole { .. } => steps.push(Step::Forget),
             Stage::Polling { .. } if self.interleaves => {
                 steps.extend((0..replicas).map(Step::Report).chain([Step::Judge]))

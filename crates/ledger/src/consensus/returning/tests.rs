@@ -6,6 +6,7 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 use self::Depth::*;
 use super::{
+    OwnDisk::Suspect,
     model::{Raft, Rule, Step, VoterRole},
     *,
 };
@@ -64,6 +65,12 @@ fn no_commit_is_lost_when_only_some_of_the_voters_are_heard() {
 fn no_commit_is_lost_while_a_voter_leaves_or_is_replaced() {
     holds("===-", 2, Wiped);
     holds("-+==", 2, RolledBack);
+    // By these changes three workers are promoted, and a dead site is left one vote of five.
+    if is_thorough() {
+        ["===+++", "==+=++", "=====-", "==-==="]
+            .into_iter()
+            .for_each(|signs| holds(signs, 2, Wiped));
+    }
 }
 
 #[test]
@@ -120,6 +127,14 @@ fn a_commit_is_lost_without_the_rule_or_any_part_of_it() {
 }
 
 #[test]
+fn a_trusted_disk_loses_a_commit_only_if_it_is_in_fact_old() {
+    for signs in ["===", "=====", "===-", "==+"] {
+        assert_eq!(loss(signs, 2, Rule::TrustsSoundDisk, RolledBack), None, "{signs}");
+    }
+    assert!(loss("===", 2, Rule::TrustsAnyDisk, RolledBack).is_some());
+}
+
+#[test]
 fn those_heard_meet_every_quorum_and_a_site_of_six_may_be_down() {
     for count in 1..=7 {
         let voters: BTreeSet<_> = (0..count).map(NodeId).collect();
@@ -129,7 +144,8 @@ fn those_heard_meet_every_quorum_and_a_site_of_six_may_be_down() {
         let with_me = || (0..1_u32 << count).filter(|set| set & 1 == 1);
         for heard in with_me() {
             let ids = (0..count).filter(|id| heard >> id & 1 == 1);
-            let verdict = judge(NodeId(0), &ids.map(|id| (NodeId(id), report.clone())).collect());
+            let verdict =
+                judge(NodeId(0), &ids.map(|id| (NodeId(id), report.clone())).collect(), Suspect);
             let mut quorums = with_me().filter(|set| set.count_ones() > count / 2);
             let meets_all = quorums.all(|quorum| quorum & heard != 1 || count == 1);
             assert_eq!(verdict != Verdict::Wait, meets_all, "{count} voters, heard {heard:b}");
@@ -155,9 +171,12 @@ fn after_a_leader_left(voters: &[u32], ballot: Ballot) -> BTreeMap<NodeId, Repor
 fn a_leader_that_has_lost_its_vote_is_shut_out_and_sets_no_floor() {
     let [former, own] = [(1, 9), (2, 0)].map(|(term, id)| Ballot { term, node_id: NodeId(id) });
     let back = Verdict::Return { ballot: own, floor: Some(LogId::new(former, 7)) };
-    assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], former)), Verdict::Raise(own));
-    assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], own)), back);
-    assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0], former)), back);
+    assert_eq!(
+        judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], former), Suspect),
+        Verdict::Raise(own)
+    );
+    assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], own), Suspect), back);
+    assert_eq!(judge(NodeId(0), &after_a_leader_left(&[0], former), Suspect), back);
 }
 
 /// Node 2 led while node 1 lost its vote, sent the end of that change to one replica without a vote, and
@@ -179,6 +198,6 @@ fn the_end_of_a_change_that_no_voter_holds_sets_no_floor() {
             (NodeId(2), report(None, &[])),
         ]);
         reports.insert(NodeId(holder), report(at(8), &[&[0, 2]]));
-        assert_eq!(judge(NodeId(2), &reports), Verdict::Return { ballot, floor: at(7) });
+        assert_eq!(judge(NodeId(2), &reports, Suspect), Verdict::Return { ballot, floor: at(7) });
     }
 }
