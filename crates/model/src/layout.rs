@@ -54,6 +54,13 @@ impl Partition {
     /// How many replicas a partition has, in a cluster with that many workers.
     pub const REPLICAS: usize = 3;
 
+    /// How many partitions it takes for every worker to keep one, given the number of workers in each site.
+    /// A partition has one replica in each of three sites.
+    pub fn count_for(sites: impl Iterator<Item = usize> + Clone) -> usize {
+        let largest = sites.clone().max().unwrap_or(0);
+        largest.max(sites.sum::<usize>().div_ceil(Self::REPLICAS))
+    }
+
     /// How many replicas must have a batch on disk before it may be committed.
     pub fn write_quorum(&self) -> usize {
         self.replicas.len() / 2 + 1

@@ -182,7 +182,7 @@ impl<'a> Planner<'a> {
         Some(Change::Release { partition: id, epoch: *epoch, node })
     }
 
-    /// Keeps as many partitions as the largest site has workers, so that each has one to keep.
+    /// Keeps enough partitions for each worker to have one.
     /// Adds one more if full disks keep all from taking batches, and there are workers for it.
     fn new_partitions(&mut self) -> Vec<Change> {
         let is_steady = |(.., node): &&(_, _, NodeId)| self.standing(*node) == Standing::Steady;
@@ -190,7 +190,7 @@ impl<'a> Planner<'a> {
         let is_stuck = steady().sum::<usize>() >= Partition::REPLICAS
             && !self.layout.partitions.values().any(|it| is_writable(it, &self.facts.failing));
         let unused = self.layout.partitions.keys().last().map_or(0, |last| last.0 + 1);
-        let missing = steady().max().unwrap_or(0).saturating_sub(self.layout.partitions.len());
+        let missing = Partition::count_for(steady()).saturating_sub(self.layout.partitions.len());
         let missing = missing.max(is_stuck.into());
         let add = |id| {
             let mut replicas = Vec::new();

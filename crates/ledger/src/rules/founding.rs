@@ -41,7 +41,7 @@ pub(crate) fn founding_layout(founders: &[Member]) -> Result<Layout> {
         }
         replicas
     };
-    let partitions = (0..largest.max(workers.div_ceil(Partition::REPLICAS))).map(|number| {
+    let partitions = (0..Partition::count_for(sites.iter().map(Vec::len))).map(|number| {
         let replicas = replicas_of(number);
         let partition = Partition { epoch: Default::default(), replicas, leaving: Vec::new() };
         (PartitionId(number as u32), partition)

@@ -118,7 +118,7 @@ fn a_dead_site_is_replaced_only_by_another_site() {
     let mut world = World::settled(8, 4);
     world.set(&[0, 4], Dead);
     world.settle();
-    assert_eq!(world.loads(), [0, 1, 1, 1, 0, 1, 1, 1]);
+    assert_eq!(world.loads(), [0, 2, 2, 2, 0, 1, 1, 1]);
     assert!(world.spans_three_sites());
 }
 
@@ -164,4 +164,14 @@ fn a_gateway_is_the_last_choice_among_equals() {
     world.set(&[4], Dead);
     world.settle();
     assert_eq!([1, 4, 7].map(|node| world.loads()[node]), [1, 0, 2]);
+}
+
+#[test]
+fn workers_that_are_added_in_six_sites_get_partitions() {
+    let mut world = World::settled(12, 6);
+    assert_eq!(world.loads(), [1; 12]);
+    (12..24).for_each(|node| world.join(node));
+    world.settle();
+    assert_eq!(world.loads(), [1; 24]);
+    assert!(world.spans_three_sites());
 }
