@@ -4,16 +4,25 @@
 //! removal after a round *schedules* the next, which begins a third of `erase_within` later. A removal
 //! that just misses being scheduled waits two thirds, and the last third is left for the rewriting.
 //!
+//! A round is *finished* when all who hold a partition have rewritten their files, and the ledger then
+//! forgets its deletions, of which it can keep only so many. A silent member that holds none needs no
+//! deletion, since it will drop its shards whole. But the round is *done* only once that member, too, has
+//! shown a clean folder or has been retired.
+//!
 //! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
 //! than the time between rounds, it may put the next one on [hold](ErasureHold).
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{ErasureStep, Ledger, has_capacity_for};
-use tallyfold_model::{Layout, NodeId, Result, Roles, Snapshot, Table, TableId};
+use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -137,23 +146,51 @@ async fn tend(
         _ => {}
     }
     if state.erased < state.erasing {
-        let layout = ledger.layout();
-        let through = survey_workers(net, ledger, &layout, table)
-            .await
-            .into_values()
-            .min()
-            .unwrap_or_default();
-        if state.erased < through {
-            removals.erase(ErasureStep::Finish { through, layout: layout.version }).await?;
-        }
+        finish(net, ledger, table, &state).await?;
     }
-    if state.lingering_after.is_some() {
-        let through = survey_ledgers(net, ledger, table).await.into_values().min();
-        if let Some(through) = through.filter(|_| state.log_erasing <= through) {
-            removals.erase(ErasureStep::Confirm(through)).await?;
-        }
+    // A later round moves `log_erasing` on, and is then not confirmed by what was seen of this one.
+    if let Some(through) = state.log_erasing.filter(|_| state.lingering_after.is_some())
+        && unconfirmed(net, ledger, table, &state).await.is_empty()
+    {
+        removals.erase(ErasureStep::Confirm(through)).await?;
     }
     Ok(())
+}
+
+/// Records how far the holders of partitions, and all others that answer, have come.
+async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) -> Result<()> {
+    let layout = ledger.layout();
+    let mut replies = survey_workers(net, ledger, &layout, table).await;
+    let have_all_answered = replies.values().all(Option::is_some);
+    let is_holder = |node| layout.partitions.values().any(|it| it.is_held_by(node));
+    replies.retain(|&node, reply| reply.is_some() || is_holder(node));
+    let through = replies.into_values().min().flatten().unwrap_or_default();
+    if through <= state.erased {
+        return Ok(());
+    }
+    let step = match have_all_answered {
+        true => ErasureStep::Finish { through, layout: layout.version },
+        false => ErasureStep::FinishAtHolders { through, layout: layout.version },
+    };
+    ledger.removals(table).erase(step).await
+}
+
+/// The members that may still have rows or values of a round that is finished.
+async fn unconfirmed(
+    net: &Net,
+    ledger: &Ledger,
+    table: TableId,
+    state: &Removals,
+) -> BTreeSet<NodeId> {
+    let (layout, of_logs) = (ledger.layout(), ProbeLogErasure(table));
+    let logs = survey(net, ledger, &layout, Roles::keeps_ledger, &of_logs);
+    let (logs, rows) = join(logs, survey_workers(net, ledger, &layout, table)).await;
+    behind(logs, state.log_erasing.unwrap_or_default()).chain(behind(rows, state.erased)).collect()
+}
+
+/// The nodes that have not shown that they have erased through a snapshot.
+fn behind(replies: Replies, goal: Snapshot) -> impl Iterator<Item = NodeId> {
+    replies.into_iter().filter(move |&(_, reply)| reply < Some(goal)).map(|(node, _)| node)
 }
 
 pub async fn statuses(net: &Net, ledger: &Ledger) -> Vec<ErasureStatus> {
@@ -166,14 +203,13 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
     let removals = ledger.removals(table.id);
     let state = removals.state()?;
     let last_removal = removals.last();
-    let mut behind = BTreeMap::new();
+    let mut awaited = BTreeSet::new();
     if state.erased < state.erasing {
-        behind = survey_workers(net, ledger, &ledger.layout(), table.id).await;
-        behind.retain(|_, erased| *erased < state.erasing);
+        let replies = survey_workers(net, ledger, &ledger.layout(), table.id).await;
+        awaited.extend(behind(replies, state.erasing));
     }
     if state.lingering_after.is_some() {
-        let ledgers = survey_ledgers(net, ledger, table.id).await.into_iter();
-        behind.extend(ledgers.filter(|(_, erased)| Some(*erased) < state.log_erasing));
+        awaited.extend(unconfirmed(net, ledger, table.id, &state).await);
     }
     Some(ErasureStatus {
         table_name: table.spec.name.clone(),
@@ -181,18 +217,16 @@ async fn status(net: &Net, ledger: &Ledger, table: &Table) -> Option<ErasureStat
         erasing_through: state.erasing,
         erased_through: state.erased_everywhere(),
         done: last_removal <= state.erased_everywhere(),
-        waiting_for: behind.keys().map(NodeId::to_string).collect(),
+        waiting_for: awaited.iter().map(NodeId::to_string).collect(),
     })
 }
 
+/// How far each node that was asked has erased, if it has answered.
+type Replies = BTreeMap<NodeId, Option<Snapshot>>;
+
 /// What each worker and gateway says. One that holds no partition any more is asked too, since it may
 /// have been away and still have its files.
-async fn survey_workers(
-    net: &Net,
-    ledger: &Ledger,
-    layout: &Layout,
-    table: TableId,
-) -> BTreeMap<NodeId, Snapshot> {
+async fn survey_workers(net: &Net, ledger: &Ledger, layout: &Layout, table: TableId) -> Replies {
     let (of_rows, of_keys) = (ProbeErasure(table), ProbeKeyErasure(table));
     let workers = survey(net, ledger, layout, |roles| roles.worker, &of_rows);
     let (mut erased, gateways) =
@@ -203,22 +237,16 @@ async fn survey_workers(
     erased
 }
 
-async fn survey_ledgers(net: &Net, ledger: &Ledger, table: TableId) -> BTreeMap<NodeId, Snapshot> {
-    survey(net, ledger, &ledger.layout(), |roles| roles.keeps_ledger(), &ProbeLogErasure(table))
-        .await
-}
-
-/// A node that does not answer has erased nothing.
 async fn survey(
     net: &Net,
     ledger: &Ledger,
     layout: &Layout,
     is_asked: fn(Roles) -> bool,
     probe: &(impl Request<Reply = Snapshot> + Sync),
-) -> BTreeMap<NodeId, Snapshot> {
+) -> Replies {
     let asked = layout.members.values().filter(|member| is_asked(member.roles));
     let asked = Vec::from_iter(asked.map(|member| member.id));
     let limit = ledger.stretched(PROBE_TIMEOUT);
     let replies = join_all(Vec::from_iter(asked.iter().map(|&node| net.probe(node, probe, limit))));
-    asked.into_iter().zip(replies.await.into_iter().map(Result::unwrap_or_default)).collect()
+    asked.into_iter().zip(replies.await.into_iter().map(Result::ok)).collect()
 }

@@ -129,12 +129,14 @@ impl PlacementController {
         let survey = Survey::take(&self.net, &self.ledger).await;
         let mut status =
             ClusterStatus::of(&survey, &self.ledger.catalog(), leader, &self.ledger.voters());
-        status.problems.extend(self.ledger.why_stopped().map(|why| why.message));
-        let failed = self.ledger.why_failed().filter(|_| !status.problems.is_empty());
+        if let Some(why) = self.ledger.why_stopped() {
+            status.problems.push(why.message);
+            status.healthy = false;
+        }
+        let failed = self.ledger.why_failed().filter(|_| !status.healthy);
         let me = self.net.me();
         let failed = failed.map(|why| format!("the ledger does not run on {me}: {}", why.message));
         status.problems.extend(failed);
-        status.healthy = status.problems.is_empty();
         status.clock_gap_s =
             Some(self.ledger.clock_gap_micros() / 1_000_000).filter(|it| it.abs() > 60);
         last.insert((begun, status)).1.clone()
@@ -172,7 +174,7 @@ impl PlacementController {
                     leader,
                     &self.ledger.voters(),
                 );
-                is_amiss.send_replace(!status.healthy);
+                is_amiss.send_replace(!status.problems.is_empty());
                 if leader == me {
                     incomplete.send_replace(survey.incomplete_everywhere());
                     self.act(&survey, streaks.update(&survey, surveyed.elapsed())).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::{sync::watch, time::sleep};
 
-use super::PlacementController;
+use super::{ClusterStatus, PlacementController};
 
 /// Trouble is reported if it is there at two looks in a row, so that an election is no news.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
@@ -28,9 +28,10 @@ impl PlacementController {
             if looks == 1 {
                 continue;
             }
-            let problems = self.status().await.problems;
+            let ClusterStatus { healthy, problems, .. } = self.status().await;
             if !problems.is_empty() && (problems != reported || looks % REPEAT_EVERY == 0) {
-                tracing::warn!(problems = problems.join("; "), "the cluster is not healthy");
+                let state = if healthy { "needs an operator" } else { "is not healthy" };
+                tracing::warn!(problems = problems.join("; "), "the cluster {state}");
                 reported = problems;
             }
         }

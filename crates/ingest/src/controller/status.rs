@@ -12,9 +12,9 @@ use super::{plan::is_writable, survey::Survey};
 pub struct ClusterStatus {
     /// Who leads the ledger, or `None` if no quorum could be reached.
     pub ledger_leader: Option<String>,
-    /// Whether there are no problems.
+    /// Whether the ledger and every batch have all their copies, so that the next node may fail.
     pub healthy: bool,
-    /// Why the cluster is not healthy.
+    /// Why the cluster is not healthy, and which silent members hold up erasures even though it is.
     pub problems: Vec<String>,
     /// Every member.
     pub nodes: Vec<NodeStatus>,
@@ -110,7 +110,7 @@ impl ClusterStatus {
         let problems = [
             (leader.is_none(), "the ledger has no leader"),
             (nodes.iter().any(|it| it.voter && !it.caught_up), "a voter has not caught up"),
-            (!survey.are_voters_settled, "the ledger's seats have yet to be filled or moved"),
+            (!survey.are_voters_settled, "the ledger's voters have yet to be added or moved"),
             (partitions.iter().any(|it| it.under_replicated), "a partition is under-replicated"),
             (could_spread, "a partition has yet to be spread over more sites"),
             (
@@ -123,22 +123,20 @@ impl ClusterStatus {
         let mut problems = Vec::from_iter(problems.map(|(_, problem)| problem.to_owned()));
         let stuck = survey.layout.partitions.keys().flat_map(|&id| survey.without_successor(id));
         problems.extend(naming("no worker can take over from the retiring", stuck));
-        // A spare node that is down is no problem, but any may be the cause of one.
-        if !problems.is_empty() {
-            let members = survey.layout.members.keys().copied();
-            let silent = members.filter(|id| !survey.answers.contains_key(id));
+        let healthy = problems.is_empty();
+        let members = survey.layout.members.keys().copied();
+        let silent = members.filter(|id| !survey.answers.contains_key(id));
+        let is_spare =
+            |&node: &NodeId| !survey.layout.partitions.values().any(|it| it.is_held_by(node));
+        let spares = "no erasure can be done until these silent nodes are started or retired:";
+        problems.splice(0..0, naming(spares, silent.clone().filter(is_spare)));
+        // Any silent node may be the cause of a problem.
+        if !healthy {
             problems.extend(naming("there is no answer from", silent));
             problems.extend(naming("the disk is full or hangs at", failing.into_iter()));
         }
         let ledger_leader = leader.map(|node| node.to_string());
-        Self {
-            ledger_leader,
-            healthy: problems.is_empty(),
-            problems,
-            nodes,
-            partitions,
-            clock_gap_s: None,
-        }
+        Self { ledger_leader, healthy, problems, nodes, partitions, clock_gap_s: None }
     }
 }
 

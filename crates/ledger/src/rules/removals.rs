@@ -44,8 +44,17 @@ pub enum ErasureStep {
         /// The version of the layout whose workers have all said so.
         layout: Snapshot,
     },
-    /// Records that no replica of the ledger has an entry of the log through this snapshot on its disk.
+    /// Records that no replica of the ledger has an entry of the log through this snapshot on its disk,
+    /// and that no member has a row whose erasure was finished by then.
     Confirm(Snapshot),
+    /// A `Finish` without the word of some members that hold no partition. Their folders may still have
+    /// the rows, so the erasure is not done until it is confirmed.
+    FinishAtHolders {
+        /// The last removal that the holders have erased.
+        through: Snapshot,
+        /// The version of the layout that says who they are.
+        layout: Snapshot,
+    },
 }
 
 impl State {
@@ -185,6 +194,7 @@ impl State {
                 removals.erasing_since = at;
             }
             ErasureStep::Finish { through, layout }
+            | ErasureStep::FinishAtHolders { through, layout }
                 if is_erasing
                     && (removals.erased..=removals.erasing).contains(&through)
                     && layout == self.layout.version =>
@@ -199,7 +209,8 @@ impl State {
                 if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
                     removals.forgotten_at = Some(at);
                 }
-                if erases_keys || removals.forgotten_at == Some(at) {
+                let left_some_out = matches!(step, ErasureStep::FinishAtHolders { .. });
+                if erases_keys || left_some_out || removals.forgotten_at == Some(at) {
                     removals.lingering_after.get_or_insert(removals.erased);
                     removals.log_erasing = Some(at);
                 }

@@ -16,6 +16,7 @@
 //! - `caveats::*` has estimates and missing rows decide which rows an answer has.
 //! - `erasure::*` looks for erased values in summaries and key directories.
 //! - `darkness::*` takes a partition away from under cached partials.
+//! - `dead_nodes::*` leaves sites and workers dead, and demands votes and `DELETE`s without them.
 //! - `losses::*` destroys every copy of some batches, and gives them up.
 //! - `frozen` counts the calls that are wasted on a worker that does not answer, and `busy`
 //!   and `declined` see scans go round one that is slow, and `cold` round one that has restarted.
@@ -36,6 +37,7 @@ mod caveats;
 mod cluster;
 mod crowds;
 mod darkness;
+mod dead_nodes;
 mod dialect;
 mod erasure;
 mod frozen;
@@ -98,6 +100,7 @@ fn main() {
         ("caveats", caveats::STORIES),
         ("erasure", erasure::STORIES),
         ("darkness", darkness::STORIES),
+        ("dead_nodes", dead_nodes::STORIES),
         ("losses", losses::STORIES),
         ("given_up", given_up::STORIES),
         ("open_bugs", open_bugs::STORIES),
