@@ -155,6 +155,11 @@ impl Ledger {
         self.0.check_memory().err()
     }
 
+    /// Whom a voter that has restarted waits for, if any does. The others may be serving without it.
+    pub fn why_waiting(&self) -> Option<Error> {
+        self.0.why_waiting()
+    }
+
     /// Why this replica does not run just now, if it does not. It starts again by itself.
     pub fn why_failed(&self) -> Option<Error> {
         self.0.incarnation().err()

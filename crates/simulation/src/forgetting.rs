@@ -73,7 +73,7 @@ async fn up_to(world: &World, millis: u64) {
     sleep(Duration::from_millis(world.draw(millis))).await;
 }
 
-fn in_site(world: &World, site: u32) -> Vec<NodeId> {
+pub fn in_site(world: &World, site: u32) -> Vec<NodeId> {
     world.all(|member| member.id.0 % SITES == site % SITES)
 }
 
@@ -137,8 +137,7 @@ async fn answers(world: &World, gateway: u32) -> Result<()> {
 
 async fn blackout(world: &World) -> Result<()> {
     let (voters, site) = (scene::voters(world).await?, world.draw(SITES.into()) as u32);
-    // One of three voters that has restarted must hear from both others.
-    let is_site_absent = voters.len() >= 6;
+    let is_site_absent = voters.len() >= 6 || world.draw(2) == 0;
     let absent = match is_site_absent {
         true => in_site(world, site),
         false => Vec::from_iter(world.pick(&world.all(|it| !it.roles.keeps_ledger()))),
@@ -276,11 +275,17 @@ async fn go_back(world: &World, tailing: Tailing, past: &Past, is_unruly: bool) 
     tracing::info!(away, "the other sites' replicas go back");
     away.inspect(|&site| world.cut_off(&in_site(world, site), true, true));
     past.backups.iter().for_each(|(node, backup)| put_back_ledger(world, *node, backup.clone()));
+    // The workers that have been promoted since had no ledger then.
+    for node in world.all(|it| it.roles.keeps_ledger() && Some(it.id.0 % SITES) != away) {
+        if past.backups.iter().all(|(backed_up, _)| *backed_up != node) {
+            put_back_ledger(world, node, DiskImage::default());
+        }
+    }
     world.start_all();
     work_while(&tailing, up_to(world, 15_000)).await?;
 
-    // Two of three voters that have restarted wait for the third, if only with an empty disk.
-    if let Some(site) = away.filter(|_| voters.len() < 6) {
+    // A bare majority that has restarted waits for the operator, or for the rest on empty disks.
+    if let Some(site) = away.filter(|_| voters.len() < 6 && world.draw(2) == 0) {
         let replicas = world.all(|it| it.roles.keeps_ledger() && it.id.0 % SITES == site);
         replicas.into_iter().for_each(|node| put_back_ledger(world, node, DiskImage::default()));
         world.network.heal();

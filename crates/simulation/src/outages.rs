@@ -4,15 +4,18 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tallyfold_host::MemoryMachine;
+use tallyfold_model::NodeId;
 use tallyfold_net::Weather;
 use tallyfold_workload::faults::{Expect, Load};
 use tokio::time::sleep;
 
 use crate::{
-    audit, scene,
-    world::{REPLACE_AFTER, World},
+    audit::{self, eventually},
+    forgetting::in_site,
+    scene,
+    world::{REPLACE_AFTER, SITES, World},
 };
 
 /// Seeds below this tell other stories.
@@ -29,13 +32,25 @@ enum Outage {
     SlowLinks,
     /// One voter stays dead until it has lost its vote, and then another loses power.
     RestartBesideDead,
+    /// A site stays dead until the votes have moved, and then another voter restarts or dies.
+    VoterAfterSite,
+    /// A site is frozen until the votes have moved, and returns only once another has died.
+    SiteAfterSite,
 }
 
 /// Returns once the cluster has recovered from the last round.
 pub async fn play(world: &World, load: &Load<World>) -> Result<()> {
     use Outage::*;
     for _ in 0..ROUNDS {
-        let outages = [Images, RotEverywhere, HungLeader, SlowLinks, RestartBesideDead];
+        let outages = [
+            Images,
+            RotEverywhere,
+            HungLeader,
+            SlowLinks,
+            RestartBesideDead,
+            VoterAfterSite,
+            SiteAfterSite,
+        ];
         let outage = world.pick(&outages).context("there are no outages")?;
         tracing::info!("outage: {outage:?}");
         load.fault_begins(format!("{outage:?}"), Vec::new(), Expect::Outage);
@@ -86,6 +101,60 @@ async fn strike(world: &World, outage: Outage) -> Result<()> {
                 up_to(1000).await;
             }
         }
+        Outage::VoterAfterSite => lose_voter_after_site(world).await?,
+        Outage::SiteAfterSite => lose_site_after_site(world).await?,
     }
     Ok(())
+}
+
+/// Returns once the voters have adapted to a silent site, and gives those of the other sites.
+async fn voters_without(world: &World, site: u32) -> Result<Vec<NodeId>> {
+    let gateway = world.node(NodeId((site + 1) % SITES)).context("a gateway has stopped")?;
+    let (ledger, others) =
+        (gateway.ledger()?, [1, 2].map(|step| in_site(world, site + step).len()));
+    // The site keeps one vote of five, or else none.
+    let expected =
+        if others[0].min(others[1]) >= 2 { (4, 1) } else { (3.min(others[0] + others[1]), 0) };
+    let living = || Vec::from_iter(ledger.voters().into_iter().filter(|it| it.0 % SITES != site));
+    let have_moved = async || {
+        let voters = ledger.voters();
+        ensure!((living().len(), voters.len() - living().len()) == expected, "they are {voters:?}");
+        Ok(ledger.newest().await.map(drop)?)
+    };
+    eventually(have_moved).await.context("the voters do not adapt to a lost site")?;
+    Ok(living())
+}
+
+/// Fails unless a gateway comes to get snapshots. Its queries may still lack a partition.
+async fn expect_ledger(world: &World, site: u32) -> Result<()> {
+    let serves = async || {
+        let gateway = world.node(NodeId(site % SITES)).context("the gateway has stopped")?;
+        Ok(gateway.ledger()?.newest().await.map(drop)?)
+    };
+    eventually(serves).await.context("the ledger has stopped")
+}
+
+async fn lose_voter_after_site(world: &World) -> Result<()> {
+    let site = world.draw(SITES.into()) as u32;
+    in_site(world, site).into_iter().for_each(|node| world.crash(node, MemoryMachine::power_loss));
+    let voters = voters_without(world, site).await?;
+    let voter = world.pick(&voters).context("nobody votes")?;
+    tracing::info!("site {site} is dead, and of {voters:?}, {voter} loses power");
+    world.crash(voter, MemoryMachine::power_loss);
+    if voters.len() == 2 || world.draw(2) == 0 {
+        world.start(voter);
+    }
+    let spared = (0..SITES).find(|&other| other != site && other != voter.0 % SITES);
+    expect_ledger(world, spared.context("no site is left")?).await
+}
+
+async fn lose_site_after_site(world: &World) -> Result<()> {
+    let site = world.draw(SITES.into()) as u32;
+    in_site(world, site).into_iter().for_each(|node| world.network.pause(node));
+    let has_kept_a_vote = voters_without(world, site).await?.len() == 4;
+    sleep(Duration::from_millis(world.draw(3000))).await;
+    tracing::info!("site {site} thaws, and the next dies");
+    in_site(world, site + 1).into_iter().for_each(|it| world.crash(it, MemoryMachine::power_loss));
+    in_site(world, site).into_iter().for_each(|node| world.network.resume(node));
+    if has_kept_a_vote { expect_ledger(world, site + 2).await } else { Ok(()) }
 }

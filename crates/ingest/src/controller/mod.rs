@@ -129,7 +129,8 @@ impl PlacementController {
         let survey = Survey::take(&self.net, &self.ledger).await;
         let mut status =
             ClusterStatus::of(&survey, &self.ledger.catalog(), leader, &self.ledger.voters());
-        if let Some(why) = self.ledger.why_stopped() {
+        let why_leaderless = self.ledger.why_waiting().filter(|_| leader.is_none());
+        if let Some(why) = self.ledger.why_stopped().or(why_leaderless) {
             status.problems.push(why.message);
             status.healthy = false;
         }

@@ -7,11 +7,14 @@
 //! nobody and write nothing, and the ledger goes on by itself when a voter with the true log
 //! returns. Only an operator can end the wait otherwise.
 //!
+//! A bare majority of the voters has no floor yet, and waits for another voter. That wait is announced
+//! and ended in the same way.
+//!
 //! An observer that comes later is heard when it comes, and stops the ledger by an entry of the
 //! log.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -26,7 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     Ballot, Commands, Incarnation, LogId,
     attendance::{are_enough, why_held},
-    returning::Report,
+    returning::{Report, awaited_by_majority},
     unavailable,
 };
 use crate::{
@@ -68,11 +71,20 @@ enum News {
     /// What a member has seen that cannot be asked, since the ledger has yet to record its new address.
     Heard(Testimony),
     /// The best log lacks this, and these members have not answered.
-    Held(Option<Testimony>, Vec<NodeId>),
+    Held(Option<Testimony>, Awaited),
     /// An operator has ended the wait.
     GoOn,
 }
 message!(News => (), 18, Maintenance);
+
+/// The members that an inquiry waits for.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Awaited {
+    members: Vec<NodeId>,
+    /// Requests are refused if the voters have restarted together. Where some have kept running, a restart
+    /// has only met a brief absence, and requests wait as they do for any majority.
+    refuses_requests: bool,
+}
 
 /// Tells the leader of a log position that the ledger lacks.
 #[derive(Serialize, Deserialize)]
@@ -94,7 +106,7 @@ struct Told {
     /// What nodes have shown with their own calls, while this replica had yet to catch up.
     callers: BTreeMap<NodeId, LogPosition>,
     missing: Option<Testimony>,
-    awaited: Option<(Instant, Vec<NodeId>)>,
+    awaited: Option<(Instant, Awaited)>,
 }
 
 pub(super) fn serve(node: &Arc<Node>) {
@@ -115,7 +127,10 @@ pub(super) fn serve(node: &Arc<Node>) {
                 told.missing = missing.or(told.missing);
                 told.awaited = Some((Instant::now(), awaited));
             }
-            News::GoOn => node.incarnation()?.may_go_on.store(true, Relaxed),
+            News::GoOn => {
+                told.awaited = None;
+                node.incarnation()?.may_go_on.store(true, Relaxed);
+            }
         }
         Ok(())
     });
@@ -218,11 +233,17 @@ impl Node {
 
     /// Fails, with the reason, while an inquiry holds the ledger up.
     pub fn check_inquiries(&self) -> Result<()> {
-        let awaited = self.awaited();
-        match self.missing() {
-            None if awaited.is_empty() => Ok(()),
-            missing => Err(why_held(missing, &awaited)),
+        let (missing, awaited) = (self.missing(), self.awaited());
+        match missing.is_some() || awaited.refuses_requests && !self.has_a_leader() {
+            true => Err(why_held(missing, &awaited.members)),
+            false => Ok(()),
         }
+    }
+
+    /// See [`crate::Ledger::why_waiting`].
+    pub fn why_waiting(&self) -> Option<Error> {
+        let awaited = self.awaited().members;
+        (!awaited.is_empty()).then(|| why_held(None, &awaited))
     }
 
     /// What an inquiry has missed, until this replica has it after all or its loss is accepted.
@@ -233,9 +254,9 @@ impl Node {
         })
     }
 
-    fn awaited(&self) -> Vec<NodeId> {
+    fn awaited(&self) -> Awaited {
         let news = self.peer_reports.0.lock().awaited.clone();
-        let fresh = news.filter(|(at, _)| at.elapsed() < NEWS_LASTS && !self.has_a_leader());
+        let fresh = news.filter(|(at, _)| at.elapsed() < NEWS_LASTS);
         fresh.map(|(_, awaited)| awaited).unwrap_or_default()
     }
 
@@ -252,7 +273,7 @@ impl Node {
             return Ok(());
         }
         let missing = self.missing();
-        if missing.is_some() || !self.awaited().is_empty() {
+        if missing.is_some() || self.why_waiting().is_some() && !self.has_a_leader() {
             self.tell_replicas(News::GoOn).await;
             let elected = async {
                 while !self.has_a_leader() {
@@ -265,7 +286,10 @@ impl Node {
                 return Ok(());
             }
         }
-        self.cluster.call(self.known_leader()?, AcceptLoss(missing), APPEAL_TIMEOUT).await
+        let no_majority = "there is no leader, and none can be elected while half of the voters are \
+                           away: start them, on empty folders if theirs are lost";
+        let leader = self.known_leader().map_err(|_| unavailable(no_majority))?;
+        self.cluster.call(leader, AcceptLoss(missing), APPEAL_TIMEOUT).await
     }
 
     fn tell_replicas(&self, news: News) -> impl Future<Output = ()> + use<> {
@@ -297,7 +321,30 @@ pub(super) struct Inquiry {
     leap: Option<u64>,
 }
 
+/// How a voter may go on, once its inquiry has ended.
+struct Clearance {
+    floor: Option<LogId>,
+    /// If some replica may have another history, how many losses the ledger has then accepted.
+    leap_past_losses: Option<u32>,
+}
+
 impl Inquiry {
+    /// Once a majority has waited long for further voters, says so, and whether it lacks an entry that a
+    /// member has seen. An operator can then end the wait.
+    pub async fn name_awaited_voters(
+        &mut self,
+        node: &Node,
+        incarnation: &Incarnation,
+        reports: &BTreeMap<NodeId, Report>,
+    ) {
+        if let Some((floor, unheard)) = awaited_by_majority(node.config.me.id, reports)
+            && self.began.get_or_insert_with(Instant::now).elapsed() >= PATIENCE
+            && !incarnation.may_go_on.load(Relaxed)
+        {
+            self.hear_members(node, incarnation, reports, floor, &unheard).await;
+        }
+    }
+
     /// Takes a poll's verdict, and gives the ballot and the floor with which this voter may return.
     pub async fn clear(
         &mut self,
@@ -307,6 +354,24 @@ impl Inquiry {
         ballot: Ballot,
         floor: Option<LogId>,
     ) -> Option<(Ballot, Option<LogId>)> {
+        let Clearance { floor, leap_past_losses } =
+            self.hear_members(node, incarnation, reports, floor, &BTreeSet::new()).await?;
+        let Some(losses) = leap_past_losses else { return Some((ballot, floor)) };
+        let next = leap(ballot.term, losses, node.host.wall_clock_micros());
+        let term = *self.leap.get_or_insert(next);
+        Some((ballot.max(Ballot { term, node_id: node.config.me.id }), floor))
+    }
+
+    /// Asks the members once more. While it must wait for any, or for `unheard_voters`, it tells all
+    /// replicas why.
+    async fn hear_members(
+        &mut self,
+        node: &Node,
+        incarnation: &Incarnation,
+        reports: &BTreeMap<NodeId, Report>,
+        floor: Option<LogId>,
+        unheard_voters: &BTreeSet<NodeId>,
+    ) -> Option<Clearance> {
         let me = node.config.me.id;
         let began = *self.began.get_or_insert_with(Instant::now);
         let holders = reports.iter().filter(|(_, report)| report.last == floor);
@@ -323,36 +388,39 @@ impl Inquiry {
             return None;
         }
         let mut silent = Vec::from_iter(layout.members.keys().copied());
-        silent.retain(|member| !self.seen.contains_key(member));
+        silent.retain(|member| !self.seen.contains_key(member) || unheard_voters.contains(member));
         if !silent.is_empty() && !lacks && began.elapsed() < WAIT_FOR_ALL {
             return None;
         }
         let voters = report.voters.iter().flatten().copied().collect();
-        if lacks || !are_enough(&layout, &voters, &silent) {
+        if lacks || !unheard_voters.is_empty() || !are_enough(&layout, &voters, &silent) {
+            let may_go_on = incarnation.may_go_on.load(Relaxed);
             if lacks || began.elapsed() >= PATIENCE {
                 let why = why_held(missing, &silent);
                 if self.logged.replace(why.clone()).as_ref() != Some(&why) {
                     tracing::error!("{}", why.message);
                 }
-                node.tell_replicas(News::Held(missing, silent.clone())).await;
+                let refuses_requests =
+                    unheard_voters.is_empty() || reports.values().all(|it| !it.remembers);
+                let awaited = match may_go_on {
+                    true => Awaited::default(),
+                    false => Awaited { members: silent.clone(), refuses_requests },
+                };
+                node.tell_replicas(News::Held(missing, awaited)).await;
             }
-            if !incarnation.may_go_on.load(Relaxed) {
+            if !may_go_on {
                 return None;
             }
         }
         if self.logged.take().is_some() {
             tracing::info!("this voter waits no longer");
-            node.host.spawn(node.tell_replicas(News::Held(None, Vec::new())));
+            node.host.spawn(node.tell_replicas(News::Held(None, Awaited::default())));
         }
 
-        if lacks || silent.iter().any(|id| layout.members[id].roles.keeps_ledger()) {
-            let accepted = self.seen.values().map(|seen| seen.losses).max().unwrap_or(0);
-            let losses = accepted.saturating_add(lacks.into());
-            let next = leap(ballot.term, losses, node.host.wall_clock_micros());
-            let term = *self.leap.get_or_insert(next);
-            return Some((ballot.max(Ballot { term, node_id: me }), last));
-        }
-        Some((ballot, last))
+        let may_fork = lacks || silent.iter().any(|id| layout.members[id].roles.keeps_ledger());
+        let accepted = self.seen.values().map(|seen| seen.losses).max().unwrap_or(0);
+        let losses = accepted.saturating_add(lacks.into());
+        Some(Clearance { floor: last, leap_past_losses: may_fork.then_some(losses) })
     }
 
     fn lacking_in(&self, timeline_ids: &TimelineHistory) -> Option<Testimony> {

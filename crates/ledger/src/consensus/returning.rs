@@ -134,6 +134,18 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>, own_disk: Ow
     verdicts.find(|verdict| *verdict != Verdict::Wait).unwrap_or(Verdict::Wait)
 }
 
+/// If this voter waits only because its own disk is suspect: the end of the best log, and the voters that
+/// have not been heard.
+pub(super) fn awaited_by_majority(
+    me: NodeId,
+    reports: &BTreeMap<NodeId, Report>,
+) -> Option<(Option<LogId>, BTreeSet<NodeId>)> {
+    let waits = |own_disk| judge(me, reports, own_disk) == Verdict::Wait;
+    let best = best(reports).filter(|_| reports.contains_key(&me))?;
+    let unheard = best.voters.iter().flatten().copied().filter(|it| !reports.contains_key(it));
+    (waits(OwnDisk::Suspect) && !waits(OwnDisk::Trusted)).then(|| (best.last, unheard.collect()))
+}
+
 /// Whether a return under this ballot is safe however many others have forgotten: voters that remember
 /// are enough by themselves, or this replica has nothing to make up for.
 pub(super) fn is_vouched_for(

@@ -208,13 +208,16 @@ pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<
         }
     }
     let mut raise = None;
-    let mut inquiry = Inquiry::default();
+    let (mut inquiry, mut wait_for_voters) = (Inquiry::default(), Inquiry::default());
     loop {
         let asked = raise.take();
         if incarnation.incarnation_numbers.is_superseded() && incarnation.may_follow().is_err() {
             incarnation.incarnation_numbers.claim_next();
         }
         let (verdict, unvouched) = poll(node, incarnation, asked, moved_by).await;
+        if let Some(reports) = &unvouched {
+            wait_for_voters.name_awaited_voters(node, incarnation, reports).await;
+        }
         match verdict {
             Verdict::Wait if elsewhere.is_some() => {
                 moved_by = moved_by.max(hear_of_move(node, incarnation).await);
@@ -337,6 +340,8 @@ async fn poll(
     };
     let mut answers: FuturesUnordered<_> = replicas.into_iter().map(ask).collect();
 
+    let own_disk =
+        if incarnation.may_go_on.load(Relaxed) { OwnDisk::Trusted } else { OwnDisk::Suspect };
     let (mut reports, mut verdict) = (BTreeMap::new(), Verdict::Wait);
     let mut deadline = Instant::now() + poll_timeout(node);
     // A cluster that has yet to have a leader has nothing to forget.
@@ -365,7 +370,7 @@ async fn poll(
         reports.insert(from, report);
         is_new |= has_just_founded;
         verdict = if reports.contains_key(&me.id) {
-            judge(me.id, &reports, OwnDisk::Suspect)
+            judge(me.id, &reports, own_disk)
         } else {
             Verdict::Wait
         };

@@ -1,6 +1,7 @@
 //! The ledger on several nodes. Apart from `on_disk`, the clock is paused and every time is simulated.
 
 mod absent_site;
+mod bare_majority;
 mod catalog;
 mod clocks;
 mod damage;

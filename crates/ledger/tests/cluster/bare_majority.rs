@@ -1,0 +1,70 @@
+//! Voters that restart and are only just a majority wait for another, until an operator ends that.
+
+use tallyfold_host::DiskImage;
+use tallyfold_model::NodeId;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::*;
+
+async fn expect_wait(cluster: &Cluster, words: &str) {
+    for gateway in 0..2 {
+        let ledger = cluster.ledger(gateway);
+        let (snapshot, ()) = tokio::join!(timeout(ms(30_000), ledger.newest()), sleep(ms(30_000)));
+        assert!(!matches!(snapshot, Ok(Ok(_))), "n{gateway} answers");
+        let why = ledger.why_stopped().or(ledger.why_waiting()).expect("it gives no reason");
+        assert!(why.message.contains(words), "{why}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operator_ends_the_wait_for_a_dead_voter_and_nothing_is_lost() {
+    for (voters, restarted) in [(3, 0..2), (3, 0..1), (3, 1..2), (5, 0..3), (5, 2..3)] {
+        let mut cluster = Cluster::new(1, voters, voters, |_| {}).await;
+        let dead = voters / 2 + 1..voters;
+        cluster.save(0, 0..5).await;
+        dead.clone().for_each(|node| cluster.kill(node));
+        for node in restarted {
+            cluster.restart(node).await;
+        }
+        expect_wait(&cluster, &format!("waits for n{}", dead.start)).await;
+
+        soon(cluster.ledger(0).accept_loss()).await.unwrap();
+        cluster.save(1, 5..10).await;
+        assert!(!cluster.ledger(1).catalog().has_accepted_loss());
+        for node in dead {
+            cluster.restart(node).await;
+        }
+        cluster.settle().await;
+        cluster.check(0..voters).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_operator_hears_first_if_the_majority_has_forgotten_an_entry() {
+    let mut cluster = Cluster::new(2, 4, 3, |_| {}).await;
+    cluster.kill(1);
+    cluster.save(0, 0..5).await;
+    soon(cluster.nodes[&3].follower.next(&Default::default())).await.unwrap();
+    cluster.network.isolate(NodeId(2));
+    cluster.restart_from(0, DiskImage::default()).await;
+    cluster.restart(1).await;
+    expect_wait(&cluster, "has forgotten what n3 saw").await;
+
+    cluster.network.heal();
+    cluster.settle().await;
+    cluster.check(0..3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_operator_lets_half_of_the_voters_go_on() {
+    let mut cluster = Cluster::new(3, 6, 6, |_| {}).await;
+    cluster.save(0, 0..5).await;
+    (0..6).for_each(|node| cluster.kill(node));
+    for node in 0..3 {
+        cluster.restart(node).await;
+    }
+    sleep(ms(15_000)).await;
+    let refusal = soon(cluster.ledger(0).accept_loss()).await.unwrap_err();
+    assert!(refusal.message.contains("on empty folders"), "{refusal}");
+    never(cluster.ledger(0).newest()).await;
+}
