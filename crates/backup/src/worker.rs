@@ -7,14 +7,13 @@
 use std::{sync::Arc, time::Duration};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_ingest::{CopyDecoder, Original, PredicateCompiler};
 use tallyfold_ledger::{Follower, ShardStatus};
 use tallyfold_model::{Code, Digest, Entry, Error, Removals, Result, Snapshot, Table};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tallyfold_store::{Store, Wanted};
+use tallyfold_store::{BatchCopy, Store, Wanted};
 use tokio::{sync::Semaphore, time::timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -204,7 +203,7 @@ type Remains = Option<Digest>;
 
 /// What has been read of some consecutive batches.
 struct Copies {
-    copies: Vec<Option<Bytes>>,
+    copies: Vec<Option<BatchCopy>>,
     decoder: CopyDecoder,
     schema: SchemaRef,
 }

@@ -1,10 +1,6 @@
 //! A copy is a batch's rows, encoded once by the node that takes it. These are the ways in which one travels.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -15,14 +11,9 @@ use tallyfold_model::{
     Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec,
 };
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tallyfold_store::{Erasure, Wanted};
+use tallyfold_store::{BatchCopy, Erasure, Wanted};
 
-use crate::{
-    bases::ProducerHash,
-    controller::survey::Probe,
-    permits::Permit,
-    verification::{self, Standing},
-};
+use crate::{bases::ProducerHash, controller::survey::Probe, permits::Permit};
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
@@ -167,13 +158,23 @@ pub struct Fetch {
     pub erasure: Erasure,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Fetched {
-    /// An item for each of the first so many batches, at least one and as many as fit a page: its copy,
-    /// or `None` if the holder has no good one.
-    pub copies: Vec<Option<Bytes>>,
-    /// See [`tallyfold_store::Store::is_unattested`].
-    pub is_unattested: bool,
+/// An item for each of the first so many batches, at least one and as many as fit a page: its copy,
+/// or `None` if the holder has no good one.
+pub type Fetched = Vec<Option<BatchCopy>>;
+
+/// The rows of a committed batch, if a copy from a holder that suits an erasure matches its digest.
+pub fn verified_rows(
+    table: &Table,
+    batch: &Wanted,
+    copy: &BatchCopy,
+    erasure: Erasure,
+) -> Result<RecordBatch> {
+    let rows = read(&table.spec, Reader::new(&copy.bytes))?;
+    let is_expected = copy.trimmed.is_none() || erasure.may_have_trimmed(batch.snapshot);
+    match is_expected && copy.is_verified_by(table, batch.digest, &rows) {
+        true => Ok(rows),
+        false => Err(Error::corrupt("a copy does not hold the rows that its digest names")),
+    }
 }
 
 impl Fetch {
@@ -186,65 +187,40 @@ impl Fetch {
 
     pub async fn ask(&self, net: &Net, holder: NodeId, timeout: Duration) -> Result<Fetched> {
         match ask_holder(net, holder, self, timeout).await? {
-            page if page.copies.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
+            page if page.is_empty() => Err(Error::corrupt(format!("{holder} sent no page"))),
             page => Ok(page),
         }
     }
 
-    /// The rows of the first batch, which was saved with so many, from a copy that is
-    /// [verified or stands](verification) beside those of the other holders.
+    /// The rows of the first batch, from the first holder whose copy matches its digest.
     pub async fn rows(
         &self,
         host: &Host,
         net: &Net,
         layout: &Layout,
         table: &Arc<Table>,
-        saved_rows: u32,
         permit: &mut Permit<'_>,
     ) -> Option<RecordBatch> {
         let batch = *self.wanted.first()?;
         let erasure = self.erasure;
         for timeout in Self::TIMEOUTS {
-            let (mut decoded, mut evidence) = (Vec::new(), Vec::new());
-            let mut has_asked_all = true;
-            let mut to_ask = VecDeque::from_iter(holders(net, layout, self.shard));
-            let mut have_given = BTreeSet::new();
-            while let Some(holder) = to_ask.pop_front() {
-                if decoded.is_empty() {
-                    permit.give_back();
-                }
+            for holder in holders(net, layout, self.shard) {
+                permit.give_back();
                 let share = tokio::select! {
                     biased;
                     share = permit.take(holder) => share,
                     () = until(|| net.is_suspect(holder)) => continue,
-                    () = tokio::time::sleep(timeout) => {
-                        has_asked_all = false;
-                        continue;
-                    }
+                    () = tokio::time::sleep(timeout) => continue,
                 };
                 let reply = self.ask(net, holder, timeout).await;
                 drop(share);
-                let Ok(Fetched { mut copies, is_unattested }) = reply else { continue };
-                let Some(copy) = copies.pop().flatten() else { continue };
+                let Some(copy) = reply.ok().and_then(|mut copies| copies.pop()?) else { continue };
                 let table = table.clone();
-                let examine =
-                    move || verification::examine(&table, &copy, &batch, Some(saved_rows), erasure);
-                let Ok((rows, mut own)) = host.compute(examine).await else { continue };
-                let is_first = have_given.insert(holder);
-                own.has_vote = is_first && !is_unattested;
-                if own.standing(&evidence) == Standing::Right {
+                if let Ok(rows) =
+                    host.compute(move || verified_rows(&table, &batch, &copy, erasure)).await
+                {
                     return Some(rows);
                 }
-                // Unless another confirms it, it has to be read a second time.
-                to_ask.extend(is_first.then_some(holder));
-                decoded.push(rows);
-                evidence.push(own);
-            }
-            let stands = |&at: &usize| {
-                evidence[at].stands_beside(&[&evidence[..at], &evidence[at + 1..]].concat())
-            };
-            if let Some(at) = (0..evidence.len()).find(stands).filter(|_| has_asked_all) {
-                return Some(decoded.swap_remove(at));
             }
         }
         None

@@ -9,9 +9,12 @@ use tallyfold_model::{
     BatchId, Code, Entry, Error, Removals, Result, Shard, Snapshot, Span, Table,
 };
 use tallyfold_net::Net;
-use tallyfold_store::{CompilePredicate, Erasure, undeleted};
+use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
 
-use crate::{Permit, PredicateCompiler, compiler_for, copies::Fetch, verification};
+use crate::{
+    Permit, PredicateCompiler, compiler_for,
+    copies::{Fetch, verified_rows},
+};
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
 #[derive(Clone)]
@@ -29,8 +32,7 @@ impl Fetcher {
     }
 
     /// The rows of a saved batch that a snapshot has, which by default is the newest. They are
-    /// verified against the ledger's digest, or compared between holders if an erasure has taken
-    /// some.
+    /// verified against their digest.
     pub async fn fetch(
         &self,
         table: &str,
@@ -73,7 +75,7 @@ impl Fetcher {
         let shard = Shard { table: table.id, partition };
         let decoder = CopyDecoder::new(table.clone(), state, at, compiler);
         let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
-        let rows = fetch.rows(host, net, &ledger.layout(), &table, entry.rows, permit).await;
+        let rows = fetch.rows(host, net, &ledger.layout(), &table, permit).await;
         let rows = rows.ok_or_else(|| {
             Error::unavailable(format!("no good copy of batch {batch} is within reach"))
         })?;
@@ -106,14 +108,8 @@ impl CopyDecoder {
     }
 
     /// The rows of a batch that has been neither retracted nor truncated.
-    pub fn rows(&self, batch: &Entry, copy: &[u8]) -> Result<RecordBatch> {
-        let (rows, _) = verification::examine(
-            &self.table,
-            copy,
-            &batch.into(),
-            Some(batch.rows),
-            self.erasure(),
-        )?;
+    pub fn rows(&self, batch: &Entry, copy: &BatchCopy) -> Result<RecordBatch> {
+        let rows = verified_rows(&self.table, &batch.into(), copy, self.erasure())?;
         self.undeleted(batch, rows)
     }
 

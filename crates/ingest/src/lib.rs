@@ -22,7 +22,6 @@ mod intake;
 mod permits;
 mod relay;
 mod replica;
-mod verification;
 
 use std::{sync::Arc, time::Duration};
 

@@ -41,6 +41,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
+async fn open(host: Host) -> Result<Store, Box<dyn Error>> {
+    let store = Store::open(host, StoreConfig::default()).await?;
+    store.verify_by(Box::new(|id| {
+        Some(tallyfold_model::Table::new(id, Default::default(), table()).into())
+    }));
+    Ok(store)
+}
+
 async fn measure(traffic: Traffic, batches: usize) -> Result<(), Box<dyn Error>> {
     let (folder, mut coding) = (tempfile::tempdir()?, Duration::ZERO);
     let copies = traffic.batches().take(batches).map(|(entry, rows)| {
@@ -55,7 +63,7 @@ async fn measure(traffic: Traffic, batches: usize) -> Result<(), Box<dyn Error>>
     println!("  as copies: {:.2} B and {:.0} ns a row", bytes as f64 / rows, nanos(coding));
 
     let host = Host::new(LocalMachine::new(folder.path(), 1, 2 << 20)?);
-    let (store, began) = (Store::open(host.clone(), StoreConfig::default()).await?, Instant::now());
+    let (store, began) = (open(host.clone()).await?, Instant::now());
     for (entries, copies) in entries.chunks(64).zip(copies.chunks(64)) {
         let puts = entries.iter().zip(copies);
         try_join_all(puts.map(|(e, copy)| store.put(SHARD, e.attempt, e.digest, copy.clone())))
@@ -81,7 +89,7 @@ async fn measure(traffic: Traffic, batches: usize) -> Result<(), Box<dyn Error>>
     host.stop();
 
     let (host, began) = (Host::new(LocalMachine::new(folder.path(), 1, 2 << 20)?), Instant::now());
-    let store = Store::open(host, StoreConfig::default()).await?;
+    let store = open(host).await?;
     let disk_bytes = store.status(SHARD).map_or(0, |status| status.disk_bytes);
     println!("  starting: {:?}; on disk: {:.2} B a row", began.elapsed(), disk_bytes as f64 / rows);
 

@@ -42,29 +42,26 @@ impl Wanted {
     }
 }
 
-/// No batch has so many rows.
-const NOT_KEPT: u32 = u32::MAX;
-
 /// An [`Entry`], in which what many batches have in common is shared.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub id: Wanted,
     pub producer: Arc<String>,
-    /// With `saved_rows`, it lets the ledger make a lost manifest again. Format 3 kept neither.
+    /// With `saved_rows`, it lets the ledger make a lost manifest again.
     pub seq: u64,
-    /// Its rows before any erasure, or [`NOT_KEPT`].
+    /// Its rows before any erasure.
     pub saved_rows: u32,
     pub rows: u32,
     pub times: Option<TimeSpan>,
+    /// A segment lists those of the rows that it has. In the log they are unknown.
     pub keys: Arc<KeySet>,
 }
 
 impl Batch {
     pub fn from_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Self> {
-        let (mut producers, mut key_sets) = (BTreeMap::new(), BTreeMap::new());
+        let (mut producers, unknown_keys) = (BTreeMap::new(), Arc::new(KeySet::Any));
         let batches = entries.map(|entry| {
-            let (producer, ZoneMap { times, keys }) =
-                (entry.batch.producer.as_str(), &entry.zone_map);
+            let producer = entry.batch.producer.as_str();
             Self {
                 id: entry.into(),
                 producer: Arc::clone(
@@ -73,46 +70,35 @@ impl Batch {
                 seq: entry.batch.seq,
                 saved_rows: entry.rows,
                 rows: entry.rows,
-                times: *times,
-                keys: Arc::clone(
-                    key_sets.entry(plain(keys)).or_insert_with(|| keys.clone().into()),
-                ),
+                times: entry.zone_map.times,
+                keys: unknown_keys.clone(),
             }
         });
         batches.collect()
     }
 
-    /// Its entry, and whether that has its seq. Erasure may have narrowed its keys.
-    pub fn entry(&self) -> (Entry, bool) {
-        let has_seq = self.has_seq();
-        let entry = Entry {
+    /// Its entry, as the ledger has it.
+    pub fn entry(&self) -> Entry {
+        Entry {
             batch: BatchId { producer: self.producer.to_string(), seq: self.seq },
             snapshot: self.id.snapshot,
             attempt: self.id.attempt,
             digest: self.id.digest,
-            rows: if has_seq { self.saved_rows } else { self.rows },
-            zone_map: ZoneMap { times: self.times, keys: KeySet::clone(&self.keys) },
-        };
-        (entry, has_seq)
+            rows: self.saved_rows,
+            zone_map: ZoneMap { times: self.times, keys: KeySet::Any },
+        }
     }
 
-    /// Its rows before any erasure, unless it was listed in format 3.
-    pub fn rows_when_saved(&self) -> Option<u32> {
-        Some(self.saved_rows).filter(|&rows| rows != NOT_KEPT)
+    /// Gives it the keys that its rows were found to have. Its times are only widened, since it
+    /// expires by those that it was saved with.
+    pub fn with_zone_map(self, mut found: ZoneMap) -> Self {
+        found.include(&ZoneMap { times: self.times, ..ZoneMap::default() });
+        Self { times: found.times, keys: found.keys.into(), ..self }
     }
 
-    /// Whether a segment may have it with only some of its rows, which its digest cannot verify.
-    pub fn may_be_partial(&self) -> bool {
+    /// Whether an erasure has taken some of its rows, and left some.
+    pub fn is_partial(&self) -> bool {
         (1..self.saved_rows).contains(&self.rows)
-    }
-
-    pub fn has_seq(&self) -> bool {
-        self.saved_rows != NOT_KEPT
-    }
-
-    /// The same as format 3 has it.
-    pub fn without_seq(&self) -> Self {
-        Self { seq: 0, saved_rows: NOT_KEPT, ..self.clone() }
     }
 }
 
@@ -144,6 +130,7 @@ impl Listing {
         }
         write_shared(out, batches.iter().map(|batch| &batch.producer));
         write_shared(out, batches.iter().map(|batch| &batch.keys));
+        self.write_seqs(out);
     }
 
     pub fn read(input: &mut Reader) -> Result<Self> {
@@ -163,17 +150,17 @@ impl Listing {
                 id: Wanted { snapshot, attempt, digest: Digest(digests[at]) },
                 producer,
                 seq: 0,
-                saved_rows: NOT_KEPT,
+                saved_rows: 0,
                 rows: rows[at] as u32,
                 times: (timed[at] != 0).then_some(times),
                 keys,
             }
         });
-        Ok(Self { span, batches: batches.collect() })
+        Self { span, batches: batches.collect() }.with_seqs(input)
     }
 
-    /// Writes what format 3 did not keep. That goes last in a frame, so a reader can tell if it is there.
-    pub fn write_seqs(&self, out: &mut Writer) {
+    /// Writes the seqs, and how many rows each batch has lost.
+    fn write_seqs(&self, out: &mut Writer) {
         let mut last_seqs = BTreeMap::new();
         let steps = self.batches.iter().map(|batch| {
             batch.seq.wrapping_sub(last_seqs.insert(&batch.producer, batch.seq).unwrap_or(0)) as i64
@@ -192,10 +179,7 @@ impl Listing {
         out.ints(&Vec::from_iter(erased));
     }
 
-    pub fn with_seqs(mut self, input: &mut Reader) -> Result<Self> {
-        if input.remaining() == 0 {
-            return Ok(self);
-        }
+    fn with_seqs(mut self, input: &mut Reader) -> Result<Self> {
         let are_steps = input.u8()? != 0;
         let seqs = input.ints(self.batches.len())?;
         let erased = input.ints(self.batches.len())?;
@@ -256,15 +240,12 @@ mod tests {
 
     #[test]
     fn a_listing_comes_back_and_no_change_to_a_byte_makes_it_panic() {
-        let batches = Batch::from_entries(Vec::from_iter((1..9).map(entry)).iter());
+        let mut batches = Batch::from_entries(Vec::from_iter((1..9).map(entry)).iter());
+        batches[0].keys = entry(1).zone_map.keys.into();
         let (listing, mut out) =
             (Listing { span: Span::through(Snapshot(9)), batches }, Writer::new());
         listing.write(&mut out);
-        listing.write_seqs(&mut out);
-        let read = |bytes: &[u8]| {
-            let mut input = Reader::new(bytes);
-            Listing::read(&mut input)?.with_seqs(&mut input)
-        };
+        let read = |bytes: &[u8]| Listing::read(&mut Reader::new(bytes));
         let sound = out.into_bytes();
         assert_eq!(read(&sound), Ok(listing));
         for (at, byte) in (0..sound.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)))

@@ -8,7 +8,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    ops::ControlFlow,
     sync::Arc,
 };
 
@@ -16,19 +15,18 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_codec::{BatchMetadata, Batches, Block, BlockReader, Reader};
-use tallyfold_model::{Error, Result, RetentionWatermark, Span};
+use tallyfold_model::{Error, Result, RetentionWatermark, Span, ZoneMap};
 
 use crate::{
-    StoreConfig,
+    BatchCopy, StoreConfig, TrimmedDigest,
     batch::{Batch, Listing, Position},
+    erasure::TrimPlan,
     folder::{Folder, Selected},
-    index_verification::is_true_of_its_rows,
+    index_verification::{is_true_of_its_rows, zone_map_of},
     log::Place,
-    removed::Removed,
-    segment::{self, CodedUnit, Contents, Segment, SegmentWriter, UnitHash, UnitReader},
+    segment::{self, CodedUnit, Contents, Segment, SegmentWriter, UnitHash, UnitReader, encloses},
     selection::Selection,
     source::{Source, copy_of, metadata_of},
-    verification::Verdict,
 };
 
 /// A row of a narrow table has at most so many columns, and takes at most so much in a copy.
@@ -48,8 +46,51 @@ enum Origin {
         unit: usize,
         place: usize,
     },
-    /// All its rows are erased.
-    Nowhere,
+    /// All its rows are erased, and this copy has none.
+    Emptied(Bytes),
+}
+
+/// A batch as the new segment will list it.
+struct Member {
+    batch: Batch,
+    weight: u32,
+    trimmed: Option<TrimmedDigest>,
+    origin: Origin,
+}
+
+impl Member {
+    /// The new segment is verified against all that is taken from the copy here.
+    fn in_log(folder: &Folder, mut batch: Batch, place: Place) -> Result<(Self, usize)> {
+        let BatchCopy { bytes, trimmed } = folder.read_committed(&batch, &place)?;
+        let found = zone_map_of(&folder.table()?.spec, &bytes);
+        // A trimmed copy's count of rows is relied on, and one that cannot be decoded must be reported.
+        if trimmed.is_some() || found.is_err() {
+            folder.verify_anew(&batch, &place)?;
+            batch.rows = Reader::new(&bytes).row_count()? as u32;
+        }
+        let batch = batch.with_zone_map(found?);
+        let columns = Reader::new(&bytes).column_count().unwrap_or(0);
+        let weight = weight_of(&batch, &bytes, columns);
+        Ok((Self { batch, weight, trimmed, origin: Origin::Log(place) }, columns))
+    }
+
+    /// Makes it what a plan says. If it must be trimmed for that, it gives the batch as it was.
+    fn follow(&mut self, plan: &TrimPlan) -> Result<Option<Batch>> {
+        // A repair may have brought another copy since the plan was made.
+        let outdated = || Error::unavailable("a batch has changed since its erasure was planned");
+        let position = self.batch.id.position();
+        let planned = *plan.outcome.0.get(&position).ok_or_else(outdated)?;
+        if std::mem::replace(&mut self.trimmed, planned) == planned {
+            return Ok(None);
+        }
+        let remainder = plan.remainders.get(&position).ok_or_else(outdated)?;
+        let before = self.batch.clone();
+        (self.batch.rows, self.batch.keys) = (remainder.rows, remainder.keys.clone().into());
+        if remainder.rows == 0 {
+            (self.weight, self.origin) = (0, Origin::Emptied(plan.removed.empty_copy()?));
+        }
+        Ok((remainder.rows > 0).then_some(before))
+    }
 }
 
 /// A unit of an old segment, in memory.
@@ -73,27 +114,28 @@ struct Compaction {
     origins: Vec<Origin>,
     /// The batches that lose some of their rows, as they were before.
     trimmed: BTreeMap<Position, Batch>,
-    removed: Removed,
+    plan: Option<TrimPlan>,
     units: Vec<Vec<u32>>,
     /// The last unit that was read from each source. The next new unit often needs the same.
     loaded: Mutex<BTreeMap<usize, (usize, Loaded)>>,
 }
 
-/// Writes all the units of a span's segment, and leaves it to the caller to finish it.
+/// Writes all the units of a span's segment, and leaves it to the caller to finish it. Rows
+/// are left out only by an agreed `plan`.
 pub async fn write_units(
     folder: &Arc<Folder>,
     span: Span,
     watermark: RetentionWatermark,
+    plan: Option<TrimPlan>,
 ) -> Result<SegmentWriter> {
     let host = &folder.around.host;
     let planner = folder.clone();
     let begin = move || {
-        let is_verified = planner.verifies_rows();
-        let job = Compaction::plan(&planner, span, watermark)?;
+        let job = Compaction::new(&planner, span, watermark, plan)?;
         let path = Segment::path(&planner.path, span);
         let unit_sizes = job.units.iter().map(Vec::len);
         let host = &planner.around.host;
-        let writer = SegmentWriter::create(host, &path, &job.contents, unit_sizes, is_verified)?;
+        let writer = SegmentWriter::create(host, &path, &job.contents, unit_sizes)?;
         Result::<_>::Ok((Arc::new(job), writer))
     };
     let (job, mut writer) = host.io(begin).await?;
@@ -109,108 +151,66 @@ pub async fn write_units(
 }
 
 impl Compaction {
-    fn plan(folder: &Arc<Folder>, span: Span, watermark: RetentionWatermark) -> Result<Self> {
+    fn new(
+        folder: &Arc<Folder>,
+        span: Span,
+        watermark: RetentionWatermark,
+        plan: Option<TrimPlan>,
+    ) -> Result<Self> {
         // Removed batches stay in the list, so they are selected like any others.
         let mut selection = Selection::everything(span, watermark);
         let Selected { segments, logged, .. } = folder.select(&mut selection)?;
-        let removed = folder.shard_state.lock().to_erase_from(span);
-        let erasure = folder.shard_state.lock().erasure();
         let sources = segments.iter().map(|segment| Source::open(folder, segment));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let is_taken = |batch: &Batch| selection.takes_stored(batch);
-        let count_rows_left = || {
-            let mut rows_left = folder.rows_left_in_log(&logged, &removed)?;
-            for open in &sources {
-                open.verify_index(is_taken)?;
-                removed.visit_trimmed(open, is_taken, |batch, rows| {
-                    rows_left.insert(batch.id.position(), rows);
-                    ControlFlow::Continue(())
-                })?;
-            }
-            Result::<_>::Ok(rows_left)
-        };
-        let rows_left = count_rows_left()?;
-        // No later verification would show that a batch was emptied by mistake.
-        if rows_left.values().any(|&rows| rows == 0) && rows_left != count_rows_left()? {
-            return Err(Error::corrupt("two counts of the rows that an erasure leaves differ"));
-        }
         let mut members = Vec::new();
         let mut widest = 0;
         for (source, open) in sources.iter().enumerate() {
+            let contents = open.contents()?;
             for (unit, reader) in open.units()?.iter().enumerate() {
-                let batches = open.contents()?.stored(reader.places.clone()).enumerate();
-                let taken = batches.filter(|(_, (batch, _))| selection.takes_stored(batch));
+                let batches = contents.stored(reader.places.clone()).enumerate();
+                let taken = batches.filter(|(_, (batch, _))| is_taken(batch));
                 let before = members.len();
-                members.extend(taken.map(|(place, (batch, weight))| {
-                    (batch.clone(), weight, Origin::Segment { source, unit, place })
+                members.extend(taken.map(|(place, (batch, weight))| Member {
+                    batch: batch.clone(),
+                    weight,
+                    trimmed: contents.trimmed_digest(batch),
+                    origin: Origin::Segment { source, unit, place },
                 }));
                 // A unit that gives no batch may be damaged.
                 if members.len() > before {
-                    // No digest would show a change since its verification in a batch that is
-                    // trimmed.
-                    if erasure.may_have_trimmed(open.segment.span().after) {
-                        open.segment.verified_units.lock().remove(&unit);
-                    }
                     open.verify_rows(unit, is_taken)?;
                     widest = widest.max(columns_of(open, reader)?);
                 }
             }
         }
         for (batch, place) in logged {
-            let copy = folder.read_committed(&batch, &place)?;
-            let columns = Reader::new(&copy).column_count().unwrap_or(0);
+            let (member, columns) = Member::in_log(folder, batch, place)?;
             widest = widest.max(columns);
-            let weight = weight_of(&batch, &copy, columns);
-            members.push((batch, weight, Origin::Log(place)));
+            members.push(member);
         }
-        members.sort_unstable_by_key(|(batch, ..)| batch.id.position());
-        for segment in &segments {
-            for (position, learnt) in segment.learnt_seqs.lock().iter() {
-                if let Ok(at) = members.binary_search_by_key(position, |it| it.0.id.position()) {
-                    (members[at].0.seq, members[at].0.saved_rows) = *learnt;
-                }
-            }
-        }
+        members.sort_unstable_by_key(|member| member.batch.id.position());
         let mut trimmed = BTreeMap::new();
-        for (batch, weight, origin) in &mut members {
-            let position = batch.id.position();
-            match rows_left.get(&position) {
-                None => {}
-                Some(0) => {
-                    *batch = Batch { rows: 0, keys: Arc::default(), ..batch.clone() };
-                    *weight = 0;
-                    *origin = Origin::Nowhere;
-                }
-                Some(&rows) => {
-                    trimmed.insert(position, batch.clone());
-                    batch.rows = rows;
-                }
-            }
-            // A batch of format 3 spells out its keys, of which some may have no rows left.
-            let was_trimmed = segments.iter().any(|it| it.trimmed.lock().contains(&position));
-            if was_trimmed || trimmed.contains_key(&position) {
-                batch.keys = batch.keys.redacted().into();
+        if let Some(plan) = &plan {
+            for member in &mut members {
+                trimmed.extend(member.follow(plan)?.map(|before| (before.id.position(), before)));
             }
         }
 
-        let (batches, weights, origins): (Vec<_>, Vec<_>, Vec<_>) = members.into_iter().collect();
+        let partial = members.iter().filter(|member| member.batch.is_partial());
+        let digests =
+            partial.filter_map(|it| Some((it.batch.id.position(), it.trimmed?))).collect();
+        let (batches, weights, origins): (Vec<_>, Vec<_>, Vec<_>) =
+            members.into_iter().map(|it| (it.batch, it.weight, it.origin)).collect();
         // In a block, every row has the columns of the widest batch.
         let padded = batches.iter().zip(&weights).map(|(it, &own)| by_columns(it, widest).max(own));
         let units =
             segment::units(&batches, &Vec::from_iter(padded), folder.around.config.block_rows);
         let listing = Listing { span, batches };
-        let contents = Contents { listing, weights, stored_order: units.concat() };
-        let loaded = Mutex::default();
-        Ok(Self {
-            folder: folder.clone(),
-            sources,
-            contents,
-            origins,
-            trimmed,
-            removed,
-            units,
-            loaded,
-        })
+        let contents =
+            Contents { listing, weights, stored_order: units.concat(), trimmed: digests };
+        let (folder, loaded) = (folder.clone(), Mutex::default());
+        Ok(Self { folder, sources, contents, origins, trimmed, plan, units, loaded })
     }
 
     async fn make_unit(self: Arc<Self>, unit: usize) -> Result<(CodedUnit, UnitHash)> {
@@ -219,75 +219,12 @@ impl Compaction {
         let inputs = host.io(move || loader.load(unit)).await?;
         let coder = self.clone();
         let code = move || coder.code_and_verify(unit, &coder.trim(unit, inputs)?);
-        let coded = async {
-            let (coded, hash, verdicts) = host.chore(|| Error::instead_of_panic(code)).await?;
-            if verdicts.iter().any(|&it| it != Verdict::Right) {
-                self.clone().verify_trimmed(unit, verdicts).await?;
-            }
-            Ok((coded, hash))
-        };
-        let coded = coded.await;
+        let coded = host.chore(|| Error::instead_of_panic(code)).await;
         // Blocks are decoded from memory, where damage is reported to nobody.
         if coded.is_err() {
             host.io(move || self.blame(unit)).await;
         }
         coded
-    }
-
-    /// Reads and trims a unit's batches a second time, and fails unless that gives the same rows. For
-    /// a trimmed batch, that carries the verification of its old place over to the new one.
-    async fn verify_trimmed(self: Arc<Self>, unit: usize, verdicts: Vec<Verdict>) -> Result<()> {
-        let host = self.folder.around.host.clone();
-        let loader = self.clone();
-        let load = move || {
-            loader.loaded.lock().clear();
-            let inputs = loader.load(unit)?;
-            Result::<_>::Ok((inputs, loader.altered_sources(unit)?))
-        };
-        let (inputs, altered) = host.io(load).await?;
-        let verify = move || {
-            let copies = self.untrimmed_copies(unit, &inputs)?;
-            for ((&at, copy), coded) in self.units[unit].iter().zip(copies).zip(verdicts) {
-                if coded == Verdict::Right {
-                    continue;
-                }
-                let before = self.before_trimming(at);
-                let original = self.folder.judge(before.unwrap_or(self.batch(at)), &copy)?;
-                let is_verified = match (original, &self.origins[at as usize]) {
-                    (Verdict::Trimmed(_), &Origin::Segment { source, unit, .. }) => {
-                        !altered.contains(&(source, unit))
-                    }
-                    _ => original != Verdict::Wrong,
-                };
-                let due = match before {
-                    Some(batch) => {
-                        let trimmed = self.removed.trimmed_copy(batch, &copy)?;
-                        self.folder.judge(self.batch(at), &trimmed)?
-                    }
-                    None => original,
-                };
-                if !is_verified || due != coded {
-                    return Err(wrong_rows());
-                }
-            }
-            Ok(())
-        };
-        host.chore(|| Error::instead_of_panic(verify)).await
-    }
-
-    /// Those of the old units behind a new one that no longer have their hashes.
-    fn altered_sources(&self, unit: usize) -> Result<BTreeSet<(usize, usize)>> {
-        let origins = self.units[unit].iter().filter_map(|&at| match self.origins[at as usize] {
-            Origin::Segment { source, unit, .. } => Some((source, unit)),
-            Origin::Log(_) | Origin::Nowhere => None,
-        });
-        let mut altered = BTreeSet::new();
-        for (source, unit) in BTreeSet::from_iter(origins) {
-            if self.sources[source].units()?[unit].is_altered() {
-                altered.insert((source, unit));
-            }
-        }
-        Ok(altered)
     }
 
     /// Reports those of a unit's inputs that are damaged or wrong.
@@ -303,7 +240,7 @@ impl Compaction {
                 Origin::Segment { source, unit, .. } => {
                     self.sources[source].segment.verified_units.lock().remove(&unit);
                 }
-                Origin::Nowhere => {}
+                Origin::Emptied(_) => {}
             }
         }
     }
@@ -316,10 +253,11 @@ impl Compaction {
     fn load(&self, unit: usize) -> Result<Vec<Input>> {
         let mut needed: BTreeMap<(usize, usize), Loaded> = BTreeMap::new();
         let inputs = self.units[unit].iter().map(|&at| match self.origins[at as usize] {
-            Origin::Nowhere => self.removed.empty_copy().map(Input::Copy),
-            Origin::Log(ref place) => {
-                self.folder.read_committed(self.batch(at), place).map(Input::Copy)
-            }
+            Origin::Emptied(ref copy) => Ok(Input::Copy(copy.clone())),
+            Origin::Log(ref place) => self
+                .folder
+                .read_committed(self.batch(at), place)
+                .map(|copy| Input::Copy(copy.bytes)),
             Origin::Segment { source, unit, place } => {
                 let loaded = match needed.entry((source, unit)) {
                     Entry::Occupied(known) => known.into_mut(),
@@ -365,12 +303,11 @@ impl Compaction {
     /// Takes the rows that are to be erased out of a unit's batches.
     fn trim(&self, unit: usize, inputs: Vec<Input>) -> Result<Vec<Input>> {
         let places = &self.units[unit];
-        if places.iter().all(|&at| self.before_trimming(at).is_none()) {
-            return Ok(inputs);
-        }
+        let loses_rows = places.iter().any(|&at| self.before_trimming(at).is_some());
+        let Some(plan) = self.plan.as_ref().filter(|_| loses_rows) else { return Ok(inputs) };
         let trim = |(&at, copy): (&u32, Bytes)| match self.before_trimming(at) {
             Some(batch) => {
-                let trimmed = self.removed.trimmed_copy(batch, &copy)?;
+                let trimmed = plan.apply(batch, &copy)?.bytes;
                 let is_as_planned =
                     Reader::new(&trimmed).row_count()? == self.batch(at).rows as usize;
                 is_as_planned.then_some(Input::Copy(trimmed)).ok_or_else(wrong_rows)
@@ -381,17 +318,10 @@ impl Compaction {
     }
 
     /// Codes a unit, and decodes it again to see what the digests say of its batches.
-    fn code_and_verify(
-        &self,
-        unit: usize,
-        inputs: &[Input],
-    ) -> Result<(CodedUnit, UnitHash, Vec<Verdict>)> {
+    fn code_and_verify(&self, unit: usize, inputs: &[Input]) -> Result<(CodedUnit, UnitHash)> {
         let coded = self.code(unit, inputs)?;
         // The hash comes first, so that it cannot vouch for a change after the verification.
         let hash = coded.hash();
-        if !self.folder.verifies_rows() {
-            return Ok((coded, hash, Vec::new()));
-        }
         let batches = Vec::from_iter(self.units[unit].iter().map(|&at| self.batch(at)));
         let batch_metadata = Vec::from_iter(batches.iter().copied().map(metadata_of));
         let decoded = match &coded {
@@ -401,35 +331,30 @@ impl Compaction {
                 (0..batches.len()).map(|place| Input::InBlock(block.clone(), place)).collect()
             }
         };
-        let copies = self.units[unit].iter().zip(copies_of(&batch_metadata, &decoded)?);
-        let verdicts = copies.map(|(&at, copy)| self.judge_with_zone_map(at, &copy));
-        let verdicts = verdicts.collect::<Result<Vec<_>>>()?;
-        if verdicts.contains(&Verdict::Wrong) {
-            return Err(wrong_rows());
+        for (&at, copy) in self.units[unit].iter().zip(copies_of(&batch_metadata, &decoded)?) {
+            self.verify(at, copy)?;
         }
         if let CodedUnit::Block(block) = &coded
             && !is_true_of_its_rows(block)?
         {
             return Err(Error::corrupt("a new unit has wrong totals, zone maps or keys"));
         }
-        Ok((coded, hash, verdicts))
+        Ok((coded, hash))
     }
 
-    /// Also fails if the rows have times or keys that are not listed, and mends that for the next try.
-    fn judge_with_zone_map(&self, at: u32, copy: &[u8]) -> Result<Verdict> {
+    /// Fails unless a batch's rows match the digest and the zone map that the new segment lists.
+    fn verify(&self, at: u32, bytes: Bytes) -> Result<()> {
         let batch = self.batch(at);
-        let verdict = self.folder.judge(batch, copy)?;
-        if verdict == Verdict::Wrong {
-            return Ok(verdict);
+        let copy = BatchCopy { bytes, trimmed: self.contents.trimmed_digest(batch) };
+        if !self.folder.is_right(batch, &copy)? {
+            return Err(wrong_rows());
         }
-        let Some(found) = self.folder.unlisted_zone_map(batch, copy)? else { return Ok(verdict) };
-        match self.origins[at as usize] {
-            Origin::Segment { source, .. } => {
-                self.folder.mark_index_corrupt(&self.sources[source].segment);
-            }
-            Origin::Log(_) | Origin::Nowhere => {
-                self.folder.shard_state.lock().widen(batch.id.position(), found);
-            }
+        let listed = ZoneMap { times: batch.times, keys: (*batch.keys).clone() };
+        if encloses(&listed, &zone_map_of(&self.folder.table()?.spec, &copy.bytes)?) {
+            return Ok(());
+        }
+        if let Origin::Segment { source, .. } = self.origins[at as usize] {
+            self.folder.mark_index_corrupt(&self.sources[source].segment);
         }
         Err(Error::corrupt("a batch has times or keys that are not listed for it"))
     }

@@ -7,11 +7,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicU64, Ordering::SeqCst},
     },
 };
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tallyfold_host::Host;
 use tallyfold_model::{Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span};
@@ -19,9 +18,11 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Blobs, StoreConfig, Tables, Wanted,
+    BatchCopy, Blobs, Peers, StoreConfig, Tables, Wanted,
     batch::{Batch, CopyName},
+    erasure::PlansForPeers,
     log::{Log, LogCopy, Place},
+    removed::Locations,
     segment::Segment,
     selection::Selection,
     shard_state::ShardState,
@@ -37,8 +38,8 @@ pub struct Surroundings {
     pub config: StoreConfig,
     /// See [`crate::Store::verify_by`].
     pub tables: OnceLock<Tables>,
-    /// See [`crate::Store::await_first_deep_scrubs`].
-    pub awaits_first_deep_scrubs: AtomicBool,
+    /// See [`crate::Store::agree_with`].
+    pub peers: OnceLock<Box<dyn Peers>>,
     /// See [`crate::Store::end_earlier_incarnations`].
     pub earlier_incarnations_end: OnceLock<Snapshot>,
     /// Held while a large batch is decoded for its verification.
@@ -74,6 +75,7 @@ pub struct Folder {
     pub advanced: Notify,
     pub may_need_maintenance: Notify,
     pub removed: CancellationToken,
+    pub plans_for_peers: PlansForPeers,
     /// Cancelled when the shard is removed, or its summaries are discarded.
     summaries_removed: Mutex<CancellationToken>,
     writing_summaries: Arc<RwLock<()>>,
@@ -83,7 +85,7 @@ pub struct Folder {
 pub struct Selected {
     pub segments: Vec<Arc<Segment>>,
     pub logged: Vec<(Batch, Place)>,
-    /// Those in the log that are left out by times or keys which have yet to be verified.
+    /// Those in the log that are left out by times which have yet to be verified.
     pub passed_over: Vec<(Batch, Place)>,
 }
 
@@ -105,6 +107,7 @@ impl Folder {
             shard_state: Mutex::default(),
             span_in_compaction: tokio::sync::Mutex::default(),
             advanced: Notify::new(),
+            plans_for_peers: PlansForPeers::default(),
             may_need_maintenance: Notify::new(),
             summaries_removed: Mutex::new(removed.child_token()),
             writing_summaries: Arc::default(),
@@ -125,7 +128,7 @@ impl Folder {
     /// Has all that was worked out from the shard's rows begin again from nothing, here and, once
     /// the ledger has [heard](crate::Store::uncorrected), on every other node.
     pub fn discard_summaries(&self) -> Result<()> {
-        self.shard_state.lock().attestations.corruptions += 1;
+        self.shard_state.lock().corrections.needed += 1;
         self.around.damage_found.notify_one();
         // The old ones can write no more, and new ones are cancelled too until the old files are gone.
         self.summaries_removed.lock().cancel();
@@ -179,8 +182,6 @@ impl Folder {
             appended.map_err(|error| error.at(format!("cannot write to {}", self.path)))?;
         for (copy, place) in copies.iter().zip(places) {
             shard_state.add_copy(copy.name, place);
-            shard_state.attestations.is_log_deep_scrubbed &=
-                copy.hash.is_none() && !shard_state.is_disputed(copy.name);
         }
         self.advanced.notify_waiters();
         Ok(())
@@ -200,7 +201,7 @@ impl Folder {
         }
         selection.losses = shard_state.losses().to_vec();
         if let Some(as_of) = selection.as_of {
-            selection.removed = shard_state.removed_from(span, as_of);
+            selection.removed = shard_state.removed_from(span, as_of, Locations::Trusted);
         }
         let mut logged = Vec::new();
         let mut passed_over = Vec::new();
@@ -209,16 +210,23 @@ impl Folder {
             if shard_state.segment_at(batch.id.snapshot).is_some() {
                 selection.repaired.insert(batch.id.position());
             }
-            if selection.takes(batch) {
-                logged.push((batch.clone(), place.ok_or_else(|| self.damaged())?.clone()));
-            } else if self.verifies_rows() && selection.counts(batch) {
-                let unverified = place.filter(|place| !place.has_true_zone_map());
-                passed_over.extend(unverified.map(|place| (batch.clone(), place.clone())));
+            if !selection.counts(batch) {
+                continue;
+            }
+            match (place, place.and_then(Place::zone_map)) {
+                (Some(place), Some(known)) => {
+                    logged.extend(selection.narrowed(batch, &known).map(|it| (it, place.clone())))
+                }
+                (Some(place), None) if selection.takes(batch) => {
+                    logged.push((batch.clone(), place.clone()))
+                }
+                (Some(place), None) => passed_over.push((batch.clone(), place.clone())),
+                (None, _) if selection.takes(batch) => return Err(self.damaged()),
+                (None, _) => {}
             }
         }
-        let segments = shard_state
-            .segments(span)
-            .filter(|it| !self.trusts_index(it) || selection.touches_segment(&it.metadata));
+        let segments =
+            shard_state.segments(span).filter(|it| selection.touches_segment(&it.metadata));
         Ok(Selected { segments: segments.cloned().collect(), logged, passed_over })
     }
 
@@ -279,14 +287,14 @@ impl Folder {
         for segment in segments {
             let source = Source::open(self, &segment)?;
             let batches = source.contents()?.listing.batches.iter();
-            let emptied = batches.filter(|it| it.rows == 0 && it.rows_when_saved() != Some(0));
+            let emptied = batches.filter(|it| it.rows == 0 && it.saved_rows > 0);
             attempts.extend(emptied.map(|batch| batch.id.attempt));
         }
         Ok(attempts)
     }
 
     /// See [`crate::Store::entries`].
-    pub fn entries(self: &Arc<Self>, span: Span) -> Result<Vec<(Entry, bool)>> {
+    pub fn entries(self: &Arc<Self>, span: Span) -> Result<Vec<Entry>> {
         let shard_state = self.shard_state.lock();
         let mut entries = Vec::from_iter(shard_state.loose(span).map(|(batch, _)| batch.entry()));
         let segments = Vec::from_iter(shard_state.segments(span).cloned());
@@ -304,7 +312,7 @@ impl Folder {
         self: &Arc<Self>,
         mut wanted: &[Wanted],
         budget_bytes: usize,
-    ) -> Vec<Option<Bytes>> {
+    ) -> Vec<Option<BatchCopy>> {
         let (mut found, mut found_bytes) = (Vec::new(), 0);
         while let [first, ..] = wanted
             && (found.is_empty() || found_bytes < budget_bytes)
@@ -327,12 +335,12 @@ impl Folder {
             drop(shard_state);
             let copies = match segment.filter(|_| run > 0) {
                 Some(segment) => self.fetch_stored(&segment, &wanted[..run]),
-                None => vec![place.and_then(|place| Some(self.read_copy(name, &place)?.bytes))],
+                None => vec![place.and_then(|place| self.read_copy(name, &place))],
             };
             wanted = &wanted[copies.len()..];
             for copy in copies {
                 if found.is_empty() || found_bytes < budget_bytes {
-                    found_bytes += copy.as_ref().map_or(0, Bytes::len);
+                    found_bytes += copy.as_ref().map_or(0, |copy| copy.bytes.len());
                     found.push(copy);
                 }
             }
@@ -344,19 +352,19 @@ impl Folder {
         self: &Arc<Self>,
         segment: &Arc<Segment>,
         run: &[Wanted],
-    ) -> Vec<Option<Bytes>> {
+    ) -> Vec<Option<BatchCopy>> {
         let found = Source::open(self, segment).and_then(|source| source.fetch(run));
         let found = found.unwrap_or_default();
         run.iter().map(|wanted| found.get(&wanted.copy_name()).cloned()).collect()
     }
 
     /// A committed batch's copy in the log.
-    pub fn read_committed(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
+    pub fn read_committed(&self, batch: &Batch, place: &Place) -> Result<BatchCopy> {
         let name = self.shard_state.lock().copy_name(&batch.id);
-        Ok(self.read_copy(name, place).ok_or_else(|| self.damaged())?.bytes)
+        self.read_copy(name, place).ok_or_else(|| self.damaged())
     }
 
-    pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<LogCopy> {
+    pub fn read_copy(&self, name: CopyName, place: &Place) -> Option<BatchCopy> {
         let copy = place.read();
         if copy.is_none() {
             self.report(&place.file.path, |shard_state| {
@@ -366,7 +374,7 @@ impl Folder {
                 shard_state.quarantine_copy(name, place);
             });
         }
-        copy.map(|copy| LogCopy { name, ..copy })
+        copy
     }
 
     /// Quarantines a segment whose file or index cannot be read, and returns the error for its
@@ -377,6 +385,11 @@ impl Folder {
         }
         self.report(&segment.path, |shard_state| shard_state.quarantine_segment(segment));
         self.damaged()
+    }
+
+    /// Quarantines a segment whose index is not true of its rows.
+    pub fn mark_index_corrupt(&self, segment: &Arc<Segment>) {
+        self.report(&segment.path, |shard_state| shard_state.quarantine_for_good(segment));
     }
 
     /// Reads all of a segment, and reports what is damaged. Says whether it got as far as trying.

@@ -20,17 +20,16 @@
 //! This crate must not know about the network: others bring it entries, missing copies, and the
 //! segments of other replicas (`shipping`).
 
-mod attestations;
 mod batch;
+mod batch_copy;
 mod blobs;
 mod compaction;
-mod deep_scrub;
+mod corrections;
 mod erasure;
 mod folder;
 mod format;
 mod frame;
 mod index_verification;
-mod legacy;
 mod log;
 mod lull;
 mod maintenance;
@@ -51,10 +50,9 @@ mod store;
 mod verification;
 
 pub use batch::Wanted;
+pub use batch_copy::{BatchCopy, TrimmedDigest};
 pub use blobs::Blobs;
-pub use deep_scrub::DeepScrub;
-pub use erasure::Erasure;
-pub use log::CopyHash;
+pub use erasure::{Erasure, Peers, TrimCheck, TrimVerdict};
 pub use morsels::Morsels;
 pub use reader::{Scan, ShardReader};
 pub use recovery::has_shards;

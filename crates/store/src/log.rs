@@ -6,7 +6,7 @@
 //! success the next time, so the log moves on to a new file.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io::ErrorKind,
     sync::{Arc, atomic::AtomicBool},
 };
@@ -15,49 +15,29 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Attempt, Error, Result, WriterId};
-use xxhash_rust::xxh3::xxh3_128;
+use tallyfold_model::{Attempt, Error, Result, WriterId, ZoneMap};
 
 use crate::{
+    BatchCopy, TrimmedDigest,
     batch::{CopyName, Listing},
     frame::{Framing, OVERHEAD_BYTES},
 };
 
 pub const SUFFIX: &str = ".log";
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 5;
 const COPY: u8 = 1;
 const LISTING: u8 = 2;
-const HASHED_COPY: u8 = 3;
+const TRIMMED_COPY: u8 = 3;
 /// A file is well below the size of a flush, so that a flush leaves most of its files with no live copy.
 const FULL_FILE_BYTES: u64 = 4 << 20;
 /// It is read in pieces, so that a sector which cannot be read costs only its own piece.
 const PIECE_BYTES: usize = 64 << 10;
 
-/// A hash of a copy's bytes, which stands in for the digest that an erasure has voided. It is taken
-/// once, when the copy is trimmed or accepted from a peer, and goes wherever the log moves the copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CopyHash([u8; 16]);
-
-impl CopyHash {
-    /// The hash of these bytes.
-    pub fn of(copy: &[u8]) -> Self {
-        Self(xxh3_128(copy).to_le_bytes())
-    }
-}
-
 /// A copy as the log keeps it.
 #[derive(Clone)]
 pub struct LogCopy {
     pub name: CopyName,
-    pub bytes: Bytes,
-    pub hash: Option<CopyHash>,
-}
-
-impl LogCopy {
-    /// A copy that may be trimmed, made just now from rows that are trusted.
-    pub fn hashed(name: CopyName, bytes: Bytes) -> Self {
-        Self { name, hash: Some(CopyHash::of(&bytes)), bytes }
-    }
+    pub copy: BatchCopy,
 }
 
 pub struct LogFile {
@@ -68,8 +48,8 @@ pub struct LogFile {
     pub is_spent: AtomicBool,
     /// Whether the copies at these offsets have [verified](crate::verification) right.
     verdicts: Mutex<BTreeMap<u64, bool>>,
-    /// The offsets of the copies whose rows are known to lie within their listed times and keys.
-    true_zone_maps: Mutex<BTreeSet<u64>>,
+    /// The zone maps that have been taken from the rows of the copies at these offsets.
+    zone_maps: Mutex<BTreeMap<u64, Arc<ZoneMap>>>,
 }
 
 impl LogFile {
@@ -79,7 +59,7 @@ impl LogFile {
             file,
             is_spent: false.into(),
             verdicts: Mutex::default(),
-            true_zone_maps: Mutex::default(),
+            zone_maps: Mutex::default(),
         })
     }
 }
@@ -109,12 +89,13 @@ impl Place {
         self.file.verdicts.lock().insert(self.offset, is_right);
     }
 
-    pub fn has_true_zone_map(&self) -> bool {
-        self.file.true_zone_maps.lock().contains(&self.offset)
+    /// The zone map of the copy's rows, if it has been taken in this incarnation.
+    pub fn zone_map(&self) -> Option<Arc<ZoneMap>> {
+        self.file.zone_maps.lock().get(&self.offset).cloned()
     }
 
-    pub fn note_true_zone_map(&self) {
-        self.file.true_zone_maps.lock().insert(self.offset);
+    pub fn note_zone_map(&self, zone_map: Arc<ZoneMap>) {
+        self.file.zone_maps.lock().insert(self.offset, zone_map);
     }
 
     pub fn forget_verdict(&self) {
@@ -122,27 +103,28 @@ impl Place {
     }
 
     /// The copy, unless it is damaged or known to be wrong.
-    pub fn read(&self) -> Option<LogCopy> {
+    pub fn read(&self) -> Option<BatchCopy> {
         (self.is_right() != Some(false)).then_some(())?;
         self.copy_in(self.file.file.read_at(self.offset, self.length as usize).ok()?)
     }
 
-    fn copy_in(&self, frame: Bytes) -> Option<LogCopy> {
+    fn copy_in(&self, frame: Bytes) -> Option<BatchCopy> {
         let payload = Framing::new(&self.file.path, FORMAT).payload(&frame, self.offset).ok()??;
         match Record::read(payload).ok()? {
-            Record::Copy(name, hash, bytes) => {
-                Some(LogCopy { name, bytes: frame.slice_ref(bytes), hash })
+            Record::Copy(_, trimmed, bytes) => {
+                Some(BatchCopy { bytes: frame.slice_ref(bytes), trimmed })
             }
             Record::Listing(_) => None,
         }
     }
 
     /// What the disk has in the place of the copy, unchecked.
-    pub fn remains(&self) -> Option<Bytes> {
+    pub fn remains(&self) -> Option<BatchCopy> {
         let frame = self.file.file.read_at(self.offset, self.length as usize).ok()?;
         let payload =
             Framing::new(&self.file.path, FORMAT).unchecked_payload(&frame, self.offset)?;
-        Some(frame.slice_ref(Record::unchecked_copy(payload)?.1))
+        let (_, trimmed, bytes) = Record::unchecked_copy(payload)?;
+        Some(BatchCopy { bytes: frame.slice_ref(bytes), trimmed })
     }
 
     /// Whether one more read fails to show that the copy is bad, if only because the disk refuses it.
@@ -155,41 +137,32 @@ impl Place {
 }
 
 enum Record<'a> {
-    Copy(CopyName, Option<CopyHash>, &'a [u8]),
+    Copy(CopyName, Option<TrimmedDigest>, &'a [u8]),
     Listing(Listing),
 }
 
 impl<'a> Record<'a> {
     fn read(payload: &'a [u8]) -> Result<Self> {
-        match Self::parse(payload)? {
-            Self::Copy(_, Some(hash), bytes) if hash != CopyHash::of(bytes) => {
-                Err(Error::corrupt("a copy does not have its hash"))
-            }
-            record => Ok(record),
-        }
-    }
-
-    fn parse(payload: &'a [u8]) -> Result<Self> {
         let mut input = Reader::new(payload);
         match input.u8()? {
-            kind @ (COPY | HASHED_COPY) => {
+            kind @ (COPY | TRIMMED_COPY) => {
                 let attempt =
                     Attempt { writer: WriterId(input.varint()?), serial: input.varint()? };
                 let digest = input.raw(16)?.as_chunks().0[0];
-                let hash = match kind {
-                    HASHED_COPY => Some(CopyHash(input.raw(16)?.as_chunks().0[0])),
+                let trimmed = match kind {
+                    TRIMMED_COPY => Some(TrimmedDigest::read(&mut input)?),
                     _ => None,
                 };
-                Ok(Self::Copy((attempt, digest), hash, input.raw(input.remaining())?))
+                Ok(Self::Copy((attempt, digest), trimmed, input.raw(input.remaining())?))
             }
-            LISTING => Listing::read(&mut input)?.with_seqs(&mut input).map(Self::Listing),
+            LISTING => Listing::read(&mut input).map(Self::Listing),
             kind => Err(Error::corrupt(format!("{kind} is no kind of record"))),
         }
     }
 
-    fn unchecked_copy(payload: &'a [u8]) -> Option<(CopyName, &'a [u8])> {
-        match Self::parse(Some(payload).filter(|it| matches!(it, [COPY | HASHED_COPY, ..]))?) {
-            Ok(Self::Copy(name, _, bytes)) => Some((name, bytes)),
+    fn unchecked_copy(payload: &'a [u8]) -> Option<(CopyName, Option<TrimmedDigest>, &'a [u8])> {
+        match Self::read(Some(payload).filter(|it| matches!(it, [COPY | TRIMMED_COPY, ..]))?) {
+            Ok(Self::Copy(name, trimmed, bytes)) => Some((name, trimmed, bytes)),
             _ => None,
         }
     }
@@ -197,18 +170,17 @@ impl<'a> Record<'a> {
     fn append(&self, out: &mut Vec<u8>, framing: Framing, base: u64) {
         let mut head = Writer::new();
         let tail: &[u8] = match self {
-            Self::Copy((attempt, digest), hash, bytes) => {
-                head.u8(if hash.is_some() { HASHED_COPY } else { COPY });
+            Self::Copy((attempt, digest), trimmed, bytes) => {
+                head.u8(if trimmed.is_some() { TRIMMED_COPY } else { COPY });
                 head.varint(attempt.writer.0);
                 head.varint(attempt.serial);
                 head.raw(digest);
-                hash.iter().for_each(|hash| head.raw(&hash.0));
+                trimmed.iter().for_each(|digest| head.raw(&digest.0));
                 bytes
             }
             Self::Listing(listing) => {
                 head.u8(LISTING);
                 listing.write(&mut head);
-                listing.write_seqs(&mut head);
                 &[]
             }
         };
@@ -263,7 +235,7 @@ impl Salvage {
                 None => {
                     salvage.skipped_bytes += length;
                     let payload = framing.unchecked_payload(&bytes[at..], at as u64);
-                    if let Some((payload, (name, _))) =
+                    if let Some((payload, (name, ..))) =
                         payload.zip(payload.and_then(Record::unchecked_copy))
                     {
                         let length = (OVERHEAD_BYTES + payload.len()) as u32;
@@ -322,9 +294,9 @@ impl Log {
         for listing in listings {
             Record::Listing(listing).append(&mut out, framing, end);
         }
-        let places = copies.iter().map(|LogCopy { name, bytes, hash }| {
+        let places = copies.iter().map(|LogCopy { name, copy }| {
             let start = out.len();
-            Record::Copy(*name, *hash, bytes).append(&mut out, framing, end);
+            Record::Copy(*name, copy.trimmed, &copy.bytes).append(&mut out, framing, end);
             let (offset, length) = (end + start as u64, (out.len() - start) as u32);
             Place { file: file.clone(), offset, length }
         });

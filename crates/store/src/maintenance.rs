@@ -21,13 +21,13 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     StoreConfig,
     compaction::write_units,
+    erasure::{Eraser, Trimming},
     folder::{Folder, Surroundings},
     log::{LogCopy, LogFile},
     lull::Lull,
     parity,
     review::Pace,
     segment::{Segment, SegmentMetadata, SegmentWriter},
-    shard_state::ShardState,
 };
 
 /// A busy shard looks for chores this often, and an idle one never.
@@ -88,6 +88,7 @@ async fn keep_up(folder: &Arc<Folder>) {
     let (mut was_failing, mut lull) = (false, Lull::default());
     let mut config = staggered(folder);
     let mut pace = Pace::default();
+    let mut eraser = Eraser::default();
     while folder.removed.run_until_cancelled(due()).await.is_some() {
         let commit = folder.shard_state.lock().changed(Snapshot(u64::MAX));
         let is_quiet = lull.step(commit, || folder.around.host.random());
@@ -96,7 +97,7 @@ async fn keep_up(folder: &Arc<Folder>) {
             false => folder.may_need_maintenance.notify_one(),
         }
         let reviewed = pace.review(folder).await;
-        let outcome = do_chores(folder, &mut config, is_quiet).await.and(reviewed);
+        let outcome = do_chores(folder, &mut eraser, &mut config, is_quiet).await.and(reviewed);
         if let Err(error) = &outcome {
             if !was_failing {
                 tracing::warn!(path = folder.path, %error, "upkeep fails, and will be tried again");
@@ -115,16 +116,26 @@ fn staggered(folder: &Folder) -> StoreConfig {
     StoreConfig { segment_bytes: config.segment_bytes - spared_bytes, ..config.clone() }
 }
 
-/// Flushes and compacts until nothing is due.
-pub async fn do_chores(
+/// Erases, flushes and compacts until nothing is due.
+async fn do_chores(
     folder: &Arc<Folder>,
+    eraser: &mut Eraser,
     config: &mut StoreConfig,
     is_quiet: bool,
 ) -> Result<()> {
     let Surroundings { host, config: usual, .. } = &*folder.around;
+    let job = folder.clone();
+    // An idle shard must record them too. Should it fail, so does whatever stores rows next.
+    let _ = host.io(move || job.record_timeline_ids()).await;
+    let mut erased = Ok(());
     loop {
-        let is_written =
-            compact(folder, if is_quiet { usual } else { &*config }.clone(), is_quiet).await;
+        // An erasure that fails, as it does without a peer, must not hold up the other chores.
+        let mut trimming = None;
+        if erased.is_ok() {
+            erased = eraser.advance(folder).await.map(|next| trimming = next);
+        }
+        let sizes = if is_quiet { usual } else { &*config }.clone();
+        let is_written = compact(folder, trimming, sizes, is_quiet).await;
         // The log is freed even if that failed, since that may have been for want of space.
         let job = folder.clone();
         host.io(move || job.tidy_log(false)).await?;
@@ -132,7 +143,7 @@ pub async fn do_chores(
             if folder.shard_state.lock().is_erasing() {
                 folder.may_need_maintenance.notify_one();
             }
-            return Ok(());
+            return erased;
         }
         if !is_quiet {
             config.clone_from(usual);
@@ -141,28 +152,29 @@ pub async fn do_chores(
 }
 
 /// Writes one segment, and says whether there was one to write.
-async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Result<bool> {
+async fn compact(
+    folder: &Arc<Folder>,
+    trimming: Option<Trimming>,
+    sizes: StoreConfig,
+    is_quiet: bool,
+) -> Result<bool> {
     let Surroundings { host, compacting, .. } = &*folder.around;
     let _permit = compacting.lock().await;
-    let vetter = folder.clone();
-    host.io(move || vetter.vet_for_erasure()).await?;
     let mut claim = folder.span_in_compaction.lock().await;
-    let chooser = folder.clone();
-    let Some((span, watermark)) = host.io(move || chooser.choose_span(&sizes, is_quiet)).await?
-    else {
-        return Ok(false);
-    };
-    // No row can be verified until the ledger has been heard, and none is sealed before its first
-    // deep scrub.
-    let may_verify = |it: &ShardState| it.is_fed && !it.attestations.awaits_first_deep_scrub();
-    if folder.verifies_rows() && !may_verify(&folder.shard_state.lock()) {
+    let (chooser, to_trim) = (folder.clone(), trimming.as_ref().map(|it| it.span));
+    let choose = move || chooser.choose_span(to_trim, &sizes, is_quiet);
+    let Some((span, watermark)) = host.io(choose).await? else { return Ok(false) };
+    // No row can be verified until the ledger has been heard.
+    if !folder.shard_state.lock().is_fed {
         return Ok(false);
     }
+    let plan = trimming.filter(|it| it.span == span).map(|it| it.plan);
+    let is_erasing = plan.is_some();
     *claim = Some(span);
     drop(claim);
 
     let clean = folder.shard_state.lock().erasure().clean;
-    let writer = write_units(folder, span, watermark).await;
+    let writer = write_units(folder, span, watermark, plan).await;
 
     let mut claim = folder.span_in_compaction.lock().await;
     *claim = None;
@@ -173,6 +185,11 @@ async fn compact(folder: &Arc<Folder>, sizes: StoreConfig, is_quiet: bool) -> Re
         };
         let written = writer.and_then(|it| it.finish(prepare));
         folder.install(written.inspect_err(|_| folder.abandon(span))?, clean);
+        let mut shard_state = folder.shard_state.lock();
+        if let Some(segment) = shard_state.segment_at(span.through).filter(|_| is_erasing).cloned()
+        {
+            shard_state.note_vetted(&segment);
+        }
         Ok(true)
     };
     host.io(put_to_use).await
@@ -182,10 +199,10 @@ impl Folder {
     /// The span that should be the next segment, and the watermark. It empties the trash first.
     fn choose_span(
         self: &Arc<Self>,
+        to_trim: Option<Span>,
         config: &StoreConfig,
         is_quiet: bool,
     ) -> Result<Option<(Span, RetentionWatermark)>> {
-        self.drop_spent_segments();
         self.vet_doubtful()?;
         self.shard_state.lock().end_erasure_pass();
         let (uncounted, watermark) = {
@@ -196,7 +213,8 @@ impl Folder {
         let chosen = {
             let mut shard_state = self.shard_state.lock();
             shard_state.mark_thin_segments();
-            let span = shard_state.compaction_candidate(config, is_quiet);
+            let to_trim = to_trim.filter(|&span| shard_state.can_compact(span));
+            let span = to_trim.or_else(|| shard_state.compaction_candidate(config, is_quiet));
             span.map(|span| (span, shard_state.watermark()))
         };
         self.empty_trash().map(|()| chosen)
@@ -338,7 +356,7 @@ impl Folder {
             let (mut copies, mut bytes) = (Vec::new(), 0);
             while let Some((name, place)) = live.next_if(|_| bytes < MOVE_BYTES) {
                 bytes += place.length as usize;
-                copies.extend(self.read_copy(name, &place));
+                copies.extend(self.read_copy(name, &place).map(|copy| LogCopy { name, copy }));
             }
             moved = self.append(&copies);
         }

@@ -14,7 +14,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_codec::{BlockReader, Condition, Reader, Tile};
-use tallyfold_model::{Error, Result, Snapshot};
+use tallyfold_model::{Error, KeySet, Result, Snapshot};
 
 use crate::{
     batch::Batch,
@@ -123,7 +123,7 @@ impl Morsels {
                 }
                 Morsel::PassedOver(batches) => {
                     for (batch, place) in batches {
-                        if !request().folder.has_its_zone_map(&batch, &place)? {
+                        if let Some(batch) = request().narrowed(&batch, &place)? {
                             self.put_first(vec![Morsel::Logged(batch, place)]);
                         }
                     }
@@ -132,10 +132,7 @@ impl Morsels {
                 Morsel::Unit(ref source, at, ref filters) => {
                     request().tiles_of_unit(source, at, filters)?
                 }
-                Morsel::Logged(ref batch, ref place) => {
-                    let copy = request().folder.read_verified(batch, place)?;
-                    request().tiles_of_copy(batch, copy)?
-                }
+                Morsel::Logged(ref batch, ref place) => request().tiles_in_log(batch, place)?,
             };
             if !tiles.iter().map(Tile::unpacked_bytes).max().is_none_or(&mut fits) {
                 self.put_first(vec![morsel]);
@@ -164,7 +161,6 @@ impl Request {
         if self.selection.is_overtaken_by(self.folder.shard_state.lock().removals.erasing()) {
             return Err(self.folder.overtaken());
         }
-        source.verify_index(|batch| self.selection.takes_stored(batch))?;
         let units = source.units()?;
         let mut wanted: Vec<usize> = (0..units.len()).collect();
         wanted.retain(|&at| self.selection.touches_unit(&units[at].unit));
@@ -237,6 +233,19 @@ impl Request {
     fn wanted_batches(&self, source: &Source, unit: &UnitReader) -> Result<Vec<bool>> {
         let batches = source.contents()?.stored(unit.places.clone());
         Ok(batches.map(|(batch, _)| self.selection.takes_stored(batch)).collect())
+    }
+
+    fn narrowed(&self, batch: &Batch, place: &Place) -> Result<Option<Batch>> {
+        Ok(self.selection.narrowed(batch, &*self.folder.zone_map_in_log(batch, place)?))
+    }
+
+    fn tiles_in_log(&self, batch: &Batch, place: &Place) -> Result<Vec<Tile>> {
+        // The first scan for certain keys finds out the batch's, and later ones go by those.
+        let must_look = self.selection.keys != KeySet::Any && place.zone_map().is_none();
+        if must_look && self.narrowed(batch, place)?.is_none() {
+            return Ok(Vec::new());
+        }
+        self.tiles_of_copy(batch, self.folder.read_verified(batch, place)?.bytes)
     }
 
     fn tiles_of_copy(&self, batch: &Batch, copy: Bytes) -> Result<Vec<Tile>> {

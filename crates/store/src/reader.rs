@@ -207,8 +207,7 @@ impl ShardReader {
         let Scan { span, times, keys, columns } = scan;
         let mut selection = Selection {
             times,
-            // Batches list redacted keys, and this spares hashing ours for each of them.
-            keys: keys.redacted(),
+            keys,
             as_of: Some(self.as_of),
             ..Selection::everything(span, self.watermark)
         };

@@ -12,22 +12,17 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    io::ErrorKind,
     sync::Arc,
 };
 
-use bytes::Bytes;
 use tallyfold_host::Host;
 use tallyfold_model::{Code, PartitionId, Result, Shard, Snapshot, TableId};
 
 use crate::{
-    batch::{Batch, CopyName, Listing},
+    batch::CopyName,
     blobs::SUMMARIES,
     folder::{Folder, Surroundings},
-    format, legacy,
-    log::{self, LogCopy},
-    maintenance::do_chores,
-    mark, parity,
+    format, log, mark, parity,
     segment::{self, OpenSegment, Segment, SegmentWriter},
 };
 
@@ -54,40 +49,8 @@ pub fn has_shards(host: &tallyfold_host::Host) -> Result<bool> {
     Ok(host.list(ROOT)?.iter().any(is_shard))
 }
 
-/// A shard that was found on the disk.
-pub struct Recovered {
-    folder: Arc<Folder>,
-    /// Its segments of version 0.1, in order.
-    legacy_paths: Vec<String>,
-    /// The listings of its log that the cursor has not reached, in order.
-    listings_ahead: Vec<Listing>,
-}
-
-impl Recovered {
-    /// Moves the batches of each old segment to the log, from where they are flushed like any others.
-    /// The old file goes only once they are durable there, so a crash on the way loses nothing.
-    pub async fn upgrade(self) -> Result<Arc<Folder>> {
-        let Self { folder, legacy_paths, listings_ahead } = self;
-        let mut ahead = listings_ahead.into_iter().peekable();
-        let Surroundings { host, config, .. } = &*folder.around;
-        for path in legacy_paths {
-            tracing::info!(path, "converting a segment of version 0.1");
-            let mover = folder.clone();
-            host.io(move || mover.move_to_log(&path).map_err(|error| error.at(path))).await?;
-            // Only batches behind the cursor are flushed, so it must go on to the next old segment.
-            while let Some(next) =
-                ahead.next_if(|it| it.span.after <= folder.shard_state.lock().cursor())
-            {
-                folder.shard_state.lock().learn(next);
-            }
-            do_chores(&folder, &mut config.clone(), false).await?;
-        }
-        Ok(folder)
-    }
-}
-
 /// Every shard on the disk, and the last generation that was used.
-pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Recovered>, u64)> {
+pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Arc<Folder>>, u64)> {
     format::check(&around.host)?;
     let marked = format::mark(&around.host);
     let mut found: Vec<_> =
@@ -104,11 +67,9 @@ pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Recovered>, u64)> {
         Arc::new(Folder::new(around.clone(), shard, path, former)).recover()
     });
     let folders: Vec<_> = folders.collect::<Result<_>>()?;
-    match marked {
-        Err(error) if folders.iter().any(|it| !it.legacy_paths.is_empty()) => return Err(error),
-        // A node with a full or failing disk must still serve what it has.
-        Err(error) => tracing::warn!(%error, "the store cannot be marked with its format"),
-        Ok(()) => {}
+    // A node with a full or failing disk must still serve what it has.
+    if let Err(error) = marked {
+        tracing::warn!(%error, "the store cannot be marked with its format");
     }
     Ok((folders, found.last().map_or(0, |(generation, _)| *generation)))
 }
@@ -123,7 +84,7 @@ fn delete_if_spent(host: &Host, folder: &str) -> bool {
 }
 
 impl Folder {
-    fn recover(self: Arc<Self>) -> Result<Recovered> {
+    fn recover(self: Arc<Self>) -> Result<Arc<Self>> {
         let host = &self.around.host;
         let (logs, others): (Vec<_>, Vec<_>) =
             self.files()?.into_iter().partition(|path| path.ends_with(log::SUFFIX));
@@ -161,13 +122,11 @@ impl Folder {
         let mut shard_state = self.shard_state.lock();
         shard_state.erasure.restore(marked, mark::last_notice(&others));
         shard_state.erasure.timeline_ids = timeline_ids;
-        shard_state.attestations = crate::attestations::Attestations::of(&others);
         // An old file of the log may have been copied in, with erased rows among its dead bytes.
         shard_state.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
         shard_state.dead_bytes = log_bytes - shard_state.live_bytes();
 
         let mut segments = Vec::new();
-        let mut legacy_paths = Vec::new();
         let paths =
             Vec::from_iter(others.iter().filter_map(|it| Some((it, Segment::span_of(it)?))));
         for &(path, span) in &paths {
@@ -186,7 +145,6 @@ impl Folder {
                         twins,
                     ));
                 }
-                None if self.is_legacy(path)? => legacy_paths.push(path.clone()),
                 _ => {
                     tracing::warn!(
                         path,
@@ -206,7 +164,6 @@ impl Folder {
                 || path.ends_with(parity::SUFFIX) && !parities.contains(*path)
         };
         shard_state.trash.extend(others.iter().filter(is_remnant).cloned());
-        legacy_paths.sort_by_key(|path| Segment::span_of(path));
         segments.sort_by_key(|(_, it, _)| (it.span().after, Reverse(it.span().through)));
         let mut suspects = Vec::new();
         for (has_its_length, segment, twins) in segments {
@@ -222,11 +179,7 @@ impl Folder {
             }
         }
         listings.sort_by_key(|listing| listing.span);
-        let mut listings_ahead = Vec::new();
         for listing in listings {
-            if !legacy_paths.is_empty() && listing.span.after > shard_state.cursor() {
-                listings_ahead.push(listing.clone());
-            }
             shard_state.learn(listing);
         }
         shard_state.recorded = shard_state.cursor();
@@ -243,46 +196,7 @@ impl Folder {
             tracing::warn!(path = self.path, %error, "the mark of an erasure cannot be written");
         }
         self.may_need_maintenance.notify_one();
-        Ok(Recovered { folder: self, legacy_paths, listings_ahead })
-    }
-
-    fn is_legacy(&self, path: &str) -> Result<bool> {
-        Ok(legacy::index(path, &log::read_whole(&*self.around.host.open(path)?)?.0).is_some())
-    }
-
-    fn move_to_log(&self, path: &str) -> Result<()> {
-        // If the log still had all its batches, a flush may have taken its name since the start.
-        let (file, is_read) = match self.around.host.open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            file => log::read_whole(&*file?)?,
-        };
-        let file = Bytes::from(file);
-        let Some(index) = legacy::index(path, &file) else {
-            let mut shard_state = self.shard_state.lock();
-            // Unless a flush has taken its name, it has ceased to be readable.
-            if let Some(span) = Segment::span_of(path).filter(|&it| !shard_state.holds(it)) {
-                shard_state.quarantine.add(path.into(), span);
-            }
-            return Ok(());
-        };
-        let (listing, mut copies) = legacy::read(index, &file)?;
-        let span = listing.span;
-        let is_complete = is_read && copies.len() == listing.batches.len();
-        // An earlier try may have flushed them already.
-        let mut shard_state = self.shard_state.lock();
-        let is_stored = |it: &&Batch| shard_state.segment_at(it.id.snapshot).is_some();
-        let stored = listing.batches.iter().filter(is_stored).map(|batch| batch.id.copy_name());
-        let stored: BTreeSet<_> = stored.collect();
-        copies.retain(|(name, _)| !stored.contains(name));
-        shard_state.learn(listing);
-        drop(shard_state);
-        let copies = copies.into_iter().map(|(name, bytes)| LogCopy { name, bytes, hash: None });
-        self.append(&Vec::from_iter(copies))?;
-        if is_complete {
-            return self.delete(path);
-        }
-        self.shard_state.lock().quarantine.add(path.into(), span);
-        Ok(())
+        Ok(self)
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tallyfold_model::{Result, Shard};
 
 use crate::{
-    SegmentId, Store, Wanted,
+    BatchCopy, SegmentId, Store, Wanted,
     folder::Folder,
     parity::Page,
     segment::{OpenSegment, Segment},
@@ -55,7 +55,7 @@ impl Store {
     }
 
     /// The bytes of a batch's damaged copy in the log, unchecked.
-    pub async fn remains(&self, shard: Shard, batch: Wanted) -> Option<Bytes> {
+    pub async fn remains(&self, shard: Shard, batch: Wanted) -> Option<BatchCopy> {
         let folder = self.folder(shard).ok()?;
         let place = {
             let shard_state = folder.shard_state.lock();

@@ -2,10 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    ops::{
-        Bound::{Excluded, Unbounded},
-        ControlFlow,
-    },
+    ops::Bound::{Excluded, Unbounded},
     sync::{Arc, OnceLock},
 };
 
@@ -29,6 +26,7 @@ use crate::{
     batch::{Batch, Position},
     segment::UnitReader,
     source::Source,
+    verification::unheard,
 };
 
 /// Turns a predicate into its conjuncts. The store does not know SQL.
@@ -44,11 +42,20 @@ pub struct RemovalNews {
     pub compile: CompilePredicate,
 }
 
+/// Whether a read goes by where the rows of each deletion have been [located](Filter::note_located).
+#[derive(Clone, Copy)]
+pub enum Locations {
+    Trusted,
+    /// A location rests on a single scan. An erasure cannot be undone, so it looks for itself.
+    Ignored,
+}
+
 /// A `DELETE` with a predicate, as one shard applies it.
+#[derive(Clone)]
 pub struct Filter {
     deletion: Arc<Deletion>,
     compile: CompilePredicate,
-    conjuncts: OnceLock<Arc<[Condition]>>,
+    conjuncts: Arc<OnceLock<Arc<[Condition]>>>,
     /// A zone map of the shard's rows that match, or `None` if none do, once somebody has looked.
     located: OnceLock<Option<ZoneMap>>,
 }
@@ -58,7 +65,7 @@ impl Filter {
     pub fn new(deletion: &Arc<Deletion>, compile: CompilePredicate) -> Option<Self> {
         deletion.predicate.as_ref()?;
         let deletion = deletion.clone();
-        Some(Self { deletion, compile, conjuncts: OnceLock::new(), located: OnceLock::new() })
+        Some(Self { deletion, compile, conjuncts: Arc::default(), located: OnceLock::new() })
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -73,6 +80,13 @@ impl Filter {
     /// A zone map of the shard's rows that may match, unless none do.
     pub fn zone_map(&self) -> Option<&ZoneMap> {
         self.located.get().map_or(Some(&self.predicate().zone_map), Option::as_ref)
+    }
+
+    pub fn with(self: &Arc<Self>, locations: Locations) -> Arc<Self> {
+        match locations {
+            Locations::Trusted => self.clone(),
+            Locations::Ignored => Arc::new(Self { located: OnceLock::new(), ..Self::clone(self) }),
+        }
     }
 
     pub fn is_located(&self) -> bool {
@@ -172,7 +186,7 @@ fn holds(test: &Expression, columns: &[ArrayRef], rows: usize) -> Result<Boolean
 }
 
 /// The removals that apply to one read.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Removed {
     /// No batch before this snapshot counts.
     pub truncated: Snapshot,
@@ -229,40 +243,8 @@ impl Removed {
         Ok(by_unit)
     }
 
-    /// Calls `visit` with each batch of a segment that `is_taken` and has removed rows, and with how
-    /// many rows it has besides.
-    pub fn visit_trimmed(
-        &self,
-        source: &Arc<Source>,
-        is_taken: impl Fn(&Batch) -> bool,
-        mut visit: impl FnMut(&Batch, u32) -> ControlFlow<()>,
-    ) -> Result<()> {
-        if self.filters.is_empty() && !self.may_have_whole(source.segment.span()) {
-            return Ok(());
-        }
-        source.verify_index(|_| false)?;
-        let units = source.units()?;
-        let filters = self.filters_by_unit(source, &Vec::from_iter(0..units.len()))?;
-        for (unit, filters) in units.iter().zip(filters) {
-            let batches = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch);
-            let batches = batches.enumerate().filter(|(_, it)| it.rows > 0 && is_taken(it));
-            let (whole, rest): (Vec<_>, Vec<_>) = batches.partition(|(_, it)| self.has_whole(it));
-            let mut trimmed = Vec::from_iter(whole.into_iter().map(|(_, batch)| (batch, 0)));
-            if self.may_match(source, unit, &rest, &filters)? {
-                for ((_, batch), (_, copy)) in rest.iter().zip(source.restore(unit, &rest)?) {
-                    let rows = self.rows_left(batch, &copy)?;
-                    trimmed.extend((rows < batch.rows).then_some((*batch, rows)));
-                }
-            }
-            if trimmed.into_iter().try_for_each(|(batch, rows)| visit(batch, rows)).is_break() {
-                break;
-            }
-        }
-        Ok(())
-    }
-
     /// A scan of the predicates' columns costs a small part of what restoring the batches does.
-    fn may_match(
+    pub fn may_match(
         &self,
         source: &Arc<Source>,
         unit: &UnitReader,
@@ -294,16 +276,12 @@ impl Removed {
         Ok(false)
     }
 
-    /// How many rows of a batch's copy are kept.
-    pub fn rows_left(&self, batch: &Batch, copy: &[u8]) -> Result<u32> {
-        Ok(match self.has_whole(batch) {
-            true => 0,
-            false if self.filters_of(batch).is_empty() => Reader::new(copy).row_count()? as u32,
-            false => self.survivors(batch, copy)?.num_rows() as u32,
-        })
+    /// Whether some rows of a batch may be removed.
+    pub fn may_take_from(&self, batch: &Batch) -> bool {
+        self.has_whole(batch) || !self.filters_of(batch).is_empty()
     }
 
-    /// A batch's copy with only those rows.
+    /// A batch's copy without its removed rows.
     pub fn trimmed_copy(&self, batch: &Batch, copy: &[u8]) -> Result<Bytes> {
         encode(&self.survivors(batch, copy)?)
     }
@@ -313,16 +291,19 @@ impl Removed {
         encode(&RecordBatch::new_empty(self.schema()?.clone()))
     }
 
-    fn survivors(&self, batch: &Batch, copy: &[u8]) -> Result<RecordBatch> {
-        // A copy lacks the columns that were added to its table later.
+    pub fn survivors(&self, batch: &Batch, copy: &[u8]) -> Result<RecordBatch> {
         let schema = self.schema()?;
+        if self.has_whole(batch) {
+            return Ok(RecordBatch::new_empty(schema.clone()));
+        }
+        // A copy lacks the columns that were added to its table later.
         let width = Reader::new(copy).column_count()?;
         let stored = schema.project(&Vec::from_iter(0..width)).map_err(internal)?;
         surviving(Reader::new(copy).rows(&stored.into(), None)?, schema, &self.filters_of(batch))
     }
 
     fn schema(&self) -> Result<&SchemaRef> {
-        self.schema.as_ref().ok_or_else(|| Error::unavailable("the ledger has yet to be heard"))
+        self.schema.as_ref().ok_or_else(unheard)
     }
 }
 

@@ -178,15 +178,9 @@ impl Folder {
         let unpacker = Unpacker::new(self, &Arc::new(segment), &lost)?;
         for unit in 0.. {
             let Some(copies) = unpacker.lacking_in(unit)? else { break };
-            // A trimmed batch has no digest that would show a fault in the unpacking.
-            if copies.iter().any(|(it, _)| erasure.may_have_trimmed(it.snapshot))
-                && unpacker.lacking_in(unit)?.as_ref() != Some(&copies)
-            {
-                continue;
-            }
             let named = copies
                 .into_iter()
-                .map(|(it, copy)| LogCopy::hashed((it.attempt, erasure.digest_of(&it).0), copy));
+                .map(|(it, copy)| LogCopy { name: (it.attempt, erasure.digest_of(&it).0), copy });
             self.append(&Vec::from_iter(named))?;
         }
         Ok(())
@@ -199,7 +193,7 @@ impl Folder {
             let awaited = self.shard_state.lock().awaited(attempt);
             // An erasure changes only the first half of the digest that a copy is kept under.
             let name = awaited.filter(|name| name.1[8..] == digest[8..]);
-            let renamed = name.zip(place.read()).map(|(name, copy)| LogCopy { name, ..copy });
+            let renamed = name.zip(place.read()).map(|(name, copy)| LogCopy { name, copy });
             self.append(renamed.as_slice())?;
         }
         Ok(())

@@ -56,6 +56,11 @@ impl Selection {
         self.counts(batch) && self.touches(batch.times, &batch.keys)
     }
 
+    /// A batch of the log with the zone map of its rows, unless that shows that none is wanted.
+    pub fn narrowed(&self, batch: &Batch, rows: &ZoneMap) -> Option<Batch> {
+        self.touches_zone_map(rows).then(|| batch.clone().with_zone_map(rows.clone()))
+    }
+
     /// Whether it would take a batch that had the wanted times and keys.
     pub fn counts(&self, batch: &Batch) -> bool {
         self.span.contains(batch.id.snapshot)

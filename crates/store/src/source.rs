@@ -10,7 +10,7 @@ use tallyfold_codec::{BatchMetadata, Batches, BlockReader, Storage};
 use tallyfold_model::{Error, Result};
 
 use crate::{
-    Wanted,
+    BatchCopy, Wanted,
     batch::{Batch, CopyName},
     folder::Folder,
     segment::{Contents, OpenSegment, Segment, UnitReader, WatchedUnit},
@@ -45,14 +45,13 @@ impl Source {
         })
     }
 
-    /// A sealed key index is hashed once in an incarnation, and for each lookup once its file is in
+    /// The key index is hashed once in an incarnation, and for each lookup once its file is in
     /// doubt.
     fn has_its_key_index(&self) -> bool {
-        let Segment { metadata, is_key_index_hashed, .. } = &*self.segment;
-        let is_known = metadata.seal.is_none()
-            || is_key_index_hashed.load(Relaxed)
-                && self.folder.shard_state.lock().is_sound(&self.segment);
-        if is_known {
+        let is_key_index_hashed = &self.segment.is_key_index_hashed;
+        if is_key_index_hashed.load(Relaxed)
+            && self.folder.shard_state.lock().is_sound(&self.segment)
+        {
             return true;
         }
         let is_true = self.open.has_its_key_index();
@@ -83,7 +82,7 @@ impl Source {
 
     /// Those of the wanted batches that it can give, each as the bytes that it was put as. One that
     /// shares a block with wider batches has their further columns too, which are NULL.
-    pub fn fetch(self: &Arc<Self>, wanted: &[Wanted]) -> Result<BTreeMap<CopyName, Bytes>> {
+    pub fn fetch(self: &Arc<Self>, wanted: &[Wanted]) -> Result<BTreeMap<CopyName, BatchCopy>> {
         let contents = self.contents()?;
         let batches = &contents.listing.batches;
         let mut is_wanted = vec![false; batches.len()];
@@ -95,21 +94,18 @@ impl Source {
         for unit in self.units()? {
             let stored = contents.stored_order[unit.places.clone()].iter().enumerate();
             let stored = stored.filter(|(_, at)| is_wanted[**at as usize]);
-            let mut members: Vec<_> =
+            let members: Vec<_> =
                 stored.map(|(place, &at)| (place, &batches[at as usize])).collect();
-            // Whoever gets a trimmed batch has no digest by which to see that it is wrong.
-            if members.iter().any(|(_, batch)| batch.may_be_partial()) {
-                let is_altered = unit.is_altered();
-                let corrupt = self.segment.corrupt.lock();
-                let is_suspect = |batch: &Batch| is_altered || corrupt.contains(batch);
-                members.retain(|(_, batch)| !(batch.may_be_partial() && is_suspect(batch)));
-            }
             if members.is_empty() {
                 continue;
             }
+            let restore = |members: &[(usize, &Batch)]| {
+                let names = members.iter().map(|(_, batch)| batch.id.copy_name());
+                self.restore(unit, members).map(|copies| Vec::from_iter(names.zip(copies)))
+            };
             // A damaged tile must not cost the batches of other tiles.
-            let alone = |member| self.restore(unit, &[member]).unwrap_or_default();
-            found.extend(match self.restore(unit, &members) {
+            let alone = |member| restore(&[member]).unwrap_or_default();
+            found.extend(match restore(&members) {
                 Ok(copies) => copies,
                 Err(_) if members.len() == 1 => Vec::new(),
                 Err(_) => members.iter().copied().flat_map(alone).collect(),
@@ -123,19 +119,21 @@ impl Source {
         self: &Arc<Self>,
         unit: &UnitReader,
         members: &[(usize, &Batch)],
-    ) -> Result<Vec<(CopyName, Bytes)>> {
-        let names = members.iter().map(|(_, batch)| batch.id.copy_name());
+    ) -> Result<Vec<BatchCopy>> {
+        let contents = self.contents()?;
+        let copy = |batch, bytes| BatchCopy { bytes, trimmed: contents.trimmed_digest(batch) };
         if !unit.is_block() {
             let copies = self.copies(unit)?;
-            return Ok(names
-                .zip(members.iter().map(|&(place, _)| copies[place].clone()))
+            return Ok(members
+                .iter()
+                .map(|&(place, it)| copy(it, copies[place].clone()))
                 .collect());
         }
         let (head, body) = self.block(unit)?;
         let mut batches = Batches::new(members.iter().map(|(_, it)| metadata_of(it)).collect())?;
         let pairs: Vec<_> = members.iter().map(|&(place, _)| place).zip(0..).collect();
         BlockReader::untyped(&head, body)?.restore(&pairs, &mut batches)?;
-        names.zip(0..).map(|(name, at)| Ok((name, copy_of(&batches, at)?))).collect()
+        members.iter().zip(0..).map(|(&(_, it), at)| Ok(copy(it, copy_of(&batches, at)?))).collect()
     }
 }
 

@@ -15,7 +15,7 @@ use tallyfold_model::{
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    CopyHash, Erasure, RemovalNews, ShardReader, Status, Wanted,
+    BatchCopy, Erasure, RemovalNews, ShardReader, Status, Wanted,
     batch::{Batch, Listing},
     folder::{Folder, Surroundings},
     log::LogCopy,
@@ -142,7 +142,7 @@ impl Store {
             host,
             config,
             tables: Default::default(),
-            awaits_first_deep_scrubs: Default::default(),
+            peers: Default::default(),
             earlier_incarnations_end: Default::default(),
             verifying: Default::default(),
             undeleted: Default::default(),
@@ -155,8 +155,7 @@ impl Store {
         let job = around.clone();
         let (recovered, last_generation) = around.host.io(move || recover(&job)).await?;
         let mut shards = Shards { last_generation, ..Shards::default() };
-        for shard in recovered {
-            let folder = shard.upgrade().await?;
+        for folder in recovered {
             shards.open.insert(folder.shard, OpenShard::start(folder));
         }
         Ok(Self { around, put_budget, shards: Arc::new(Mutex::new(shards)) })
@@ -174,27 +173,28 @@ impl Store {
         digest: Digest,
         rows: Bytes,
     ) -> Result<()> {
-        self.put_hashed(shard, attempt, digest, rows, None).await
+        self.put_copy(shard, attempt, digest, BatchCopy::whole(rows)).await
     }
 
-    /// The same for a copy that may be trimmed. If it does not have the hash, it counts as damaged.
-    pub async fn put_hashed(
+    /// The same for a copy that may be trimmed. Like any other, it is verified before its first use.
+    pub async fn put_copy(
         &self,
         shard: Shard,
         attempt: Attempt,
         digest: Digest,
-        rows: Bytes,
-        hash: Option<CopyHash>,
+        copy: BatchCopy,
     ) -> Result<()> {
         let all = self.around.config.put_budget_bytes;
-        let budget =
-            self.put_budget.try_reserve(rows.len() + PUT_OVERHEAD_BYTES).ok_or_else(|| {
+        let budget = self
+            .put_budget
+            .try_reserve(copy.bytes.len() + PUT_OVERHEAD_BYTES)
+            .ok_or_else(|| {
                 Error::new(
                     Code::Overloaded,
                     format!("{all} bytes of copies already wait for the disk"),
                 )
             })?;
-        let copy = LogCopy { name: (attempt, digest.0), bytes: rows, hash };
+        let copy = LogCopy { name: (attempt, digest.0), copy };
         let (done, saved) = oneshot::channel();
         // If the shard's task has ended, `done` is dropped, and that is the answer.
         let _ = self.make(shard).puts.send(Put { copy, done, budget });
@@ -219,10 +219,7 @@ impl Store {
         shard_state.learn(Listing { span, batches });
         shard_state.quarantine.hear_ledger();
         let was_fed = std::mem::replace(&mut shard_state.is_fed, true);
-        if !was_fed && self.around.awaits_first_deep_scrubs.load(Relaxed) {
-            shard_state.plan_first_deep_scrub();
-        }
-        if shard_state.has_news() || !was_fed && folder.verifies_rows() {
+        if shard_state.has_news() || !was_fed {
             folder.may_need_maintenance.notify_one();
         }
         folder.advanced.notify_waiters();
@@ -233,7 +230,6 @@ impl Store {
     pub fn expire(&self, shard: Shard, watermark: RetentionWatermark) {
         let folder = self.make(shard).folder;
         let mut shard_state = folder.shard_state.lock();
-        shard_state.verifies_rows = folder.verifies_rows();
         if shard_state.expire(watermark) {
             folder.may_need_maintenance.notify_one();
             folder.advanced.notify_waiters();
@@ -332,9 +328,8 @@ impl Store {
         self.around.host.io(move || folder.emptied(span)).await
     }
 
-    /// The batches of a span that are known here, held or not, in no order and some twice. Each comes
-    /// with whether its seq is known.
-    pub async fn entries(&self, shard: Shard, span: Span) -> Result<Vec<(Entry, bool)>> {
+    /// The batches of a span that are known here, held or not, in no order and some twice.
+    pub async fn entries(&self, shard: Shard, span: Span) -> Result<Vec<Entry>> {
         let Ok(folder) = self.folder(shard) else { return Ok(Vec::new()) };
         self.around.host.io(move || folder.entries(span)).await
     }
@@ -351,8 +346,7 @@ impl Store {
         if span.is_empty() {
             return Ok((span, Vec::new()));
         }
-        let mut entries =
-            Vec::from_iter(self.entries(shard, span).await?.into_iter().map(|it| it.0));
+        let mut entries = self.entries(shard, span).await?;
         // A segment that was quarantined meanwhile has left a gap.
         let now = self.folder(shard)?.shard_state.lock().last_stretch(after, limit);
         if now != span {
@@ -404,14 +398,14 @@ impl Store {
         self.around.damage_found.notified().await;
     }
 
-    /// The bytes of the first of these batches and, within the budget, of the next ones. A copy is
+    /// The copies of the first of these batches and, within the budget, of the next ones. A copy is
     /// given even if its commit is not known here yet.
     pub async fn read(
         &self,
         shard: Shard,
         wanted: Vec<Wanted>,
         budget_bytes: usize,
-    ) -> Vec<Option<Bytes>> {
+    ) -> Vec<Option<BatchCopy>> {
         let Ok(folder) = self.folder(shard) else { return vec![None; wanted.len()] };
         self.around.host.io(move || folder.fetch(&wanted, budget_bytes)).await
     }
@@ -506,15 +500,8 @@ impl Store {
             if folder.removed.is_cancelled() {
                 return Err(not_held(shard));
             }
-            if self.disputed(shard) > 0 {
-                return Err(Error::unavailable(format!("holders differ about a batch of {shard}")));
-            }
-            let is_ready = |shard_state: &ShardState| {
-                shard_state.is_fed
-                    && !shard_state.attestations.awaits_first_deep_scrub()
-                    && shard_state.attestations.disputes() == 0
-                    && shard_state.followed() >= through
-            };
+            let is_ready =
+                |shard_state: &ShardState| shard_state.is_fed && shard_state.followed() >= through;
             let reader =
                 Some(folder.shard_state.lock()).filter(|it| is_ready(it)).map(|shard_state| {
                     (ShardReader::new(&folder, &shard_state, through), shard_state.count(through))

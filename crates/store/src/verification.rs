@@ -1,25 +1,20 @@
-//! Verifies stored rows against the ledger's digests, before anything is answered or made from
-//! them.
+//! Verifies stored rows against their digests, before anything is answered or made from them.
 //!
 //! A checksum shows only that bytes are as they were written, and a value may have gone wrong
 //! before. So a copy in the log is decoded and hashed before its first use. A segment's unit is
 //! when it is coded, and the segment then keeps a hash of the unit's bytes: each incarnation need
-//! only check that. A unit without such a hash, as format 3 wrote them, is decoded in each
-//! incarnation.
+//! only check that. If the hash fails, the unit's batches are decoded and verified one by one.
 //!
-//! A batch that fails is *corrupt*: it is lacking, like a damaged one, and its file is kept. A
-//! batch that an erasure has trimmed has no digest. It is trimmed from rows that have just been
-//! verified, and from then on a hash of its bytes speaks for it: its [own](crate::CopyHash) in the
-//! log, and its unit's in a segment.
+//! A batch that fails is *corrupt*: it is lacking, like a damaged one, and its file is kept.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use arrow::array::RecordBatch;
 use tallyfold_codec::Reader;
-use tallyfold_model::{Code, Digest, Error, Result, Table, TableId};
+use tallyfold_model::{Code, Error, Result, Table, TableId};
 
 use crate::{
-    Store,
+    BatchCopy, Store,
     batch::Batch,
     folder::Folder,
     log::Place,
@@ -34,70 +29,50 @@ const SMALL_BYTES: usize = 8 << 20;
 /// The newest declaration of a table, if the ledger has been heard and the table exists.
 pub type Tables = Box<dyn Fn(TableId) -> Option<Arc<Table>> + Send + Sync>;
 
-/// What its digest says of a batch's copy.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
-    Right,
-    /// An erasure has taken some of its rows, and this is the hash of the others.
-    Trimmed(Digest),
-    Wrong,
-}
-
 impl Store {
-    /// Has rows verified from now on. That takes their tables, since a copy does not say its types.
+    /// Tells the store where to find its tables, since a copy does not say its types. Until then it
+    /// can verify no row, so it takes and gives copies but neither scans nor compacts them.
     pub fn verify_by(&self, tables: Tables) {
         self.around.tables.get_or_init(|| tables);
     }
 }
 
 impl Folder {
-    pub fn verifies_rows(&self) -> bool {
-        self.around.tables.get().is_some()
+    pub fn table(&self) -> Result<Arc<Table>> {
+        self.around.tables.get().and_then(|tables| tables(self.shard.table)).ok_or_else(unheard)
     }
 
-    /// It fails if there is no telling yet.
-    pub fn judge(&self, batch: &Batch, copy: &[u8]) -> Result<Verdict> {
-        let Some(tables) = self.around.tables.get() else { return Ok(Verdict::Right) };
-        let unheard = || Error::unavailable("the ledger has yet to be heard");
-        let table = tables(self.shard.table).ok_or_else(unheard)?;
-        let small = Reader::with_limit(copy, SMALL_BYTES / table.spec.columns.len().max(1));
-        let hashed = rows_and_hash(&table, small).or_else(|_| {
-            let _permit = self.around.verifying.lock();
-            rows_and_hash(&table, Reader::new(copy))
-        });
-        let (rows, hash) = match hashed {
-            Err(error) if error.code == Code::Corrupt => return Ok(Verdict::Wrong),
-            hashed => hashed?,
+    /// Whether a copy of a batch matches its digest. It fails if there is no telling yet.
+    pub fn is_right(&self, batch: &Batch, copy: &BatchCopy) -> Result<bool> {
+        let table = self.table()?;
+        let verify = |reader| {
+            decode(&table, reader).map(|rows| copy.is_verified_by(&table, batch.id.digest, &rows))
         };
-        if batch.id.digest.is_verified_by(hash) {
-            return Ok(Verdict::Right);
-        }
-        let shard_state = self.shard_state.lock();
-        let is_trimmed = shard_state.erasure().may_have_trimmed(batch.id.snapshot)
-            && batch.rows_when_saved().is_none_or(|saved| rows < saved as usize);
-        match is_trimmed {
-            _ if !shard_state.is_fed => Err(unheard()),
-            true if rows == 0 => Ok(Verdict::Right),
-            true => Ok(Verdict::Trimmed(hash)),
-            false => Ok(Verdict::Wrong),
+        let small = Reader::with_limit(&copy.bytes, SMALL_BYTES / table.spec.columns.len().max(1));
+        let verified = verify(small).or_else(|_| {
+            let _permit = self.around.verifying.lock();
+            verify(Reader::new(&copy.bytes))
+        });
+        match verified {
+            Err(error) if error.code == Code::Corrupt => Ok(false),
+            // The table may have columns of which this incarnation has yet to hear.
+            Ok(false) if !self.shard_state.lock().is_fed => Err(unheard()),
+            verified => verified,
         }
     }
 
     /// A committed batch's copy in the log, unless it is damaged or wrong.
-    pub fn read_verified(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
+    pub fn read_verified(&self, batch: &Batch, place: &Place) -> Result<BatchCopy> {
         match place.is_right() {
             Some(true) => self.read_committed(batch, place),
             _ => self.verify_anew(batch, place),
         }
     }
 
-    /// The same whatever an earlier read has shown, for a copy that may be about to lose its digest.
-    pub fn verify_anew(&self, batch: &Batch, place: &Place) -> Result<Bytes> {
+    /// The same whatever an earlier read has shown, for a copy that may be about to be trimmed.
+    pub fn verify_anew(&self, batch: &Batch, place: &Place) -> Result<BatchCopy> {
         let copy = self.read_committed(batch, place)?;
-        if !self.verifies_rows() {
-            return Ok(copy);
-        }
-        let is_right = self.judge(batch, &copy)? != Verdict::Wrong;
+        let is_right = self.is_right(batch, &copy)?;
         place.note_right(is_right);
         // A corrupt copy fails this read, which quarantines it.
         if is_right { Ok(copy) } else { self.read_committed(batch, place) }
@@ -113,8 +88,7 @@ impl Folder {
             return Ok(());
         }
         self.report(&segment.path, |shard_state| shard_state.mark_damaged(segment, wrong));
-        // A summary may have taken them in since their verification, or before a peer contradicted
-        // them.
+        // A summary may have taken them in since their verification.
         self.discard_summaries()
     }
 
@@ -124,7 +98,7 @@ impl Folder {
             return Ok(());
         }
         let source = Source::open(self, segment)?;
-        for (at, unit) in source.units()?.iter().enumerate().filter(|it| it.1.unit.hash.is_some()) {
+        for (at, unit) in source.units()?.iter().enumerate() {
             if unit.has_its_hash() {
                 segment.verified_units.lock().insert(at);
             } else {
@@ -153,7 +127,7 @@ impl Source {
     ) -> Result<Bytewise> {
         let Self { folder, segment, .. } = &**self;
         let unit = &self.units()?[at];
-        if !folder.verifies_rows() || segment.verified_units.lock().contains(&at) {
+        if segment.verified_units.lock().contains(&at) {
             return Ok(Bytewise::Unsuspected);
         }
         if unit.has_its_hash() {
@@ -189,7 +163,7 @@ impl Source {
         }
     }
 
-    /// In a unit that `is_altered`, nothing speaks for a batch but its digest.
+    /// If a unit that `is_altered` cannot be decoded, all its batches are wrong.
     fn wrong_among(
         self: &Arc<Self>,
         unit: &UnitReader,
@@ -204,13 +178,9 @@ impl Source {
             },
         };
         let mut wrong = Vec::new();
-        for (&(_, batch), (_, copy)) in members.iter().zip(copies) {
-            match self.folder.judge(batch, &copy)? {
-                Verdict::Right => {}
-                Verdict::Trimmed(_) if !is_altered => {
-                    self.segment.trimmed.lock().insert(batch.id.position());
-                }
-                Verdict::Trimmed(_) | Verdict::Wrong => wrong.push(batch.clone()),
+        for (&(_, batch), copy) in members.iter().zip(copies) {
+            if !self.folder.is_right(batch, &copy)? {
+                wrong.push(batch.clone());
             }
         }
         Ok(wrong)
@@ -224,10 +194,13 @@ pub enum Bytewise {
     Altered,
 }
 
-fn rows_and_hash(table: &Table, mut copy: Reader) -> Result<(usize, Digest)> {
+fn decode(table: &Table, mut copy: Reader) -> Result<RecordBatch> {
     let width = copy.clone().column_count()?.min(table.spec.columns.len());
     let stored = table.spec.arrow_schema().project(&Vec::from_iter(0..width));
     let rows = copy.rows(&stored.expect("the columns are the table's").into(), None)?;
-    copy.finish()?;
-    Ok((rows.num_rows(), tallyfold_codec::digest(&table.stored_form(rows))))
+    copy.finish().map(|()| rows)
+}
+
+pub fn unheard() -> Error {
+    Error::unavailable("the ledger has yet to be heard")
 }

@@ -109,18 +109,16 @@ impl Intake {
 
     /// The rows of a staged batch, read back from its replicas.
     pub async fn staged_rows(&self, staged: &StagedBatch) -> Result<RecordBatch> {
-        let Commit { shard, attempt, digest, rows, .. } = staged.commit;
+        let Commit { shard, attempt, digest, .. } = staged.commit;
         // It will be committed after every snapshot that there is, so no erasure has touched it.
         let wanted = Wanted { snapshot: Snapshot(u64::MAX), attempt, digest };
         let fetch = Fetch { shard, wanted: vec![wanted], erasure: Erasure::default() };
         let Shared { host, net, ledger, .. } = &*self.0;
         let permit = &mut Permit::default();
-        fetch.rows(host, net, &ledger.layout(), &staged.table, rows, permit).await.ok_or_else(
-            || {
-                let message = "rows that the transaction has written are out of reach";
-                Error::new(Code::SerializationFailure, message)
-            },
-        )
+        fetch.rows(host, net, &ledger.layout(), &staged.table, permit).await.ok_or_else(|| {
+            let message = "rows that the transaction has written are out of reach";
+            Error::new(Code::SerializationFailure, message)
+        })
     }
 
     /// Stages again those batches that are not fit to commit, and says whether there were any.

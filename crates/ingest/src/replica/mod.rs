@@ -5,18 +5,17 @@
 //! batches. `follow` and `replay` mend the first, and `repair` the second.
 
 mod contexts;
-mod deep_scrub;
 mod disk;
 mod follow;
 mod quarantine;
 mod remains;
 mod repair;
 mod replay;
-mod row_counts;
 mod serve;
 mod shipping;
 mod summaries;
 mod throttle;
+mod trim_checks;
 
 use std::{
     collections::BTreeSet,
@@ -71,7 +70,6 @@ pub struct Replica {
     replaying: Mutex<BTreeSet<Shard>>,
     repair_pages: Semaphore,
     shipments: Semaphore,
-    first_deep_scrubs: Semaphore,
     throttle: Throttle,
     /// See [`Config::most_lacking_batches`].
     most_lacking_batches: usize,
@@ -115,7 +113,7 @@ impl Replica {
     ) -> Arc<Self> {
         let ledger = follower.clone();
         store.verify_by(Box::new(move |table| ledger.catalog().tables.get(&table).cloned()));
-        store.await_first_deep_scrubs();
+        trim_checks::connect(&store, &net, &follower);
         let replica = Arc::new(Self {
             host: host.clone(),
             net,
@@ -132,7 +130,6 @@ impl Replica {
             replaying: Mutex::default(),
             repair_pages: Semaphore::new(repair::PAGES_AT_ONCE),
             shipments: Semaphore::new(shipping::FILES_AT_ONCE),
-            first_deep_scrubs: Semaphore::new(deep_scrub::FIRST_DEEP_SCRUBS_AT_ONCE),
             throttle: Throttle::new(config.repair_bytes_per_second),
             most_lacking_batches: config.most_lacking_batches,
             feed_must_rewind: Notify::new(),
@@ -145,13 +142,11 @@ impl Replica {
         replica.serve_segments();
         replica.serve_remains();
         replica.serve_quarantined();
-        replica.serve_row_counts();
         replica.serve_summaries();
         host.spawn(replica.clone().keep_following());
         host.spawn(replica.clone().announce_start());
         host.spawn(replica.clone().repair_damage());
         if config.scrub_bytes_per_second > 0 {
-            host.spawn(replica.clone().keep_deep_scrubbing());
             host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));
         }
         replica

@@ -7,23 +7,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tallyfold_codec::Reader;
 use tallyfold_ledger::Quarantined;
 use tallyfold_model::{Error, NodeId, Result, Shard, Snapshot, Span};
 use tallyfold_net::{Method, Purpose, Request};
-use tallyfold_store::{Erasure, Store, Wanted};
+use tallyfold_store::{BatchCopy, Erasure, Store, Wanted};
 
-use super::{
-    Replica,
-    repair::{Origin, Sweep},
-};
-use crate::{
-    copies::{Fetch, ask_holder},
-    verification::Standing,
-};
+use super::{Replica, repair::Sweep};
+use crate::copies::{Fetch, ask_holder};
 
 /// Asks a worker how many of the stores that it has quarantined have a shard.
 #[derive(Serialize, Deserialize)]
@@ -45,7 +37,7 @@ struct FetchQuarantined {
 #[derive(Serialize, Deserialize)]
 struct Page {
     /// As in the reply to a [`Fetch`].
-    copies: Vec<Option<Bytes>>,
+    copies: Vec<Option<BatchCopy>>,
     /// The snapshot through which the store's mark says that it was erased.
     clean: Snapshot,
     /// See [`Store::trimmed_through`].
@@ -78,8 +70,7 @@ impl Replica {
             let emptied = store.emptied(shard, span).await?;
             all.attempts.extend(store.attempts(shard, span).await?.difference(&emptied));
             if wants_entries {
-                let listed = store.entries(shard, span).await?;
-                all.entries.extend(listed.into_iter().map(|(entry, _)| entry));
+                all.entries.extend(store.entries(shard, span).await?);
             }
         }
         Ok(all)
@@ -139,65 +130,27 @@ impl Sweep<'_> {
                     break;
                 }
                 let page = ask_holder(&replica.net, worker, &fetch, timeout).await?;
-                // A trimmed batch has no digest that would show a fault on its way from the disk.
-                if fetch.wanted.iter().any(|it| erasure.may_have_trimmed(it.snapshot)) {
-                    let again = ask_holder(&replica.net, worker, &fetch, timeout).await?;
-                    if again.copies != page.copies {
-                        return Err(Error::corrupt("a store has given other copies than before"));
-                    }
-                }
                 let copies = Vec::from_iter(fetch.wanted.into_iter().zip(page.copies));
                 let Some((last, _)) = copies.last() else { break };
                 after = Some(*last);
                 let copies = copies.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
                 let mut copies = Vec::from_iter(copies);
-                let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
+                let bytes = copies.iter().map(|(_, copy)| copy.bytes.len() as u64).sum();
 
                 // Later snapshots have been given out again, to other removals.
                 let shared = replica.follower.shared_with(shard.table, &page.timeline_ids);
                 let clean = page.clean.min(shared);
                 copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
-                self.weigh_row_counts(&mut copies, erasure).await?;
                 // After an erasure that the ledger has forgotten, only whole batches are the right
-                // ones. A store that knows no timeline may be in the midst of one, of which format
-                // 3 gave no notice.
+                // ones.
                 let is_remembered =
                     !page.timeline_ids.is_empty() && page.trimmed <= erasure.erasing.min(shared);
                 let erasing = if is_remembered { erasure.erasing } else { Snapshot::EMPTY };
-                self.verify_and_put(Origin::Quarantined, copies, Erasure { erasing, ..erasure })
-                    .await?;
+                self.verify_and_put(copies, Erasure { erasing, ..erasure }).await?;
                 if worker != replica.net.me() {
                     replica.throttle.admit(bytes).await;
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// Leaves out the copies that the deep scrub would give up again, since the holders have erased
-    /// some of their rows. One holder may just have lost them, so on its word a copy is taken, but
-    /// in dispute.
-    async fn weigh_row_counts(
-        &self,
-        copies: &mut Vec<(Wanted, Bytes)>,
-        erasure: Erasure,
-    ) -> Result<()> {
-        let Self { replica, shard, .. } = *self;
-        let rows = |copy| Reader::new(copy).row_count().unwrap_or_default();
-        let own = copies.iter().map(|(batch, copy)| (*batch, rows(copy))).collect();
-        let doubted = self.match_row_counts(own, &self.peers(), erasure).await.fewer_elsewhere;
-        let longer = copies.iter().filter(|it| doubted.contains(&it.0.attempt)).cloned().collect();
-        let compared = self.compare(longer, &doubted, self.peers(), erasure, false).await;
-        copies.retain(|(batch, _)| {
-            let beside_others = compared.get(&batch.attempt);
-            beside_others.and_then(|(own, others)| own.against_more_rows(others, erasure))
-                != Some(Standing::Wrong)
-        });
-        let taken = copies.iter().map(|(batch, _)| *batch);
-        let disputed = Vec::from_iter(taken.filter(|it| compared.contains_key(&it.attempt)));
-        if let Some(Wanted { snapshot, .. }) = disputed.first() {
-            tracing::warn!(%shard, %snapshot, "holders differ about a batch");
-            replica.store.dispute(shard, &disputed).await?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Result, Shard};
 use tallyfold_net::{Method, Purpose, Request};
-use tallyfold_store::{Erasure, Wanted};
+use tallyfold_store::{BatchCopy, Erasure, Wanted};
 
 use super::{Replica, repair::Sweep, shipping::ReadChunk};
 use crate::copies::ask_holder;
@@ -16,7 +16,7 @@ use crate::copies::ask_holder;
 struct ReadRemains(Shard, Wanted, Erasure);
 
 impl Request for ReadRemains {
-    type Reply = Option<Bytes>;
+    type Reply = Option<BatchCopy>;
     const METHOD: Method = Method { id: 47, purpose: Purpose::Repair, cancellable: true };
 }
 
@@ -61,15 +61,16 @@ impl Sweep<'_> {
             for holder in self.peers() {
                 others.extend(ask_holder(net, holder, &request, self.timeout).await.ok().flatten());
             }
-            throttle.admit(others.iter().map(|copy| copy.len() as u64).sum()).await;
+            throttle.admit(others.iter().map(|copy| copy.bytes.len() as u64).sum()).await;
             let [second, third, ..] = &others[..] else { continue };
             let Some(own) = store.remains(shard, batch).await else { continue };
             let copies = [own, second.clone(), third.clone()];
-            let voted = host.bulk(move || majority(&copies)).await;
-            let evidence = self.examine(vec![(batch, voted.clone())], erasure).await;
-            if evidence.iter().any(|(_, evidence)| evidence.is_verified) {
-                replica.put(shard, batch.attempt, erasure.digest_of(&batch), voted).await?;
-            }
+            // The damage may be in the digest of a trimmed batch, so each holder's is tried.
+            let digests = copies.each_ref().map(|copy| copy.trimmed);
+            let voted = host.bulk(move || majority(&copies.map(|copy| copy.bytes))).await;
+            let tries = digests.map(|trimmed| (batch, BatchCopy { bytes: voted.clone(), trimmed }));
+            let verified = self.verified(tries.into(), erasure).await.pop();
+            self.verify_and_put(Vec::from_iter(verified), erasure).await?;
         }
         Ok(())
     }

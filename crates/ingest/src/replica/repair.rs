@@ -5,23 +5,17 @@
 //! takes the files that are worth [`shipping`](super::shipping), and then single batches: those in the
 //! holder's log, and small gaps.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
-use tallyfold_model::{Attempt, Code, Error, NodeId, Result, Shard, Snapshot, Table};
-use tallyfold_store::{CopyHash, Erasure, Wanted};
+use tallyfold_model::{Code, Error, NodeId, Result, Shard, Snapshot, Table};
+use tallyfold_store::{BatchCopy, Erasure, Wanted};
 use tokio::time::sleep;
 
 use super::Replica;
 use crate::{
     controller::correction::Correct,
     copies::{self, Fetch},
-    verification::{self, Evidence, Standing},
 };
 
 /// With [`Fetch::PAGE_BYTES`], this bounds what repair takes of memory and of the disk's queue.
@@ -42,7 +36,6 @@ impl Replica {
 
     /// Each shard has its own task, so that one whose holders are away delays no other.
     pub(super) fn start_repairs(self: &Arc<Self>) {
-        self.start_first_deep_scrubs();
         for shard in self.store.shards() {
             if self.needs_repair(shard).is_some() && self.repairing.lock().insert(shard) {
                 self.host.spawn(self.clone().repair(shard));
@@ -80,15 +73,6 @@ impl Replica {
         let view = self.view.borrow();
         self.store.collect(view.through, |attempt| view.fences.covers(attempt));
     }
-}
-
-/// Where some copies have come from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Origin {
-    /// A holder, which can be asked for them again.
-    Holder,
-    /// A store that is quarantined, which has given the same ones twice.
-    Quarantined,
 }
 
 /// One try for each batch that a shard lacks.
@@ -171,132 +155,56 @@ impl Sweep<'_> {
                 return Ok(());
             }
             let reply = fetch.ask(&replica.net, holder, timeout).await?;
-            let page = Vec::from_iter(fetch.wanted.into_iter().zip(reply.copies));
+            let page = Vec::from_iter(fetch.wanted.into_iter().zip(reply));
             after = page.last().map(|(batch, _)| *batch);
             let copies = page.into_iter().filter_map(|(batch, copy)| Some((batch, copy?)));
             let copies = Vec::from_iter(copies);
-            let bytes = copies.iter().map(|(_, copy)| copy.len() as u64).sum();
-            self.verify_and_put(Origin::Holder, copies, erasure).await?;
+            let bytes = copies.iter().map(|(_, copy)| copy.bytes.len() as u64).sum();
+            self.verify_and_put(copies, erasure).await?;
             replica.throttle.admit(bytes).await;
         }
     }
 
-    /// Stores those of a holder's copies that are [upheld](Self::upheld).
+    /// Stores those of a holder's copies that match their digests.
     pub(super) async fn verify_and_put(
         &self,
-        origin: Origin,
-        copies: Vec<(Wanted, Bytes)>,
+        copies: Vec<(Wanted, BatchCopy)>,
         erasure: Erasure,
     ) -> Result<()> {
-        let Self { replica, shard, .. } = *self;
+        let Self { replica: Replica { store, disk, .. }, shard, .. } = *self;
         for page in copies.chunks(PAGE_BATCHES) {
-            // The hashes come first, so that they cannot vouch for a change after the comparison.
-            let trimmed = page.iter().filter(|(it, _)| erasure.may_have_trimmed(it.snapshot));
-            let hashes =
-                BTreeMap::from_iter(trimmed.map(|(it, copy)| (it.attempt, CopyHash::of(copy))));
-            let upheld = self.upheld(origin, page.to_vec(), erasure).await;
-            let put = |(it, copy): (Wanted, Bytes)| {
-                let (bytes, hash) = (copy.len(), hashes.get(&it.attempt).copied());
-                let saved =
-                    replica.store.put_hashed(shard, it.attempt, erasure.digest_of(&it), copy, hash);
-                replica.disk.watch(bytes, saved)
+            let verified = self.verified(page.to_vec(), erasure).await;
+            if verified.len() < page.len() {
+                tracing::warn!(%shard, "a holder may have other rows than were saved");
+            }
+            // Wrong rows are mended only once the ledger has heard of them.
+            if store.uncorrected(shard).is_some() {
+                break;
+            }
+            let put = |(it, copy): (Wanted, BatchCopy)| {
+                disk.watch(
+                    copy.bytes.len(),
+                    store.put_copy(shard, it.attempt, erasure.digest_of(&it), copy),
+                )
             };
-            join_all(upheld.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
+            join_all(verified.into_iter().map(put)).await.into_iter().collect::<Result<()>>()?;
         }
         Ok(())
     }
 
-    /// Those of some copies that hash to the ledger's digests, or that erasure has trimmed and that
-    /// [stand](Evidence::stands_beside) beside the holders'.
-    pub(super) async fn upheld(
+    /// Those of some copies that match their digests.
+    pub(super) async fn verified(
         &self,
-        origin: Origin,
-        mut copies: Vec<(Wanted, Bytes)>,
+        mut copies: Vec<(Wanted, BatchCopy)>,
         erasure: Erasure,
-    ) -> Vec<(Wanted, Bytes)> {
-        let Self { replica: Replica { store, .. }, shard, .. } = *self;
-        let compared =
-            self.compare(copies.clone(), &BTreeSet::new(), self.peers(), erasure, false).await;
-        let (mut is_any_wrong, mut is_unattested) = (false, false);
-        copies.retain(|(batch, _)| {
-            let uncontradicted = compared
-                .get(&batch.attempt)
-                .filter(|(own, others)| !own.is_contradicted(others, erasure));
-            let Some((own, others)) = uncontradicted else {
-                is_any_wrong = true;
-                return false;
-            };
-            let is_unconfirmed = own.standing(others) == Standing::Unconfirmed;
-            let stands =
-                own.stands_beside(others) || is_unconfirmed && origin == Origin::Quarantined;
-            is_unattested |= stands && is_unconfirmed;
-            stands
-        });
-        if is_any_wrong {
-            tracing::warn!(%shard, "a holder may have other rows than were saved");
-        }
-        let is_unnoted = is_unattested && store.note_unattested(shard).await.is_err();
-        // Wrong rows are mended only once the ledger has heard of them.
-        if is_unnoted || store.uncorrected(shard).is_some() { Vec::new() } else { copies }
-    }
-
-    /// The evidence for each of some copies that is not seen to be wrong, and for those of some
-    /// peers unless it is verified and not `doubted`. A holder's copies have no vote here, since it
-    /// is asked again.
-    pub(super) async fn compare(
-        &self,
-        copies: Vec<(Wanted, Bytes)>,
-        doubted: &BTreeSet<Attempt>,
-        peers: Vec<NodeId>,
-        erasure: Erasure,
-        have_votes: bool,
-    ) -> BTreeMap<Attempt, (Evidence, Vec<Evidence>)> {
-        let own = self.examine(copies, erasure).await;
-        let unverified =
-            own.iter().filter(|it| !it.1.is_verified || doubted.contains(&it.0.attempt));
-        let unverified = Vec::from_iter(unverified.map(|it| it.0));
-        let mut others = BTreeMap::<Attempt, Vec<Evidence>>::new();
-        for other in peers {
-            let mut rest = &unverified[..];
-            while !rest.is_empty() {
-                let fetch = Fetch { shard: self.shard, wanted: rest.to_vec(), erasure };
-                let Ok(reply) = fetch.ask(&self.replica.net, other, self.timeout).await else {
-                    break;
-                };
-                rest = rest.get(reply.copies.len()..).unwrap_or_default();
-                let page = fetch.wanted.into_iter().zip(reply.copies);
-                let page = page.filter_map(|(it, copy)| Some((it, copy?))).collect();
-                for (batch, mut evidence) in self.examine(page, erasure).await {
-                    evidence.has_vote = !reply.is_unattested;
-                    others.entry(batch.attempt).or_default().push(evidence);
-                }
-            }
-        }
-        let beside_others = |(batch, mut own): (Wanted, Evidence)| {
-            own.has_vote = have_votes;
-            (batch.attempt, (own, others.remove(&batch.attempt).unwrap_or_default()))
+    ) -> Vec<(Wanted, BatchCopy)> {
+        let table = self.table.clone();
+        let verify = move || {
+            copies.retain(|(batch, copy)| {
+                copies::verified_rows(&table, batch, copy, erasure).is_ok()
+            });
+            copies
         };
-        own.into_iter().map(beside_others).collect()
-    }
-
-    /// The evidence for each of some copies, but for those that are seen to be wrong.
-    pub(super) async fn examine(
-        &self,
-        copies: Vec<(Wanted, Bytes)>,
-        erasure: Erasure,
-    ) -> Vec<(Wanted, Evidence)> {
-        let Replica { host, store, .. } = self.replica;
-        let (table, store, shard) = (self.table.clone(), store.clone(), self.shard);
-        let examine = move |(batch, copy): (Wanted, Bytes)| {
-            let examined = verification::examine(
-                &table,
-                &copy,
-                &batch,
-                store.saved_rows(shard, &batch),
-                erasure,
-            );
-            Some((batch, examined.ok()?.1))
-        };
-        host.bulk(move || copies.into_iter().filter_map(examine).collect()).await
+        self.replica.host.bulk(verify).await
     }
 }

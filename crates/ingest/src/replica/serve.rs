@@ -16,7 +16,7 @@ use crate::{
         erasure::ProbeErasure,
         survey::{Probe, Report},
     },
-    copies::{self, Expanded, Fetch, Fetched, Form, Keep, Kept, Reference},
+    copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
 };
 
 /// How long a copy waits for this worker to hear of a new table or layout.
@@ -40,7 +40,7 @@ impl Replica {
                         *copy = None;
                     }
                 }
-                Ok(Fetched { copies, is_unattested: store.is_unattested(shard) })
+                Ok(copies)
             }
         });
         let replica = self.clone();
@@ -57,6 +57,7 @@ impl Replica {
         let rest = Span { after: span.after.max(followed), ..span };
         let attempts = store.attempts(shard, rest).await?;
         let entries = if wants_entries { store.entries(shard, span).await? } else { Vec::new() };
+        let entries = entries.into_iter().map(|entry| (entry, true)).collect();
         let files_quarantined = store.files_quarantined(shard);
         let quarantined = self.list_quarantined(shard, span, wants_entries).await?;
         Ok(Inventory { followed, manifested, attempts, entries, files_quarantined, quarantined })
@@ -213,14 +214,10 @@ impl Replica {
         }
         self.is_disk_checked.load(Relaxed).then_some(())?;
         let shards = view.catalog.tables.keys().map(|&table| Shard { table, partition });
-        let disputed: usize = shards.clone().map(|shard| self.store.disputed(shard)).sum();
         let behind = shards.filter(|&shard| self.store.followed(shard) < through);
         let lacking = |shard| Some(self.store.status(shard)?.lacking).filter(|&it| it > 0);
         let unlisted = self.follower.lacking_in_manifests(partition)?;
-        behind
-            .map(lacking)
-            .sum::<Option<u64>>()
-            .map(|batches| batches.max(unlisted).max(disputed as u64))
+        behind.map(lacking).sum::<Option<u64>>().map(|batches| batches.max(unlisted))
     }
 }
 

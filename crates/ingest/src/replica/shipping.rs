@@ -2,8 +2,7 @@
 //!
 //! A file is a third of the size of its batches' copies, and nobody has to code it again. The store
 //! decides whether a file is worth it, keeps what has arrived through a crash, and checks the file
-//! against the ledger's entries before it counts. This module moves the bytes, and verifies the
-//! rows.
+//! against the ledger's entries before it counts. This module moves the bytes.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
@@ -15,10 +14,7 @@ use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_store::{Arrival, Erasure, Offer, SegmentId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{
-    Replica,
-    repair::{Origin, Sweep},
-};
+use super::{Replica, repair::Sweep};
 use crate::copies;
 
 /// How many files a worker receives at once. Each takes memory for its chunks and its list of batches.
@@ -151,15 +147,9 @@ impl Sweep<'_> {
             incoming =
                 appended.inspect_err(|error| disk.note_failure(id.size_bytes as usize, error))?;
         }
-        let are_right = |copies: Vec<_>| {
-            let count = copies.len();
-            self.upheld(Origin::Holder, copies, erasure)
-                .map(move |upheld| upheld.len() == count)
-                .boxed()
-        };
-        if let Arrival::Unfit(mut unpacker, _) = incoming.finish(are_right).await? {
+        if let Arrival::Unfit(mut unpacker, _) = incoming.finish().await? {
             while let Some(copies) = unpacker.next_copies().await? {
-                self.verify_and_put(Origin::Holder, copies, erasure).await?;
+                self.verify_and_put(copies, erasure).await?;
             }
         }
         Ok(())

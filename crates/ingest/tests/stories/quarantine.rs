@@ -517,7 +517,7 @@ async fn assert_does_not_answer(cluster: &Cluster) {
     let shard = store.shards()[0];
     let reader = timeout(Duration::from_secs(5), store.reader(shard, newest, BATCHES + 24)).await;
     let listed = store.entries(shard, Span::through(newest)).await.unwrap();
-    assert!(listed.iter().any(|(entry, _)| entry.batch == batch(119)), "its rows are gone");
+    assert!(listed.iter().any(|entry| entry.batch == batch(119)), "its rows are gone");
     assert!(!matches!(reader, Ok(Ok(_))), "its forgotten batches pass for the new ones");
 }
 

@@ -38,9 +38,6 @@ impl Readiness {
     pub fn health(&self, shard: Shard, through: Snapshot) -> Health {
         match self.warm.lock().contains(&shard) {
             _ if self.store.followed(shard) < through => Health::Behind,
-            _ if self.store.is_in_first_deep_scrub(shard) || self.store.disputed(shard) > 0 => {
-                Health::Behind
-            }
             false => Health::Cold,
             true => Health::Fit,
         }
@@ -56,12 +53,8 @@ impl Readiness {
         let before = self.store.followed(shard);
         let is_stuck = before < through && self.given_up.lock().get(&shard) == Some(&before);
         let patience = if is_stuck { CATCH_UP_AGAIN } else { CATCH_UP };
-        let wait = || tokio::time::timeout(patience, self.store.reader(shard, through, batches));
-        let mut reader = wait().await;
-        // That audit ends by itself, and the other replicas are likely to be in theirs.
-        while reader.is_err() && self.store.is_in_first_deep_scrub(shard) {
-            reader = wait().await;
-        }
+        let reader =
+            tokio::time::timeout(patience, self.store.reader(shard, through, batches)).await;
         if reader.is_err() {
             self.given_up.lock().insert(shard, before);
         }

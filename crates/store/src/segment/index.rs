@@ -13,12 +13,13 @@ use tallyfold_model::{
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
-    batch::{Batch, Listing},
+    TrimmedDigest,
+    batch::{Batch, Listing, Position},
     frame::{Framing, OVERHEAD_BYTES},
 };
 
 /// The version of a segment's frames.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 5;
 
 /// A segment's frames are valid in any folder of their shard, so its file can be copied to a replica.
 /// They are also valid while the file still has a further suffix there.
@@ -53,14 +54,7 @@ pub struct SegmentMetadata {
     pub key_index_buckets: u32,
     #[serde(with = "postcard::fixint::le")]
     pub key_index_checksum: u32,
-    /// The checksum of its list of batches, which has their rows. It follows the rest, since segments
-    /// of earlier versions have none.
-    #[serde(skip)]
-    contents_checksum: Option<[u8; 4]>,
-    /// Given if the index was [verified](crate::index_verification) when it was written. It comes
-    /// last, and is followed by a hash of the whole metadata.
-    #[serde(skip)]
-    pub seal: Option<Seal>,
+    pub seal: Seal,
 }
 
 /// The hashes of the other parts of an index, which find the changes that a checksum misses.
@@ -78,26 +72,15 @@ pub fn hash_of(bytes: &[u8]) -> IndexHash {
 }
 
 impl SegmentMetadata {
+    /// The metadata ends with a hash of itself, which is the root of all the hashes in its segment.
     pub fn read(bytes: &[u8]) -> Option<Self> {
-        let (metadata, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
-        let contents_checksum = rest.first_chunk().copied();
-        let seal = match rest.get(size_of::<u32>()..) {
-            None | Some([]) => None,
-            Some(seal) => {
-                let (hashed, hash) = bytes.split_last_chunk()?;
-                Some(postcard::from_bytes(seal).ok().filter(|_| hash_of(hashed) == *hash)?)
-            }
-        };
-        Some(Self { contents_checksum, seal, ..metadata })
+        let (hashed, hash) = bytes.split_last_chunk()?;
+        postcard::from_bytes(hashed).ok().filter(|_| hash_of(hashed) == *hash)
     }
 
     fn write(&self) -> Vec<u8> {
         let mut bytes = serialize(self);
-        bytes.extend(self.contents_checksum.into_iter().flatten());
-        if let Some(seal) = &self.seal {
-            bytes.extend(serialize(seal));
-            bytes.extend(hash_of(&bytes));
-        }
+        bytes.extend(hash_of(&bytes));
         bytes
     }
 
@@ -108,7 +91,7 @@ impl SegmentMetadata {
         if sizes.clone().sum::<usize>() != contents.stored_order.len() {
             return false;
         }
-        let due = Index::new(contents, sizes, false);
+        let due = Index::new(contents, sizes);
         let numbers =
             |it: &Self| (it.span, it.batches, it.last_snapshot, it.first_expiry, it.last_expiry);
         numbers(self) == numbers(&due.metadata)
@@ -124,9 +107,9 @@ impl SegmentMetadata {
         serials.is_some_and(|&(first, last)| (first..=last).contains(&attempt.serial))
     }
 
-    /// Tells a segment from another of the same span that has more rows.
+    /// Tells a segment from any other, since its seal covers all its rows.
     pub fn fingerprint(&self) -> u64 {
-        self.weight << u32::BITS | u64::from(crc32c::crc32c(&self.write()))
+        xxh3_64(&serialize(self))
     }
 
     /// Where the directory and the contents lie in an index whose metadata takes so much.
@@ -144,14 +127,12 @@ pub struct Unit {
     pub snapshots: (Snapshot, Snapshot),
     pub zone_map: ZoneMap,
     pub storage: UnitStorage,
-    /// Given if its rows were [verified](crate::verification) when it was coded. The hashes follow
-    /// the rest of the directory, since segments of earlier versions have none.
-    #[serde(skip)]
-    pub hash: Option<UnitHash>,
+    /// Its rows were [verified](crate::verification) when it had this hash.
+    pub hash: UnitHash,
 }
 
 /// The hash of a block's head and body, or of a unit's copies.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnitHash([u8; 16]);
 
 impl UnitHash {
@@ -163,19 +144,6 @@ impl UnitHash {
         }
         Self(hasher.digest128().to_le_bytes())
     }
-}
-
-fn write_directory(units: &[Unit]) -> Vec<u8> {
-    let hashes = units.iter().filter_map(|unit| unit.hash).flat_map(|hash| hash.0);
-    serialize(&units).into_iter().chain(hashes).collect()
-}
-
-pub fn read_directory(bytes: &[u8]) -> Option<Vec<Unit>> {
-    let (mut units, hashes): (Vec<Unit>, _) = postcard::take_from_bytes(bytes).ok()?;
-    for (unit, &hash) in units.iter_mut().zip(hashes.as_chunks().0) {
-        unit.hash = Some(UnitHash(hash));
-    }
-    Some(units)
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -200,6 +168,8 @@ pub struct Contents {
     pub weights: Vec<u32>,
     /// The positions of the batches in `listing`, in the order in which the units hold them.
     pub stored_order: Vec<u32>,
+    /// The digest of each batch that is [partial](Batch::is_partial).
+    pub trimmed: BTreeMap<Position, TrimmedDigest>,
 }
 
 impl Contents {
@@ -211,7 +181,7 @@ impl Contents {
             batches.map(|(batch, weight)| weight.saturating_sub(batch.rows)),
         ));
         out.counts(&self.stored_order);
-        self.listing.write_seqs(&mut out);
+        self.trimmed.values().for_each(|digest| out.raw(&digest.0));
         out.into_bytes()
     }
 
@@ -224,8 +194,19 @@ impl Contents {
             listing.batches.iter().zip(excess).map(|(it, more)| it.rows.saturating_add(more));
         let weights = weights.collect();
         let stored_order = input.counts(count, count.saturating_sub(1))?;
-        let listing = listing.with_seqs(&mut input)?;
-        input.finish().map(|()| Self { listing, weights, stored_order })
+        let mut trimmed = BTreeMap::new();
+        for batch in listing.batches.iter().filter(|batch| batch.is_partial()) {
+            trimmed.insert(batch.id.position(), TrimmedDigest::read(&mut input)?);
+        }
+        input.finish().map(|()| Self { listing, weights, stored_order, trimmed })
+    }
+
+    /// The digest that one of its batches must match, unless the batch is whole.
+    pub fn trimmed_digest(&self, batch: &Batch) -> Option<TrimmedDigest> {
+        match batch.rows {
+            0 if batch.saved_rows > 0 => Some(TrimmedDigest::of_emptied(batch.id.digest)),
+            _ => self.trimmed.get(&batch.id.position()).copied(),
+        }
     }
 
     /// The batches at some places of the stored order, each with its weight.
@@ -244,11 +225,7 @@ pub struct Index {
 
 impl Index {
     /// `unit_sizes` says how many batches of the stored order each unit has.
-    pub fn new(
-        contents: &Contents,
-        unit_sizes: impl Iterator<Item = usize>,
-        is_verified: bool,
-    ) -> Self {
+    pub fn new(contents: &Contents, unit_sizes: impl Iterator<Item = usize>) -> Self {
         let mut end = 0;
         let directory = unit_sizes.map(|size| {
             end += size;
@@ -259,7 +236,7 @@ impl Index {
                 snapshots: snapshots().min().zip(snapshots().max()).unwrap_or_default(),
                 zone_map: zone_map_of(batches()),
                 storage: UnitStorage::default(),
-                hash: is_verified.then(UnitHash::default),
+                hash: UnitHash::default(),
             }
         });
         let directory: Vec<Unit> = directory.collect();
@@ -283,14 +260,12 @@ impl Index {
             first_expiry: expiries.clone().min().unwrap_or(RetentionWatermark::NONE),
             last_expiry: expiries.max().unwrap_or(RetentionWatermark::NONE),
             serials,
-            directory_bytes: (OVERHEAD_BYTES + write_directory(&directory).len()) as u32,
+            directory_bytes: (OVERHEAD_BYTES + serialize(&directory).len()) as u32,
             contents_bytes: (OVERHEAD_BYTES + written_contents.len()) as u32,
             size_bytes: 0,
             key_index_buckets: 0,
             key_index_checksum: 0,
-            contents_checksum: Some(crc32c::crc32c(&written_contents).to_le_bytes()),
-            seal: is_verified
-                .then(|| Seal { contents: hash_of(&written_contents), ..Seal::default() }),
+            seal: Seal { contents: hash_of(&written_contents), ..Seal::default() },
         };
         Self { metadata, directory, contents: written_contents }
     }
@@ -298,21 +273,21 @@ impl Index {
     /// Whether its list reads back as the one against which the rows are verified.
     pub fn lists(&self, contents: &Contents) -> bool {
         Contents::read(&self.contents).is_ok_and(|read| {
-            read.listing == contents.listing && read.stored_order == contents.stored_order
+            read.listing == contents.listing
+                && read.trimmed == contents.trimmed
+                && read.stored_order == contents.stored_order
         })
     }
 
-    /// Completes its seal, if it has one, once all the units are written.
+    /// Completes its seal, once all the units are written.
     pub fn seal(&mut self, key_index: &[u8]) {
-        if let Some(seal) = &mut self.metadata.seal {
-            seal.directory = hash_of(&write_directory(&self.directory));
-            seal.key_index = hash_of(key_index);
-        }
+        self.metadata.seal.directory = hash_of(&serialize(&self.directory));
+        self.metadata.seal.key_index = hash_of(key_index);
     }
 
     pub fn write(&self, framing: Framing) -> Vec<u8> {
         let mut out = Vec::new();
-        for payload in [&self.metadata.write(), &write_directory(&self.directory), &self.contents] {
+        for payload in [&self.metadata.write(), &serialize(&self.directory), &self.contents] {
             framing.append(&mut out, 0, &[payload]);
         }
         out
@@ -323,10 +298,10 @@ impl Index {
 pub fn encloses(outer: &ZoneMap, inner: &ZoneMap) -> bool {
     let has_times = inner.times.is_none_or(|it| outer.times.is_some_and(|own| own.hull(it) == own));
     has_times
-        && match (outer.keys.redacted(), inner.keys.redacted()) {
+        && match (&outer.keys, &inner.keys) {
             (KeySet::Any, _) => true,
             (KeySet::Only(_), KeySet::Any) => false,
-            (KeySet::Only(outer), KeySet::Only(inner)) => outer.is_superset(&inner),
+            (KeySet::Only(outer), KeySet::Only(inner)) => outer.is_superset(inner),
         }
 }
 
@@ -360,20 +335,17 @@ mod tests {
         };
         let batches = Batch::from_entries([entry].iter());
         let listing = Listing { span: Span::through(Snapshot(1)), batches };
-        let contents = Contents { listing, weights: vec![1000], stored_order: vec![0] };
-        Index::new(&contents, [1].into_iter(), true).metadata
+        let contents = Contents {
+            listing,
+            weights: vec![1000],
+            stored_order: vec![0],
+            trimmed: BTreeMap::new(),
+        };
+        Index::new(&contents, [1].into_iter()).metadata
     }
 
     #[test]
     fn a_segment_with_fewer_rows_has_another_fingerprint_even_if_it_is_as_long_and_as_heavy() {
         assert_ne!(metadata(800).fingerprint(), metadata(700).fingerprint());
-    }
-
-    /// Open: journal/bugs/store/old-fingerprints-equal.md.
-    #[test]
-    #[should_panic(expected = "one passes for the other")]
-    fn so_has_one_of_format_3() {
-        let old = |rows| SegmentMetadata { contents_checksum: None, seal: None, ..metadata(rows) };
-        assert_ne!(old(800).fingerprint(), old(700).fingerprint(), "one passes for the other");
     }
 }

@@ -22,7 +22,7 @@ mod open;
 mod writer;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
@@ -37,10 +37,7 @@ pub use self::{
     writer::{CodedUnit, SegmentWriter},
 };
 
-use crate::{
-    batch::{Batch, Position},
-    parity::Page,
-};
+use crate::{batch::Batch, parity::Page};
 
 pub const SUFFIX: &str = ".segment";
 
@@ -52,22 +49,12 @@ pub struct Segment {
     counted: Mutex<Option<(Snapshot, RetentionWatermark, u64)>>,
     /// Its file, once it is about to be replaced, for the scans that began before.
     kept_open: OnceLock<Arc<dyn File>>,
-    /// Whether its rows have been [deep-scrubbed](crate::DeepScrub) in this incarnation.
-    pub is_deep_scrubbed: AtomicBool,
     /// The units that have been [verified](crate::verification) in this incarnation.
     pub verified_units: Mutex<BTreeSet<usize>>,
-    /// Without a seal: the units whose part of the index has been
-    /// [verified](crate::index_verification) in this incarnation, and whether all of the index has.
-    pub units_with_verified_index: Mutex<BTreeSet<usize>>,
-    pub is_index_verified: AtomicBool,
-    /// With a seal: whether its key index has been compared with that in this incarnation.
+    /// Whether its key index has been compared with its seal in this incarnation.
     pub is_key_index_hashed: AtomicBool,
-    /// The batches that their verification has shown to be trimmed, which format 3 did not list.
-    pub trimmed: Mutex<BTreeSet<Position>>,
     /// The batches that were found to be wrong, although their checksums hold.
     pub corrupt: Mutex<Vec<Batch>>,
-    /// The seqs and saved rows that a deep scrub has learnt of its batches of format 3.
-    pub learnt_seqs: Mutex<BTreeMap<Position, (u64, u32)>>,
     /// The pages that its parity could not mend at the last try, until they are sought elsewhere.
     pub bad_pages: Mutex<Vec<Page>>,
 }
@@ -79,15 +66,10 @@ impl Segment {
             metadata,
             counted: Default::default(),
             kept_open: Default::default(),
-            is_deep_scrubbed: Default::default(),
             verified_units: Default::default(),
-            units_with_verified_index: Default::default(),
-            is_index_verified: Default::default(),
             is_key_index_hashed: Default::default(),
-            trimmed: Default::default(),
             corrupt: Default::default(),
             bad_pages: Default::default(),
-            learnt_seqs: Default::default(),
         }
     }
 

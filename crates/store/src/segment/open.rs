@@ -81,9 +81,9 @@ fn is_metadata(payload: &[u8]) -> bool {
     SegmentMetadata::read(payload).is_some()
 }
 
-/// A test of whether some bytes have the hash that a seal gives them, if there is a seal.
-fn has_hash(hash: Option<IndexHash>) -> impl Fn(&[u8]) -> bool {
-    move |bytes| hash.is_none_or(|hash| hash == index::hash_of(bytes))
+/// A test of whether some bytes have the hash that a seal gives them.
+fn has_hash(hash: IndexHash) -> impl Fn(&[u8]) -> bool {
+    move |bytes| hash == index::hash_of(bytes)
 }
 
 impl OpenSegment {
@@ -119,11 +119,12 @@ impl OpenSegment {
     /// Its units, unless both copies of the directory are damaged.
     pub fn units(&self) -> Option<&[UnitReader]> {
         let read = || {
-            let is_true = has_hash(self.metadata.seal.map(|seal| seal.directory));
+            let is_true = has_hash(self.metadata.seal.directory);
             let (payload, _) = self.frames.either(self.directory_frame.start, is_true).ok()??;
             let mut offset = self.contents_frame.end;
             let mut place = 0;
-            let units = index::read_directory(&payload)?.into_iter().map(|unit| {
+            let directory: Vec<Unit> = postcard::from_bytes(&payload).ok()?;
+            let units = directory.into_iter().map(|unit| {
                 let range = offset..offset + u64::from(unit.storage.size_bytes);
                 let places = place..place + unit.batches as usize;
                 offset = range.end;
@@ -139,7 +140,7 @@ impl OpenSegment {
     /// Its batches, unless both copies of their list are damaged.
     pub fn contents(&self) -> Option<&Contents> {
         let read = || {
-            let is_true = has_hash(self.metadata.seal.map(|seal| seal.contents));
+            let is_true = has_hash(self.metadata.seal.contents);
             let (payload, _) = self.frames.either(self.contents_frame.start, is_true).ok()??;
             let contents = Contents::read(&payload).ok()?;
             (contents.weights.len() as u64 == self.metadata.batches).then_some(contents)
@@ -163,7 +164,7 @@ impl OpenSegment {
     pub fn has_its_key_index(&self) -> bool {
         self.key_index().and_then(|range| self.frames.read(range)).is_some_and(|bytes| {
             crc32c(&bytes) == self.metadata.key_index_checksum
-                && has_hash(self.metadata.seal.map(|seal| seal.key_index))(&bytes)
+                && has_hash(self.metadata.seal.key_index)(&bytes)
         })
     }
 
@@ -260,22 +261,17 @@ impl UnitReader {
 
     /// Whether its bytes are those whose rows were verified when it was coded.
     pub fn has_its_hash(&self) -> bool {
-        self.unit.hash.is_some() && self.hash() == self.unit.hash
+        self.hash() == Some(self.unit.hash)
     }
 
-    /// Whether it was verified when it was coded, and has now been read and has other bytes.
+    /// Whether it has now been read, and has other bytes than those.
     pub fn has_another_hash(&self) -> bool {
-        self.unit.hash.is_some_and(|verified| self.hash().is_some_and(|hash| hash != verified))
+        self.hash().is_some_and(|hash| hash != self.unit.hash)
     }
 
     /// Whether both copies of a block's head pass their checksum, and differ all the same.
     pub fn has_unequal_heads(&self) -> bool {
         self.is_block() && self.heads().flatten().collect::<BTreeSet<_>>().len() > 1
-    }
-
-    /// Whether it passes its checksums, and has other bytes than were verified.
-    pub fn is_altered(&self) -> bool {
-        self.has_another_hash() && !self.check().0 || self.has_unequal_heads()
     }
 
     fn hash(&self) -> Option<UnitHash> {

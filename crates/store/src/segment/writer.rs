@@ -52,17 +52,15 @@ impl SegmentWriter {
         format!("{path}.draft")
     }
 
-    /// `unit_sizes` says how many batches of the stored order each unit will have. The units of a
-    /// segment that `is_verified` keep their hashes, and its index is read back and sealed.
+    /// `unit_sizes` says how many batches of the stored order each unit will have.
     pub fn create(
         host: &Host,
         path: &str,
         contents: &Contents,
         unit_sizes: impl Iterator<Item = usize>,
-        is_verified: bool,
     ) -> Result<Self> {
-        let index = Index::new(contents, unit_sizes, is_verified);
-        if is_verified && !index.lists(contents) {
+        let index = Index::new(contents, unit_sizes);
+        if !index.lists(contents) {
             return Err(wrong_index());
         }
         Ok(Self {
@@ -101,7 +99,7 @@ impl SegmentWriter {
         storage.size_bytes = (self.pending.len() - start) as u32;
         let listed = &mut self.index.directory[self.units_written];
         listed.storage = storage;
-        listed.hash = listed.hash.and(Some(hash));
+        listed.hash = hash;
         self.units_written += 1;
         if self.pending.len() >= WRITE_BYTES {
             self.write_pending()?;
@@ -140,11 +138,8 @@ impl SegmentWriter {
         Ok(Segment::new(self.path, metadata))
     }
 
-    /// Reads a sealed index back from the draft, and fails unless it has all the batches and keys.
+    /// Reads the index back from the draft, and fails unless it has all the batches and keys.
     fn verified_metadata(&self) -> Result<SegmentMetadata> {
-        if self.index.metadata.seal.is_none() {
-            return Ok(self.index.metadata.clone());
-        }
         let has_all = |index: KeyIndex| {
             !self.keys.iter().any(|&(hash, unit)| index.leaves_out(hash, unit as usize))
         };

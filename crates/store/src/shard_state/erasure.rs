@@ -11,7 +11,6 @@ use super::ShardState;
 use crate::{
     Erasure, Wanted,
     batch::{Batch, CopyName, Position},
-    log::Place,
     segment::Segment,
 };
 
@@ -43,6 +42,25 @@ struct Pass {
     uncommitted: BTreeSet<CopyName>,
     /// The batches that it has trimmed in the log, while a lacking one kept it from ending.
     trimmed: BTreeSet<Position>,
+}
+
+/// What a pass plans next.
+pub enum Step {
+    /// A segment, which is written anew if it has removed rows.
+    Search(Arc<Segment>),
+    /// Batches in the log, which become a segment.
+    Flush(Span),
+    /// Batches in the log that are trimmed where they lie, since a lacking one holds up their flush.
+    TrimLog(Span),
+}
+
+impl Step {
+    pub fn span(&self) -> Span {
+        match self {
+            Self::Search(segment) => segment.span(),
+            Self::Flush(span) | Self::TrimLog(span) => *span,
+        }
+    }
 }
 
 impl ErasureState {
@@ -132,33 +150,44 @@ impl ShardState {
         self.quarantine.segments.values_mut().for_each(|segment| segment.clean_fingerprint = None);
     }
 
-    /// The next segment that must be searched for removed rows. It begins a pass if one is due.
-    pub fn next_unvetted(&mut self) -> Option<Arc<Segment>> {
+    /// Begins a pass if one is due, and gives its next step.
+    pub fn next_erasure_step(&mut self) -> Option<Step> {
         let goal = self.removals.erasing();
-        let is_known = goal <= self.cursor.min(self.removals.complete_through());
+        self.knows_removals_through(goal).then_some(())?;
         // A pass that may never end must not keep later removals on the disk.
         let is_due = self.erasure.pass.is_none() || self.is_pass_held_up();
-        if is_due && self.erasure_goal() < goal && is_known {
+        if is_due && self.erasure_goal() < goal && goal <= self.cursor {
             let uncommitted = self.unclaimed.clone();
             let (vetted, trimmed) = Default::default();
             self.erasure.pass = Some(Pass { goal, vetted, uncommitted, trimmed });
             // The dead copies of the log must go even if this pass cannot end.
             self.rewrites_ordered += 1;
         }
-        self.unvetted().find(|segment| self.is_sound(segment)).cloned()
+        let segment = self.unvetted().find(|segment| self.can_compact(segment.span()));
+        let unflushed = || self.unflushed_for_erasure().filter(|&span| self.can_compact(span));
+        (segment.cloned().map(Step::Search))
+            .or_else(|| unflushed().map(Step::Flush))
+            .or_else(|| self.untrimmed_in_log().map(Step::TrimLog))
+    }
+
+    /// Whether a span can be written as a segment now.
+    pub fn can_compact(&self, span: Span) -> bool {
+        self.holds(span) && !self.is_straddled(span)
     }
 
     fn is_pass_held_up(&self) -> bool {
         self.before_goal().is_some_and(|old| self.lacking_in(old) > 0)
     }
 
-    /// The copies that the running pass must trim where they lie, since a lacking batch may keep them
-    /// from being flushed.
-    pub fn untrimmed_in_log(&self) -> Vec<(Batch, Place)> {
-        let pass = self.erasure.pass.as_ref().filter(|_| self.is_pass_held_up());
-        let Some((pass, old)) = pass.zip(self.before_goal()) else { return Vec::new() };
-        let untrimmed = self.loose(old).filter(|it| !pass.trimmed.contains(&it.0.id.position()));
-        untrimmed.filter_map(|(batch, place)| Some((batch.clone(), place?.clone()))).collect()
+    /// The segment's span, or the gap between segments, that has the first copy which a pass that is
+    /// held up has yet to trim in the log.
+    fn untrimmed_in_log(&self) -> Option<Span> {
+        let pass = self.erasure.pass.as_ref().filter(|_| self.is_pass_held_up())?;
+        let old = self.before_goal()?;
+        let mut held = self.loose(old).filter_map(|(batch, place)| place.and(Some(batch.id)));
+        let first = held.find(|batch| !pass.trimmed.contains(&batch.position()))?.snapshot;
+        let gap = || self.gaps(old).into_iter().find(|gap| gap.contains(first));
+        self.segment_at(first).map(|segment| segment.span()).or_else(gap)
     }
 
     pub fn note_trimmed(&mut self, batch: &Batch) {
@@ -168,15 +197,13 @@ impl ShardState {
     }
 
     /// The snapshot through which the running pass erases.
-    pub fn erasure_goal(&self) -> Snapshot {
+    fn erasure_goal(&self) -> Snapshot {
         self.erasure.pass.as_ref().map_or(self.erasure.clean, |pass| pass.goal)
     }
 
-    /// A segment with removed rows is written anew, and then searched again.
-    pub fn note_vetted(&mut self, segment: &Arc<Segment>, is_clean: bool) {
-        if !is_clean {
-            self.mark_damaged(segment, []);
-        } else if self.is_current(segment)
+    /// Notes that a segment has none of the rows that the running pass takes.
+    pub fn note_vetted(&mut self, segment: &Arc<Segment>) {
+        if self.is_current(segment)
             && let Some(pass) = &mut self.erasure.pass
         {
             pass.vetted.insert(segment.span().through);
@@ -184,7 +211,7 @@ impl ShardState {
     }
 
     /// The first batches that the running pass waits for to leave the log.
-    pub(super) fn unflushed_for_erasure(&self) -> Option<Span> {
+    fn unflushed_for_erasure(&self) -> Option<Span> {
         let old = self.before_goal().filter(|old| old.through <= self.cursor)?;
         let with_batches = |gap: Span| {
             self.loose(gap).last().map(|(last, _)| Span { through: last.id.snapshot, ..gap })

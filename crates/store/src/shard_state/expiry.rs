@@ -30,7 +30,7 @@ impl ShardState {
     }
 
     /// The segments whose metadata say that all their batches have expired or been given up.
-    pub fn spent_segments(&self) -> Vec<Arc<Segment>> {
+    fn spent_segments(&self) -> Vec<Arc<Segment>> {
         let is_spent = |it: &&Arc<Segment>| {
             it.metadata.last_expiry < self.watermark
                 || it.metadata.batches == 0 && it.metadata.weight == 0
@@ -38,25 +38,20 @@ impl ShardState {
         self.segments.values().filter(is_spent).cloned().collect()
     }
 
-    /// Those go unread, but for any whose metadata has no seal and must be verified first.
+    /// Those go unread.
     pub(super) fn drop_expired_segments(&mut self) {
         for segment in self.spent_segments() {
-            if segment.metadata.seal.is_some()
-                || segment.metadata.batches == 0
-                || !self.verifies_rows
-            {
-                self.drop_spent(&segment);
-            }
-        }
-    }
-
-    pub fn drop_spent(&mut self, segment: &Arc<Segment>) {
-        if self.is_current(segment) {
-            self.remove_segment(segment);
+            self.remove_segment(&segment);
             self.trash.push(segment.path.clone());
             // It vouched for its span, and now the log must.
             self.recorded = self.recorded.min(segment.span().after);
         }
+    }
+
+    /// An erasure writes such a segment anew, since the ledger no longer tells which of the expired
+    /// batches were retracted.
+    pub fn has_expired_batches(&self, segment: &Segment) -> bool {
+        segment.metadata.first_expiry < self.watermark
     }
 
     /// A segment is written anew once half of its batches have expired: one row from the far future

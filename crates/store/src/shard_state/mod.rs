@@ -24,14 +24,17 @@ use std::{
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, Loss, RetentionWatermark, Snapshot, Span, WriterId, ZoneMap};
+use tallyfold_model::{Attempt, KeySet, Loss, RetentionWatermark, Snapshot, Span, WriterId};
 
-pub use self::{erasure::ErasureState, losses::is_given_up};
+pub use self::{
+    erasure::{ErasureState, Step},
+    losses::is_given_up,
+};
 use self::{quarantine::Quarantine, removals::KnownRemovals};
 use crate::{
     Wanted,
-    attestations::Attestations,
     batch::{Batch, CopyName, Listing, Position},
+    corrections::Corrections,
     log::Place,
     segment::Segment,
 };
@@ -83,12 +86,10 @@ pub struct ShardState {
     doubtful: BTreeSet<Snapshot>,
     pub removals: KnownRemovals,
     pub erasure: ErasureState,
-    pub attestations: Attestations,
+    pub corrections: Corrections,
     /// Whether the ledger has been heard in this incarnation. Until then, expired batches may be
     /// back.
     pub is_fed: bool,
-    /// Whether rows were being [verified](crate::verification) when the watermark last rose.
-    pub verifies_rows: bool,
     /// The snapshot through which the entries have been handed to the disk.
     pub recorded: Snapshot,
     /// Bytes of the log that a rewrite would free.
@@ -244,10 +245,15 @@ impl ShardState {
         }
     }
 
-    fn loosen(&mut self, batch: Batch) {
+    fn loosen(&mut self, mut batch: Batch) {
         if self.watermark.is_above(batch.times) || is_given_up(&self.losses, &batch) {
             return;
         }
+        // Its next copy may have more rows than its segment had, or fewer.
+        if *batch.keys != KeySet::Any {
+            batch.keys = Arc::new(KeySet::Any);
+        }
+        batch.rows = batch.saved_rows;
         let name = self.copy_name(&batch.id);
         if !self.copies.contains_key(&name) {
             self.lacking.insert(batch.id.position());
@@ -255,15 +261,6 @@ impl ShardState {
         self.unclaimed.remove(&name);
         self.claims.insert(name, batch.id.snapshot);
         self.loose.insert(batch.id.position(), batch);
-    }
-
-    /// Has a loose batch take in the times and keys that its rows were found to have.
-    pub fn widen(&mut self, position: Position, mut zone_map: ZoneMap) {
-        if let Some(batch) = self.loose.get_mut(&position) {
-            zone_map.include(&ZoneMap { times: batch.times, keys: (*batch.keys).clone() });
-            batch.times = zone_map.times;
-            batch.keys = zone_map.keys.redacted().into();
-        }
     }
 
     pub fn has_news(&self) -> bool {

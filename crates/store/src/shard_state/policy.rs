@@ -20,8 +20,8 @@ const MERGED_SIZE: u64 = 64;
 const TRICKLE_FAN_IN: usize = 4;
 
 impl ShardState {
-    /// A span that should be written now. In order of need: a damaged segment whose damage has been
-    /// made good; batches that an erasure waits for; enough batches in a row that are all held; all that lie between two segments, or
+    /// A span that should be written now. In order of need: a damaged segment whose batches are all
+    /// held again; enough batches in a row that are all held; all that lie between two segments, or
     /// after the last if the shard `is_quiet`; and small segments that are neighbours.
     pub fn compaction_candidate(&self, config: &StoreConfig, is_quiet: bool) -> Option<Span> {
         let known = Span::through(self.cursor);
@@ -37,7 +37,6 @@ impl ShardState {
         };
         rewrite_candidates
             .find(|span| self.is_held(span))
-            .or_else(|| self.unflushed_for_erasure().filter(|span| self.is_held(span)))
             .or_else(|| self.gaps(known).into_iter().find_map(loose))
             .or_else(|| self.small_neighbours(config))
     }

@@ -190,11 +190,6 @@ impl ShardState {
         self.lacking.contains(&(snapshot, attempt)).then_some(name)
     }
 
-    /// Whether a copy is that of a batch in dispute.
-    pub fn is_disputed(&self, name: CopyName) -> bool {
-        self.claims.get(&name).is_some_and(|&at| self.attestations.disputed.contains(&(at, name.0)))
-    }
-
     /// The copies of lacking batches that do not count, since they have missed an erasure.
     pub fn stale_copies(&self) -> impl Iterator<Item = (CopyName, &Place)> {
         let stale = self.unclaimed.iter().filter(|name| self.awaited(name.0).is_some());

@@ -13,7 +13,7 @@ use super::{ShardState, positions};
 use crate::{
     RemovalNews,
     batch::Position,
-    removed::{Filter, Removed},
+    removed::{Filter, Locations, Removed},
 };
 
 #[derive(Default)]
@@ -97,13 +97,14 @@ impl ShardState {
     }
 
     /// The removals through `as_of` of rows that the batches of a span may still have on this disk.
-    pub fn removed_from(&self, batches: Span, as_of: Snapshot) -> Removed {
+    pub fn removed_from(&self, batches: Span, as_of: Snapshot, locations: Locations) -> Removed {
         let KnownRemovals { state, schema, filters, retracted, .. } = &self.removals;
         let applied = Span { after: self.erasure().clean.max(batches.after), through: as_of };
         let retracted = retracted.range(positions(batches));
         let retracted = retracted.filter(|(_, snapshot)| applied.contains(**snapshot));
         let filters = filters.iter().filter(|filter| applied.contains(filter.snapshot()));
-        let mut filters = Vec::from_iter(filters.filter(|it| it.zone_map().is_some()).cloned());
+        let filters = filters.map(|filter| filter.with(locations));
+        let mut filters = Vec::from_iter(filters.filter(|it| it.zone_map().is_some()));
         filters.sort_by_key(|filter| filter.through());
         Removed {
             truncated: state.last_truncation(as_of),
@@ -113,9 +114,13 @@ impl ShardState {
         }
     }
 
-    /// The removals whose rows are to be erased from the batches of a span.
-    pub fn to_erase_from(&self, batches: Span) -> Removed {
-        self.removed_from(batches, self.removals.erasing())
+    /// Whether the shard is to erase just the removals through a snapshot, and knows them all. After
+    /// a restart, its files may have been trimmed by an erasure of which it has yet to hear again.
+    pub fn knows_removals_through(&self, erasing: Snapshot) -> bool {
+        self.is_fed
+            && self.removals.erasing() == erasing
+            && self.erasure.noticed <= erasing
+            && erasing <= self.removals.complete_through()
     }
 
     /// Zone maps of the rows that the removals in a span have taken.

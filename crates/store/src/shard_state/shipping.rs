@@ -22,12 +22,6 @@ impl ShardState {
         self.lacking.contains(&id.position()) && self.loose[&id.position()].id == *id
     }
 
-    /// See [`crate::Store::saved_rows`].
-    pub fn saved_rows(&self, id: &Wanted) -> Option<u32> {
-        let is_from_ledger = self.segment_at(id.snapshot).is_none();
-        self.loose.get(&id.position()).filter(|_| is_from_ledger).map(|batch| batch.rows)
-    }
-
     pub fn lacking_in(&self, span: Span) -> usize {
         self.lacking.range(positions(span)).count()
     }

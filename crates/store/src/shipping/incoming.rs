@@ -12,7 +12,7 @@ use tallyfold_model::{Error, Result, Snapshot};
 
 use super::{SegmentId, Unpacker};
 use crate::{
-    Erasure, Wanted,
+    Erasure,
     batch::Batch,
     folder::Folder,
     segment::{OpenSegment, Segment},
@@ -47,8 +47,8 @@ pub enum Arrival {
 pub enum Flaw {
     /// It does not match its checksums, or cannot be decoded.
     Damaged,
-    /// Some copy was not upheld. An erasure that overtakes the shipment is enough for that.
-    NotUpheld,
+    /// Some batch does not match its digest.
+    WrongRows,
     /// It cannot take the place of what the shard has in its span.
     Misfit,
 }
@@ -105,12 +105,9 @@ impl Incoming {
     }
 
     /// Checks the whole file, and installs it if it is sound, has just the batches that the ledger
-    /// lists for its span, and cuts through none of the shard's own segments. `are_right` is given the
-    /// copies of each unit, since a value may have gone wrong before it got its checksum.
-    pub async fn finish<Verdict: Future<Output = bool>>(
-        self,
-        are_right: impl Fn(Vec<(Wanted, Bytes)>) -> Verdict,
-    ) -> Result<Arrival> {
+    /// lists for its span, and cuts through none of the shard's own segments. Each batch must also
+    /// match its digest, since a value may have gone wrong before it got its checksum.
+    pub async fn finish(self) -> Result<Arrival> {
         let folder = self.folder.clone();
         let span = self.id.span;
         let around = &folder.around;
@@ -120,10 +117,7 @@ impl Incoming {
                 break;
             }
             let unpacker = checked.unpacker.clone();
-            checked.flaw = match around.host.io(move || unpacker.all_in(unit)).await? {
-                Some(copies) => (!are_right(copies).await).then_some(Flaw::NotUpheld),
-                None => Some(Flaw::Damaged),
-            };
+            checked.flaw = around.host.io(move || unpacker.flaw_in(unit)).await?;
         }
         // Compaction runs at a low priority, so repair waits for it only if their spans overlap.
         let mut claim = folder.span_in_compaction.lock().await;
@@ -231,10 +225,7 @@ impl Checked {
         let counts =
             |batch: &&Batch| !watermark.is_above(batch.times) && !is_given_up(&losses, batch);
         // Erasure leaves a batch fewer rows and keys, and replicas do not erase in step.
-        let comparable = |batch: &Batch| match self.erasure.may_have_trimmed(batch.id.snapshot) {
-            true => Batch { rows: 0, keys: Arc::default(), ..batch.without_seq() },
-            false => Batch { keys: batch.keys.redacted().into(), ..batch.without_seq() },
-        };
+        let comparable = Batch::entry;
         Ok(shipped.filter(counts).map(comparable).eq(known.iter().filter(counts).map(comparable)))
     }
 }

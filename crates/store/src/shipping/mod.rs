@@ -23,8 +23,7 @@ pub use self::{
     unpacker::Unpacker,
 };
 use crate::{
-    Blobs, Erasure, Store, Wanted, compaction::NARROW_BYTES, segment::Segment,
-    shard_state::ShardState,
+    Blobs, Erasure, Store, compaction::NARROW_BYTES, segment::Segment, shard_state::ShardState,
 };
 
 /// A holder gives no larger chunk, whatever it is asked for.
@@ -111,11 +110,6 @@ impl Store {
     /// asked.
     pub async fn receive(&self, shard: Shard, id: SegmentId, erasure: Erasure) -> Result<Incoming> {
         Incoming::open(self.folder(shard)?, id, erasure).await
-    }
-
-    /// How many rows the ledger says that a batch was saved with. A segment lists only how many are left.
-    pub fn saved_rows(&self, shard: Shard, batch: &Wanted) -> Option<u32> {
-        self.inspect(shard, |shard_state| shard_state.saved_rows(batch))?
     }
 
     /// How many committed batches a shard knows that it has no good copy of.

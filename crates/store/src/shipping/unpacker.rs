@@ -2,11 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use bytes::Bytes;
 use tallyfold_model::Result;
 
 use crate::{
-    Wanted,
+    BatchCopy, Flaw, Wanted,
     batch::{Batch, Position},
     folder::Folder,
     segment::Segment,
@@ -35,7 +34,7 @@ impl Unpacker {
 
     /// The copies of the next unit's batches that the shard lacks, each named as the ledger names it.
     /// After the last unit it deletes the file and gives `None`.
-    pub async fn next_copies(&mut self) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+    pub async fn next_copies(&mut self) -> Result<Option<Vec<(Wanted, BatchCopy)>>> {
         let job = self.clone();
         self.next_unit += 1;
         let unpack = move || match job.lacking_in(job.next_unit)? {
@@ -45,20 +44,23 @@ impl Unpacker {
         self.folder.around.host.io(unpack).await
     }
 
-    /// The copies of all the batches of a unit, unless there is no such unit or some cannot be
-    /// decoded. It blocks.
-    pub(crate) fn all_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+    /// Verifies all the batches of a unit. It blocks.
+    pub(crate) fn flaw_in(&self, unit: usize) -> Result<Option<Flaw>> {
         let source = &self.source;
-        let Some(unit) = source.units()?.get(unit) else { return Ok(None) };
+        let unit = &source.units()?[unit];
         let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch);
         let members = Vec::from_iter(stored.enumerate());
-        let copies = source.restore(unit, &members).ok();
-        Ok(copies
-            .map(|all| members.iter().zip(all).map(|((_, it), (_, copy))| (it.id, copy)).collect()))
+        let Ok(copies) = source.restore(unit, &members) else { return Ok(Some(Flaw::Damaged)) };
+        for ((_, batch), copy) in members.iter().zip(copies) {
+            if !self.folder.is_right(batch, &copy)? {
+                return Ok(Some(Flaw::WrongRows));
+            }
+        }
+        Ok(None)
     }
 
     /// The copies of a unit's batches that the shard lacks, if there is such a unit. It blocks.
-    pub(crate) fn lacking_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, Bytes)>>> {
+    pub(crate) fn lacking_in(&self, unit: usize) -> Result<Option<Vec<(Wanted, BatchCopy)>>> {
         let Self { folder, source, lost, .. } = self;
         let Some(unit) = source.units()?.get(unit) else { return Ok(None) };
         let stored = source.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch.id);

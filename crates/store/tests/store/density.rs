@@ -12,11 +12,11 @@ use arrow::{
 use tallyfold_codec::{Condition, Expression, digest};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
-use tallyfold_store::{Scan, Store, StoreConfig, Wanted};
+use tallyfold_store::{BatchCopy, Scan, Store, StoreConfig, Wanted};
 
 use crate::{
     meters::{HOUR_MICROS, Traffic, copy_of, table},
-    world::{SHARD, everything, rest},
+    world::{SHARD, everything, open_store, rest},
 };
 
 struct Flushed {
@@ -33,7 +33,7 @@ impl Flushed {
 
     async fn of(batches: impl Iterator<Item = (Entry, RecordBatch)>, burst_batches: usize) -> Self {
         let machine = MemoryMachine::new(0);
-        let store = Store::open(Host::new(machine.clone()), StoreConfig::default()).await.unwrap();
+        let store = open_store(Host::new(machine.clone()), StoreConfig::default(), table()).await;
         let (mut entries, mut copies) = (Vec::new(), Vec::new());
         for (entry, rows) in batches {
             let copy = copy_of(&rows);
@@ -42,14 +42,16 @@ impl Flushed {
                 .follow(SHARD, Span::through(entry.snapshot), std::slice::from_ref(&entry))
                 .unwrap();
             entries.push(entry);
-            copies.push(Some(copy));
+            copies.push(Some(BatchCopy::whole(copy)));
             if entries.len() % burst_batches == 0 {
                 rest().await;
             }
         }
         let wanted = entries.iter().map(Wanted::from).collect();
         assert!(store.read(SHARD, wanted, usize::MAX).await == copies);
-        Self { machine, store, entries }
+        // Until a unit has been compared with its hash, a scan reads all of it.
+while !store.scrub().await.round_ended {}
+Self { machine, store, entries }
     }
 
     fn assert_bytes_a_row(&self, budget: f64) {

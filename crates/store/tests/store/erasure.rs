@@ -12,11 +12,10 @@ use arrow::{
     array::{AsArray, BooleanArray, Int64Array, RecordBatch},
     datatypes::Int64Type,
 };
-use bytes::Bytes;
 use tallyfold_codec::{Condition, Expression, Reader, Writer};
 use tallyfold_host::{Disk, DiskImage};
 use tallyfold_model::*;
-use tallyfold_store::{CopyHash, RemovalNews, Wanted};
+use tallyfold_store::{BatchCopy, RemovalNews, TrimmedDigest, Wanted};
 
 use crate::{
     doubts::go_on_alone,
@@ -25,12 +24,12 @@ use crate::{
 };
 
 /// The batch whose first row is deleted.
-const VICTIM: u64 = 1;
+pub const VICTIM: u64 = 1;
 const DELETED_ID: i64 = (VICTIM * ROWS) as i64;
 
 /// The ledger's record of that deletion.
-struct Delete {
-    removals: Removals,
+pub struct Delete {
+    pub removals: Removals,
     /// While it is set, the predicate fails as it does when its process dies.
     is_failing: Arc<AtomicBool>,
     /// The predicate is counted down to an evaluation at which it takes these ids instead.
@@ -39,7 +38,7 @@ struct Delete {
 
 impl Delete {
     /// Commits the deletion and orders its erasure, without telling the store.
-    fn order(world: &mut World) -> Self {
+    pub fn order(world: &mut World) -> Self {
         world.newest.0 += 1;
         let at = world.newest;
         let predicate = Predicate { fragment: Vec::new(), zone_map: ZoneMap::EVERYTHING };
@@ -53,7 +52,7 @@ impl Delete {
     }
 
     /// Has the store erase the row, and the ledger forget the predicate.
-    async fn carry_out(world: &mut World) -> Self {
+    pub async fn carry_out(world: &mut World) -> Self {
         let mut delete = Self::order(world);
         delete.tell(world);
         go_on_alone(world).await;
@@ -71,7 +70,7 @@ impl Delete {
         self.removals.deletions.clear();
     }
 
-    fn tell(&self, world: &World) -> bool {
+    pub fn tell(&self, world: &World) -> bool {
         let is_failing = self.is_failing.clone();
         let (countdown, slip) = self.slip.clone();
         let test = Expression::new(vec![0], move |columns, _| {
@@ -92,12 +91,12 @@ impl Delete {
         world.store.remove_rows(SHARD, news)
     }
 
-    fn is_erased(&self, world: &World) -> bool {
+    pub fn is_erased(&self, world: &World) -> bool {
         world.store.local_reader(SHARD).unwrap().note_summaries_erased();
         world.store.erased(SHARD) == self.removals.erasing
     }
 
-    async fn restart_from(&self, world: &mut World, image: DiskImage) {
+    pub async fn restart_from(&self, world: &mut World, image: DiskImage) {
         world.begin_incarnation(world.machine.restart_from(image)).await;
         self.tell(world);
         go_on_alone(world).await;
@@ -105,18 +104,18 @@ impl Delete {
 }
 
 /// What the store answers at the newest snapshot, unless it refuses.
-fn answer(world: &World) -> Option<Vec<i64>> {
+pub fn answer(world: &World) -> Option<Vec<i64>> {
     let reader = world.store.local_reader(SHARD).ok().filter(|it| it.through() == world.newest)?;
     scanned(&reader, everything(Span::through(world.newest))).ok()
 }
 
-fn rows_left(world: &World) -> Vec<i64> {
+pub fn rows_left(world: &World) -> Vec<i64> {
     let all = world.expected(Span::through(world.newest));
     all.into_iter().filter(|&id| id != DELETED_ID).collect()
 }
 
 /// Whether some file has a batch with all its rows.
-fn is_on_disk(world: &World, serial: u64) -> bool {
+pub fn is_on_disk(world: &World, serial: u64) -> bool {
     let copy = Copy::new(serial).bytes;
     world.machine.image().files.values().any(|file| file.windows(copy.len()).any(|it| it == copy))
 }
@@ -224,7 +223,7 @@ async fn an_old_folder_neither_answers_nor_deletes_until_a_peer_has_refilled_it(
 
         for (batch, copy) in wanted.iter().zip(clean) {
             let digest = world.store.erasure(SHARD).digest_of(batch);
-            world.store.put(SHARD, batch.attempt, digest, copy.unwrap()).await.unwrap();
+            world.store.put_copy(SHARD, batch.attempt, digest, copy.unwrap()).await.unwrap();
         }
         go_on_alone(&world).await;
         assert_eq!(answer(&world), Some(rows_left(&world)));
@@ -251,7 +250,7 @@ async fn an_operator_may_readmit_an_old_folder_with_its_removed_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_flush_that_an_old_folder_began_before_it_heard_the_ledger_does_not_count() {
+async fn a_flush_that_an_old_folder_began_before_it_heard_of_the_erasure_does_not_count() {
     let mut world = World::new(0).await;
     world.machine.slow_cores(Duration::from_secs(2));
     world.save(4).await;
@@ -263,7 +262,8 @@ async fn a_flush_that_an_old_folder_began_before_it_heard_the_ledger_does_not_co
 
     world.machine.slow_cores(Duration::from_secs(3));
     world.begin_incarnation(world.machine.restart_from(old)).await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
+world.feed();
+tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(world.files(".draft").len(), 1);
     delete.tell(&world);
     go_on_alone(&world).await;
@@ -367,11 +367,12 @@ async fn an_old_segment_that_is_copied_into_a_running_store_does_not_count() {
 }
 
 /// A batch's copy without its first row.
-fn trimmed(serial: u64) -> Bytes {
-    let rows = Reader::new(&Copy::new(serial).bytes).rows(&table().arrow_schema(), None).unwrap();
-    let mut trimmed = Writer::new();
-    trimmed.rows(&rows.slice(1, ROWS as usize - 1)).unwrap();
-    trimmed.into_bytes().into()
+fn trimmed(copy: &Copy) -> BatchCopy {
+    let rows = Reader::new(&copy.bytes).rows(&table().arrow_schema(), None).unwrap();
+    let (rows, mut out) = (rows.slice(1, ROWS as usize - 1), Writer::new());
+    out.rows(&rows).unwrap();
+    let digest = TrimmedDigest::of(copy.entry.digest, &rows);
+    BatchCopy { bytes: out.into_bytes().into(), trimmed: Some(digest) }
 }
 
 fn victim(world: &World) -> Wanted {
@@ -382,9 +383,19 @@ fn assert_no_wrong_answer(world: &World) {
     assert!(answer(world).is_none_or(|it| it == rows_left(world)), "a wrong row is answered");
 }
 
-async fn assert_no_wrong_copy_is_given(world: &World) {
-    let given = world.store.read(SHARD, vec![victim(world)], 0).await.remove(0);
-    assert!(given.is_none_or(|it| it == trimmed(VICTIM)), "a wrong copy is given");
+/// Takes the trimmed batch as a peer does.
+async fn assert_no_wrong_copy_is_accepted(world: &World) {
+    let (batch, table) = (victim(world), Table::new(SHARD.table, Snapshot::EMPTY, table()));
+    let rows_of =
+        |copy: &BatchCopy| Reader::new(&copy.bytes).rows(&table.spec.arrow_schema(), None).ok();
+    let given = world.store.read(SHARD, vec![batch], 0).await.remove(0);
+    let accepted = given.and_then(|copy| {
+        rows_of(&copy).filter(|rows| copy.is_verified_by(&table, batch.digest, rows))
+    });
+    assert!(
+        accepted.is_none() || accepted == rows_of(&trimmed(&Copy::new(VICTIM))),
+        "a wrong copy is accepted"
+    );
 }
 
 /// The places in the files of one kind at which five bytes of a copy can be changed.
@@ -401,38 +412,36 @@ fn places_of(world: &World, copy: &[u8], suffix: &str) -> Vec<(String, u64)> {
 }
 
 /// A store that has been refilled, with a wrong copy of the trimmed batch.
-async fn refilled_wrongly(hash: Option<CopyHash>) -> World {
-    let mut world = World::of(APART.with_verification(), 0).await;
+async fn refilled_wrongly(agreed: Option<TrimmedDigest>) -> World {
+    let mut world = World::of(APART, 0).await;
     world.save(2).await;
     let delete = Delete::carry_out(&mut world).await;
     delete.restart_from(&mut world, DiskImage::default()).await;
 
     let batch = victim(&world);
     let digest = world.store.erasure(SHARD).digest_of(&batch);
-    world.store.put_hashed(SHARD, batch.attempt, digest, trimmed(999), hash).await.unwrap();
+    let wrong = BatchCopy { trimmed: agreed, ..trimmed(&Copy::new(999)) };
+    world.store.put_copy(SHARD, batch.attempt, digest, wrong).await.unwrap();
     refill(&world).await;
     world
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_wrong_value_in_a_trimmed_copy_in_the_log_is_in_no_scan() {
-    let world = refilled_wrongly(Some(CopyHash::of(&trimmed(VICTIM)))).await;
-    assert_no_wrong_answer(&world);
-    assert_eq!(world.store.lacking(SHARD, None, 9), [victim(&world)]);
-    refill(&world).await;
-    assert_eq!(answer(&world), Some(rows_left(&world)));
-}
-
-/// Open: journal/bugs/store/trimmed-batch-unproven.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a wrong row is answered")]
-async fn a_wrong_value_in_a_trimmed_copy_that_format_3_kept_without_a_hash_is_in_no_scan() {
-    assert_no_wrong_answer(&refilled_wrongly(None).await);
+    // It comes with the right batch's digest, with one that fits its own rows, or with none.
+    let [right, own] = [VICTIM, 999].map(|serial| trimmed(&Copy::new(serial)).trimmed);
+    for digest in [right, own, None] {
+        let world = refilled_wrongly(digest).await;
+        assert_no_wrong_answer(&world);
+        assert_eq!(world.store.lacking(SHARD, None, 9), [victim(&world)]);
+        refill(&world).await;
+        assert_eq!(answer(&world), Some(rows_left(&world)));
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_change_to_a_copy_that_was_trimmed_in_the_log_is_given_out() {
-    let mut world = World::of(APART.with_verification(), 0).await;
+async fn no_change_to_a_copy_that_was_trimmed_in_the_log_is_accepted_by_a_peer() {
+    let mut world = World::of(APART, 0).await;
     world.send(2).await;
     world.pending.push(Copy::new(99));
     world.commit();
@@ -442,21 +451,21 @@ async fn no_change_to_a_copy_that_was_trimmed_in_the_log_is_given_out() {
     // The log has been rewritten since the trimming, or it would still have the whole copy.
     assert!(!is_on_disk(&world, VICTIM));
     let sound = world.machine.image();
-    for (path, offset) in places_of(&world, &trimmed(VICTIM), ".log") {
+    for (path, offset) in places_of(&world, &trimmed(&Copy::new(VICTIM)).bytes, ".log") {
         world.begin_incarnation(world.machine.restart_from(sound.clone())).await;
         add_unseen(&world, &path, offset);
         delete.tell(&world);
         world.feed();
         world.committed.last().unwrap().put(&world.store).await.unwrap();
-        assert_no_wrong_copy_is_given(&world).await;
+        assert_no_wrong_copy_is_accepted(&world).await;
         assert_no_wrong_answer(&world);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_trimmed_batch_of_an_altered_unit_is_given_to_no_peer() {
+async fn a_trimmed_batch_of_an_altered_unit_is_accepted_by_no_peer() {
     for is_altered_after_verification in [false, true] {
-        let mut world = World::of(APART.with_verification(), 0).await;
+        let mut world = World::of(APART, 0).await;
         world.save(2).await;
         let delete = Delete::carry_out(&mut world).await;
         let (sound, path) = (world.machine.image(), world.files(".segment").remove(0));
@@ -466,13 +475,40 @@ async fn a_trimmed_batch_of_an_altered_unit_is_given_to_no_peer() {
                 assert_eq!(answer(&world), Some(rows_left(&world)));
             }
             add_unseen(&world, &path, offset);
-            assert_no_wrong_copy_is_given(&world).await;
+            assert_no_wrong_copy_is_accepted(&world).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_value_in_a_trimmed_batch_is_found_beside_other_damage_to_its_unit() {
+    let mut world = World::of(PAGED, 0).await;
+    world.save(3).await;
+    scattered().put(&world.store).await.unwrap();
+    world.pending.push(scattered());
+    world.commit(); let delete = Delete::carry_out(&mut world).await; world.feed();
+    let right = answer(&world).unwrap();
+    let (sound, path) = (world.machine.image(), world.files(".segment").remove(0));
+    let places = places_in_units(&world, &path);
+    for offset in places.clone() {
+        // The unit's spare head stands in for this one, so no batch fails a checksum.
+        let mut image = sound.clone();
+        image.files.get_mut(&path).unwrap()[places.start as usize] ^= 4;
+        world.begin_incarnation(world.machine.restart_from(image)).await;
+        add_unseen(&world, &path, offset);
+        delete.tell(&world);
+        for _before_and_after_its_rewrite in 0..2 {
+            go_on_alone(&world).await;
+            assert!(
+                answer(&world).is_none_or(|it| it == right),
+                "a change at {offset} is answered"
+            );
         }
     }
 }
 
 /// A batch with the deleted id and others that do not compress, so that a changed copy still decodes.
-fn scattered() -> Copy {
+pub fn scattered() -> Copy {
     let Copy { mut entry, bytes } = Copy::new(99);
     let rows = Reader::new(&bytes).rows(&table().arrow_schema(), None).unwrap();
     let ids =
@@ -489,7 +525,7 @@ fn scattered() -> Copy {
 async fn an_erasure_does_not_vouch_for_a_change_since_the_last_verification() {
     for (others, suffix) in [(1, ".log"), (3, ".segment")] {
         for nth in 0.. {
-            let mut world = World::of(APART.with_verification(), 0).await;
+            let mut world = World::of(APART, 0).await;
             world.save(others).await;
             scattered().put(&world.store).await.unwrap();
             world.pending.push(scattered());
@@ -518,7 +554,7 @@ async fn no_passing_fault_while_a_batch_is_trimmed_takes_other_rows() {
         // In the log, in a segment, and in the log while a lacking batch holds up the flush.
         for (saved, is_held_up) in [(2, false), (4, false), (2, true)] {
             for nth in 1.. {
-                let mut world = World::of(APART.with_verification(), 0).await;
+                let mut world = World::of(APART, 0).await;
                 world.send(saved).await;
                 world.pending.extend(is_held_up.then(|| Copy::new(99)));
                 world.commit();
@@ -544,12 +580,13 @@ async fn no_passing_fault_while_a_batch_is_trimmed_takes_other_rows() {
 async fn refill(world: &World) {
     for batch in world.store.lacking(SHARD, None, usize::MAX) {
         let mut copies = world.committed.iter().filter(|it| it.entry.attempt == batch.attempt);
-        let mut copy = copies.next().unwrap().bytes.clone();
-        if batch.attempt.serial == VICTIM {
-            copy = trimmed(VICTIM);
-        }
+        let saved = copies.next().unwrap();
+        let copy = match batch.attempt.serial {
+            VICTIM => trimmed(saved),
+            _ => BatchCopy::whole(saved.bytes.clone()),
+        };
         let digest = world.store.erasure(SHARD).digest_of(&batch);
-        let _ = world.store.put(SHARD, batch.attempt, digest, copy).await;
+        let _ = world.store.put_copy(SHARD, batch.attempt, digest, copy).await;
     }
 }
 
@@ -642,7 +679,9 @@ fn no_fault_during_an_erasure_leaves_a_trimmed_batch_without_a_notice() {
             world.machine.set_capacity(None);
             world.begin_incarnation(world.machine.power_loss()).await;
             let copy = world.store.read(SHARD, vec![victim(&world)], 0).await.remove(0);
-            if copy.is_some_and(|copy| Reader::new(&copy).row_count().unwrap() < ROWS as usize) {
+            if copy
+                .is_some_and(|copy| Reader::new(&copy.bytes).row_count().unwrap() < ROWS as usize)
+            {
                 assert_eq!(world.store.trimmed_through(SHARD), delete.removals.erasing);
                 trimmed_after_a_halt.set(trimmed_after_a_halt.get() + u32::from(has_halted));
             }

@@ -50,6 +50,7 @@ async fn story(setup: Setup, mut mutator: Mutator) {
     });
     let host = Host::new(world.machine.restart_from(disk));
     let Ok(store) = Store::open(host, tiny()).await else { return };
+    declare(&store, table());
     world.store = store;
 
     for _ in 0..2 {
@@ -78,7 +79,7 @@ fn a_store_opens_scans_and_flushes_a_forged_log_or_index() {
 
 #[tokio::test(start_paused = true)]
 async fn a_wrong_key_in_an_index_hides_no_rows_from_a_scan() {
-    let mut world = World::of(APART.with_verification(), 0).await;
+    let mut world = World::of(APART, 0).await;
     world.save(4).await;
     rest().await;
     let (mut disk, path) = (world.machine.image(), world.files(".segment").remove(0));

@@ -1,7 +1,4 @@
 //! An index or a total that is wrong under a good checksum hides no row and spoils no sum.
-//!
-//! Each story is told of a sealed segment, and of one without verifications, as format 3 wrote
-//! them.
 
 use std::sync::Arc;
 
@@ -17,13 +14,11 @@ use crate::{
     world::*,
 };
 
-/// A world whose store verifies rows from its next incarnation on, with its disk and its one
-/// segment.
+/// A world, with its disk and its one segment.
 async fn flushed(setup: Setup, batches: u64) -> (World, DiskImage, String) {
     let mut world = World::of(setup, 0).await;
     world.save(batches).await;
     rest().await;
-    world.setup = setup.with_verification();
     let [path] = world.files(".segment").try_into().unwrap();
     let disk = world.machine.image();
     (world, disk, path)
@@ -74,7 +69,7 @@ fn check_pruning(world: &World) -> usize {
 
 #[tokio::test(start_paused = true)]
 async fn no_change_to_a_sealed_index_hides_a_row() {
-    let (mut world, disk, path) = flushed(APART.with_verification(), 4).await;
+    let (mut world, disk, path) = flushed(APART, 4).await;
     let mut lengths = Vec::new();
     forge(&path, &disk.files[&path], |bodies| lengths.extend(bodies.iter().map(Vec::len)));
     for (frame, length) in lengths.into_iter().enumerate() {
@@ -93,29 +88,8 @@ async fn no_change_to_a_sealed_index_hides_a_row() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_wrong_key_in_an_old_index_is_found_and_mended_without_a_peer() {
-    // The metadata, the directory, the list of batches, and all of them in agreement.
-    for frames in [0..1, 1..2, 2..3, 0..3] {
-        let (mut world, disk, path) = flushed(APART, 4).await;
-        let file = forge_both(&path, &disk.files[&path], |bodies| {
-            for body in &mut bodies[frames] {
-                let key = body.windows(3).position(|bytes| bytes == b"\x02d1").unwrap();
-                body[key + 2] = b'7';
-            }
-        });
-        restart_with(&mut world, &disk, &path, file).await;
-        assert!(check_pruning(&world) > 0);
-        world.feed();
-        rest().await;
-        assert_eq!(check_pruning(&world), 0);
-        assert_eq!(world.store.files_quarantined(SHARD), 0);
-        world.check_recovers().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_batch_whose_entry_has_other_times_and_keys_is_flushed_with_its_own() {
-    let mut world = World::of(APART.with_verification(), 0).await;
+    let mut world = World::of(APART, 0).await;
     world.send(1).await;
     world.pending[0].entry.zone_map = Copy::new(50).entry.zone_map;
     world.commit();
@@ -128,7 +102,7 @@ async fn a_batch_whose_entry_has_other_times_and_keys_is_flushed_with_its_own() 
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_whose_entry_has_other_times_and_keys_is_not_passed_over_in_the_log() {
-    let mut world = World::of(APART.with_verification(), 0).await;
+    let mut world = World::of(APART, 0).await;
     world.send(1).await;
     world.pending[0].entry.zone_map = Copy::new(50).entry.zone_map;
     world.commit();
@@ -137,29 +111,13 @@ async fn a_batch_whose_entry_has_other_times_and_keys_is_not_passed_over_in_the_
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_segment_expires_only_once_its_metadata_is_verified() {
-    let (mut world, disk, path) = flushed(APART, 4).await;
-    // The first and the last expiry are 0 and 3, and follow the snapshot of the last batch.
-    let file = forge_both(&path, &disk.files[&path], |bodies| {
-        let last = world.committed[3].entry.snapshot.0 as u8;
-        let at = bodies[0].windows(3).rposition(|bytes| bytes == [last, 0, 6]).unwrap();
-        bodies[0][at + 2] = 0;
-    });
-    restart_with(&mut world, &disk, &path, file).await;
-    for _ in 0..3 {
-        world.store.expire(SHARD, RetentionWatermark(1));
-        rest().await;
-        world.feed();
-    }
-    let found = scanned(&reader(&world).unwrap(), everything(Span::through(world.newest)));
-    assert_eq!(found, Ok(ids(1..4)));
-
-    // A sound one goes without a rewrite, for which a full disk would have no space.
-    restart_with(&mut world, &disk, &path, disk.files[&path].clone()).await;
-    world.store.expire(SHARD, RetentionWatermark(4));
+async fn an_expired_segment_goes_without_a_rewrite_for_which_a_full_disk_would_have_no_space() {
+    let (world, ..) = flushed(APART, 4).await;
+    let written_bytes = world.store.written_bytes();
+world.store.expire(SHARD, RetentionWatermark(4));
     rest().await;
     assert!(world.files(".segment").is_empty());
-    assert_eq!(world.store.written_bytes(), (0, 0));
+    assert_eq!(world.store.written_bytes(), written_bytes);
 }
 
 /// How many rows have a district, found by way of the key index.
@@ -196,42 +154,24 @@ fn totals(reader: &ShardReader) -> Result<(i64, i64)> {
 
 #[tokio::test(start_paused = true)]
 async fn no_change_to_the_totals_spoils_a_sum() {
-    for setup in [TOTALLED, TOTALLED.with_verification()] {
-        let (mut world, disk, path) = flushed(setup, 16).await;
-        let sound = totals(&reader(&world).unwrap()).unwrap();
-        for offset in places_in_units(&world, &path) {
-            restart_with(&mut world, &disk, &path, with_unseen(&disk.files[&path], offset)).await;
-            let found = totals(&reader(&world).unwrap());
-            assert!(found.is_err() || found == Ok(sound), "a change at {offset} spoils a sum");
-        }
+    let (mut world, disk, path) = flushed(TOTALLED, 16).await;
+    let sound = totals(&reader(&world).unwrap()).unwrap();
+    for offset in places_in_units(&world, &path) {
+        restart_with(&mut world, &disk, &path, with_unseen(&disk.files[&path], offset)).await;
+        let found = totals(&reader(&world).unwrap());
+        assert!(found.is_err() || found == Ok(sound), "a change at {offset} spoils a sum");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn no_change_to_a_key_index_hides_a_row() {
-    for setup in [PAGED, PAGED.with_verification()] {
-        let (mut world, disk, path) = flushed(setup, 16).await;
-        // The key index follows the units.
-        for offset in places_in_units(&world, &path).rev().take(40) {
-            restart_with(&mut world, &disk, &path, with_unseen(&disk.files[&path], offset)).await;
-            for district in (0..2).flat_map(|it| (0..ROWS).map(move |row| format!("d{it}{row}"))) {
-                let found = reader(&world).and_then(|reader| rows_of(&reader, district).ok());
-                assert!(found.is_none_or(|rows| rows == 8), "a change at {offset} hides rows");
-            }
+    let (mut world, disk, path) = flushed(PAGED, 16).await;
+    // The key index follows the units.
+    for offset in places_in_units(&world, &path).rev().take(40) {
+        restart_with(&mut world, &disk, &path, with_unseen(&disk.files[&path], offset)).await;
+        for district in (0..2).flat_map(|it| (0..ROWS).map(move |row| format!("d{it}{row}"))) {
+            let found = reader(&world).and_then(|reader| rows_of(&reader, district).ok());
+            assert!(found.is_none_or(|rows| rows == 8), "a change at {offset} hides rows");
         }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_old_segment_that_rots_between_the_verifications_of_its_rows_and_its_index_is_mended() {
-    let (mut world, disk, path) = flushed(APART, 4).await;
-    // Its rows are verified before this stray file is deleted, and its index is not.
-    restart_with(&mut world, &disk, &path.replace("/0-", "/1-"), vec![0; 99]).await;
-    assert_eq!(world.store.files_quarantined(SHARD), 1);
-    world.scrub().await;
-    rest().await;
-    assert_eq!(world.store.files_quarantined(SHARD), 0);
-
-    world.spoil(&world.committed[1], ".segment");
-    world.check_recovers().await;
 }

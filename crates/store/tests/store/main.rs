@@ -1,5 +1,6 @@
 //! The store against a plain model of the ledger, on a disk that fails in every way it may.
 
+mod agreement;
 mod blocks;
 mod crashes;
 mod damage;
@@ -15,6 +16,5 @@ mod meters;
 mod parity;
 mod shipping;
 mod stories;
-mod upgrade;
 mod verification;
 mod world;

@@ -2,14 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{ArrayRef, Int64Array, StringArray},
-    datatypes::{Field, Schema, SchemaRef},
-};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use tallyfold_codec::Writer;
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
-use tallyfold_store::{Store, StoreConfig};
+use tallyfold_store::StoreConfig;
 
 use crate::world::*;
 
@@ -27,7 +24,15 @@ async fn largest_tile(batches: &[Vec<ArrayRef>], segment_batches: usize) -> usiz
         merge_fan_in: 4,
         ..StoreConfig::default()
     };
-    let store = Store::open(Host::new(MemoryMachine::new(0)), config).await.unwrap();
+    let column = |values: &ArrayRef| Column {
+        name: String::new(),
+        column_type: ColumnType::from_arrow(values.data_type()).unwrap(),
+        nullable: true,
+    };
+    let columns = batches.last().unwrap().iter().map(column).collect();
+    let table = TableSpec { columns, time_column: None, cluster_by: None, ..table() };
+    let schema = table.arrow_schema();
+    let store = open_store(Host::new(MemoryMachine::new(0)), config, table).await;
     for (serial, columns) in (1..).zip(batches) {
         let rows = columns[0].len();
         let mut copy = Writer::new();
@@ -35,6 +40,9 @@ async fn largest_tile(batches: &[Vec<ArrayRef>], segment_batches: usize) -> usiz
         let entry = Entry {
             batch: BatchId { producer: "p".into(), seq: serial },
             snapshot: Snapshot(serial),
+            digest: tallyfold_codec::digest(
+                &RecordBatch::try_from_iter(columns.iter().map(|it| ("", it.clone()))).unwrap(),
+            ),
             rows: rows as u32,
             zone_map: ZoneMap { times: None, keys: KeySet::Any },
             ..Copy::new(serial).entry
@@ -45,9 +53,6 @@ async fn largest_tile(batches: &[Vec<ArrayRef>], segment_batches: usize) -> usiz
     rest().await;
     assert_eq!(store.status(SHARD).unwrap().segments, 1);
 
-    let widest = batches.last().unwrap().iter();
-    let fields = widest.map(|column| Field::new("", column.data_type().clone(), true));
-    let schema = SchemaRef::new(Schema::new(Vec::from_iter(fields)));
     let reader = store.local_reader(SHARD).unwrap();
     let morsels =
         reader.scan_where(everything(Span::through(reader.through())), &schema, Vec::new());

@@ -8,7 +8,7 @@ use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
 use tallyfold_store::{Arrival, Flaw, SegmentId, Store, StoreConfig};
 use tokio::time::timeout;
 
-use crate::world::*;
+use crate::{erasure::scattered, verification::UNSEEN, world::*};
 
 const NONE: [u64; 0] = [];
 const ALL: Span = Span { after: Snapshot::EMPTY, through: Snapshot(u64::MAX) };
@@ -33,7 +33,7 @@ impl Holder {
     async fn of(world: &World) -> Self {
         let machine = MemoryMachine::new(0);
         let config = StoreConfig { segment_batches: 10, ..world.setup.config() };
-        let store = Store::open(Host::new(machine.clone()), config).await.unwrap();
+        let store = open_store(Host::new(machine.clone()), config, table()).await;
         let holder = Self { machine, store };
         holder.catch_up(world).await;
         holder
@@ -63,13 +63,13 @@ impl Holder {
             shipped.bytes += chunk.len() as u64;
             incoming = incoming.append(chunk).await?;
         }
-        let Arrival::Unfit(mut unpacker, _) = incoming.finish(async |_| true).await? else {
+        let Arrival::Unfit(mut unpacker, _) = incoming.finish().await? else {
             shipped.installed += 1;
             return Ok(());
         };
         while let Some(copies) = unpacker.next_copies().await? {
             for (batch, copy) in copies {
-                store.put(SHARD, batch.attempt, batch.digest, copy).await?;
+                store.put_copy(SHARD, batch.attempt, batch.digest, copy).await?;
                 shipped.unpacked_copies += 1;
             }
         }
@@ -127,10 +127,19 @@ fn an_empty_store_takes_just_the_bytes_of_the_files() {
 }
 
 #[test]
-fn a_sound_file_is_not_called_damaged_if_its_copies_are_not_upheld() {
-    for_seeds_and_setups(1, async |mut world| {
+fn a_file_with_a_wrong_value_under_good_checksums_is_not_installed() {
+    APART.for_seeds(1, async |mut world| {
+        let copy = scattered();
+        world.pending.push(copy.clone());
         world.miss(30);
         let holder = Holder::of(&world).await;
+        for (path, mut file) in holder.machine.image().files {
+            if let Some(start) = file.windows(copy.bytes.len()).position(|it| it == copy.bytes) {
+                let value = &mut file[start + copy.bytes.len() / 3..];
+                value.iter_mut().zip(UNSEEN).for_each(|(byte, flip)| *byte ^= flip);
+                holder.machine.replace(&path, &file).unwrap();
+            }
+        }
         world.feed();
         let id = holder.files()[0];
         let mut incoming = world.store.receive(SHARD, id, Default::default()).await.unwrap();
@@ -138,8 +147,8 @@ fn a_sound_file_is_not_called_damaged_if_its_copies_are_not_upheld() {
             let chunk = holder.store.read_chunk(SHARD, id, range).await.unwrap();
             incoming = incoming.append(chunk).await.unwrap();
         }
-        let arrival = incoming.finish(async |_| false).await.unwrap();
-        assert!(matches!(arrival, Arrival::Unfit(_, Flaw::NotUpheld)));
+        let arrival = incoming.finish().await.unwrap();
+        assert!(matches!(arrival, Arrival::Unfit(_, Flaw::WrongRows)));
     });
 }
 
@@ -187,7 +196,7 @@ fn a_small_gap_is_not_worth_a_file() {
 
 #[test]
 fn a_power_loss_a_kill_or_an_error_at_any_step_loses_nothing_and_the_transfer_resumes() {
-    for (setup, last_step) in [(APART, 120), (PAGED, 120), (PAGED.with_parity(), 150)] {
+    for (setup, last_step) in [(APART, 140), (PAGED, 140), (PAGED.with_parity(), 170)] {
         for steps in 0..=last_step {
             setup.for_seeds(6, async |mut world| {
                 let holder = fall_behind(&mut world).await;

@@ -223,7 +223,7 @@ async fn a_real_folder_keeps_its_copies() {
     host.stop();
 
     let host = Host::new(LocalMachine::new(folder.path(), 1, 2 << 20).unwrap());
-    let store = Store::open(host, tiny()).await.unwrap();
+    let store = open_store(host, tiny(), table()).await;
     store.follow(SHARD, span(0, 1), &[copy.entry]).unwrap();
     let reader = store.reader(SHARD, Snapshot(1), 1).await.unwrap();
     assert_eq!(scanned(&reader, everything(span(0, 1))).unwrap(), ids([0]));

@@ -25,14 +25,9 @@ async fn save_wrong(world: &mut World) -> Wanted {
     Wanted::from(&wrong.entry)
 }
 
-async fn restart(world: &mut World) {
-    world.begin_incarnation(world.machine.power_loss()).await;
-    world.feed();
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_wrong_copy_in_the_log_is_lacking_from_its_first_scan() {
-    let mut world = World::of(APART.with_verification(), 0).await;
+    let mut world = World::of(APART, 0).await;
     let wrong = save_wrong(&mut world).await;
     world.check_claims().await.unwrap_err();
     rest().await;
@@ -43,26 +38,10 @@ async fn a_wrong_copy_in_the_log_is_lacking_from_its_first_scan() {
 #[tokio::test(start_paused = true)]
 async fn a_wrong_copy_is_not_flushed() {
     for setup in [APART, PAGED] {
-        let mut world = World::of(setup.with_verification(), 0).await;
+        let mut world = World::of(setup, 0).await;
         let wrong = save_wrong(&mut world).await;
         world.save(8).await;
         rest().await;
-        assert_eq!(world.store.lacking(SHARD, None, 9), [wrong]);
-        world.check_recovers().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_segment_that_was_written_without_verification_is_verified_before_its_first_scan() {
-    for setup in [APART, PAGED] {
-        let mut world = World::of(setup, 0).await;
-        let wrong = save_wrong(&mut world).await;
-        world.save(3).await;
-        rest().await;
-        assert_eq!(world.status().segments, 1);
-        world.setup = setup.with_verification();
-        restart(&mut world).await;
-        world.check_claims().await.unwrap_err();
         assert_eq!(world.store.lacking(SHARD, None, 9), [wrong]);
         world.check_recovers().await;
     }
@@ -78,7 +57,7 @@ pub fn places_in_units(world: &World, path: &str) -> std::ops::Range<u64> {
 #[tokio::test(start_paused = true)]
 async fn no_change_to_a_verified_unit_is_scanned_after_a_restart() {
     for setup in [APART, PAGED] {
-        let mut world = World::of(setup.with_verification(), 0).await;
+        let mut world = World::of(setup, 0).await;
         world.save(4).await;
         rest().await;
         let (sound, path) = (world.machine.image(), world.files(".segment").remove(0));
@@ -94,7 +73,7 @@ async fn no_change_to_a_verified_unit_is_scanned_after_a_restart() {
 
 #[tokio::test(start_paused = true)]
 async fn the_scrubber_finds_a_change_after_the_verification_and_the_summaries_go() {
-    let mut world = World::of(APART.with_verification(), 0).await;
+    let mut world = World::of(APART, 0).await;
     world.save(4).await;
     rest().await;
     let reader = world.store.local_reader(SHARD).unwrap();

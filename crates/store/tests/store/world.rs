@@ -35,17 +35,11 @@ pub struct Setup {
     tile_rows: u64,
     copy: fn(u64) -> Copy,
     keeps_parity: bool,
-    verifies_rows: bool,
 }
 
 /// Each batch lies in its segment as the copy that it was.
-pub const APART: Setup = Setup {
-    block_rows: ROWS,
-    tile_rows: ROWS,
-    copy: Copy::new,
-    keeps_parity: false,
-    verifies_rows: false,
-};
+pub const APART: Setup =
+    Setup { block_rows: ROWS, tile_rows: ROWS, copy: Copy::new, keeps_parity: false };
 /// Blocks of up to eight batches that share their series, with a tile for each.
 pub const PAGED: Setup =
     Setup { block_rows: 8 * ROWS, tile_rows: ROWS, copy: Copy::repeating, ..APART };
@@ -73,6 +67,18 @@ pub fn table() -> TableSpec {
         retention: None,
         placement: Placement::Packed,
     }
+}
+
+/// Opens a store as a worker has it, whose ledger tells it the table.
+pub async fn open_store(host: Host, config: StoreConfig, table: TableSpec) -> Store {
+    let store = Store::open(host, config).await.unwrap();
+    declare(&store, table);
+    store
+}
+
+pub fn declare(store: &Store, table: TableSpec) {
+    let table = Arc::new(Table::new(SHARD.table, Snapshot::EMPTY, table));
+    store.verify_by(Box::new(move |_| Some(table.clone())));
 }
 
 /// One attempt at a batch. No two rows anywhere have the same id.
@@ -342,7 +348,7 @@ impl World {
         let found = self.store.read(SHARD, wanted, usize::MAX).await;
         assert_eq!(found.len(), copies.clone().count());
         let lost = copies.zip(found).filter(|(copy, found)| {
-            assert!(found.as_ref().is_none_or(|bytes| *bytes == copy.bytes), "wrong bytes");
+            assert!(found.as_ref().is_none_or(|found| found.bytes == copy.bytes), "wrong bytes");
             found.is_none()
         });
         lost.map(|(copy, _)| copy.entry.attempt.serial).collect()
@@ -428,17 +434,8 @@ impl Setup {
         Self { keeps_parity: true, ..self }
     }
 
-    /// As a worker has it, whose ledger tells it the table.
-    pub fn with_verification(self) -> Self {
-        Self { verifies_rows: true, ..self }
-    }
-
     async fn open(self, host: &Host) -> Store {
-        let store = Store::open(host.clone(), self.config()).await.unwrap();
-        if self.verifies_rows {
-            store.verify_by(Box::new(|id| Some(Table::new(id, Snapshot::EMPTY, table()).into())));
-        }
-        store
+        open_store(host.clone(), self.config(), table()).await
     }
 
     pub fn config(self) -> StoreConfig {

@@ -7,15 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use arrow::{
-    array::AsArray,
-    datatypes::{DataType, Field, Int64Type, Schema, TimeUnit},
-};
+use arrow::{array::AsArray, datatypes::Int64Type};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tallyfold_client::{Failure, Format, QueryRequest};
 use tallyfold_host::{Host, LocalMachine};
-use tallyfold_model::{KeySet, Span};
+use tallyfold_model::{Column, ColumnType, KeySet, Placement, Snapshot, Span, Table, TableSpec};
 use tallyfold_store::{Scan, Store, StoreConfig};
 
 use crate::harness::{Cluster, eventually, is_listening, refusal, signal, text};
@@ -163,8 +160,19 @@ async fn numbers_in(folder: &Path) -> Vec<i64> {
     Command::new("cp").arg("-r").arg(folder.join("shards")).arg(copy.path()).status().unwrap();
     let host = Host::new(LocalMachine::new(copy.path(), 1, 2 << 20).unwrap());
     let store = Store::open(host.clone(), StoreConfig::default()).await.unwrap();
-    let types = [DataType::Int64, DataType::Utf8, DataType::Timestamp(TimeUnit::Microsecond, None)];
-    let schema = Schema::new(Vec::from_iter(types.map(|it| Field::new("", it, true)))).into();
+    let types = [ColumnType::BigInt, ColumnType::Text, ColumnType::Timestamp];
+    let spec = TableSpec {
+        name: "t".into(),
+        columns: types
+            .map(|column_type| Column { name: String::new(), column_type, nullable: true })
+            .into(),
+        time_column: Some(2),
+        cluster_by: None,
+        retention: None,
+        placement: Placement::Packed,
+    };
+    let schema = spec.arrow_schema();
+    store.verify_by(Box::new(move |id| Some(Table::new(id, Snapshot::EMPTY, spec.clone()).into())));
     let mut numbers = Vec::new();
     for reader in store.shards().into_iter().map(|shard| store.local_reader(shard).unwrap()) {
         let span = Span::through(reader.through());

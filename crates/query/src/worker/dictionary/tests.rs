@@ -47,6 +47,7 @@ impl Replica {
             dictionaries_budget_bytes: config.dictionaries_budget_bytes,
             dictionaries_bytes: 0.into(),
         };
+        context.store.verify_by(Box::new(|_| Some(table().into())));
         Self(Dictionaries::new(Arc::new(context), SHARD))
     }
 

@@ -1,0 +1,44 @@
+//! Carries the messages by which two stores agree on what an erasure leaves of their batches.
+
+use futures::{FutureExt, future::BoxFuture};
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::Follower;
+use tallyfold_model::{NodeId, Result, Shard};
+use tallyfold_net::{Method, Net, Purpose, Request};
+use tallyfold_store::{Peers, Store, TrimCheck, TrimVerdict};
+
+use crate::copies::{Fetch, ask_holder, holders};
+
+#[derive(Serialize, Deserialize)]
+struct CheckTrim(TrimCheck);
+
+impl Request for CheckTrim {
+    type Reply = TrimVerdict;
+    const METHOD: Method = Method { id: 56, purpose: Purpose::Repair, cancellable: true };
+}
+
+struct OtherHolders {
+    net: Net,
+    follower: Follower,
+}
+
+impl Peers for OtherHolders {
+    fn of(&self, shard: Shard) -> Vec<NodeId> {
+        let mut all = holders(&self.net, &self.follower.layout(), shard);
+        all.retain(|&holder| holder != self.net.me());
+        all
+    }
+
+    fn ask(&self, peer: NodeId, check: TrimCheck) -> BoxFuture<'_, Result<TrimVerdict>> {
+        async move { ask_holder(&self.net, peer, &CheckTrim(check), Fetch::TIMEOUTS[1]).await }
+            .boxed()
+    }
+}
+
+/// Lets a store check the erasures of the other holders, and has them check its own.
+pub(super) fn connect(store: &Store, net: &Net, follower: &Follower) {
+    store.agree_with(Box::new(OtherHolders { net: net.clone(), follower: follower.clone() }));
+    net.serve_with(store.clone(), |store, peer, CheckTrim(check)| async move {
+        store.check_trim(peer, check).await
+    });
+}

@@ -1,0 +1,92 @@
+//! A batch's rows as they pass between files and nodes, and the digest that they must match.
+//!
+//! A whole batch must hash to the digest in the ledger. A batch that an erasure has trimmed no longer
+//! can, so it has a [`TrimmedDigest`]. Two replicas [agree](crate::erasure) on that digest while the
+//! earlier rows still exist. From then on it is only ever copied, and never taken anew from stored rows,
+//! so a value that changes on a disk, in memory or on the wire fails to match it.
+
+use std::sync::Arc;
+
+use arrow::{array::RecordBatch, datatypes::Schema};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyfold_codec::Reader;
+use tallyfold_model::{Digest, Result, Table};
+use xxhash_rust::xxh3::xxh3_128;
+
+/// A hash of the rows that an erasure has left of a batch. It takes in the batch's digest in the
+/// ledger, so it cannot vouch for the remains of another batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrimmedDigest(pub(crate) [u8; 16]);
+
+impl TrimmedDigest {
+    /// The digest of the rows that remain of a batch which was `saved` with another.
+    pub fn of(saved: Digest, remaining: &RecordBatch) -> Self {
+        // A stored batch gains NULL columns when it shares a block with batches from after an `ALTER`.
+        let mut rows = remaining.clone();
+        while rows.columns().last().is_some_and(|last| last.null_count() == last.len()) {
+            rows.remove_column(rows.num_columns() - 1);
+        }
+        let count = (remaining.num_rows() as u64).to_le_bytes();
+        let hashed = [&saved.0[..], &count, &tallyfold_codec::digest(&rows).0].concat();
+        Self(xxh3_128(&hashed).to_le_bytes())
+    }
+
+    pub(crate) fn read(input: &mut Reader) -> Result<Self> {
+        Ok(Self(input.raw(size_of::<Self>())?.as_chunks().0[0]))
+    }
+
+    /// The digest of a batch of which no row remains.
+    pub fn of_emptied(saved: Digest) -> Self {
+        Self::of(saved, &RecordBatch::new_empty(Arc::new(Schema::empty())))
+    }
+}
+
+/// One copy of a committed batch. It is not to be trusted until it has been [verified](Self::is_verified_by).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchCopy {
+    /// The rows, as [`tallyfold_codec::Writer::rows`] writes them.
+    pub bytes: Bytes,
+    /// Given if an erasure has taken some of the batch's rows.
+    pub trimmed: Option<TrimmedDigest>,
+}
+
+impl BatchCopy {
+    /// A copy with all the rows that were saved.
+    pub fn whole(bytes: Bytes) -> Self {
+        Self { bytes, trimmed: None }
+    }
+
+    /// Whether the `rows` that were decoded from this copy are right, for a batch that was `saved` with
+    /// this digest.
+    pub fn is_verified_by(&self, table: &Table, saved: Digest, rows: &RecordBatch) -> bool {
+        match self.trimmed {
+            Some(agreed) => agreed == TrimmedDigest::of(saved, rows),
+            None => saved.is_verified_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
+
+    use super::*;
+
+    fn digest(saved: u8, columns: &[&[Option<i64>]]) -> TrimmedDigest {
+        let columns =
+            columns.iter().map(|it| ("", Arc::new(Int64Array::from(it.to_vec())) as ArrayRef));
+        TrimmedDigest::of(Digest([saved; 16]), &RecordBatch::try_from_iter(columns).unwrap())
+    }
+
+    #[test]
+    fn a_trimmed_digest_depends_on_the_batch_and_its_rows_but_not_on_added_columns() {
+        let one = digest(1, &[&[Some(7)]]);
+        assert_eq!(one, digest(1, &[&[Some(7)], &[None]]));
+        assert_ne!(one, digest(2, &[&[Some(7)]]));
+        assert_ne!(one, digest(1, &[&[Some(8)]]));
+        assert_ne!(one, digest(1, &[&[None], &[Some(7)]]));
+        assert_ne!(digest(1, &[&[None]]), digest(1, &[&[None, None]]));
+        assert_eq!(digest(1, &[&[], &[]]), TrimmedDigest::of_emptied(Digest([1; 16])));
+    }
+}

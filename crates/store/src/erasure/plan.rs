@@ -1,0 +1,174 @@
+//! Works out what an erasure leaves of the batches of one span, without changing a file.
+//!
+//! A replica plans its own trimming this way, and so does the peer that checks it. The two need not have
+//! the same files, nor have come equally far: the [`Outcome`] depends only on the rows and the removals.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_codec::Reader;
+use tallyfold_model::{Error, KeySet, Result, Snapshot, Span, TableSpec, ZoneMap};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{
+    BatchCopy, TrimmedDigest,
+    batch::{Batch, Position},
+    folder::Folder,
+    log::Place,
+    removed::{Locations, Removed},
+    segment::Segment,
+    selection::Selection,
+    source::Source,
+};
+
+/// Each batch that a replica holds of a span, with the digest of what the erasures leave of it, or
+/// `None` if they leave all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome(pub(crate) BTreeMap<Position, Option<TrimmedDigest>>);
+
+/// A hash of a whole [`Outcome`].
+pub type OutcomeHash = [u8; 16];
+
+impl Outcome {
+    pub(super) fn hash(&self) -> OutcomeHash {
+        xxh3_128(&postcard::to_stdvec(self).expect("plain data can be serialized")).to_le_bytes()
+    }
+}
+
+/// How the batches of a span are to be trimmed.
+pub struct TrimPlan {
+    pub outcome: Outcome,
+    /// What remains of each batch that still has removed rows on this disk.
+    pub remainders: BTreeMap<Position, Remainder>,
+    pub removed: Removed,
+}
+
+/// What a segment's list says of a batch once it is trimmed, besides its digest.
+#[derive(Default)]
+pub struct Remainder {
+    pub rows: u32,
+    pub keys: KeySet,
+}
+
+impl TrimPlan {
+    /// Takes the removed rows out of a batch, and gives them the planned digest. The caller must verify
+    /// the result before it lets go of the original.
+    pub fn apply(&self, batch: &Batch, original: &[u8]) -> Result<BatchCopy> {
+        let bytes = self.removed.trimmed_copy(batch, original)?;
+        Ok(BatchCopy { bytes, trimmed: self.outcome.0[&batch.id.position()] })
+    }
+
+    fn note_emptied(&mut self, batch: &Batch) {
+        self.note(batch, Remainder::default(), TrimmedDigest::of_emptied(batch.id.digest));
+    }
+
+    /// Tries the deletions on a batch's verified copy.
+    fn note_copy(&mut self, table: &TableSpec, batch: &Batch, copy: &[u8]) -> Result<()> {
+        let survivors = self.removed.survivors(batch, copy)?;
+        if survivors.num_rows() < Reader::new(copy).row_count()? {
+            let digest = TrimmedDigest::of(batch.id.digest, &survivors);
+            let keys = ZoneMap::of(table, &survivors).keys;
+            self.note(batch, Remainder { rows: survivors.num_rows() as u32, keys }, digest);
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, batch: &Batch, remainder: Remainder, digest: TrimmedDigest) {
+        self.outcome.0.insert(batch.id.position(), Some(digest));
+        self.remainders.insert(batch.id.position(), remainder);
+    }
+}
+
+/// The files of a span and the removals from it, as they were at one moment. They stay readable when
+/// a later erasure replaces them.
+pub struct TrimPlanner {
+    folder: Arc<Folder>,
+    selection: Selection,
+    segments: Vec<Arc<Segment>>,
+    logged: Vec<(Batch, Place)>,
+    removed: Removed,
+}
+
+impl TrimPlanner {
+    /// Fails unless the shard has been told to erase just the removals through `erasing`, and knows them all.
+    pub fn new(folder: &Arc<Folder>, span: Span, erasing: Snapshot) -> Result<Arc<Self>> {
+        let state = folder.shard_state.lock();
+        if !state.knows_removals_through(erasing) {
+            let message = format!("{} is not erasing through {erasing}", folder.shard);
+            return Err(Error::unavailable(message));
+        }
+        let selection = Selection {
+            losses: state.losses().to_vec(),
+            repaired: state.loose(span).map(|(batch, _)| batch.id.position()).collect(),
+            ..Selection::everything(span, state.watermark())
+        };
+        let held = |(batch, place): (&Batch, Option<&Place>)| Some((batch.clone(), place?.clone()));
+        Ok(Arc::new(Self {
+            folder: folder.clone(),
+            selection,
+            segments: state.segments(span).cloned().collect(),
+            logged: state.loose(span).filter_map(held).collect(),
+            removed: state.removed_from(span, erasing, Locations::Ignored),
+        }))
+    }
+
+    /// Reads the rows. It takes turns with compactions, which bounds the memory of both.
+    pub async fn plan(self: &Arc<Self>) -> Result<TrimPlan> {
+        let around = &self.folder.around;
+        let _permit = around.compacting.lock().await;
+        let planner = self.clone();
+        around.host.io(move || planner.read_all()).await
+    }
+
+    fn read_all(&self) -> Result<TrimPlan> {
+        let (outcome, remainders) = Default::default();
+        let mut plan = TrimPlan { outcome, remainders, removed: self.removed.clone() };
+        for segment in &self.segments {
+            self.read_segment(&Source::open(&self.folder, segment)?, &mut plan)?;
+        }
+        for (batch, place) in &self.logged {
+            let copy = self.folder.verify_anew(batch, place)?;
+            plan.outcome.0.insert(batch.id.position(), copy.trimmed);
+            if self.removed.may_take_from(batch) {
+                plan.note_copy(&self.folder.table()?.spec, batch, &copy.bytes)?;
+            }
+        }
+        Ok(plan)
+    }
+
+    fn read_segment(&self, source: &Arc<Source>, plan: &mut TrimPlan) -> Result<()> {
+        let Self { folder, selection, removed, .. } = self;
+        let is_taken = |batch: &Batch| selection.takes_stored(batch);
+        let (units, contents) = (source.units()?, source.contents()?);
+        let filters = removed.filters_by_unit(source, &Vec::from_iter(0..units.len()))?;
+        for (at, (unit, filters)) in units.iter().zip(filters).enumerate() {
+            let mut candidates = Vec::new();
+            let batches = contents.stored(unit.places.clone()).map(|(batch, _)| batch);
+            for (place, batch) in batches.enumerate().filter(|(_, batch)| is_taken(batch)) {
+                plan.outcome.0.insert(batch.id.position(), contents.trimmed_digest(batch));
+                match batch.rows {
+                    0 => {}
+                    _ if removed.has_whole(batch) => plan.note_emptied(batch),
+                    _ => candidates.push((place, batch)),
+                }
+            }
+            if candidates.is_empty() || filters.is_empty() {
+                continue;
+            }
+            source.verify_unit(at, is_taken)?;
+            if !removed.may_match(source, unit, &candidates, &filters)? {
+                continue;
+            }
+            for ((_, batch), copy) in candidates.iter().zip(source.restore(unit, &candidates)?) {
+                if !folder.is_right(batch, &copy)? {
+                    // The unit has changed since it was verified. Another try reports that.
+                    source.segment.verified_units.lock().remove(&at);
+                    source.verify_unit(at, is_taken)?;
+                    return Err(folder.damaged());
+                }
+                plan.note_copy(&self.folder.table()?.spec, batch, &copy.bytes)?;
+            }
+        }
+        Ok(())
+    }
+}
