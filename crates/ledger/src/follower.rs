@@ -256,11 +256,6 @@ impl Follower {
         self.0.archive.lacks_any(shard)
     }
 
-    /// Whether this worker has made sure that none of its manifests spells out a `cluster_by` value.
-    pub fn are_manifests_redacted(&self) -> bool {
-        self.0.archive.is_redacted()
-    }
-
     /// The snapshot through which this worker has every manifest of a shard.
     pub fn manifested(&self, shard: Shard) -> Snapshot {
         self.0.archive.manifested(shard)

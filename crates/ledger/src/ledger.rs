@@ -10,9 +10,9 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, Layout, Loss, Member, NodeId, PartitionId,
-    RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token, TokenHash,
-    WriterId, ZoneMap,
+    Attempt, BatchId, Catalog, Code, Entry, Error, KeySet, Layout, Loss, Member, NodeId,
+    PartitionId, RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token,
+    TokenHash, WriterId, ZoneMap,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
@@ -359,6 +359,12 @@ impl Ledger {
         })
     }
 
+    /// Whether the batches of a span that this replica has applied may have one of some `cluster_by`
+    /// values. The zone maps of single batches do not say.
+    pub fn may_have_keys(&self, shard: Shard, span: Span, keys: &KeySet) -> bool {
+        self.0.state(|state| state.status(shard).is_none_or(|it| it.key_spans.may_have(span, keys)))
+    }
+
     /// The first snapshot of a span by which a shard has gained about so many rows, or the span's end.
     pub fn end_of_first_rows(&self, shard: Shard, span: Span, rows: u64) -> Result<Snapshot> {
         let at = span.through.max(self.catalog().version);
@@ -384,12 +390,7 @@ impl Ledger {
 
     /// A snapshot through which this replica's disk has no entry of the log any more.
     pub fn log_erased_through(&self) -> Snapshot {
-        match (self.0.incarnation(), self.0.view()) {
-            (Ok(incarnation), Ok(view)) if !incarnation.replica.may_hold_erased_keys(&view) => {
-                incarnation.log_erased_through()
-            }
-            _ => Snapshot::EMPTY,
-        }
+        self.0.incarnation().map_or(Snapshot::EMPTY, |incarnation| incarnation.log_erased_through())
     }
 
     /// What has been removed from a table, and the means to remove more.

@@ -45,8 +45,8 @@ pub use ledger::Ledger;
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep, Fences,
-    Offset, Offsets, Outcome, ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE, conflict,
-    has_capacity_for, too_old,
+    Offset, Offsets, Outcome, RemainingKeys, ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE,
+    conflict, has_capacity_for, too_old,
 };
 pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};
 pub use storage::IdentitySet;

@@ -12,7 +12,7 @@ use tallyfold_model::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Commit, ErasureStep, Outcome,
+    Commit, ErasureStep, Outcome, RemainingKeys,
     ledger::check_producer,
     node::Node,
     rules::{Command, Done, Retraction, unexpected},
@@ -253,6 +253,16 @@ impl TableRemovals {
     /// Takes a step of the erasure, and waits until this replica shows it.
     pub async fn erase(&self, step: ErasureStep) -> Result<()> {
         self.submit(Command::Erase(self.table, step)).await.map(drop)
+    }
+
+    /// Has the ledger forget a shard's other `cluster_by` values, before an erasure is finished.
+    pub async fn narrow_keys(&self, remaining: RemainingKeys) -> Result<()> {
+        let RemainingKeys { shard, erased, keys } = &remaining;
+        let known = self.node.state(|state| state.status(*shard).map(|it| it.key_spans.clone()));
+        if known.is_some_and(|known| known.narrowed(*erased, *erased, keys) != known) {
+            self.submit(Command::NarrowKeys(remaining)).await?;
+        }
+        Ok(())
     }
 
     async fn fate(&self, batch: &BatchId, replacement: u64) -> Result<Fate> {

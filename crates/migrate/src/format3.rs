@@ -6,14 +6,14 @@ use std::{
 };
 
 use serde::Deserialize;
-use tallyfold_ledger::rules::{self, Answer, Homes, Offsets, ShardStatus, Stamps, TableSeals};
+use tallyfold_ledger::rules::{self, Answer, Homes, Offsets, Stamps, TableSeals};
 use tallyfold_model::{
-    self as model, Alteration, Hidden, Layout, Loss, NodeId, PartitionId, PlainView, Predicate,
+    self as model, Alteration, Hidden, Layout, NodeId, PartitionId, PlainView, Predicate,
     RetentionWatermark, Snapshot, Span, TableId, TableSpec, Token, TokenHash, View, ViewId,
     WriterId,
 };
 
-use crate::format4;
+use crate::format4::{self, Loss, ShardStatus};
 
 #[derive(Deserialize)]
 pub struct State {
@@ -56,7 +56,7 @@ pub struct Table {
     pub created: Snapshot,
     pub spec: TableSpec,
     pub watermark: RetentionWatermark,
-    pub losses: Vec<Arc<Loss>>,
+    pub losses: Vec<Loss>,
     pub history: History,
 }
 

@@ -8,7 +8,6 @@ use arrow::{
     datatypes::{TimeUnit, TimestampMicrosecondType},
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Digest, Snapshot, TableSpec, WriterId};
 
@@ -55,9 +54,10 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// The same with [redacted](ClusterKey::Redacted) keys.
-    pub fn redacted(mut self) -> Self {
-        self.zone_map.keys = self.zone_map.keys.redacted();
+    /// The same as a record keeps it. A record outlasts the erasure of its rows, so it has nothing
+    /// of their `cluster_by` values.
+    pub fn without_keys(mut self) -> Self {
+        self.zone_map.keys = KeySet::Any;
         self
     }
 }
@@ -158,27 +158,9 @@ pub enum ClusterKey {
     Number(i128),
     /// Text.
     Text(String),
-    /// Any value with this hash. A batch's record outlasts the erasure of its rows, so it has only these.
-    #[serde(rename = "Concealed")]
-    Redacted([u8; 4]),
 }
 
 impl ClusterKey {
-    /// Whether it spells out a value.
-    pub fn is_plain(&self) -> bool {
-        matches!(self, Self::Number(_) | Self::Text(_))
-    }
-
-    /// Ledgers and stores keep this hash, so it must never change.
-    fn redacted(&self) -> Self {
-        let hash = match self {
-            Self::Null | Self::Redacted(_) => return self.clone(),
-            Self::Number(number) => xxh3_64(&number.to_le_bytes()),
-            Self::Text(text) => xxh3_64(text.as_bytes()),
-        };
-        Self::Redacted(((hash >> u32::BITS) as u32).to_le_bytes())
-    }
-
     /// The value in one row of a column, or `None` if the column's type cannot be clustered by.
     pub fn at(column: &dyn Array, row: usize) -> Option<Self> {
         if column.is_null(row) {
@@ -204,7 +186,7 @@ impl ClusterKey {
 pub enum KeySet {
     /// No others than these.
     Only(BTreeSet<ClusterKey>),
-    /// Too many to list.
+    /// Too many to list, or not kept.
     Any,
 }
 
@@ -215,10 +197,11 @@ impl Default for KeySet {
 }
 
 impl KeySet {
-    /// A batch's zone map is a ledger record, and those must stay small.
+    /// A batch's zone map is in its commit, which must stay small.
     const MOST_IN_A_BATCH: usize = 16;
     const LONGEST_TEXT_BYTES: usize = 128;
-    const MOST_IN_A_UNION: usize = 1024;
+    /// The most values that are listed for a segment or a shard.
+    pub const MOST_IN_A_UNION: usize = 1024;
 
     /// The values in one batch's `cluster_by` column.
     pub fn of(column: &dyn Array) -> Self {
@@ -263,135 +246,19 @@ impl KeySet {
     /// Whether some value may lie in both.
     pub fn overlaps(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Only(ours), Self::Only(theirs)) => {
-                !ours.is_disjoint(theirs) || redacts_any(ours, theirs) || redacts_any(theirs, ours)
-            }
+            (Self::Only(ours), Self::Only(theirs)) => !ours.is_disjoint(theirs),
             _ => true,
         }
     }
 
-    /// Whether it spells out any value.
-    pub fn has_plain(&self) -> bool {
-        matches!(self, Self::Only(keys) if keys.iter().any(ClusterKey::is_plain))
+    /// Whether a value may lie in it.
+    pub fn may_have(&self, key: &ClusterKey) -> bool {
+        self.values().is_none_or(|keys| keys.contains(key))
     }
 
-    /// A set that takes in the same values, and spells out none.
-    pub fn redacted(&self) -> Self {
-        self.redacting(&Self::Any)
-    }
-
-    /// A set that takes in the same values, and spells out none that may lie in another.
-    pub fn redacting(&self, secret: &Self) -> Self {
-        let Self::Only(keys) = self else { return Self::Any };
-        let hashes = match secret {
-            Self::Only(secret) => {
-                Some(BTreeSet::from_iter(secret.iter().map(ClusterKey::redacted)))
-            }
-            Self::Any => None,
-        };
-        let redact = |key: &ClusterKey| match key.redacted() {
-            hash if hashes.as_ref().is_none_or(|hashes| hashes.contains(&hash)) => hash,
-            _ => key.clone(),
-        };
-        Self::Only(keys.iter().map(redact).collect())
-    }
-
-    /// Spells out its redacted values by a set that takes them all in. A hash that the other set has
-    /// too stays, since it may stand for a value that neither spells out.
-    pub fn reveal_by(&mut self, all: &Self) {
-        let (Self::Only(ours), Self::Only(all)) = (self, all) else { return };
-        let is_named = |key: &&ClusterKey| ours.contains(&key.redacted());
-        for key in Vec::from_iter(all.range(..FIRST_REDACTED).filter(is_named)) {
-            if !all.contains(&key.redacted()) {
-                ours.remove(&key.redacted());
-            }
-            ours.insert(key.clone());
-        }
-    }
-
-    /// Its values, unless they are too many or it redacts any. A value that it spells out does not
-    /// account for a hash, which another value may share.
-    pub fn values(&self) -> Option<Vec<&ClusterKey>> {
+    /// Its values, unless they are unknown.
+    pub fn values(&self) -> Option<&BTreeSet<ClusterKey>> {
         let Self::Only(keys) = self else { return None };
-        keys.range(FIRST_REDACTED..).next().is_none().then(|| keys.iter().collect())
-    }
-}
-
-const FIRST_REDACTED: ClusterKey = ClusterKey::Redacted([0; 4]);
-
-/// Whether one set has the hash of a value that another spells out.
-fn redacts_any(hashes: &BTreeSet<ClusterKey>, values: &BTreeSet<ClusterKey>) -> bool {
-    hashes.last().is_some_and(|last| *last >= FIRST_REDACTED)
-        && values.range(..FIRST_REDACTED).any(|key| hashes.contains(&key.redacted()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn set(names: &[&str]) -> KeySet {
-        KeySet::Only(names.iter().map(|&name| ClusterKey::Text(name.into())).collect())
-    }
-
-    #[test]
-    fn a_redacted_value_overlaps_itself_and_is_named_only_once_it_is_spelled_out_again() {
-        let mut keys = set(&["ann", "bob"]).redacting(&set(&["ann"]).redacted());
-        assert!(keys.has_plain() && !keys.redacted().has_plain());
-        for (name, overlaps) in [("ann", true), ("bob", true), ("cy", false)] {
-            for other in [set(&[name]), set(&[name]).redacted()] {
-                assert_eq!((keys.overlaps(&other), other.overlaps(&keys)), (overlaps, overlaps));
-            }
-        }
-        assert_eq!(keys.values(), None);
-        keys.reveal_by(&set(&["ann", "cy"]));
-        assert_eq!(keys.values(), set(&["ann", "bob"]).values());
-    }
-
-    /// Two numbers with the same hash.
-    fn twins() -> [KeySet; 2] {
-        let mut seen = std::collections::BTreeMap::new();
-        let mut keys = (0..).map(ClusterKey::Number);
-        let twins = keys.find_map(|key| Some([seen.insert(key.redacted(), key.clone())?, key]));
-        twins.unwrap().map(|key| KeySet::Only([key].into()))
-    }
-
-    #[test]
-    fn a_clash_of_hashes_rules_out_neither_value() {
-        let [one, other] = twins();
-        let mut both = one.clone();
-        both.include(&other);
-        let mut keys = both.redacting(&one);
-        keys.include(&one);
-        for wanted in [one.redacted(), one, other] {
-            assert!(keys.overlaps(&wanted) && wanted.overlaps(&keys));
-        }
-    }
-
-    #[test]
-    fn a_value_that_is_spelled_out_does_not_stand_for_another_with_its_hash() {
-        let [one, other] = twins();
-        let mut keys = other.redacted();
-        keys.include(&one);
-        assert_eq!(keys.values(), None, "a value is left out");
-
-        let mut lost = other.redacted();
-        lost.reveal_by(&keys);
-        assert_eq!(lost.values(), None, "a loss names the wrong value");
-    }
-
-    #[test]
-    fn a_hash_is_revealed_as_all_the_values_that_have_it() {
-        let [one, mut both] = twins();
-        both.include(&one);
-        let mut lost = one.redacted();
-        lost.reveal_by(&both);
-        assert_eq!(lost, both);
-    }
-
-    #[test]
-    fn the_hashes_are_those_that_ledgers_have() {
-        let hashes =
-            [ClusterKey::Number(7), ClusterKey::Text("ann".into())].map(|it| it.redacted());
-        assert_eq!(hashes, [[153, 17, 211, 71], [72, 137, 44, 72]].map(ClusterKey::Redacted));
+        Some(keys)
     }
 }

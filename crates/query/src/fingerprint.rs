@@ -13,25 +13,23 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const SAMPLED_ONE_IN: u64 = 64;
 
-/// Most ids are small numbers. They stand for themselves, so they never collide and stay dense. A redacted
-/// value has no fingerprint.
-pub fn of_key(key: &ClusterKey) -> Option<u32> {
+/// Most ids are small numbers. They stand for themselves, so they never collide and stay dense.
+pub fn of_key(key: &ClusterKey) -> u32 {
     let hash = |bytes: &[u8]| xxh3_64(bytes) as u32;
-    Some(match key {
-        ClusterKey::Redacted(_) => return None,
+    match key {
         ClusterKey::Null => u32::MAX,
         ClusterKey::Number(number) => {
             (*number).try_into().unwrap_or_else(|_| hash(&number.to_le_bytes()))
         }
         ClusterKey::Text(text) => hash(text.as_bytes()),
-    })
+    }
 }
 
 pub fn of_column(column: &dyn Array) -> impl Iterator<Item = u32> {
     let integers = column.as_primitive_opt::<Int64Type>().filter(|it| it.null_count() == 0);
     let fingerprint = move |row| match integers {
-        Some(integers) => of_key(&ClusterKey::Number(integers.value(row).into())),
-        None => of_key(&ClusterKey::at(column, row)?),
+        Some(integers) => Some(of_key(&ClusterKey::Number(integers.value(row).into()))),
+        None => Some(of_key(&ClusterKey::at(column, row)?)),
     };
     (0..column.len()).map(move |row| fingerprint(row).unwrap_or(0))
 }

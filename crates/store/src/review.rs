@@ -96,9 +96,7 @@ impl Folder {
             return false;
         }
         let segments = Vec::from_iter(shard_state.segments(span).cloned());
-        let logged =
-            shard_state.loose(span).filter_map(|(it, place)| Some((it.clone(), place?.clone())));
-        let logged = Vec::from_iter(logged);
+        let logged = shard_state.logged(span);
         drop(shard_state);
         let is_verified = |segment| {
             let source = Source::open(self, segment)?;

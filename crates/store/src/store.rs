@@ -9,14 +9,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::{Budget, Host, Share};
 use tallyfold_model::{
-    Attempt, Code, Digest, Entry, Error, Loss, Result, RetentionWatermark, Shard, Snapshot, Span,
-    Tombstone,
+    Attempt, Code, Digest, Entry, Error, KeySet, Loss, Result, RetentionWatermark, Shard, Snapshot,
+    Span, Tombstone,
 };
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     BatchCopy, Erasure, RemovalNews, ShardReader, Status, Wanted,
     batch::{Batch, Listing},
+    erasure,
     folder::{Folder, Surroundings},
     log::LogCopy,
     maintenance::{Put, serve},
@@ -300,6 +301,13 @@ impl Store {
     /// The snapshot through which no file of a shard has a removed row, its summaries included.
     pub fn erased(&self, shard: Shard) -> Snapshot {
         self.inspect(shard, ShardState::erased_on_disk).unwrap_or_default()
+    }
+
+    /// The `cluster_by` values that remain in the batches from before a removal, and perhaps some of
+    /// later batches. It fails unless the shard has erased that removal, and holds all those batches.
+    pub async fn remaining_keys(&self, shard: Shard, erased: Snapshot) -> Result<KeySet> {
+        let folder = self.folder(shard)?;
+        self.around.host.io(move || erasure::remaining_keys(&folder, erased)).await
     }
 
     /// Lets a shard's erasure end without waiting for some uncommitted copies. They are of

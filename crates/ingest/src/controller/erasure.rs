@@ -168,6 +168,7 @@ async fn finish(net: &Net, ledger: &Ledger, table: TableId, state: &Removals) ->
     if through <= state.erased {
         return Ok(());
     }
+    super::keys::narrow(net, ledger, table, through).await?;
     let step = match have_all_answered {
         true => ErasureStep::Finish { through, layout: layout.version },
         false => ErasureStep::FinishAtHolders { through, layout: layout.version },

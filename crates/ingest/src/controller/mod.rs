@@ -7,6 +7,7 @@
 
 pub(crate) mod correction;
 pub(crate) mod erasure;
+pub(crate) mod keys;
 pub(crate) mod losses;
 mod plan;
 mod report;

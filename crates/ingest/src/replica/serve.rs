@@ -14,6 +14,7 @@ use crate::{
     budget,
     controller::{
         erasure::ProbeErasure,
+        keys::ListKeys,
         survey::{Probe, Report},
     },
     copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
@@ -47,6 +48,12 @@ impl Replica {
         self.net.serve(move |_, ProbeErasure(table)| std::future::ready(Ok(replica.erased(table))));
         let replica = self.clone();
         self.net.serve(move |_, take: TakeInventory| replica.clone().inventory(take));
+        self.net.serve_with(
+            self.store.clone(),
+            |store, _, ListKeys { shard, erased }| async move {
+                store.remaining_keys(shard, erased).await
+            },
+        );
     }
 
     async fn inventory(self: Arc<Self>, take: TakeInventory) -> Result<Inventory> {
@@ -169,8 +176,7 @@ impl Replica {
         let mut quarantine = self.former_stores.iter().flat_map(|it| it.shards());
         let is_quarantined = quarantine.any(|shard| shard.table == table);
         self.bases.keep_only(self.store.shards());
-        let may_have_keys = self.bases.must_erase() || !self.follower.are_manifests_redacted();
-        if view.through < removals.erasing_since || may_have_keys || is_quarantined {
+        if view.through < removals.erasing_since || self.bases.must_erase() || is_quarantined {
             return Snapshot::EMPTY;
         }
         // A copy that came after its fence would otherwise stay until a fence rises again.

@@ -252,7 +252,6 @@ async fn replicas_agree_on_many_trimmed_batches_in_fewer_bytes_than_their_digest
     let Erased { cluster, .. } = Erased::of(&vec![vec![0, -1]; 1000]).await;
     let agreed_bytes = cluster.sent_bytes(Purpose::Repair);
     assert!((1..4000).contains(&agreed_bytes), "{agreed_bytes} bytes");
-    println!("BYTES {agreed_bytes}");
     seconds(140).await;
     assert_eq!(cluster.sent_bytes(Purpose::Repair), agreed_bytes);
 }

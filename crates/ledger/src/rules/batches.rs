@@ -5,11 +5,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Attempt, BatchId, Digest, Entry, PartitionId, Result, RetentionWatermark, Shard, Snapshot,
-    Table, TableId, TimeSpan, Tombstone, ZoneMap,
+    Span, Table, TableId, TimeSpan, Tombstone, ZoneMap,
 };
 
 use super::{
-    Closing, Done, Resealing, State, Stream, catalog::dropped, expiry::Ages,
+    Closing, Done, KeySpans, Resealing, State, Stream, catalog::dropped, expiry::Ages,
     histogram::TimeHistogram, too_old,
 };
 
@@ -71,7 +71,10 @@ pub struct ShardStatus {
     pub rows: u64,
     /// What they span. It may take in later batches too, and expired ones.
     pub zone_map: Arc<ZoneMap>,
-    pub(crate) ages: Arc<Ages>,
+    /// When its batches expire.
+    pub ages: Arc<Ages>,
+    /// Which of its batches may have each `cluster_by` value.
+    pub key_spans: KeySpans,
     /// Of the batches that this node has applied since it started.
     #[serde(skip)]
     pub(crate) histogram: Arc<TimeHistogram>,
@@ -219,6 +222,7 @@ impl State {
         status.batches += 1;
         status.rows += u64::from(rows);
         Arc::make_mut(&mut status.zone_map).include(zone_map);
+        status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);
         if let Some(times) = zone_map.times {
             Arc::make_mut(&mut status.histogram).add(times, rows);
         }
@@ -228,7 +232,7 @@ impl State {
         status.enrol(table.last_watermark_of(&entry).max(least), &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
-        Record { entry: if self.is_upgraded { entry.redacted() } else { entry }, batches, rows }
+        Record { entry: entry.without_keys(), batches, rows }
     }
 
     /// The shards of one partition that have a commit after a snapshot.

@@ -140,7 +140,6 @@ impl State {
             if names != NameHistory::default() {
                 self.catalog_mut(at).names = names.into();
             }
-            self.redact_erased_keys(at);
         }
     }
 

@@ -13,8 +13,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Alteration, Amount, Code, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span,
-    Table, TableId, TimeSpan, ZoneMap,
+    Alteration, Amount, Code, Entry, Error, KeySet, Result, RetentionWatermark, Shard, Snapshot,
+    Span, Table, TableId, TimeSpan, ZoneMap,
 };
 
 use super::{ShardStatus, State};
@@ -68,7 +68,7 @@ impl Tally {
 
 /// When a shard's batches will expire, and which have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ages {
+pub struct Ages {
     ttl_buckets: TtlBuckets,
     pub expired: Tally,
     /// The snapshot at which a batch last expired.
@@ -141,9 +141,13 @@ impl ShardStatus {
     pub(crate) fn lost(&self, span: Span) -> Option<ZoneMap> {
         let Ages { expired, last_expiry, .. } = *self.ages;
         let times = Some(TimeSpan { first: i64::MIN, last: expired.newest_time });
+        let keys = || match self.key_spans.has_forgotten_since(span.through) {
+            true => KeySet::Any,
+            false => self.zone_map.keys.clone(),
+        };
         let were_there = (expired.first..last_expiry).contains(&span.through);
         (were_there && span.after < expired.last.min(span.through))
-            .then(|| ZoneMap { times, keys: self.zone_map.keys.clone() })
+            .then(|| ZoneMap { times, keys: keys() })
     }
 
     /// Says whether any batch has expired.

@@ -18,6 +18,7 @@ mod founding;
 mod hidden;
 mod histogram;
 mod homes;
+mod keys;
 mod layout;
 mod losses;
 mod offsets;
@@ -51,10 +52,11 @@ pub use dependencies::Dependencies;
 pub use epochs::Epoch;
 pub use epochs::{Closing, Resealing, Seals, TableSeals};
 pub use expiry::too_old;
-pub use expiry::{LossTtlBuckets, Split, Tally, TtlBuckets};
+pub use expiry::{Ages, LossTtlBuckets, Split, Tally, TtlBuckets};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
 pub use homes::{Homes, Stream};
+pub use keys::{KeySpans, RemainingKeys};
 pub(crate) use losses::overtaken;
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets, UPGRADE_NOTE};
@@ -142,6 +144,7 @@ pub enum Command {
     SplitWithLosses(Split, LossTtlBuckets),
     /// Gives a member the role `ledger`.
     Promote(NodeId),
+    NarrowKeys(RemainingKeys),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -331,6 +334,7 @@ impl State {
                 return self.replace(at, (commit, checked), retraction, records);
             }
             Command::Erase(table, step) => self.erase(at, table, step),
+            Command::NarrowKeys(remaining) => self.narrow_keys(at, remaining),
             Command::Close(closing) => self.close(at, closing, records),
             Command::KeepTaken(table, identities) => self.keep_taken(table, &identities),
             Command::Reseal(resealing) => self.reseal(resealing, records)?,

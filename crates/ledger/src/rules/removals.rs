@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Code, Deletion, Entry, Error, KeySet, PartitionId, Predicate, Removals, Result, Shard,
-    Snapshot, Span, Table, TableId, Tombstone,
+    Snapshot, Span, TableId, Tombstone,
 };
 
 use super::{Commit, Done, Outcome, Records, State};
@@ -202,7 +202,7 @@ impl State {
                 self.remember_truncations(table, through);
                 let erases_keys = self.erases_keys(table);
                 if erases_keys {
-                    self.redact_keys(at, table, &self.keys_removed(table, through));
+                    self.forget_unlisted_keys(at, table, &self.keys_removed(table, through));
                 }
                 let has_later_tombstones = through < self.last_tombstone(table);
                 let removals = self.removals_mut(at, table);
@@ -241,33 +241,6 @@ impl State {
             secret.include(&keys);
         }
         secret
-    }
-
-    /// The erasures of format 3 left those values alone, and nothing says any more which they were.
-    pub(super) fn redact_erased_keys(&mut self, at: Snapshot) {
-        let erased = self.removals.iter().filter(|(_, it)| it.erased > Snapshot::EMPTY);
-        let tables = erased.map(|(&table, _)| table).filter(|&table| self.erases_keys(table));
-        for table in Vec::from_iter(tables) {
-            self.redact_keys(at, table, &KeySet::Any);
-            self.removals_mut(at, table).log_erasing = Some(at);
-        }
-    }
-
-    /// Redacts some values in a table's zone maps. Their hashes stay for good.
-    fn redact_keys(&mut self, at: Snapshot, id: TableId, secret: &KeySet) {
-        let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
-        for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
-            let zone_map = Arc::make_mut(&mut status.zone_map);
-            zone_map.keys = zone_map.keys.redacting(secret);
-        }
-        let mut table = Table::clone(&self.catalog.tables[&id]);
-        for loss in &mut table.losses {
-            let zone_map = &mut Arc::make_mut(loss).zone_map;
-            zone_map.keys = zone_map.keys.redacting(secret);
-        }
-        if table.losses != self.catalog.tables[&id].losses {
-            self.catalog_mut(at).tables.insert(id, Arc::new(table));
-        }
     }
 
     /// Notes the truncations through a snapshot, before their deletions are forgotten.

@@ -8,8 +8,8 @@ use std::{
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Amount, Attempt, Entry, Error, Loss, NodeId, Result, Shard, Snapshot, Span, Table, Tombstone,
-    ZoneMap,
+    Amount, Attempt, Entry, Error, KeySet, Loss, NodeId, Result, Shard, Snapshot, Span, Table,
+    Tombstone, ZoneMap,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
@@ -280,10 +280,12 @@ impl Node {
             )));
         }
         if let Some(status) = first.head.state.status(shard) {
-            if !lost.unlisted.is_empty() {
-                lost.loss.zone_map.keys.include(&status.zone_map.keys);
+            let Loss { spans, singles, zone_map, .. } = &mut lost.loss;
+            let singles = singles.keys().map(|&(at, _)| Span { after: at.previous(), through: at });
+            zone_map.keys = KeySet::default();
+            for span in spans.iter().copied().chain(singles) {
+                zone_map.keys.include(&status.key_spans.during(span));
             }
-            lost.loss.zone_map.keys.reveal_by(&status.zone_map.keys);
         }
         Ok(lost)
     }

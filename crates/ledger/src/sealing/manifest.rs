@@ -1,7 +1,6 @@
 //! An epoch's manifest: the entries of all its batches, in order, column by column.
 //!
-//! A manifest spells out no `cluster_by` value. Format 3 did, and took its epochs' digests over those
-//! values. So the manifest of such an epoch ends with what redacting them has taken from its digest.
+//! Like the records that it stands for, it has nothing of the batches' `cluster_by` values.
 
 use std::collections::BTreeMap;
 
@@ -20,25 +19,17 @@ use crate::{
 
 /// The sum of the entries' hashes. An entry can be added to it, or taken from it, by itself.
 pub fn digest<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Digest {
-    Digest(sum(entries).to_le_bytes())
+    let hashes = entries.into_iter().map(|entry| xxh3_128(&encode(entry)));
+    Digest(hashes.fold(0, u128::wrapping_add).to_le_bytes())
 }
 
-/// The form of some entries that has a digest, if any has. Entries of format 3 have plain keys, which
-/// their epoch's digest takes in only if format 3 has closed it too.
+/// Some entries, if they have this digest.
 pub fn with_digest(entries: Vec<Entry>, wanted: Digest) -> Option<Vec<Entry>> {
-    if digest(&entries) == wanted {
-        return Some(entries);
-    }
-    Some(Vec::from_iter(entries.into_iter().map(Entry::redacted))).filter(|it| digest(it) == wanted)
-}
-
-fn sum<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u128 {
-    entries.into_iter().map(|entry| xxh3_128(&encode(entry))).fold(0, u128::wrapping_add)
+    (digest(&entries) == wanted).then_some(entries)
 }
 
 /// The manifest of the epoch that has the [`digest`] of these entries.
-pub fn write(plain: &[Entry]) -> Bytes {
-    let entries = &Vec::from_iter(plain.iter().cloned().map(Entry::redacted));
+pub fn write(entries: &[Entry]) -> Bytes {
     let mut out = Writer::new();
     out.varint(entries.len() as u64);
     // The identities come first, so that a search seldom reads further.
@@ -56,27 +47,15 @@ pub fn write(plain: &[Entry]) -> Bytes {
     for number in numbers {
         out.ints(&Vec::from_iter(entries.iter().map(number)));
     }
-    write_dictionary(&mut out, entries.iter().map(|entry| &entry.zone_map.keys));
     entries.iter().for_each(|entry| out.raw(&entry.digest.0));
-    if entries != plain {
-        out.raw(&sum(plain).wrapping_sub(sum(entries)).to_le_bytes());
-    }
     out.into_bytes().into()
-}
-
-/// What must take the place of a manifest, if it is one of format 3 that spells out a value.
-pub fn redacted(manifest: &[u8]) -> Option<Bytes> {
-    let entries = read(&mut Reader::new(manifest), None).ok()?;
-    entries.iter().any(|entry| entry.zone_map.keys.has_plain()).then(|| write(&entries))
 }
 
 /// The entries of a manifest, if they are those that the epoch's digest names.
 pub fn verify(epoch: &Epoch, manifest: &[u8]) -> Result<Vec<Entry>> {
-    let mut input = Reader::new(manifest);
-    let entries = read(&mut input, None)?;
-    let taken = input.raw(input.remaining())?.try_into().map_or(0, u128::from_le_bytes);
+    let entries = read(&mut Reader::new(manifest), None)?;
     let is_in_order = entries.is_sorted_by_key(|entry| entry.snapshot);
-    if !is_in_order || sum(&entries).wrapping_add(taken).to_le_bytes() != epoch.digest.0 {
+    if !is_in_order || digest(&entries) != epoch.digest {
         return Err(Error::corrupt(format!("this is not the manifest of epoch {}", epoch.span)));
     }
     Ok(entries)
@@ -111,7 +90,6 @@ fn read(input: &mut Reader, only: Option<&BatchId>) -> Result<Vec<Entry>> {
     let has_times = input.ints(count)?;
     let firsts = input.ints(count)?;
     let lengths = input.ints(count)?;
-    let keys = Dictionary::<KeySet>::read(input, count)?;
     let digests = input.raw(count * size_of::<Digest>())?.as_chunks().0;
     let entry = |at: usize| {
         let times = TimeSpan { first: firsts[at], last: firsts[at].wrapping_add(lengths[at]) };
@@ -121,10 +99,7 @@ fn read(input: &mut Reader, only: Option<&BatchId>) -> Result<Vec<Entry>> {
             attempt: Attempt { writer: WriterId(writers[at] as u64), serial: serials[at] as u64 },
             digest: Digest(digests[at]),
             rows: rows[at] as u32,
-            zone_map: ZoneMap {
-                times: (has_times[at] != 0).then_some(times),
-                keys: keys.at(at).clone(),
-            },
+            zone_map: ZoneMap { times: (has_times[at] != 0).then_some(times), keys: KeySet::Any },
         }
     };
     Ok(wanted.into_iter().map(entry).collect())
@@ -164,13 +139,11 @@ impl<T: DeserializeOwned> Dictionary<T> {
 
 #[cfg(test)]
 mod tests {
-    use tallyfold_model::ClusterKey;
 
     use super::*;
 
     fn entry(serial: u64) -> Entry {
-        let keys = KeySet::Only([ClusterKey::Text("north".into()), ClusterKey::Null].into());
-        let timed = ZoneMap { times: Some(TimeSpan::ALL), keys };
+        let timed = ZoneMap { times: Some(TimeSpan::ALL), keys: KeySet::Any };
         Entry {
             batch: BatchId { producer: format!("c{}", serial % 3), seq: u64::MAX - serial },
             snapshot: Snapshot(serial / 2),
@@ -183,14 +156,9 @@ mod tests {
 
     #[test]
     fn a_manifest_comes_back_and_no_change_to_a_byte_passes_for_it() {
-        let plain = Vec::from_iter((1..9).map(entry));
-        let entries = Vec::from_iter(plain.iter().cloned().map(Entry::redacted));
-        [&plain, &entries].into_iter().for_each(|recorded| comes_back(recorded, &entries));
-    }
-
-    fn comes_back(recorded: &[Entry], entries: &[Entry]) {
-        let epoch = Epoch { digest: digest(recorded.iter().rev()), ..Epoch::default() };
-        let sound = write(recorded);
+        let entries = Vec::from_iter((1..9).map(entry));
+        let epoch = Epoch { digest: digest(entries.iter().rev()), ..Epoch::default() };
+        let sound = write(&entries);
         assert_eq!(verify(&epoch, &sound).unwrap(), entries);
         assert_eq!(search(&sound, &entries[4].batch).unwrap(), entries[4..5]);
         assert_eq!(search(&sound, &entry(9).batch).unwrap(), []);

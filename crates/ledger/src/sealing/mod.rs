@@ -31,7 +31,4 @@ pub(crate) use given_up::AfterLoss;
 pub use losses::{Inventory, Lost, Quarantined, TakeInventory};
 pub(crate) use sealer::start;
 #[cfg(test)]
-pub(crate) use {
-    manifest::{digest, verify},
-    sealer::closing,
-};
+pub(crate) use {manifest::verify, sealer::closing};

@@ -137,7 +137,6 @@ impl Node {
                 let read = ReadManifest(shard, (&epoch).into());
                 match self.cluster.fetch_manifest(holders, read, epoch).await {
                     Ok((manifest, _)) => {
-                        let manifest = manifest::redacted(&manifest).unwrap_or(manifest);
                         self.submit(vec![Command::Reseal(Resealing { shard, epoch, manifest })])
                             .await?;
                         tracing::info!(%shard, span = %epoch.span, "the ledger keeps these retractions");

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
-use tallyfold_model::{Entry, NodeId, Partition, Result, Shard, Snapshot, Span, ZoneMap};
+use tallyfold_model::{NodeId, Partition, Result, Shard, Snapshot, Span, ZoneMap};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -254,7 +254,7 @@ pub(crate) fn closing(
         watermark: table.watermark,
         batches: records.len() as u64,
         rows: entries().map(|entry| u64::from(entry.rows)).sum(),
-        digest: manifest::digest(&Vec::from_iter(entries().cloned().map(Entry::redacted))),
+        digest: manifest::digest(entries()),
         times: zone_map.times,
         first_expiry: marks.iter().map(|mark| mark.outlasts).min()?,
         last_expiry: marks.iter().map(|mark| mark.outlasts).max()?,

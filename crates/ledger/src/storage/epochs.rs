@@ -1,6 +1,8 @@
 //! Reading a shard's past, of which one part is in records and the other in sealed epochs.
 
-use tallyfold_model::{Amount, Error, Result, Shard, Snapshot, Span, TableId, ZoneMap};
+use std::sync::Arc;
+
+use tallyfold_model::{Amount, Error, KeySet, Result, Shard, Snapshot, Span, TableId, ZoneMap};
 
 use super::{EpochTimeline, View, decode, keys};
 use crate::{
@@ -93,9 +95,7 @@ impl View {
                 break;
             }
             if self.count_in(shard, &epoch, span)?.batches > 0 {
-                let status = self.head.state.status(shard);
-                let keys = status.map(|status| status.zone_map.keys.clone()).unwrap_or_default();
-                zone_maps.push(ZoneMap { times: epoch.times, keys });
+                zone_maps.push(ZoneMap { times: epoch.times, keys: KeySet::Any });
             }
         }
         for record in self.live_records(shard, span).take(limit - zone_maps.len()) {
@@ -115,8 +115,13 @@ impl View {
         shards.retain(|status| status.batches > 0);
         // A worker answers only once it has followed a shard this far, and so knows all its columns.
         let altered = state.catalog.tables[&table].history.last_altered_through(at);
+        // An erasure may have taken values out of the zone maps, of which that snapshot had rows.
+        let is_narrowed = state.removals(table).is_some_and(|removals| at < removals.erasing);
         for status in &mut shards {
             status.changed = status.changed.max(altered);
+            if is_narrowed {
+                Arc::make_mut(&mut status.zone_map).keys = KeySet::Any;
+            }
         }
         Ok(shards)
     }

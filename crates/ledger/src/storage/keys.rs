@@ -19,8 +19,6 @@ use tallyfold_model::{BatchId, Shard, Snapshot, TableId};
 /// Holds the snapshot through which the index was last synced, and that by which it was last swept. It
 /// sorts after every table.
 pub const SYNCED: &[u8] = &[0xff; 4];
-/// Present once no file of the index spells out a `cluster_by` value. Like that key, it is not transferred.
-pub const REDACTED: &[u8] = &[0xff; 5];
 /// No UTF-8 has this byte, nor the next.
 const END_OF_PRODUCER: u8 = 0xfe;
 

@@ -20,7 +20,6 @@ mod lsm_index;
 mod measure;
 mod plain_index;
 mod records;
-mod redact;
 mod replica;
 mod salvage;
 mod segments;

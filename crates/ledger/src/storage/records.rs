@@ -5,8 +5,7 @@
 //! A record never changes, and every replica writes the same ones. So the index need not agree with
 //! the head about where the log stands: it may be ahead after a crash, readers ignore what lies
 //! beyond their snapshot or below their watermark, and applying the log again writes the same bytes
-//! again. The same holds for epochs. Only [`redact`](super::redact) changes a record, behind every
-//! replay.
+//! again. The same holds for epochs.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -114,8 +114,6 @@ pub struct Replica {
     saved: Mutex<(Snapshot, Sweeper)>,
     /// The snapshot through which all that was discarded has been deleted.
     swept: Mutex<Snapshot>,
-    /// The generation of the index, if it is known to spell out no `cluster_by` value.
-    redacted: Mutex<Option<u64>>,
     /// The `applied_bytes` of the view on disk.
     saved_bytes: AtomicU64,
 }
@@ -128,7 +126,6 @@ impl Replica {
             folder,
             saved: Mutex::default(),
             swept: Mutex::default(),
-            redacted: Mutex::default(),
             saved_bytes: AtomicU64::new(0),
         }
     }
@@ -180,9 +177,6 @@ impl Replica {
         }
         view.index.begin_sweep(view.head.snapshot())?;
         let is_done = sweeper.sweep(view)?;
-        if self.may_hold_erased_keys(view) && view.redact_records()? {
-            *self.redacted.lock() = Some(view.generation);
-        }
         view.index.sync()?;
         if is_done {
             *self.swept.lock() = view.head.snapshot();
@@ -210,12 +204,7 @@ impl Replica {
 
     /// Whether a sweep of this view would delete records.
     fn may_hold_garbage(&self, view: &View) -> bool {
-        *self.swept.lock() < view.head.state.last_discard || self.may_hold_erased_keys(view)
-    }
-
-    /// Whether an erasure must wait for a sweep to [redact](super::redact) the keys of old records.
-    pub fn may_hold_erased_keys(&self, view: &View) -> bool {
-        *self.redacted.lock() != Some(view.generation) && view.must_redact_records()
+        *self.swept.lock() < view.head.state.last_discard
     }
 
     /// Deletes every index but this view's.

@@ -7,17 +7,14 @@ use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
 
 use super::{
-    Head, Index, Replica, Salvage, View,
+    Head, Index, Replica, Salvage,
     frame::{self, Salt},
-    keys,
     lsm_index::LsmIndex,
     salvage::Run,
 };
 use crate::{
-    Commit, Step, Storage,
-    consensus::{Ballot, Commands, LogEntry, LogId},
-    rules::{Change, Command, Record, Retraction, Staged, founding_layout},
-    sealing::{closing, digest, verify},
+    Storage,
+    consensus::{Ballot, LogEntry, LogId},
 };
 
 fn id((term, index): (u64, u64)) -> LogId {
@@ -99,95 +96,6 @@ fn a_checkpoint_from_before_the_last_sweep_is_not_replayed() {
     replica().sweep(&view).unwrap();
     assert!(replica().load().unwrap().is_some());
     assert!(!loads_with_old_head());
-}
-
-fn apply(view: &mut View, command: Command) {
-    let payload = openraft::EntryPayload::Normal(Commands::of(&[command]));
-    let log_id = id((1, view.head.snapshot().0 + 1));
-    *view = view.apply(vec![LogEntry { log_id, payload }]).unwrap().0;
-}
-
-fn tombstones() -> Shard {
-    Shard { table: TableId(0).tombstones(), partition: PartitionId(0) }
-}
-
-fn records(view: &View, shard: Shard) -> Vec<Record> {
-    view.records(shard, Span::through(view.head.snapshot())).map(Result::unwrap).collect()
-}
-
-/// A ledger just after the upgrade, in which format 3 has retracted a batch with the `cluster_by` value `ann`.
-fn with_old_tombstone(is_closed: bool) -> (Replica, View) {
-    let replica = Replica::new(Host::new(MemoryMachine::new(0)), Storage::Plain, "l".into());
-    let view = &mut replica.empty_view().unwrap();
-    let roles = Roles { ledger: true, gateway: true, worker: true };
-    let me = Member { id: NodeId(0), site: "s".into(), peer: "n".into(), roles, retiring: false };
-    apply(view, Command::Found(founding_layout(&[me]).unwrap().into()));
-    let spec = TableSpec {
-        name: "t".into(),
-        columns: vec![Column { name: "k".into(), column_type: ColumnType::Text, nullable: true }],
-        time_column: None,
-        cluster_by: Some(0),
-        retention: None,
-        placement: Placement::Packed,
-    };
-    let steps = vec![Step::CreateTable(spec)];
-    let create = Change::Transact { steps, staged: Staged::default(), now_micros: None };
-    for (nonce, change) in (0..).zip([create, Change::OpenWriter(NodeId(0))]) {
-        apply(view, Command::Once { nonce, basis: view.head.snapshot(), change });
-    }
-    let shard = Shard { table: TableId(0), partition: PartitionId(0) };
-    let keys = KeySet::Only([ClusterKey::Text("ann".into())].into());
-    let commit = Commit {
-        shard,
-        epoch: Snapshot::EMPTY,
-        batch: BatchId { producer: "p".into(), seq: 0 },
-        attempt: Attempt { writer: WriterId(1), serial: 0 },
-        digest: Digest([1; 16]),
-        rows: 1,
-        zone_map: ZoneMap { times: None, keys },
-    };
-    apply(view, Command::Commit(commit));
-    let tombstone = Tombstone::of(&records(view, shard)[0].entry, 0);
-    apply(view, Command::Retract(Retraction { shard, tombstone, checked: view.head.snapshot() }));
-    if is_closed {
-        let records = records(view, tombstones());
-        let mut closing =
-            closing(&view.head.state, tombstones(), Snapshot::EMPTY, &records).unwrap();
-        closing.epoch.digest = digest([&records[0].entry]);
-        apply(view, Command::Close(closing));
-    }
-    apply(view, Command::Upgrade);
-    assert!(spells_out_value(view) && replica.may_hold_erased_keys(view));
-    (replica, view.clone())
-}
-
-fn spells_out_value(view: &View) -> bool {
-    view.index.all().any(|pair| pair.unwrap().1.windows(3).any(|it| it == b"ann"))
-}
-
-#[test]
-fn an_erasure_waits_until_no_tombstone_of_format_3_spells_out_a_value() {
-    for is_closed in [false, true] {
-        let (replica, view) = with_old_tombstone(is_closed);
-        replica.sweep(&view).unwrap();
-        assert!(!replica.may_hold_erased_keys(&view) && !spells_out_value(&view));
-        assert_eq!(records(&view, tombstones()).len(), 1);
-    }
-}
-
-#[test]
-fn closed_tombstones_that_were_passed_over_are_redacted_and_keep_their_manifest() {
-    let (_, view) = with_old_tombstone(true);
-    let epoch = view.pending_epochs(tombstones()).unwrap()[0];
-    // The second round is that of an incarnation which has stopped short of the note.
-    for _round in 0..2 {
-        view.index.write([(keys::REDACTED.into(), Some(Bytes::new()))].into()).unwrap();
-        assert!(view.redact_records().unwrap() && !spells_out_value(&view));
-        let kept = view.resealing(tombstones(), epoch.span.through).unwrap().unwrap();
-        assert_eq!(kept.epoch, epoch);
-        let tombstone = records(&view, tombstones()).remove(0).entry;
-        assert_eq!(verify(&epoch, &kept.manifest).unwrap(), [tombstone]);
-    }
 }
 
 fn add_key(index: &LsmIndex, key: &'static str) -> tallyfold_model::Result<()> {

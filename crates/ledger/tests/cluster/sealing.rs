@@ -95,7 +95,9 @@ impl Story {
             {
                 let Ok(Outcome::Saved(snapshot)) = outcome else { panic!("{outcome:?}") };
                 let Commit { batch, attempt, digest, rows, zone_map, .. } = request;
-                self.saved.push(Entry { batch, snapshot, attempt, digest, rows, zone_map });
+                self.saved.push(
+                    Entry { batch, snapshot, attempt, digest, rows, zone_map }.without_keys(),
+                );
             }
         }
     }
@@ -397,30 +399,6 @@ async fn manifests_that_cannot_be_read_make_no_batch_lost_that_a_store_holds() {
     let table = ledger.catalog().tables[&story.shard.table].clone();
     let lost = ledger.find_lost(&table, story.shard.partition, holds_all_but_one).await.unwrap();
     assert_eq!(lost.loss.amount(table.watermark).batches, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_manifest_that_cannot_be_read_does_not_count_as_redacted() {
-    let mut story = Story::new(None).await;
-    story.save(0..20, |_| 0).await;
-    sleep(ms(5000)).await;
-    let holder = story.holders[0];
-    assert!(story.manifests(holder) > 0);
-    story.kill(holder);
-    let node = &story.cluster.nodes[&holder];
-    let (config, machine) = (node.config.clone(), node.machine.restart());
-    machine.fail_reads(Some("manifests/"));
-    story.cluster.try_start(holder, config, machine.clone()).await.unwrap();
-    story.follow(holder);
-    let follower = &story.cluster.nodes[&holder].follower;
-    machine.halt_after(200);
-    sleep(ms(5000)).await;
-    assert!(!follower.are_manifests_redacted());
-    assert!(!machine.has_halted(), "the manifests are written again and again");
-
-    machine.fail_reads(None);
-    sleep(ms(5000)).await;
-    assert!(follower.are_manifests_redacted());
 }
 
 #[tokio::test(start_paused = true)]

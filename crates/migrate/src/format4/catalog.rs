@@ -4,9 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::Deserialize;
 use tallyfold_model::{
-    self as model, History, Loss, NameHistory, PlainView, RetentionWatermark, Snapshot, TableId,
+    self as model, History, NameHistory, PlainView, RetentionWatermark, Snapshot, TableId,
     TableSpec, View, ViewId,
 };
+
+use super::Loss;
 
 #[derive(Default, Deserialize)]
 pub struct Catalog {
@@ -27,7 +29,7 @@ pub struct Table {
     pub spec: TableSpec,
     pub watermark: RetentionWatermark,
     pub limit: RetentionWatermark,
-    pub losses: Vec<Arc<Loss>>,
+    pub losses: Vec<Loss>,
     pub history: History,
 }
 
@@ -41,6 +43,7 @@ impl From<Catalog> for model::Catalog {
 
 impl From<Table> for model::Table {
     fn from(Table { id, created, spec, watermark, limit, losses, history }: Table) -> Self {
+        let losses = losses.into_iter().map(|loss| Arc::new(loss.into())).collect();
         Self { id, created, spec, watermark, limit, losses, history }
     }
 }

@@ -14,11 +14,14 @@ use tallyfold_ledger::{
     },
 };
 use tallyfold_model::{
-    Attempt, Layout, Loss, Member, NodeId, PartitionId, RetentionWatermark, Shard, Snapshot,
-    TableId, TableSpec, Token, TokenHash, Tombstone, ViewId, WriterId,
+    Attempt, Layout, Member, NodeId, PartitionId, RetentionWatermark, Shard, Snapshot, TableId,
+    TableSpec, Token, TokenHash, Tombstone, ViewId, WriterId,
 };
 
-use super::entry::{Commit, Entry};
+use super::{
+    Loss,
+    entry::{Commit, Entry},
+};
 
 #[derive(Deserialize)]
 pub enum Command {
@@ -176,6 +179,7 @@ impl From<Change> for rules::Change {
             Change::Move { node, peer } => Self::CheckedMove { node, peer, seen: EVERYTHING },
             Change::ReplaceWriter { node, seen } => Self::ReplaceWriter { node, seen },
             Change::CheckedGiveUp { table, known, losses, checked } => {
+                let losses = losses.into_iter().map(Into::into).collect();
                 Self::CheckedGiveUp { table, known, losses, checked }
             }
             Change::ReserveTableWithin { spec, now_micros, catalog_bytes } => {

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::rules;
-use tallyfold_model::{self as model, Attempt, BatchId, Digest, Shard, Snapshot, ZoneMap};
+use tallyfold_model::{self as model, Attempt, BatchId, Digest, Shard, Snapshot};
+
+use super::ZoneMap;
 
 /// It is serialized too, since an epoch's digest was taken over these bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +19,7 @@ pub struct Entry {
 
 impl From<Entry> for model::Entry {
     fn from(Entry { batch, snapshot, attempt, digest, rows, zone_map }: Entry) -> Self {
-        // Format 3 spelled out the `cluster_by` values.
-        Self { batch, snapshot, attempt, digest, rows, zone_map }.redacted()
+        Self { batch, snapshot, attempt, digest, rows, zone_map: zone_map.into() }.without_keys()
     }
 }
 
@@ -35,6 +36,6 @@ pub struct Commit {
 
 impl From<Commit> for rules::Commit {
     fn from(Commit { shard, epoch, batch, attempt, digest, rows, zone_map }: Commit) -> Self {
-        Self { shard, epoch, batch, attempt, digest, rows, zone_map }
+        Self { shard, epoch, batch, attempt, digest, rows, zone_map: zone_map.into() }
     }
 }

@@ -6,12 +6,10 @@
 use serde::de::DeserializeOwned;
 use tallyfold_codec::Reader;
 use tallyfold_ledger::storage::{decode, encode};
-use tallyfold_model::{
-    Attempt, BatchId, Digest, Error, KeySet, Result, Snapshot, TimeSpan, WriterId, ZoneMap,
-};
+use tallyfold_model::{Attempt, BatchId, Digest, Error, Result, Snapshot, TimeSpan, WriterId};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Entry;
+use super::{Entry, KeySet, ZoneMap};
 
 /// The sum of some entries' hashes, which is the digest of their epoch.
 pub fn sum(entries: &[Entry]) -> u128 {

@@ -10,6 +10,7 @@ pub mod index;
 pub mod manifest;
 mod state;
 mod timeline;
+mod zone_map;
 
 use std::ops::RangeInclusive;
 
@@ -23,6 +24,7 @@ pub use self::{
     entry::Entry,
     state::State,
     timeline::Timeline,
+    zone_map::{KeySet, Loss, ShardStatus, ZoneMap},
 };
 
 /// The numbers that the ledger's frames have had in earlier releases.

@@ -8,14 +8,11 @@ use std::{
 use serde::Deserialize;
 use tallyfold_ledger::{
     IdentitySet,
-    rules::{
-        self, Answer, Clock, Fences, Homes, Offsets, ShardStatus, Stamps, TableSeals,
-        TimelineHistory,
-    },
+    rules::{self, Answer, Clock, Fences, Homes, Offsets, Stamps, TableSeals, TimelineHistory},
 };
 use tallyfold_model::{Layout, NodeId, PartitionId, Removals, Snapshot, TableId, Token, TokenHash};
 
-use super::{Catalog, owner_of_tombstones};
+use super::{Catalog, ShardStatus, owner_of_tombstones};
 
 #[derive(Default, Deserialize)]
 pub struct State {
@@ -48,13 +45,24 @@ impl From<State> for rules::State {
     fn from(mut old: State) -> Self {
         // The tombstones that format 3 has sealed become records again.
         old.seals.retain(|&table, _| owner_of_tombstones(table).is_none());
+        let statuses = |table, old: &BTreeMap<PartitionId, ShardStatus>| {
+            let convert = |status: ShardStatus| match owner_of_tombstones(table) {
+                Some(_) => status.without_keys().into(),
+                None => status.into(),
+            };
+            old.iter().map(|(&partition, status)| (partition, convert(status.clone()))).collect()
+        };
         Self {
             catalog: Arc::new(old.catalog.into()),
             layout: old.layout,
             stamps: old.stamps,
             fences: old.fences,
             tokens: old.tokens,
-            shards: old.shards,
+            shards: old
+                .shards
+                .iter()
+                .map(|(&table, it)| (table, Arc::new(statuses(table, it))))
+                .collect(),
             homes: old.homes,
             last_discard: old.last_discard,
             names_made: old.names_made,

@@ -9,7 +9,7 @@ use tallyfold_ledger::{
     rules,
     storage::{Commands, Head, LogEntry, Pair, Replica, View, frame},
 };
-use tallyfold_model::Result;
+use tallyfold_model::{KeySet, Result, Snapshot, Span};
 
 use super::{old_replica::OldReplica, tombstones::SealedTombstones};
 use crate::{Migration, format2, format4};
@@ -67,12 +67,12 @@ pub fn write(view: &View, pairs: Vec<Pair>) -> Result<()> {
 }
 
 fn replay(mut view: View, tail: Vec<LogEntry>, mut tombstones: SealedTombstones) -> Result<View> {
+    let checkpoint = view.head.state.clone();
     for mut entry in tail {
         if let EntryPayload::Normal(commands) = &mut entry.payload {
             let old: Vec<format4::Command> = frame::value(&commands.0)?;
             // The entry must count as one that has commands, since nodes may have seen it as such.
-            let nothing =
-                || rules::Command::UnlessRevokedSince(tallyfold_model::Snapshot(u64::MAX));
+            let nothing = || rules::Command::UnlessRevokedSince(Snapshot(u64::MAX));
             let new =
                 old.into_iter().map(|it| if tombstones.ends(&it) { nothing() } else { it.into() });
             *commands = Commands::of(&Vec::from_iter(new));
@@ -83,5 +83,30 @@ fn replay(mut view: View, tail: Vec<LogEntry>, mut tombstones: SealedTombstones)
         let payload = EntryPayload::Normal(Commands::of(&[rules::Command::Upgrade]));
         view = view.apply(vec![LogEntry { log_id, payload }])?.0;
     }
+    forget_erased_keys(&mut view.head, &checkpoint);
     Ok(view)
+}
+
+/// Earlier releases did not find out which `cluster_by` values an erasure had left. They kept hashes
+/// of them all, and format 3 even the values. Where any may be left, all go until the next erasure.
+fn forget_erased_keys(head: &mut Head, checkpoint: &rules::State) {
+    let (at, state) = (head.snapshot(), &mut head.state);
+    for (table, removals) in state.removals.clone() {
+        if !state.erases_keys(table) {
+            continue;
+        }
+        let were_hashed = removals.erased == Snapshot::EMPTY
+            || checkpoint.is_upgraded
+                && checkpoint.removals(table).is_some_and(|then| then.erased == removals.erased);
+        // Nothing says which values came only after a removal that awaits its erasure.
+        let may_stay = were_hashed && state.last_removal(table) <= removals.erased;
+        let statuses = state.shards.get_mut(&table).filter(|_| !may_stay);
+        for status in statuses.into_iter().flat_map(|it| Arc::make_mut(it).values_mut()) {
+            status.key_spans = rules::KeySpans::default();
+            status.key_spans.add(Span::through(at), &KeySet::Any);
+            Arc::make_mut(&mut status.zone_map).keys = KeySet::Any;
+        }
+        let spelled_out = if were_hashed { KeySet::default() } else { KeySet::Any };
+        state.forget_unlisted_keys(at, table, &spelled_out);
+    }
 }

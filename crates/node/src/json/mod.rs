@@ -247,7 +247,7 @@ pub fn lost(table: &Table, lost: &Lost) -> Value {
     described
 }
 
-/// `cluster_by` is null if the values are too many to list or an erasure has redacted one, and `times` if there are none.
+/// `cluster_by` is null if the values are too many to list  or were forgotten, and `times` if there are none.
 fn describe_gap(
     table: &Table,
     partition: PartitionId,

@@ -160,7 +160,7 @@ fn double(value: f64) -> Value {
 /// A `cluster_by` value, written as it would be in a row.
 pub fn key(key: &ClusterKey, column_type: ColumnType) -> Value {
     let number = match key {
-        ClusterKey::Null | ClusterKey::Redacted(_) => return Value::Null,
+        ClusterKey::Null => return Value::Null,
         ClusterKey::Text(text) => return text.as_str().into(),
         ClusterKey::Number(number) => *number,
     };

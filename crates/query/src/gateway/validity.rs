@@ -44,8 +44,10 @@ impl Shared {
     ) -> Result<bool> {
         for shard in self.shards(table, one.max(other))? {
             let span = Span { after: one.min(other), through: shard.changed };
+            // An erasure takes values out of the zone map, of which the earlier snapshot had rows.
+            let is_narrowed = || span.after < self.ledger.removals(table.id).erasing();
             if span.after < span.through
-                && region.meets(&shard.zone_map)
+                && (region.meets(&shard.zone_map) || is_narrowed())
                 && (self.may_have_rows(table, region, shard.partition, span)?
                     || self.may_have_removals(table, region, shard.partition, span)?)
             {
@@ -98,6 +100,9 @@ impl Shared {
         span: Span,
     ) -> Result<bool> {
         let shard = Shard { table: table.id, partition };
+        if !self.ledger.may_have_keys(shard, span, &region.keys) {
+            return Ok(false);
+        }
         let zone_maps = self.ledger.zone_maps(shard, span, MOST_BATCHES_LOOKED_AT)?;
         Ok(zone_maps.len() >= MOST_BATCHES_LOOKED_AT
             || zone_maps.iter().any(|zone_map| region.meets(zone_map)))

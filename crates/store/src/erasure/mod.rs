@@ -22,7 +22,7 @@ mod eraser;
 mod plan;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Digest, Snapshot};
+use tallyfold_model::{Digest, Error, KeySet, Result, Snapshot, Span};
 use tokio::sync::oneshot;
 
 pub use self::{
@@ -60,6 +60,22 @@ impl Erasure {
         let salt = if batch.snapshot < self.clean { self.clean.0 } else { 0 };
         Digest((u128::from_le_bytes(batch.digest.0) ^ u128::from(salt)).to_le_bytes())
     }
+}
+
+/// See [`crate::Store::remaining_keys`]. It blocks.
+pub fn remaining_keys(folder: &Folder, erased: Snapshot) -> Result<KeySet> {
+    let (state, older) = (folder.shard_state.lock(), Span::through(erased.previous()));
+    if state.erasure().clean < erased || !state.holds(older) {
+        return Err(Error::unavailable(format!("{} is not erased or not whole", folder.shard)));
+    }
+    let mut keys = KeySet::default();
+    state.segments(older).for_each(|segment| keys.include(&segment.metadata.zone_map.keys));
+    let logged = state.logged(older);
+    drop(state);
+    for (batch, place) in logged {
+        keys.include(&folder.zone_map_in_log(&batch, &place)?.keys);
+    }
+    Ok(keys)
 }
 
 /// Runs some work on a task of its own, for as long as the receiver of its result is kept.

@@ -102,12 +102,11 @@ impl TrimPlanner {
             repaired: state.loose(span).map(|(batch, _)| batch.id.position()).collect(),
             ..Selection::everything(span, state.watermark())
         };
-        let held = |(batch, place): (&Batch, Option<&Place>)| Some((batch.clone(), place?.clone()));
         Ok(Arc::new(Self {
             folder: folder.clone(),
             selection,
             segments: state.segments(span).cloned().collect(),
-            logged: state.loose(span).filter_map(held).collect(),
+            logged: state.logged(span),
             removed: state.removed_from(span, erasing, Locations::Ignored),
         }))
     }

@@ -212,6 +212,13 @@ impl ShardState {
         batches.map(|batch| (batch, self.copies.get(&self.copy_name(&batch.id))))
     }
 
+    /// Those of them that have a copy.
+    pub fn logged(&self, span: Span) -> Vec<(Batch, Place)> {
+        self.loose(span)
+            .filter_map(|(batch, place)| Some((batch.clone(), place?.clone())))
+            .collect()
+    }
+
     /// The parts of a span that no segment covers.
     fn gaps(&self, span: Span) -> Vec<Span> {
         let (mut gaps, mut after) = (Vec::new(), span.after);

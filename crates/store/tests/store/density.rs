@@ -50,8 +50,8 @@ impl Flushed {
         let wanted = entries.iter().map(Wanted::from).collect();
         assert!(store.read(SHARD, wanted, usize::MAX).await == copies);
         // Until a unit has been compared with its hash, a scan reads all of it.
-while !store.scrub().await.round_ended {}
-Self { machine, store, entries }
+        while !store.scrub().await.round_ended {}
+        Self { machine, store, entries }
     }
 
     fn assert_bytes_a_row(&self, budget: f64) {

@@ -262,8 +262,8 @@ async fn a_flush_that_an_old_folder_began_before_it_heard_of_the_erasure_does_no
 
     world.machine.slow_cores(Duration::from_secs(3));
     world.begin_incarnation(world.machine.restart_from(old)).await;
-world.feed();
-tokio::time::sleep(Duration::from_secs(2)).await;
+    world.feed();
+    tokio::time::sleep(Duration::from_secs(2)).await;
     assert_eq!(world.files(".draft").len(), 1);
     delete.tell(&world);
     go_on_alone(&world).await;
@@ -486,7 +486,9 @@ async fn a_wrong_value_in_a_trimmed_batch_is_found_beside_other_damage_to_its_un
     world.save(3).await;
     scattered().put(&world.store).await.unwrap();
     world.pending.push(scattered());
-    world.commit(); let delete = Delete::carry_out(&mut world).await; world.feed();
+    world.commit();
+    let delete = Delete::carry_out(&mut world).await;
+    world.feed();
     let right = answer(&world).unwrap();
     let (sound, path) = (world.machine.image(), world.files(".segment").remove(0));
     let places = places_in_units(&world, &path);

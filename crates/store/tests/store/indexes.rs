@@ -114,7 +114,7 @@ async fn a_batch_whose_entry_has_other_times_and_keys_is_not_passed_over_in_the_
 async fn an_expired_segment_goes_without_a_rewrite_for_which_a_full_disk_would_have_no_space() {
     let (world, ..) = flushed(APART, 4).await;
     let written_bytes = world.store.written_bytes();
-world.store.expire(SHARD, RetentionWatermark(4));
+    world.store.expire(SHARD, RetentionWatermark(4));
     rest().await;
     assert!(world.files(".segment").is_empty());
     assert_eq!(world.store.written_bytes(), written_bytes);

@@ -13,11 +13,14 @@ mod review;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{KeySet, Layout, PartitionId, Result, TableId, ZoneMap};
+use tallyfold_model::{ClusterKey, KeySet, Layout, PartitionId, Result, TableId, ZoneMap};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{State, catalog::dropped};
@@ -43,10 +46,14 @@ pub struct Stream {
 
 type Value = u32;
 
+fn value_of(key: &ClusterKey) -> Value {
+    xxh3_64(&encode(&std::slice::from_ref(key))) as Value
+}
+
 impl Stream {
     pub fn of(producer: &str, zone_map: &ZoneMap) -> Self {
         let value = match &zone_map.keys {
-            KeySet::Only(keys) if keys.len() == 1 => Some(xxh3_64(&encode(keys)) as Value),
+            KeySet::Only(keys) if keys.len() == 1 => keys.first().map(value_of),
             _ => None,
         };
         Self { producer: xxh3_64(producer.as_bytes()), value }
@@ -199,6 +206,30 @@ impl Homes {
         streams.sort_by(|(_, a), (_, b)| a.total_cmp(b));
         for (stream, _) in &streams[..MOST_STREAMS / 4] {
             self.streams.remove_mut(stream);
+        }
+        self.recount(layout);
+    }
+
+    /// Forgets the hashes of all other values, since those would give erased values away. A producer
+    /// keeps its partition as a stream without a value, which its next stream [inherits](Self::inherit).
+    pub(super) fn keep_only_values<'a>(
+        &mut self,
+        layout: &Layout,
+        kept: impl Iterator<Item = &'a ClusterKey>,
+    ) {
+        let kept = BTreeSet::from_iter(kept.map(value_of));
+        let is_erased = |value: &Value| !kept.contains(value);
+        let in_streams = self.streams.keys().filter_map(|stream| stream.value.as_ref());
+        if !in_streams.chain(self.values.keys()).any(is_erased) {
+            return;
+        }
+        for (stream, home) in &self.streams.clone() {
+            if stream.value.as_ref().is_some_and(is_erased) {
+                self.streams.remove_mut(stream);
+                if self.streams_of(stream.producer).is_empty() {
+                    self.streams.insert_mut(Stream { value: None, ..*stream }, home.clone());
+                }
+            }
         }
         self.recount(layout);
     }

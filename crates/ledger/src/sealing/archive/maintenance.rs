@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{TryFutureExt, future::join_all};
-use tallyfold_model::{Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{Error, NodeId, PartitionId, Result, Shard, Snapshot, TableId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Archive, ROOT, folder, path};
@@ -31,14 +31,7 @@ const SCRUB_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
 impl Archive {
     pub(super) async fn keep_complete(self: Arc<Self>) {
         let mut pause = FIRST_PAUSE;
-        let mut next_pass = Instant::now();
         loop {
-            // A pass has all that it cannot read fetched again, so the next must not follow at once.
-            if !self.is_redacted() && next_pass <= Instant::now() {
-                let redacted = self.on_disk(Self::redact).await;
-                self.known.lock().is_redacted = redacted.is_ok();
-                next_pass = Instant::now() + LONGEST_PAUSE;
-            }
             if std::mem::take(&mut self.known.lock().is_untidy)
                 && let Err(error) = self.on_disk(Self::tidy).await
             {
@@ -49,7 +42,7 @@ impl Archive {
             let gained = join_all(shards.into_iter().map(|shard| self.complete(shard))).await;
             let is_whole =
                 self.known.lock().shard_archives.values().all(|it| it.lacking.is_empty());
-            if is_whole && self.is_redacted() {
+            if is_whole {
                 pause = FIRST_PAUSE;
                 self.has_work.notified().await;
             } else if !gained.contains(&true) {
@@ -101,7 +94,6 @@ impl Archive {
                 Err(error) => self.fetch_resealed(shard, epoch).await.ok_or(error)?,
             };
             let write = move |it: &Self| {
-                let manifest = manifest::redacted(&manifest).unwrap_or(manifest);
                 let file = frame::seal(&(epoch.digest, manifest));
                 it.cluster.host.replace(&path(shard, through), &file)
             };
@@ -157,30 +149,6 @@ impl Archive {
         let mut ledgers = self.cluster.nearest_first(&layout, keepers.map(|it| it.id).collect());
         ledgers.truncate(LEDGERS_ASKED);
         ledgers
-    }
-
-    /// Writes those manifests anew that spell out `cluster_by` values, which no erasure would reach.
-    fn redact(&self) -> Result<()> {
-        let host = &self.cluster.host;
-        let mut outcome = Ok(());
-        for shard in host.list(ROOT)?.iter().filter_map(|name| parse_folder(name)) {
-            for through in host.list(&folder(shard))?.iter().filter_map(|name| name.parse().ok()) {
-                let path = path(shard, Snapshot(through));
-                // One that is damaged or unreadable is written over once it has been fetched. The
-                // latter may also come back as it is, so it must be looked at again.
-                let file = frame::read(host, &path).unwrap_or_else(|error| {
-                    self.note_lacking(shard, Snapshot(through));
-                    outcome = Err(error);
-                    Bytes::new()
-                });
-                if let Ok(Some((digest, plain))) = frame::first_value::<(Digest, Bytes)>(&file)
-                    && let Some(manifest) = manifest::redacted(&plain)
-                {
-                    host.replace(&path, &frame::seal(&(digest, manifest)))?;
-                }
-            }
-        }
-        outcome
     }
 
     /// Deletes the files of shards that are not held, and of epochs that need no manifest any more.

@@ -56,8 +56,6 @@ struct Known {
     shard_archives: BTreeMap<Shard, ShardArchive>,
     /// Whether some files may no longer be needed.
     is_untidy: bool,
-    /// Whether no file spells out a `cluster_by` value.
-    is_redacted: bool,
 }
 
 /// The epochs of one shard.
@@ -131,11 +129,6 @@ impl Archive {
             .iter()
             .map(|(&shard, shard_archive)| (shard, shard_archive.listed))
             .collect()
-    }
-
-    /// See [`crate::Follower::are_manifests_redacted`].
-    pub fn is_redacted(&self) -> bool {
-        self.known.lock().is_redacted
     }
 
     /// Takes in a page of the feed.

@@ -214,15 +214,14 @@ impl Directory {
         tree.host.compute(note).await
     }
 
-    /// The ledger knows the `cluster_by` values of each shard, while they are few and none is redacted.
+    /// The ledger knows the `cluster_by` values of each shard, while they are few.
     fn read_ledger(&self, shards: &[ShardStatus]) {
         let mut register = self.register.lock();
         for ShardStatus { partition, changed, zone_map, .. } in shards {
             if let KeySet::Only(keys) = &zone_map.keys
                 && register.registered(*partition) < *changed
-                && let Some(fingerprints) = keys.iter().map(fingerprint::of_key).collect()
             {
-                register.note(*partition, *changed, fingerprints);
+                register.note(*partition, *changed, keys.iter().map(fingerprint::of_key).collect());
             }
         }
     }
