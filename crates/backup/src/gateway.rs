@@ -13,7 +13,7 @@ use tallyfold_net::Net;
 
 use crate::{
     Location, LostRows, Manifest, Part, Position, StoredFile, TableManifest, ViewManifest,
-    manifest::former_columns,
+    manifest::column_changes,
     worker::{ListedBatch, WritePart},
 };
 
@@ -124,10 +124,12 @@ impl Backups {
                 // All may have expired just now, and no part will tell.
                 watermark = watermark.max(self.table_at(table.id, head.snapshot)?.1);
             }
+            let (columns_changed_at, former_columns) = column_changes(table).unzip();
             tables.push(TableManifest {
                 id: table.id,
                 spec: table.spec.clone(),
-                former_columns: former_columns(table),
+                former_columns,
+                columns_changed_at,
                 watermark,
                 losses: table.real_losses().map(lost).collect(),
                 kept_taken,
@@ -211,14 +213,15 @@ impl Backups {
     /// above them.
     pub async fn write_part(
         &self,
-        request: PartRequest,
+        mut request: PartRequest,
     ) -> Result<(PartReply, RetentionWatermark)> {
         let PartRequest { snapshot, shard, .. } = request;
         if self.ledger.applied() < snapshot && self.ledger.newest().await? < snapshot {
             return Err(Error::new(Code::BadRequest, format!("there is no snapshot {snapshot}")));
         }
-        let entries = self.entries_of(&request).await?;
+        let mut entries = self.entries_of(&request).await?;
         let (table, watermark) = self.table_at(shard.table, snapshot)?;
+        end_at_column_change(&table, &mut entries, &mut request.existing);
         let statuses = self.ledger.shards(shard.table, snapshot)?;
         let status = statuses.into_iter().find(|status| status.partition == shard.partition);
         let (Some(first), Some(status)) = (entries.first(), status) else {
@@ -309,6 +312,16 @@ impl Backups {
         holders.rotate_left(first);
         holders.sort_by_cached_key(|&holder| self.net.is_suspect(holder));
         holders
+    }
+}
+
+/// Leaves a part only the batches that were saved under the same columns as its first, and only
+/// those existing files that end among them.
+fn end_at_column_change(table: &Table, entries: &mut Vec<Entry>, existing: &mut Vec<StoredFile>) {
+    let Some(first) = entries.first().map(|entry| entry.snapshot) else { return };
+    if let Some((change, _)) = column_changes(table).find(|&(at, _)| first <= at) {
+        entries.retain(|entry| entry.snapshot <= change);
+        existing.retain(|file| file.name.through.snapshot <= change);
     }
 }
 

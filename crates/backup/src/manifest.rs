@@ -12,8 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Part;
 
-/// Format 1 had neither generations nor losses, and is still read.
-const FORMAT: u32 = 2;
+/// Formats 1 and 2 are still read. Neither says when columns were changed, and format 1 has no
+/// generations and no losses.
+const FORMAT: u32 = 3;
 
 /// One snapshot of all that clients can see of a cluster, apart from its tokens.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +44,9 @@ pub struct TableManifest {
     /// The names of its columns before each change to them, oldest first. A restore repeats those
     /// changes, because a producer may replay a batch that was written for earlier columns.
     pub former_columns: Vec<Vec<String>>,
+    /// The snapshot of each of those changes. No part has batches from both sides of one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub columns_changed_at: Vec<Snapshot>,
     /// How far its retention had come when its last part was listed.
     #[serde(rename = "floor")]
     pub watermark: RetentionWatermark,
@@ -56,6 +60,16 @@ pub struct TableManifest {
     pub offsets: BTreeMap<String, u64>,
     /// Its files.
     pub parts: Vec<Part>,
+}
+
+impl TableManifest {
+    /// How many changes to the columns came before a part's batches. A backup of format 1 or 2 does
+    /// not say, so its batches count as saved after them all: a replay may then be refused, but
+    /// other rows are never taken for one.
+    pub fn column_changes_before(&self, part: &Part) -> usize {
+        let later = self.columns_changed_at.iter().filter(|&&at| part.file.through.snapshot <= at);
+        self.former_columns.len().saturating_sub(later.count())
+    }
 }
 
 /// What answers say of a [`Loss`](tallyfold_model::Loss).
@@ -127,19 +141,18 @@ fn compact(json: &str) -> Vec<u8> {
     json.bytes().filter(matters).collect()
 }
 
-/// See [`TableManifest::former_columns`].
-pub(crate) fn former_columns(table: &Table) -> Vec<Vec<String>> {
+/// Each change to a table's columns, oldest first: its snapshot, and the names before it.
+pub(crate) fn column_changes(table: &Table) -> impl Iterator<Item = (Snapshot, Vec<String>)> {
     let mut names = Vec::from_iter(table.spec.columns.iter().map(|column| column.name.clone()));
-    let mut former = Vec::new();
+    let mut changes = Vec::new();
     for alteration in table.history.alterations.iter().rev() {
         if alteration.former_width < names.len() || !alteration.former_names.is_empty() {
             names.truncate(alteration.former_width);
             alteration.former_names.iter().for_each(|(at, name)| names[*at] = name.clone());
-            former.push(names.clone());
+            changes.push((alteration.snapshot, names.clone()));
         }
     }
-    former.reverse();
-    former
+    changes.into_iter().rev()
 }
 
 /// The columns that a table had at a snapshot, in a declaration that otherwise equals the present one.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, RESTORING, Snapshot, Table, TableId};
+use crate::{Catalog, Snapshot, TableId};
 
 /// So many names are remembered after they have gone out of use.
 const MOST_UNUSED: usize = 1024;
@@ -73,16 +73,6 @@ impl NameHistory {
     /// Whether a name may have been given up since a snapshot.
     pub fn was_released_since(&self, name: &str, at: Snapshot) -> bool {
         self.tenures.get(name).map_or(self.forgotten, |tenure| tenure.released) > at
-    }
-
-    /// Whether a batch that a table got at a snapshot may have come from a backup. A restore fills a
-    /// table under a name of its own, and then gives it its first `RENAME TO`.
-    pub fn may_have_restored(&self, table: &Table, saved: Snapshot) -> bool {
-        let Some(first) = table.renames().last().filter(|&at| at >= saved) else { return false };
-        // A name that the table took at that snapshot, and did not give up, has also passed at it.
-        let was_given_up =
-            |it: &Tenure| it.holder == table.id.0 && it.released == first && it.passed < first;
-        !self.tenures.iter().any(|(name, it)| was_given_up(it) && !name.starts_with(RESTORING))
     }
 
     /// The history after one catalog has become another.

@@ -1,6 +1,6 @@
 # saving/rival-read-by-former-names
 
-**Open in part:** see the end.
+What the last section leaves open is mended in [rival-after-a-restore](rival-after-a-restore.md).
 
 **Showed.** `a` is renamed to `old`, and a new column `a` is added. A batch is saved with `old` = 7. Another with `a` = 7 under the same identity got a 200 as a duplicate and no 409, so its value was lost in silence. The same went for two columns that had swapped names. Found by an independent check.
 
@@ -17,7 +17,7 @@ Rivals were still duplicates after any `RENAME TO`. Now only a table's first one
 `resending::other_rows_are_no_replay_by_former_names_once_the_table_is_renamed` passes.
 A second check found that a restored batch is still replayed after further renames and an `UNDROP`, and by reading that no step of a restore before the last looks like a `RENAME TO`.
 
-**Open.** All former names are still tried for a batch that was restored.
+**Left open at first.** All former names are still tried for a batch that was restored.
 A restore makes all the alterations first, and a backup does not say under which names a batch came.
 Take two clusters: in one, `a` = 7 is saved and then `a` becomes `old` and a new `a` is added; in the other, `old` = 7 is saved after that. Their backups have the same declarations, identities and rows.
 The body `a` = 7 must be a duplicate after a restore of the first, and a 409 after one of the second. So no rule is right for both, with any backup that exists. Later backups could say more, but the ledger's record of a batch would then need a new field too, and that was not tried.

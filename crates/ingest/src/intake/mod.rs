@@ -257,10 +257,7 @@ impl Intake {
             return Err(refusal);
         };
         // A body that fits the present names is not read by those that had gone before the batch came.
-        // But a restore saves batches of any age.
-        let may_be_restored =
-            self.0.ledger.catalog().names.may_have_restored(table, saved.snapshot);
-        if refusal.code == Code::Conflict && !may_be_restored {
+        if refusal.code == Code::Conflict {
             specs = table.specs_before_renames(saved.snapshot);
         }
         if is_too_large || formats.len() > 1 {

@@ -38,8 +38,8 @@ impl Original {
 }
 
 impl Intake {
-    /// Saves an Arrow stream with so many of the table's columns as what remains of a batch. It is safe
-    /// to repeat.
+    /// Saves an Arrow stream with so many of the table's columns as what remains of a batch. The
+    /// stream names them by their positions, from "0", which no renaming changes. It is safe to repeat.
     pub async fn restore(
         &self,
         table: &str,
@@ -55,6 +55,9 @@ impl Intake {
         // Columns that were added after the batch would be filled with NULL, only to be left out again.
         let mut narrow = Table::clone(&table);
         narrow.spec.columns.truncate(columns.max(table.original_width()));
+        for (position, column) in narrow.spec.columns.iter_mut().enumerate() {
+            column.name = position.to_string();
+        }
         let narrow = Arc::new(narrow);
         let (mut parcel, _reservation) =
             self.0.restorer.pack(&narrow, batch, Format::Arrow, &body).await?;

@@ -145,7 +145,7 @@ async fn other_rows_are_no_replay_by_names_from_before_the_batch() {
     assert_eq!(cluster.save_csv(3, 1, "v\n7\n").await.unwrap_err().code, Code::Conflict);
 }
 
-/// A restore alters the columns, then saves the batches, and then renames the table.
+/// A restore saves each batch under the columns that it first had, and then renames the table.
 async fn restored_as_u() -> Cluster {
     let cluster = Cluster::of(3).await;
     let temporary = format!("{RESTORING}7_0");
@@ -153,6 +153,7 @@ async fn restored_as_u() -> Cluster {
     let create = Step::CreateTable(TableSpec { name: temporary.clone(), ..spec });
     cluster.ledger(0).transact(create.into()).await.unwrap();
     seconds(1).await;
+    cluster.intake(3).save(&temporary, batch(0), Format::Csv, "v\n7\n".into()).await.unwrap();
     alter(&cluster, &temporary, &["old"]).await;
     alter(&cluster, &temporary, &["old", "v"]).await;
     cluster.intake(3).save(&temporary, batch(1), Format::Csv, "old\n7\n".into()).await.unwrap();
@@ -166,10 +167,10 @@ async fn a_restored_batch_is_replayed_by_names_from_before_the_restore() {
     let save = async |table, seq, csv: &'static str| {
         cluster.intake(3).save(table, batch(seq), Format::Csv, csv.into()).await
     };
-    assert!(save("u", 1, "v\n7\n").await.unwrap().duplicate);
+    assert!(save("u", 0, "v\n7\n").await.unwrap().duplicate);
     save("u", 2, "old\n7\n").await.unwrap();
     alter(&cluster, "w", &["old", "v"]).await;
-    assert!(save("w", 1, "v\n7\n").await.unwrap().duplicate);
+    assert!(save("w", 0, "v\n7\n").await.unwrap().duplicate);
     assert_eq!(save("w", 2, "v\n7\n").await.unwrap_err().code, Code::Conflict);
 }
 
@@ -188,7 +189,6 @@ async fn other_rows_are_no_replay_by_former_names_once_the_table_is_renamed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "other rows were called a duplicate")]
 async fn other_rows_are_no_replay_by_former_names_once_the_table_is_restored() {
     let cluster = restored_as_u().await;
     let rival = cluster.intake(3).save("u", batch(1), Format::Csv, "v\n7\n".into()).await;

@@ -8,18 +8,23 @@ pub fn identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
-/// Creates a table as it first was, and then alters its columns as they were altered.
+/// The names that a table's columns have had, from the first to the present ones.
+pub fn column_history(table: &TableManifest) -> Vec<Vec<String>> {
+    let present = table.spec.columns.iter().map(|column| column.name.clone()).collect();
+    table.former_columns.iter().cloned().chain([present]).collect()
+}
+
+/// The statement that creates a table as it first was, and then one for each change to its columns.
 pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
     let spec = &table.spec;
     let name = identifier(temporary);
-    let present = Vec::from_iter(spec.columns.iter().map(|column| column.name.clone()));
-    let history = Vec::from_iter(table.former_columns.iter().chain([&present]));
+    let history = column_history(table);
     let declared = |(name, column): (&String, &Column)| {
         let constraint = if column.nullable { "" } else { " NOT NULL" };
         format!("{} {}{constraint}", identifier(name), column.column_type)
     };
 
-    let first = history[0];
+    let first = &history[0];
     let placement = match spec.placement {
         Placement::Packed => "packed",
         Placement::Scattered => "scattered",
@@ -41,7 +46,7 @@ pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
 
     for [before, after] in history.array_windows() {
         // Two columns may have swapped their names, so each goes by way of a third.
-        let renamed = before.iter().zip(*after).enumerate().filter(|(_, (old, new))| old != new);
+        let renamed = before.iter().zip(after).enumerate().filter(|(_, (old, new))| old != new);
         let away = renamed
             .clone()
             .map(|(at, (old, _))| format!("RENAME COLUMN {} TO {temporary}_{at}", identifier(old)));

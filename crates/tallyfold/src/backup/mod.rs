@@ -1,6 +1,7 @@
 //! `tallyfold backup` and `tallyfold restore`. The crate `tallyfold-backup` explains the format.
 
 mod admin;
+mod batch;
 mod declarations;
 mod progress;
 pub mod restore;

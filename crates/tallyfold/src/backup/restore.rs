@@ -4,6 +4,9 @@
 //! can overtake the batch that it repeats. Those names follow from the manifest, and saving a batch twice
 //! does no harm, so an interrupted restore is finished by running it again.
 //!
+//! A table's columns are changed between its batches, in the order in which that first happened. The
+//! cluster then knows by which names each batch was saved, and so can tell its replay from other rows.
+//!
 //! While tables are given their own names, a view marks them as this restore's by listing their ids. A
 //! later run takes a name for its own work only if it finds one of those ids under it.
 
@@ -14,25 +17,18 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use arrow::{
-    array::RecordBatch,
-    ipc::{
-        CompressionType,
-        writer::{IpcWriteOptions, StreamWriter},
-    },
-};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
     BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest, ViewManifest,
 };
 use tallyfold_client::{Client, Failure};
 use tallyfold_ledger::IdentitySet;
-use tallyfold_model::{Code, RESTORING, RetentionWatermark, TableId, ZoneMap};
+use tallyfold_model::{Code, RESTORING, RetentionWatermark, TableId};
 use tokio::task::spawn_blocking;
 
 use super::{
     admin::Admin,
+    batch::Batch,
     declarations::{self, identifier},
     progress::Progress,
 };
@@ -48,8 +44,6 @@ const BATCHES_AT_ONCE: usize = 16;
 const OFFSETS_AT_ONCE: usize = 256;
 /// A block takes up to 6 KiB of JSON.
 const IDENTITY_BLOCKS_AT_ONCE: usize = 512;
-/// A batch may have been sent compressed, and be too large for a request without.
-const COMPRESS_FROM_BYTES: usize = 4 << 20;
 const DISTURBED: &str =
     "a table was changed while it was being restored, perhaps by another restore";
 
@@ -118,15 +112,6 @@ struct Restore {
     expired_through: RefCell<BTreeMap<TableId, i64>>,
 }
 
-/// One batch of a file, ready to be sent.
-struct Batch {
-    record: BatchRecord,
-    last_time: Option<i64>,
-    /// How many of the table's columns the body has.
-    columns: usize,
-    body: Bytes,
-}
-
 /// The names of all the tables and views of a cluster or a backup.
 fn names_in(manifest: &Manifest) -> BTreeSet<String> {
     let views = manifest.materialized_views.iter().chain(&manifest.plain_views);
@@ -134,18 +119,36 @@ fn names_in(manifest: &Manifest) -> BTreeSet<String> {
     tables.chain(views.map(|view| &view.name)).cloned().collect()
 }
 
-/// The ids that a backup's tables have in a cluster, under some names.
+/// What a cluster has of a backup's tables, under some names. Each has had the first of its changes
+/// to the columns, and no others.
+fn begun_in<'a>(
+    present: &'a Manifest,
+    tables: &[&TableManifest],
+    name: impl Fn(&TableManifest) -> String,
+) -> Result<Vec<&'a TableManifest>> {
+    let begun = |table: &&TableManifest| {
+        let name = name(table);
+        let found = present.tables.iter().find(|it| it.spec.name == name);
+        found.filter(|it| is_on_the_way_to(it, table))
+    };
+    tables.iter().map(begun).collect::<Option<_>>().context(DISTURBED)
+}
+
+/// Whether the further changes to a table's columns would give it the history of a backup's.
+fn is_on_the_way_to(begun: &TableManifest, table: &TableManifest) -> bool {
+    declarations::column_history(table).starts_with(&declarations::column_history(begun))
+}
+
+/// The ids of a backup's tables in a cluster, where they must have had all their changes.
 fn ids_in(
     present: &Manifest,
     tables: &[&TableManifest],
     name: impl Fn(&TableManifest) -> String,
 ) -> Result<Vec<TableId>> {
-    let id = |table: &&TableManifest| {
-        let name = name(table);
-        let found = present.tables.iter().find(|it| it.spec.name == name);
-        Some(found.filter(|it| it.former_columns == table.former_columns)?.id)
-    };
-    tables.iter().map(id).collect::<Option<_>>().context(DISTURBED)
+    let begun = begun_in(present, tables, name)?;
+    let mut pairs = begun.iter().zip(tables);
+    ensure!(pairs.all(|(it, table)| it.former_columns == table.former_columns), DISTURBED);
+    Ok(begun.iter().map(|it| it.id).collect())
 }
 
 impl Restore {
@@ -159,9 +162,11 @@ impl Restore {
         waiting.retain(|table| present.tables.iter().all(|it| it.spec.name != table.spec.name));
         self.check_files().await?;
         let finishing = async {
-            let ids = self.declare_tables(&waiting, &present).await?;
-            self.fill_tables(&waiting).await?;
-            self.publish(&waiting, &ids).await
+            self.create_tables(&waiting, &present).await?;
+            let present = self.admin.inventory().await?.manifest;
+            let begun = begun_in(&present, &waiting, |table| self.temporary_name(table))?;
+            self.fill_tables(&waiting, &begun).await?;
+            self.publish(&waiting, &Vec::from_iter(begun.iter().map(|it| it.id))).await
         };
         match finishing.await {
             Err(error) => {
@@ -215,41 +220,58 @@ impl Restore {
         Ok(())
     }
 
-    /// Gives the ids that the tables have in this cluster.
-    async fn declare_tables(
-        &self,
-        tables: &[&TableManifest],
-        present: &Manifest,
-    ) -> Result<Vec<TableId>> {
+    /// Creates each table with its first columns, unless an earlier run has.
+    async fn create_tables(&self, tables: &[&TableManifest], present: &Manifest) -> Result<()> {
         for table in tables {
             let name = self.temporary_name(table);
-            // An earlier run may have stopped between the statements that declare it, before any row.
             match present.tables.iter().find(|it| it.spec.name == name) {
-                Some(begun) if begun.former_columns == table.former_columns => continue,
+                Some(begun) if is_on_the_way_to(begun, table) => continue,
+                // Two rival runs have both made one change to its columns.
                 Some(_) => self.execute(&format!("DROP TABLE {name} PURGE")).await?,
                 None => {}
             }
-            for statement in declarations::table(table, &name) {
-                self.execute(&statement).await?;
-            }
+            self.execute(&declarations::table(table, &name)[0]).await?;
         }
-        let present = self.admin.inventory().await?.manifest;
-        ids_in(&present, tables, |table| self.temporary_name(table))
+        Ok(())
     }
 
-    async fn fill_tables(&self, tables: &[&TableManifest]) -> Result<()> {
+    /// Saves all batches, and between them makes the changes to the columns that `begun` lacks.
+    async fn save_batches(
+        &self,
+        tables: &[&TableManifest],
+        begun: &[&TableManifest],
+    ) -> Result<()> {
+        let progress = self.progress("restoring");
+        let statements = tables.iter().map(|it| declarations::table(it, &self.temporary_name(it)));
+        let statements = Vec::from_iter(statements);
+        for changes in 0..statements.iter().map(Vec::len).max().unwrap_or(0) {
+            let mut parts = Vec::new();
+            for ((table, begun), statements) in tables.iter().zip(begun).zip(&statements) {
+                if changes > begun.former_columns.len()
+                    && let Some(change) = statements.get(changes)
+                {
+                    self.execute(change).await?;
+                }
+                let due =
+                    table.parts.iter().filter(|it| table.column_changes_before(it) == changes);
+                parts.extend(due.map(|part| (*table, part)));
+            }
+            let saves = stream::iter(parts).map(async |(table, part)| {
+                let saved = self.save_part(table, part, &progress).await;
+                saved.with_context(|| format!("table {}, file {}", table.spec.name, part.file))
+            });
+            saves.buffer_unordered(self.jobs).try_collect::<()>().await?;
+        }
+        Ok(())
+    }
+
+    async fn fill_tables(&self, tables: &[&TableManifest], begun: &[&TableManifest]) -> Result<()> {
         for table in tables {
             self.restore_state(table)
                 .await
                 .with_context(|| format!("table {}", table.spec.name))?;
         }
-        let progress = self.progress("restoring");
-        let parts = self.parts().filter(|(table, _)| tables.iter().any(|it| it.id == table.id));
-        let parts = stream::iter(parts).map(async |(table, part)| {
-            let saved = self.save_part(table, part, &progress).await;
-            saved.with_context(|| format!("table {}, file {}", table.spec.name, part.file))
-        });
-        parts.buffer_unordered(self.jobs).try_collect::<()>().await?;
+        self.save_batches(tables, begun).await?;
         for table in tables {
             // These go last, since some batches that count may be among them.
             for kept_taken in table.kept_taken.split(IDENTITY_BLOCKS_AT_ONCE) {
@@ -311,11 +333,7 @@ impl Restore {
         let decoding = spawn_blocking(move || -> Result<()> {
             for batch in PartReader::new(contents)? {
                 let (record, rows) = batch?;
-                let last_time = ZoneMap::of(&spec, &rows).times.map(|times| times.last);
-                let last_time = last_time.max(record.original.and_then(|it| it.last_time));
-                let rows = as_saved(rows, first_width);
-                let batch =
-                    Batch { record, last_time, columns: rows.num_columns(), body: body_of(&rows)? };
+                let batch = Batch::new(record, rows, &spec, first_width)?;
                 if sender.blocking_send(batch).is_err() {
                     break;
                 }
@@ -387,24 +405,4 @@ impl Restore {
     async fn execute(&self, sql: &str) -> Result<()> {
         self.admin.execute(sql).await.with_context(|| sql.to_owned())
     }
-}
-
-/// The rows without the columns that were added after them, which would only take space.
-fn as_saved(mut rows: RecordBatch, first_width: usize) -> RecordBatch {
-    while rows.num_columns() > first_width
-        && rows.columns().last().is_some_and(|last| last.null_count() == last.len())
-    {
-        rows.remove_column(rows.num_columns() - 1);
-    }
-    rows
-}
-
-/// The rows as an Arrow stream.
-fn body_of(rows: &RecordBatch) -> Result<Bytes> {
-    let is_large = tallyfold_sql::batch_bytes(rows) >= COMPRESS_FROM_BYTES;
-    let compression = is_large.then_some(CompressionType::ZSTD);
-    let options = IpcWriteOptions::default().try_with_compression(compression)?;
-    let mut writer = StreamWriter::try_new_with_options(Vec::new(), rows.schema_ref(), options)?;
-    writer.write(rows)?;
-    Ok(writer.into_inner()?.into())
 }

@@ -1,6 +1,7 @@
 //! `tallyfold backup` and `tallyfold restore`, between real clusters. S3 and DuckDB are in `tests/backup`.
 
 mod mishaps;
+mod renames;
 
 use std::{
     collections::BTreeSet,
