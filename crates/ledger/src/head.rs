@@ -43,6 +43,11 @@ impl LedgerHead {
         lost
     }
 
+    /// The last removal from a table that workers have been told to erase.
+    pub fn erasing(&self, table: TableId) -> Snapshot {
+        self.state.removals(table).map_or(Snapshot::EMPTY, |removals| removals.erasing)
+    }
+
     /// The snapshot of a table's last removal, or the empty one.
     pub fn last_removal(&self, table: TableId) -> Snapshot {
         self.state.last_removal(table)

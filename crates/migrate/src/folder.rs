@@ -1,7 +1,7 @@
-//! Finds the parts of a node's folder that an earlier release has written, and moves them to `migrating/`.
+//! Finds the parts of a node's folder that an earlier release has written, and moves them aside.
 //!
 //! Each part is known by its own files and moved by one rename, since an operator may put back an old
-//! copy of any of them. Whatever lies in `migrating/` has yet to be converted.
+//! copy of any of them. Whatever lies in `migrating/` or `shards-migrating/` has yet to be converted.
 
 use std::io::ErrorKind;
 
@@ -9,7 +9,7 @@ use tallyfold_host::Host;
 use tallyfold_ledger::{rules::LogPosition, storage::frame};
 use tallyfold_model::Result;
 
-use crate::{format4, ledger, manifests};
+use crate::{format4, ledger, manifests, store};
 
 pub const ROOT: &str = "migrating";
 /// What is being deleted.
@@ -21,18 +21,23 @@ const SLOT_BYTES: usize = 512;
 pub struct OldParts {
     /// The name of its replica's folder, which is the id of its cluster.
     pub ledger: Option<String>,
+    pub has_store: bool,
+    /// The quarantined folders that have an old store.
+    pub quarantine: Vec<Host>,
     has_others: bool,
 }
 
 impl OldParts {
     pub fn has_any(&self) -> bool {
-        self.ledger.is_some() || self.has_others
+        self.ledger.is_some() || self.has_store || !self.quarantine.is_empty() || self.has_others
     }
 }
 
-pub fn move_old_parts(host: &Host) -> Result<OldParts> {
-    if host.list("")?.iter().any(|name| name == TRASH) {
-        host.remove(TRASH)?;
+pub fn move_old_parts(host: &Host, quarantined: &[Host]) -> Result<OldParts> {
+    for disk in quarantined.iter().chain([host]) {
+        if disk.list("")?.iter().any(|name| name == TRASH) {
+            disk.remove(TRASH)?;
+        }
     }
     HIGH_WATER_MARKS.iter().try_for_each(|path| convert_high_water_mark(host, path))?;
     for name in host.list("ledger")?.iter().filter(|name| u32::from_str_radix(name, 16).is_ok()) {
@@ -44,9 +49,24 @@ pub fn move_old_parts(host: &Host) -> Result<OldParts> {
     if manifests::are_old(host) {
         move_aside(host, manifests::ROOT, manifests::OLD_ROOT)?;
     }
+    let (has_store, mut quarantine) = (store::move_old_store(host)?, Vec::new());
+    for disk in quarantined {
+        quarantine.extend(store::move_old_store(disk)?.then(|| disk.clone()));
+    }
     let parts = host.list(ROOT)?;
     let ledger = parts.iter().find_map(|part| part.strip_prefix(ledger::PREFIX));
-    Ok(OldParts { ledger: ledger.map(String::from), has_others: !parts.is_empty() })
+    Ok(OldParts {
+        ledger: ledger.map(String::from),
+        has_store,
+        quarantine,
+        has_others: !parts.is_empty(),
+    })
+}
+
+/// Whether there is a file whose format can be told, and every such file is old.
+pub fn are_all_old(are_old: impl Iterator<Item = bool>) -> bool {
+    let mut are_old = are_old.peekable();
+    are_old.peek().is_some() && are_old.all(|is_old| is_old)
 }
 
 /// An old part that an operator has put back takes the place of one that was moved earlier.

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
-use tallyfold_ledger::{sealing::manifest, storage::frame};
-use tallyfold_model::{Digest, Entry, Result, Shard, Snapshot, TableId};
+use tallyfold_ledger::{Epoch, sealing::manifest, storage::frame};
+use tallyfold_model::{Digest, Entry, Result, Shard, Snapshot, Span, TableId};
 
-use crate::{Migration, format4, peers::message};
+use crate::{Migration, folder, format4, peers::message};
 
 pub const ROOT: &str = "manifests";
 pub const OLD_ROOT: &str = "migrating/manifests";
@@ -48,8 +48,7 @@ fn paths<'a>(host: &'a Host, root: &'a str) -> impl Iterator<Item = Result<Strin
 pub fn are_old(host: &Host) -> bool {
     let files =
         paths(host, ROOT).filter_map(|path| host.read(&format!("{ROOT}/{}", path.ok()?)).ok());
-    let mut formats = files.filter_map(|file| format4::is_old_file(&file)).peekable();
-    formats.peek().is_some() && formats.all(|is_old| is_old)
+    folder::are_all_old(files.filter_map(|file| format4::is_old_file(&file)))
 }
 
 /// Writes today's form of every old manifest that has its digest. Blocks.
@@ -72,4 +71,18 @@ pub fn convert(host: &Host) -> Result<()> {
         host.replace(&format!("{ROOT}/{path}"), &file)?;
     }
     Ok(())
+}
+
+/// The entries in today's manifest of an epoch, or none if that is missing or damaged. Blocks.
+pub fn read_converted(
+    host: &Host,
+    Shard { table, partition }: Shard,
+    span: Span,
+) -> Result<Vec<Entry>> {
+    let file = frame::read(host, &format!("{ROOT}/{table}-{partition}/{}", span.through))?;
+    let found = frame::first_value::<(Digest, Bytes)>(&file).ok().flatten();
+    let verify = |(digest, bytes): (_, Bytes)| {
+        manifest::verify(&Epoch { digest, ..Epoch::default() }, &bytes).ok()
+    };
+    Ok(found.and_then(verify).unwrap_or_default())
 }

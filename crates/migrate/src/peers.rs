@@ -70,12 +70,15 @@ pub struct Peers {
     me: Member,
     seeds: Vec<String>,
     known: Mutex<BTreeMap<NodeId, Member>>,
+    /// The nodes that have called. A worker tells the ledger of a new address only after its migration.
+    callers: Mutex<BTreeMap<NodeId, Member>>,
 }
 
 pub fn serve(migration: &Arc<Migration>) {
     let net = &migration.peers.net;
     net.serve_with(migration.clone(), |migration, _, Survey(sender)| async move {
-        migration.peers.known.lock().insert(sender.id, sender);
+        migration.peers.callers.lock().insert(sender.id, sender.clone());
+        migration.peers.learn(vec![sender]);
         let mut replicas = migration.members();
         replicas.retain(|member| member.roles.keeps_ledger());
         Ok(Report {
@@ -98,7 +101,13 @@ pub fn serve(migration: &Arc<Migration>) {
 impl Peers {
     pub fn new(config: &Config, net: Net) -> Self {
         let known = Mutex::new([(config.me.id, config.me.clone())].into());
-        Self { net, me: config.me.clone(), seeds: config.seeds.clone(), known }
+        Self {
+            net,
+            me: config.me.clone(),
+            seeds: config.seeds.clone(),
+            known,
+            callers: Mutex::default(),
+        }
     }
 
     /// Notes members that were unknown. Only a node's own word changes an address that is known.
@@ -107,6 +116,11 @@ impl Peers {
         for member in members {
             known.entry(member.id).or_insert(member);
         }
+    }
+
+    /// Notes where some members are, by the word of a replica of the ledger.
+    pub fn learn(&self, members: Vec<Member>) {
+        self.known.lock().extend(members.into_iter().map(|member| (member.id, member)));
     }
 
     /// The reports of the seeds and the known replicas that answer.
@@ -168,6 +182,7 @@ impl Migration {
         if let Some(Some(ledger)) = self.ledger.get() {
             members.extend(ledger.layout().members.clone());
         }
+        members.extend(self.peers.callers.lock().clone());
         members.into_values().collect()
     }
 

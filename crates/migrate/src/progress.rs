@@ -64,6 +64,11 @@ impl Progress {
         }
     }
 
+    /// Notes that what held the present step up has gone.
+    pub fn resume(&self) {
+        self.0.lock().obstacle = None;
+    }
+
     pub fn finish(&self) {
         *self.0.lock() = Known::default();
         tracing::info!("the migration has finished");

@@ -131,7 +131,7 @@ impl Node {
         ingest.has_quarantined = !quarantine.is_empty();
         ledger_config.has_quarantined = ingest.has_quarantined;
         let disk = host.clone();
-        ledger_config.has_rows = host.io(move || tallyfold_store::has_shards(&disk)).await?;
+        ledger_config.has_rows |= host.io(move || tallyfold_store::has_shards(&disk)).await?;
         let me = ledger_config.me.clone();
         let (planner, memory) = (Arc::new(planner), Memory::new(&query));
         let mut node = Self {

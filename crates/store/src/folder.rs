@@ -55,6 +55,25 @@ pub struct Surroundings {
     pub rewritten_bytes: AtomicU64,
 }
 
+impl Surroundings {
+    pub fn new(host: Host, config: StoreConfig) -> Self {
+        Self {
+            host,
+            config,
+            tables: Default::default(),
+            peers: Default::default(),
+            earlier_incarnations_end: Default::default(),
+            verifying: Default::default(),
+            undeleted: Default::default(),
+            damage_found: Default::default(),
+            uncommitted_copies_lost: Default::default(),
+            compacting: Default::default(),
+            flushed_bytes: Default::default(),
+            rewritten_bytes: Default::default(),
+        }
+    }
+}
+
 pub struct Folder {
     pub around: Arc<Surroundings>,
     pub shard: Shard,

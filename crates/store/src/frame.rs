@@ -11,6 +11,7 @@
 use crc32c::{crc32c, crc32c_append};
 use tallyfold_model::{Code, Error, Result};
 
+/// The length and the two checksums.
 pub const HEADER_BYTES: usize = 12;
 /// What a frame adds to its payload.
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 1;
@@ -23,6 +24,7 @@ pub struct Framing {
 }
 
 impl Framing {
+    /// The frames of a file at this path, in one version of its format.
     pub fn new(path: &str, version: u8) -> Self {
         Self { salt: crc32c(path.as_bytes()), version }
     }

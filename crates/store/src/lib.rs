@@ -27,8 +27,9 @@ mod compaction;
 mod corrections;
 mod erasure;
 mod folder;
-mod format;
 mod frame;
+#[doc(hidden)]
+pub mod import;
 mod index_verification;
 mod log;
 mod lull;

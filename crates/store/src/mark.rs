@@ -100,7 +100,7 @@ impl Folder {
         self.raise_notice(erasing)
     }
 
-    fn raise_notice(&self, erasing: Snapshot) -> Result<()> {
+    pub fn raise_notice(&self, erasing: Snapshot) -> Result<()> {
         let noticed = self.shard_state.lock().erasure.noticed;
         if erasing <= noticed {
             return Ok(());

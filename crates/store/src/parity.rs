@@ -139,6 +139,27 @@ fn header_of(metadata: &SegmentMetadata) -> Vec<u8> {
     [metadata.fingerprint(), metadata.size_bytes].map(u64::to_le_bytes).concat()
 }
 
+/// Mends what it can of a segment that no store has open. If the segment's fingerprint is known, the parity
+/// must have been made for that one. Blocks.
+pub fn mend_unopened(
+    host: &tallyfold_host::Host,
+    path: &str,
+    fingerprint: Option<u64>,
+) -> Option<()> {
+    let (segment, parity) = (host.open(path).ok()?, host.open(&path_of(path)?).ok()?);
+    let header = parity.read_at(0, HEADER_BYTES).ok()?;
+    let [made_for, size_bytes] = [0, 1].map(|nth| u64::from_le_bytes(header.as_chunks().0[nth]));
+    fingerprint.is_none_or(|own| own == made_for).then_some(())?;
+    let parity_bytes = parity.size().ok()?;
+    for stripe in Stripe::all_of(size_bytes).take_while(|it| it.record_offset < parity_bytes) {
+        let Some(record) = stripe.read_record(&header, &*parity) else { continue };
+        for (page, bytes) in stripe.patches(&record, &*segment).iter().filter(|it| it.0.is(&it.1)) {
+            segment.write_at(page.range.start, bytes).ok()?;
+        }
+    }
+    Some(())
+}
+
 impl Folder {
     /// Writes the parity for the segment at `path`, from a file that has or will get that name. The
     /// caller must hold the lock of [`Self::span_in_compaction`].

@@ -22,7 +22,7 @@ use crate::{
     batch::CopyName,
     blobs::SUMMARIES,
     folder::{Folder, Surroundings},
-    format, log, mark, parity,
+    log, mark, parity,
     segment::{self, OpenSegment, Segment, SegmentWriter},
 };
 
@@ -43,19 +43,13 @@ fn parse_folder(name: &str) -> Option<(u64, Shard)> {
 
 /// Whether the disk has the folder of any shard. Blocks.
 pub fn has_shards(host: &tallyfold_host::Host) -> Result<bool> {
-    let is_shard = |name: &String| {
-        parse_folder(name).is_none_or(|(generation, _)| generation != format::MARKER_GENERATION)
-    };
-    Ok(host.list(ROOT)?.iter().any(is_shard))
+    Ok(host.list(ROOT)?.iter().any(|name| parse_folder(name).is_some()))
 }
 
 /// Every shard on the disk, and the last generation that was used.
 pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Arc<Folder>>, u64)> {
-    format::check(&around.host)?;
-    let marked = format::mark(&around.host);
     let mut found: Vec<_> =
         around.host.list(ROOT)?.iter().filter_map(|n| parse_folder(n)).collect();
-    found.retain(|&(generation, _)| generation != format::MARKER_GENERATION);
     found.sort_unstable();
     let mut paths = BTreeMap::<Shard, Vec<String>>::new();
     for &(generation, shard) in &found {
@@ -67,10 +61,6 @@ pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Arc<Folder>>, u64)> {
         Arc::new(Folder::new(around.clone(), shard, path, former)).recover()
     });
     let folders: Vec<_> = folders.collect::<Result<_>>()?;
-    // A node with a full or failing disk must still serve what it has.
-    if let Err(error) = marked {
-        tracing::warn!(%error, "the store cannot be marked with its format");
-    }
     Ok((folders, found.last().map_or(0, |(generation, _)| *generation)))
 }
 

@@ -139,20 +139,7 @@ impl Store {
     /// listed, and files in an unknown format, do.
     pub async fn open(host: Host, config: StoreConfig) -> Result<Self> {
         let put_budget = Budget::new(config.put_budget_bytes);
-        let around = Arc::new(Surroundings {
-            host,
-            config,
-            tables: Default::default(),
-            peers: Default::default(),
-            earlier_incarnations_end: Default::default(),
-            verifying: Default::default(),
-            undeleted: Default::default(),
-            damage_found: Default::default(),
-            uncommitted_copies_lost: Default::default(),
-            compacting: Default::default(),
-            flushed_bytes: Default::default(),
-            rewritten_bytes: Default::default(),
-        });
+        let around = Arc::new(Surroundings::new(host, config));
         let job = around.clone();
         let (recovered, last_generation) = around.host.io(move || recover(&job)).await?;
         let mut shards = Shards { last_generation, ..Shards::default() };

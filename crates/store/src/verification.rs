@@ -194,7 +194,8 @@ pub enum Bytewise {
     Altered,
 }
 
-fn decode(table: &Table, mut copy: Reader) -> Result<RecordBatch> {
+/// The rows of a copy, in as many of the table's columns as it has.
+pub fn decode(table: &Table, mut copy: Reader) -> Result<RecordBatch> {
     let width = copy.clone().column_count()?.min(table.spec.columns.len());
     let stored = table.spec.arrow_schema().project(&Vec::from_iter(0..width));
     let rows = copy.rows(&stored.expect("the columns are the table's").into(), None)?;

@@ -79,13 +79,21 @@ async fn serve(settings: &Settings) -> Result<()> {
         config.quarantine.push(Host::new(LocalMachine::new(folder, 1, STACK_BYTES)?));
     }
     config.ingest.url = settings.url(clients.local_addr()?);
-    let (seeds, data_dir) = (settings.seeds.clone(), folder.clone());
-    let migration = tallyfold_migrate::Config { me: me.clone(), seeds, data_dir };
+    let migration = tallyfold_migrate::Config {
+        me: me.clone(),
+        seeds: settings.seeds.clone(),
+        data_dir: folder.clone(),
+        store: config.store.clone(),
+        quarantine: config.quarantine.clone(),
+    };
     let migration = Migration::prepare(migration, host.clone(), net.clone())?;
     config.ledger.may_open = migration.ledger_may_open();
+    config.ledger.has_rows = migration.has_rows();
     config.store_may_open = migration.store_may_open();
     let node = Node::start(config, host.clone(), net.clone()).await?;
-    let migrating = migration.clone().run(node.ledger().ok().cloned());
+    let running = node.clone();
+    let store = Box::new(move || running.store().ok().cloned());
+    let migrating = migration.clone().run(node.ledger().ok().cloned(), store);
     if let Ok(front) = node.front() {
         // Not a task of the host, where a panic would stop the node.
         tokio::spawn(front.clone().warm_up());

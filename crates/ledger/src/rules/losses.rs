@@ -76,7 +76,7 @@ impl State {
         }
     }
 
-    pub(super) fn keep_taken(&mut self, table: TableId, identities: &IdentitySet) {
+    pub fn keep_taken(&mut self, table: TableId, identities: &IdentitySet) {
         if self.catalog.tables.contains_key(&table) {
             Arc::make_mut(self.kept_taken.entry(table).or_default()).include(identities);
         }

@@ -305,7 +305,10 @@ impl Node {
             let fetched =
                 self.cluster.fetch_manifest(holders, ReadManifest(shard, (&epoch).into()), epoch);
             let place = format!("epoch {} of partition {} is sealed", epoch.span, shard.partition);
-            let (_, mut entries) = fetched.await.map_err(|error| error.at(place))?;
+            let mut entries = match view.resealing(shard, epoch.span.through)? {
+                Some(kept) => manifest::verify(&kept.epoch, &kept.manifest)?,
+                None => fetched.await.map_err(|error| error.at(place))?.1,
+            };
             entries.retain(|entry| span.contains(entry.snapshot) && view.counts(shard, entry));
             if !entries.is_empty() {
                 return Ok(entries);

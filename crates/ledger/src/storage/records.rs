@@ -58,7 +58,7 @@ impl dyn Index {
 }
 
 impl View {
-    pub(crate) fn identities(&self, table: TableId) -> Identities<'_> {
+    pub fn identities(&self, table: TableId) -> Identities<'_> {
         Identities { index: &*self.index, table }
     }
 

@@ -17,6 +17,14 @@ pub struct Entry {
     pub zone_map: ZoneMap,
 }
 
+impl Entry {
+    /// An entry of format 3 as format 4 recorded it.
+    pub fn redacted(mut self) -> Self {
+        self.zone_map.keys = self.zone_map.keys.redacted();
+        self
+    }
+}
+
 impl From<Entry> for model::Entry {
     fn from(Entry { batch, snapshot, attempt, digest, rows, zone_map }: Entry) -> Self {
         Self { batch, snapshot, attempt, digest, rows, zone_map: zone_map.into() }.without_keys()

@@ -9,6 +9,7 @@ mod entry;
 pub mod index;
 pub mod manifest;
 mod state;
+pub mod store;
 mod timeline;
 mod zone_map;
 

@@ -104,3 +104,21 @@ impl From<Loss> for model::Loss {
         }
     }
 }
+
+impl KeySet {
+    /// The same with a hash in the place of each value.
+    pub fn redacted(self) -> Self {
+        let Self::Only(keys) = self else { return self };
+        let hash = |value: &[u8]| {
+            ClusterKey::Redacted(
+                ((xxhash_rust::xxh3::xxh3_64(value) >> u32::BITS) as u32).to_le_bytes(),
+            )
+        };
+        let redact = |key| match key {
+            ClusterKey::Number(number) => hash(&number.to_le_bytes()),
+            ClusterKey::Text(text) => hash(text.as_bytes()),
+            ClusterKey::Null | ClusterKey::Redacted(_) => key,
+        };
+        Self::Only(keys.into_iter().map(redact).collect())
+    }
+}

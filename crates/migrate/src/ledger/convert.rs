@@ -27,8 +27,8 @@ impl Migration {
         let (mut view, mut tombstones) =
             self.on_disk(move |it| it.convert_checkpoint(old, &replica)).await?;
         self.unseal_tombstones(&mut view, &mut tombstones).await?;
-        let view = self.host.io(move || replay(view, tail, tombstones)).await?;
-        self.restate_epochs(&view).await?;
+        let mut view = self.host.io(move || replay(view, tail, tombstones)).await?;
+        self.restate_epochs(&mut view).await?;
         // Old manifests have passed through the index, and they may spell out erased values.
         self.host.io(move || view.index.purge().map(|()| view)).await
     }

@@ -21,10 +21,10 @@ use super::convert::write;
 use crate::{Migration, format4, manifests::ReadOldManifest, progress::Obstacle};
 
 /// An epoch as the replayed ledger has it.
-struct OldEpoch {
-    shard: Shard,
-    epoch: Epoch,
-    timeline: format4::Timeline,
+pub struct OldEpoch {
+    pub shard: Shard,
+    pub epoch: Epoch,
+    pub timeline: format4::Timeline,
     /// Its batches, once they have been found. A manifest that was made again lacks those that no longer
     /// counted then.
     entries: Option<Vec<Entry>>,
@@ -54,6 +54,11 @@ impl OldEpoch {
 
     fn take(&mut self, entries: Vec<format4::Entry>) {
         self.entries = Some(entries.into_iter().map(Entry::from).collect());
+    }
+
+    /// Gives it entries that no worker has a manifest of.
+    pub fn reseal(&mut self, entries: Vec<Entry>) {
+        (self.entries, self.is_resealed) = (Some(entries), true);
     }
 
     /// Today's pairs of the index. Without entries it keeps its old digest, which no manifest has now.
@@ -93,11 +98,11 @@ impl OldEpoch {
 }
 
 impl Migration {
-    pub(super) async fn restate_epochs(self: &Arc<Self>, view: &View) -> Result<()> {
+    pub(super) async fn restate_epochs(self: &Arc<Self>, converted: &mut View) -> Result<()> {
+        let view = Arc::new(converted.clone());
         let state = &view.head.state;
         let partitions = state.layout.partitions.keys();
         let shards = Vec::from_iter(partitions.flat_map(|&it| state.seals_in(it)).map(|it| it.0));
-        let view = Arc::new(view.clone());
         for shard in shards {
             let Some(table) = state.table(shard.table) else { continue };
             let reader = view.clone();
@@ -106,11 +111,15 @@ impl Migration {
             for epoch in self.host.io(list).await? {
                 let (reader, writer) = (view.clone(), view.clone());
                 let mut old = self.host.io(move || OldEpoch::read(&reader, shard, epoch)).await?;
-                if old.entries.is_none()
-                    && epoch.needs_manifest(table, shard)
-                    && let Some(entries) = self.fetch_manifest(&state.layout, shard, &epoch).await
-                {
-                    old.take(entries);
+                if old.entries.is_none() && epoch.needs_manifest(table, shard) {
+                    if let Some(entries) = self.fetch_manifest(&state.layout, shard, &epoch).await {
+                        old.take(entries);
+                    } else {
+                        let orphaned = self.list_from_stores(&view, table, &mut old).await?;
+                        if !orphaned.is_empty() {
+                            converted.head.state.keep_taken(table.id, &orphaned);
+                        }
+                    }
                 }
                 self.host.io(move || write(&writer, old.restated())).await?;
             }
@@ -142,7 +151,7 @@ impl Migration {
                         let entries =
                             found.and_then(|it| format4::manifest::verify(epoch.digest, &it));
                         if entries.is_some() {
-                            self.progress.begin("converts the ledger".into());
+                            self.progress.resume();
                             return entries;
                         }
                     }

@@ -8,6 +8,7 @@
 mod choice;
 mod convert;
 mod epochs;
+mod lost_manifests;
 mod old_replica;
 mod tombstones;
 

@@ -25,7 +25,7 @@ pub fn place_of(batch: &BatchId) -> (u64, u32) {
 
 /// Where some sealed batches lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Whereabouts {
+pub struct Whereabouts {
     /// `None` if they are in several.
     pub partition: Option<PartitionId>,
     /// A span that has them all.

@@ -32,7 +32,7 @@ pub(super) const FOLDED_FOR_EACH_NEW: usize = 32;
 const STRETCH_PAGES: usize = 64;
 
 /// The filter of one table. Only the sweeper writes to it.
-pub(crate) struct Identities<'a> {
+pub struct Identities<'a> {
     pub index: &'a dyn Index,
     pub table: TableId,
 }

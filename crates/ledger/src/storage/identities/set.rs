@@ -37,7 +37,7 @@ impl IdentitySet {
     }
 
     /// Those of a producer's seqs that lie below some bound, in order.
-    pub(crate) fn seqs_of(&self, producer: &str, below: u64) -> Vec<u64> {
+    pub fn seqs_of(&self, producer: &str, below: u64) -> Vec<u64> {
         let mut first = BatchId { producer: producer.into(), seq: 0 };
         let mut seqs = Vec::new();
         while first.seq < below {

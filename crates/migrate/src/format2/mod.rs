@@ -2,6 +2,8 @@
 //!
 //! Its checkpoint had no seals, offsets or removals, and its index lay in a fjall database.
 
+pub mod segment;
+
 use std::{collections::BTreeMap, panic::catch_unwind, path::Path, sync::Arc};
 
 use bytes::Bytes;
