@@ -67,6 +67,7 @@ use std::ops::Range;
 
 use futures::future::LocalBoxFuture;
 use sqllogictest::harness::{Arguments, Trial, glob, run};
+use tallyfold_sql::Planner;
 
 use crate::{cluster::SETUPS, random::Postgres};
 
@@ -162,10 +163,15 @@ fn main() {
 
 /// A test on a clock that jumps ahead whenever every task waits.
 fn trial(name: String, test: impl AsyncFnOnce() -> anyhow::Result<()> + Send + 'static) -> Trial {
-    Trial::test(name, || {
+    let run = || {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let outcome = runtime.enable_time().start_paused(true).build()?.block_on(test());
         outcome.map_err(|error| format!("{error:#}").into())
+    };
+    Trial::test(name, || {
+        // This is the stack of a node's threads. With less, each statement would map one of its own.
+        let thread = std::thread::Builder::new().stack_size(Planner::STACK_BYTES + (2 << 20));
+        thread.spawn(run)?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }
 

@@ -60,7 +60,9 @@ impl Postgres {
         command.args(arguments).current_dir(folder).env_clear();
         command.env("PGDATA", folder.join("data")).env("PGHOST", folder).env("PGUSER", "postgres");
         command.env("PGOPTIONS", "-c search_path=public,pg_catalog -c timezone=UTC -c jit=off");
-        if let Some(user) = self.user {
+        // To change the user takes a fork, which stops every thread while this large process is copied.
+        // Only the server needs that, and psql runs once for each query.
+        if let Some(user) = self.user.filter(|_| name != "psql") {
             command.uid(user).gid(user);
         }
         let piped = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
