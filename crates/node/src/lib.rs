@@ -25,7 +25,7 @@ mod writes;
 
 use std::sync::Arc;
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::{Budget, Host, Portions, Share};
 use tallyfold_ingest::{
@@ -116,7 +116,12 @@ pub struct Node {
 
 impl Node {
     /// Opens the disk and starts every role, without waiting for any other node.
-    pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
+    pub fn start(config: Config, host: Host, net: Net) -> BoxFuture<'static, Result<Self>> {
+        // The box has the future compiled in this crate, and not again in each that awaits it.
+        Box::pin(Self::start_roles(config, host, net))
+    }
+
+    async fn start_roles(config: Config, host: Host, net: Net) -> Result<Self> {
         let Config {
             ledger: mut ledger_config,
             long_texts_bytes,

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage,
@@ -48,7 +49,16 @@ struct Server {
 }
 
 /// Serves clients until `closing` is cancelled, and then until the statements in hand have ended.
-pub async fn serve(listener: TcpListener, door: Door, closing: CancellationToken) {
+pub fn serve(
+    listener: TcpListener,
+    door: Door,
+    closing: CancellationToken,
+) -> BoxFuture<'static, ()> {
+    // The box has the future compiled in this crate, and not again in each that awaits it.
+    Box::pin(accept_clients(listener, door, closing))
+}
+
+async fn accept_clients(listener: TcpListener, door: Door, closing: CancellationToken) {
     let most_strangers = door.budget_bytes.div_ceil(BUDGET_FOR_A_STRANGER_BYTES);
     let memory = SessionPool::new(door.budget_bytes);
     let server =

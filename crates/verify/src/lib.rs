@@ -28,6 +28,7 @@ use std::{ops::ControlFlow, process::ExitCode};
 use anyhow::{Context, Result, ensure};
 use chrono::Utc;
 use datafusion::sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser};
+use futures::future::LocalBoxFuture;
 use tallyfold_client::{Client, Credentials, OnUnreachable, QueryRequest};
 use tallyfold_model::Catalog;
 use tallyfold_sql::{Planner, Statement, WalkMut, walk_expressions_mut};
@@ -60,11 +61,14 @@ pub struct Args {
 }
 
 /// Prints the verdict, and fails unless the answer holds.
-pub async fn run(args: Args) -> Result<ExitCode> {
-    let verdict = verify(&args).await?;
-    print!("{verdict}");
-    ensure!(verdict.holds(), "the answer does not match its rows");
-    Ok(if verdict.unchecked.is_empty() { ExitCode::SUCCESS } else { EXIT_IN_PART.into() })
+pub fn run(args: Args) -> LocalBoxFuture<'static, Result<ExitCode>> {
+    // The box has the future compiled in this crate, and not again in each that awaits it.
+    Box::pin(async move {
+        let verdict = verify(&args).await?;
+        print!("{verdict}");
+        ensure!(verdict.holds(), "the answer does not match its rows");
+        Ok(if verdict.unchecked.is_empty() { ExitCode::SUCCESS } else { EXIT_IN_PART.into() })
+    })
 }
 
 /// Asks, recomputes and compares. An answer is not called wrong if its names changed their meaning

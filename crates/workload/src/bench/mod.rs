@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::LocalBoxFuture;
 use serde_json::{Value, json};
 use tallyfold_client::Listed;
 
@@ -43,7 +44,12 @@ use crate::{faults, greedy};
 /// Runs the benchmark or the faults, and prints the report. Fails if the cluster broke a promise.
 ///
 /// Dropping the future takes down a cluster that it started.
-pub async fn run(args: Args) -> Result<()> {
+pub fn run(args: Args) -> LocalBoxFuture<'static, Result<()>> {
+    // The box has the future compiled in this crate, and not again in each that awaits it.
+    Box::pin(run_chosen(args))
+}
+
+async fn run_chosen(args: Args) -> Result<()> {
     let save = |json: Value| match &args.json {
         Some(path) => std::fs::write(path, format!("{json:#}\n"))
             .with_context(|| format!("writing {}", path.display())),
