@@ -27,6 +27,7 @@ use crate::{
     cluster::{Cluster, Hello, Introduce},
     feed::{Follow, HOLD, Page, held},
     high_water_mark::{AskWorker, LossAccepted, given_up, rows_are_ahead},
+    lineage::Lineage,
     rules::{Finding, TimelineHistory},
     sealing::Archive,
     tails::{Compare, MANIFEST_WAIT, Tail},
@@ -87,6 +88,7 @@ pub struct Follower(Arc<Inner>);
 struct Inner {
     cluster: Arc<Cluster>,
     archive: Arc<Archive>,
+    lineage: Lineage,
     known: Mutex<Known>,
     changed: Notify,
     expected: watch::Sender<Snapshot>,
@@ -128,6 +130,7 @@ impl Follower {
     /// Returns at once. A node that also keeps a [`crate::Ledger`] starts that first.
     pub async fn start(config: Config, host: Host, net: Net) -> Result<Self> {
         let cluster = Cluster::open(&config, "worker", host, net).await?;
+        let lineage = Lineage::open(&cluster).await?;
         cluster.serve(&cluster, |cluster, _, AskWorker| async move {
             Ok(cluster.high_water_mark.seen())
         });
@@ -139,6 +142,7 @@ impl Follower {
             cluster.serve_hello();
         }
         let inner = Arc::new(Inner {
+            lineage,
             archive: Archive::start(cluster.clone(), config.has_quarantined),
             cluster,
             known: Mutex::default(),
@@ -407,6 +411,8 @@ impl Follower {
         }
         // The page moves the high-water mark on, which then vouches for all rows.
         self.compare_tails(source, page.through, slack).await?;
+        let catalog = page.catalog.clone().unwrap_or_else(|| self.catalog());
+        self.0.lineage.cover(cluster, &catalog, page.log_position).await;
         let was_away = seen.is_some() && self.is_adrift();
         let update = self.take(page, cursor);
         self.give_way_to_twin(&update.layout, was_away);

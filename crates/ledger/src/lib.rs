@@ -22,6 +22,7 @@ mod group_commit;
 mod head;
 mod high_water_mark;
 mod ledger;
+mod lineage;
 mod node;
 mod promotion;
 mod removals;

@@ -35,6 +35,7 @@ use super::{
 use crate::{
     cluster::message,
     high_water_mark::{AskReplica, AskWorker, LossAccepted, given_up, read_slots},
+    lineage,
     node::Node,
     rules::{Appeal, Command, Finding, LogPosition, TimelineHistory, TimelineId},
     ticks::Lane,
@@ -113,7 +114,8 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, AskReplica| async move {
         // The worker may have seen more, and may take long to open its store.
         let [one, other] = read_slots(&node.host, "worker").await?;
-        Ok(node.cluster.high_water_mark.seen().max(one.max(other).unwrap_or_default()))
+        let of_worker = one.max(other).max(lineage::read(&node.cluster).await.ok());
+        Ok(node.cluster.high_water_mark.seen().max(of_worker.unwrap_or_default()))
     });
     node.serve(|node, _, Foresee| async move { foresee(&node).await });
     node.serve(|node, _, news: News| async move {

@@ -10,6 +10,7 @@ mod faults;
 mod feed;
 mod forgetting;
 mod harness;
+mod lineage;
 mod load;
 mod members;
 mod on_disk;
