@@ -256,7 +256,7 @@ async fn return_without_high_water_mark(is_down: bool) {
     let cursor = follow(&cluster, 3).await;
     follow(&cluster, 4).await;
     let mut disk = cluster.nodes[&3].machine.image();
-    disk.files.retain(|path, _| !path.starts_with("witness/"));
+    disk.files.retain(|path, _| !path.starts_with("witness/") && path != "shards/lineage");
     (0..4).for_each(|i| cluster.kill(i));
     for (i, disk) in (0..).zip(old) {
         cluster.restart_from(i, disk).await;
