@@ -16,10 +16,9 @@ fn outside_the_third_site(nodes: Range<u32>) -> impl Iterator<Item = u32> {
     nodes.filter(|i| i % 3 != 2)
 }
 
-#[test]
-fn two_sites_that_are_put_back_wait_for_the_third_and_go_on_with_all_that_it_has() {
-    for_seeds(async |seed| {
-        let (nodes, absent) = [(6, "n2, n5"), (9, "n2, n5, n8")][seed as usize % 2];
+#[tokio::test(start_paused = true)]
+async fn two_sites_that_are_put_back_wait_for_the_third_and_go_on_with_all_that_it_has() {
+    for (seed, nodes, absent) in [(0, 6, "n2, n5"), (1, 9, "n2, n5, n8")] {
         let mut cluster = Cluster::new(seed, nodes, 6, |_| {}).await;
         cluster.enrol_workers().await;
         cluster.save(0, 0..5).await;
@@ -38,7 +37,7 @@ fn two_sites_that_are_put_back_wait_for_the_third_and_go_on_with_all_that_it_has
         until(|| [0, 1].into_iter().all(|i| cluster.ledger(i).is_caught_up())).await;
         cluster.check([0, 1]).await;
         cluster.save(1, 20..25).await;
-    });
+    }
 }
 
 #[tokio::test(start_paused = true)]
