@@ -208,6 +208,10 @@ impl Cluster {
         {
             node.config.seeds = seeds(nodes);
         }
+        // A lone node admits no other until it runs with those seeds.
+        if (self.founders, slot) == (1, 1) {
+            self.restart(0).await;
+        }
         let mut config = Config::new(me, seeds(nodes));
         tune(&mut config);
         self.start(slot, config, MemoryMachine::new(self.seed << 8 | u64::from(slot))).await;
