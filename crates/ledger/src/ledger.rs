@@ -741,10 +741,8 @@ impl Ledger {
             }
             return Ok(());
         }
-        let Config { me, seeds, .. } = &self.0.config;
-        if seeds.is_empty() && member.id != me.id && self.layout().members.len() == 1 {
-            let message = "it has no `seeds`, and would found another cluster if it lost its disk: start it with the voters' addresses as its seeds, and then add nodes";
-            return Err(Error::new(Code::AlreadyExists, message).at(me.id));
+        if member.id != self.0.config.me.id && self.layout().members.len() == 1 {
+            consensus::check_seeds_for_growth(&self.0).await?;
         }
         self.once(Change::Join(member)).await.map(drop)
     }

@@ -4,8 +4,9 @@
 //! believed, and `standing` holds it to that; `peers`, `machine` and `transfer` connect openraft to
 //! the network and to storage; `voters` changes who votes, and `succession` who leads; `failover`
 //! replaces a leader that is lost, and `lease` says how soon; `damage` finds and mends rot;
-//! `incarnation_number` tells a replica from its twin; and `inquiry` has voters that restart
-//! together ask whether the ledger has forgotten anything.
+//! `incarnation_number` tells a replica from its twin; `inquiry` has voters that restart together
+//! ask whether the ledger has forgotten anything, and `attendance` says whose answers they need;
+//! and `sole_voter` guards a node whose disk may be from before there were others.
 
 mod attendance;
 mod damage;
@@ -18,6 +19,7 @@ mod machine;
 mod peers;
 mod returning;
 mod runtime;
+mod sole_voter;
 mod standing;
 mod succession;
 mod transfer;
@@ -32,6 +34,7 @@ use tallyfold_model::{Error, Member, NodeId, Result};
 
 pub(crate) use incarnation::{Incarnation, found, live};
 pub(crate) use inquiry::{ELECTION_BITS, PeerReports};
+pub(crate) use sole_voter::check_seeds_for_growth;
 pub(crate) use standing::reaches_quorum;
 pub(crate) use succession::{Rivals, stay_within_reach};
 pub(crate) use voters::step_down;
@@ -86,6 +89,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
     failover::serve(node);
     inquiry::serve(node);
     peers::serve(node);
+    sole_voter::serve(node);
     standing::serve(node);
     succession::serve(node);
     transfer::serve(node);

@@ -15,7 +15,7 @@
 //!
 //! The voters may have changed since. But they do so only by way of a joint membership, so enough of
 //! the old ones always include one who names the new. Only a voter that was the sole one has no such
-//! observer: it hears out whoever answers, and if its disk is old and none does, it is misled.
+//! observer: it hears out whoever answers, and [`super::sole_voter`] sees to it that somebody does.
 //!
 //! Otherwise this holds while one voter at a time has lost anything, or while those that have lost nothing
 //! [vouch](is_vouched_for) for the floor. If they do not, an `inquiry` follows. Two models in the tests

@@ -11,7 +11,7 @@ use std::{
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Member, NodeId, Result};
+use tallyfold_model::{Error, Member, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
@@ -19,19 +19,17 @@ use super::{
     incarnation_number::{IncarnationNumber, Known},
     inquiry::Inquiry,
     returning::{OwnDisk, Report, Verdict, is_alone, is_vouched_for, judge},
+    sole_voter::has_listened,
     unavailable,
 };
-use crate::{
-    cluster::{Hello, message},
-    node::Node,
-};
+use crate::{cluster::message, node::Node};
 
 const PAUSE_MS: u64 = 100;
 /// The log that set the floor may never be committed, so a replica that stays below it asks again.
 const REPOLL_AFTER: Duration = Duration::from_secs(1);
 
 /// Long enough for a raised ballot to be synced.
-fn poll_timeout(node: &Node) -> Duration {
+pub(super) fn poll_timeout(node: &Node) -> Duration {
     2 * *node.lease.lock()
 }
 
@@ -178,6 +176,7 @@ pub(super) async fn reports_of_others(node: &Node) -> BTreeMap<NodeId, Report> {
 
 /// Takes a replica from suspect to sound.
 pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<()> {
+    let began = Instant::now();
     let me = node.config.me.id;
     if is_alone(me, &[(me, incarnation.report(node).await?.report)].into()) {
         node.cluster.ask_seeds().await;
@@ -231,7 +230,7 @@ pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<
             }
             Verdict::Return { floor, .. }
                 if floor <= incarnation.log.last()
-                    && !has_heard_seeds_if_alone(node, incarnation).await? => {}
+                    && !has_listened(node, incarnation, began).await? => {}
             Verdict::Return { ballot, floor } => {
                 let cleared = match unvouched {
                     Some(reports) => {
@@ -270,37 +269,14 @@ async fn hear_of_move(node: &Node, incarnation: &Incarnation) -> Option<LogId> {
     best.report.last
 }
 
-/// A sole voter's disk may be from before others joined, and only its seeds can tell it so. It waits
-/// for each, however long: whatever that disk says of an address, a later voter may have it now.
-async fn has_heard_seeds_if_alone(node: &Node, incarnation: &Incarnation) -> Result<bool> {
-    let own = incarnation.report(node).await?.report;
-    let alone = [[node.config.me.id].into()];
-    if own.voters != alone || node.has_just_founded.load(Relaxed) {
-        return Ok(true);
-    }
-    let knows_nothing_later = async |seed: &String| match node
-        .cluster
-        .call_address(seed, Poll::default(), poll_timeout(node))
-        .await
-    {
-        Ok(Polled { report, .. }) => report.last <= own.last || report.voters == alone,
-        Err(error) if error.code == Code::AlreadyExists => true,
-        Err(_) => {
-            let card = node.cluster.net.call_address(seed, &Hello(None), poll_timeout(node)).await;
-            card.is_ok_and(|card| card.is_none_or(|it| !it.speaker.roles.keeps_ledger()))
-        }
-    };
-    let seeds = &node.cluster.seeds;
-    let answers = join_all(seeds.iter().map(knows_nothing_later)).await;
-    node.cluster.ask_seeds().await;
-    let has_heard = !answers.contains(&false);
-    if !has_heard && !incarnation.has_missed_seeds.swap(true, Relaxed) {
-        tracing::warn!(
-            ?seeds,
-            "this node is the only voter by its own disk, and waits for its seeds to confirm that; take any that has left for good out of `seeds`"
-        );
-    }
-    Ok(has_heard)
+/// What the replica at an address says of itself.
+pub(super) async fn report_at(node: &Node, address: &str) -> Result<Report> {
+    Ok(node.cluster.call_address(address, Poll::default(), poll_timeout(node)).await?.report)
+}
+
+/// What this replica would say of itself.
+pub(super) async fn own_report(node: &Node, incarnation: &Incarnation) -> Result<Report> {
+    Ok(incarnation.report(node).await?.report)
 }
 
 /// Returns once another incarnation has taken this one's place. That is for good if it has this

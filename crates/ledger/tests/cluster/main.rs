@@ -17,6 +17,7 @@ mod on_disk;
 mod reconfiguration;
 mod retention;
 mod sealing;
+mod sole_voter;
 mod starved;
 mod succession;
 mod write_order;

@@ -25,6 +25,13 @@ pub async fn up(dir: &Path, shape: &Shape) -> Result<Plan> {
     fs::create_dir_all(dir).with_context(|| format!("creating {}", dir.display()))?;
     let lock = plan::lock(dir)?;
     let mut plan = Plan::extended(dir, shape)?;
+    // A lone node admits no other until it has been started with seeds that name more than itself.
+    if let [first, second, ..] = &plan.nodes[..]
+        && plan.founded
+        && second.pid == 0
+    {
+        process::stop(first.folder()).await?;
+    }
     let everyone = 0..plan.nodes.len();
     let mut started = start_missing(&mut plan, everyone).await?;
     if !plan.founded
