@@ -29,6 +29,7 @@ use tokio::{
 use crate::{
     Config, Outdated,
     high_water_mark::{HighWaterMark, given_up},
+    move_note::MoveNote,
     rules::LogPosition,
 };
 
@@ -153,6 +154,8 @@ pub(crate) struct Join {
     pub seen: LogPosition,
     /// Whether it has started on a folder of this cluster's, and been told that it has a new address.
     pub has_moved: bool,
+    /// Whether its address must be recorded even if it is the known one: see [`crate::move_note`].
+    pub needs_fence: bool,
 }
 message!(Join => (), 7, Maintenance, cancellable: true);
 
@@ -171,6 +174,7 @@ pub(crate) struct Cluster {
     pub has_rows: bool,
     /// See [`Join::has_moved`].
     has_moved: bool,
+    move_note: MoveNote,
     /// When this node will next say that no seed answers.
     next_warning: Mutex<Instant>,
     /// The former address of each seed that has moved, for as long as the layout may still have that.
@@ -196,8 +200,12 @@ impl Cluster {
         host: Host,
         net: Net,
     ) -> Result<Arc<Self>> {
-        let disk = host.clone();
-        let id = host.io(move || ClusterId::load(&disk)).await?;
+        let (disk, has_moved) = (host.clone(), config.has_moved);
+        let read = move || -> Result<_> {
+            let id = ClusterId::load(&disk)?;
+            Ok((id, MoveNote::open(&disk, part, has_moved && id.is_some())?))
+        };
+        let (id, move_note) = host.io(read).await?;
         id.inspect(|id| net.belong_to(id.0));
         let (me, mut seeds) = (config.me.clone(), config.seeds.clone());
         seeds.retain(|seed| *seed != me.peer);
@@ -209,7 +217,8 @@ impl Cluster {
             me,
             seeds,
             has_rows: config.has_rows,
-            has_moved: config.has_moved && id.is_some(),
+            has_moved: (has_moved || move_note.needs_fence()) && id.is_some(),
+            move_note,
             next_warning: Mutex::new(Instant::now() + WARN_EVERY),
             former_addresses: Mutex::default(),
             has_joined: AtomicBool::new(false),
@@ -393,12 +402,16 @@ impl Cluster {
             member: self.me.clone(),
             seen: self.high_water_mark.seen(),
             has_moved: self.has_moved,
+            needs_fence: self.move_note.needs_fence(),
         };
         let joined = self.call(replica, join, self.stretched(JOIN_TIMEOUT) + slack).await;
         if let Err(error @ Error { code: Code::AlreadyExists, .. }) = &joined {
             self.refuse(error.clone());
         }
-        self.has_joined.fetch_or(joined.is_ok(), Relaxed);
+        if joined.is_ok() {
+            self.has_joined.store(true, Relaxed);
+            self.move_note.remove(&self.host).await;
+        }
         joined
     }
 

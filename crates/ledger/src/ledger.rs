@@ -69,13 +69,13 @@ impl Ledger {
         time::start(&node);
         retention::start(&node);
         sealing::start(&node);
-        node.serve(|node, _, Join { member, seen, has_moved }| async move {
+        node.serve(|node, _, Join { member, seen, has_moved, needs_fence }| async move {
             node.note_observer(member.id, seen);
             if has_moved {
                 node.hear_moved_observer(member.id, seen);
             }
             node.hear_observer(member.id, seen).await?;
-            Self(node).admit(member, has_moved).await
+            Self(node).admit(member, has_moved, needs_fence).await
         });
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));
@@ -717,7 +717,7 @@ impl Ledger {
     }
 
     /// This replica must be up to date.
-    async fn admit(&self, mut member: Member, has_moved: bool) -> Result<()> {
+    async fn admit(&self, mut member: Member, has_moved: bool, needs_fence: bool) -> Result<()> {
         let layout = self.layout();
         // A member is the same with the role `ledger` and without, since a worker may be promoted.
         let would_vote = member.roles.ledger;
@@ -727,8 +727,10 @@ impl Ledger {
         if let Some(known) = layout.members.get(&member.id)
             && has_moved
             && (&known.site, known.roles) == (&member.site, member.roles)
-            && known.peer != member.peer
-            && self.0.cluster.has_left_address(known).await
+            && match known.peer == member.peer {
+                true => needs_fence,
+                false => self.0.cluster.has_left_address(known).await,
+            }
         {
             let peer = member.peer.clone();
             self.once(Change::CheckedMove { node: member.id, peer, seen: layout.version }).await?;

@@ -23,6 +23,7 @@ mod head;
 mod high_water_mark;
 mod ledger;
 mod lineage;
+mod move_note;
 mod node;
 mod promotion;
 mod removals;

@@ -274,10 +274,10 @@ async fn a_copy_of_a_folder_does_not_take_the_place_of_a_node_that_restarts() {
 
 /// A worker asks to move, and what its gateway then sends is held up. Meanwhile it starts at `last`.
 /// Gives each address that the ledger may have for it in the end.
-async fn addresses_after_a_late_move(last: &str) -> BTreeSet<String> {
+async fn addresses_after_a_late_move(last: &str, has_moved: bool) -> BTreeSet<String> {
     let mut addresses = BTreeSet::new();
     // At one of these times, what is held up is the move.
-    for lived_ms in (90..210).step_by(30) {
+    for lived_ms in (90..210).step_by(10) {
         let mut cluster = Cluster::new(1, 5, 3, |_| {}).await;
         cluster.enrol_workers().await;
         let config = &mut cluster.nodes.get_mut(&4).unwrap().config;
@@ -292,7 +292,8 @@ async fn addresses_after_a_late_move(last: &str) -> BTreeSet<String> {
         cluster.network.set_distance(NodeId(1), ms(0));
         cluster.kill(4);
         cluster.restart(1).await;
-        cluster.nodes.get_mut(&4).unwrap().config.me.peer = last.into();
+        let config = &mut cluster.nodes.get_mut(&4).unwrap().config;
+        (config.me.peer, config.has_moved) = (last.into(), has_moved);
         cluster.restart(4).await;
         step(&cluster.nodes[&4].follower, &mut Cursor::new()).await;
         tokio::time::sleep(ms(8000)).await;
@@ -303,12 +304,13 @@ async fn addresses_after_a_late_move(last: &str) -> BTreeSet<String> {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_move_does_not_displace_a_node_that_has_moved_on() {
-    assert_eq!(addresses_after_a_late_move("third:1").await, ["third:1".into()].into());
+    assert_eq!(addresses_after_a_late_move("third:1", true).await, ["third:1".into()].into());
 }
 
-/// Shows an open bug: journal/bugs/ledger/late-move-displaces-a-node.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "displaced")]
 async fn a_late_move_does_not_displace_a_node_that_has_gone_back() {
-    assert!(!addresses_after_a_late_move("host4:1").await.contains("second:1"), "it is displaced");
+    for has_moved in [true, false] {
+        let addresses = addresses_after_a_late_move("host4:1", has_moved).await;
+        assert_eq!(addresses, ["host4:1".into()].into());
+    }
 }
