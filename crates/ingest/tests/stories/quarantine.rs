@@ -466,9 +466,9 @@ async fn rows_testify_beside_a_table_that_has_been_idle() {
     assert!(cluster.ledger(0).why_stopped().is_some_and(|why| why.message.contains("forgotten")));
 }
 
-/// Starts a worker from a disk, less its high-water mark.
+/// Starts a worker from a disk, less its high-water mark and its lineage.
 async fn start_without_high_water_mark(cluster: &mut Cluster, worker: u32, mut disk: DiskImage) {
-    disk.files.retain(|path, _| !path.starts_with("witness/"));
+    disk.files.retain(|path, _| !path.starts_with("witness/") && path != "shards/lineage");
     cluster.start(worker, MemoryMachine::new(u64::from(worker) + 30).restart_from(disk)).await;
 }
 
