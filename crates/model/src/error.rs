@@ -72,6 +72,13 @@ impl Error {
     pub fn at(self, place: impl std::fmt::Display) -> Self {
         Self::new(self.code, format!("{place}: {}", self.message))
     }
+
+    /// What a log may say of it. A log outlives the erasure of rows, so it gets the message only if
+    /// that is about the cluster. Any other may quote a value of a row or of a statement.
+    pub fn for_log(&self) -> &str {
+        let is_about_cluster = self.code.is_retryable() || self.code == Code::InDoubt;
+        if is_about_cluster { &self.message } else { self.code.name() }
+    }
 }
 
 impl From<std::io::Error> for Error {

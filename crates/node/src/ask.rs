@@ -275,9 +275,17 @@ impl Front {
             true => self.ledger.newest().and_then(|_| self.controller.erasures().map(Ok)).await?,
             false => Vec::new(),
         };
+        let table_bytes = match named.contains(System::SIZES) {
+            true => self.controller.table_bytes(&catalog).await?,
+            false => Default::default(),
+        };
         let tables = move || system::tables(status.as_ref(), &erasures, &running, now_micros);
-        let system =
-            System { tables: self.host.compute(tables).await?, settings: (caller.settings)() };
+        let system = System {
+            tables: self.host.compute(tables).await?,
+            settings: (caller.settings)(),
+            rights: request.rights.listed(),
+            table_bytes,
+        };
         self.sandboxed
             .plan_system(&request.sql, &catalog, &system, request.now_micros(now_micros))
             .await

@@ -23,6 +23,7 @@ class Psql(unittest.TestCase):
         self.assertLessEqual({table, view}, set(self.lines(r"\d")))
         self.assertIn("system|nodes|view|tallyfold", self.lines(r"\dv system.*"))
         self.assertRegex(self.lines(r"\l")[0], r"^tallyfold\|tallyfold\|UTF8\|")
+        self.assertRegex(self.lines(r"\l+")[0], r"^tallyfold\|.*\|\d+ (bytes|kB|MB)\|pg_default\|")
         for command in r"\dt+ \d+ \dn \du \di \df \dx \ds \dv".split():
             self.lines(command)
 

@@ -130,7 +130,7 @@ impl From<Error> for Report {
             Code::Disk => "58030",
             Code::Corrupt => "XX001",
             Code::Internal => {
-                tracing::error!("a statement failed: {message}");
+                tracing::error!("a statement met a bug, which only its client was told of");
                 "XX000"
             }
         };

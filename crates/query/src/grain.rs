@@ -79,13 +79,20 @@ impl Grain {
                     _ => None,
                 }
             }
-            _ => Self::epoch_watermark(expr, column),
+            // Each bucket of months begins at the same time of day. In other zones than UTC, it does not.
+            ("calendar_bucket", [width, time, origin, offset, zone]) if is_column(time, column) => {
+                let is_of_months = matches!(width.as_literal()?,
+                    ScalarValue::IntervalMonthDayNano(Some(width)) if width.months > 0);
+                let is_plain = is_of_months && instant(origin).is_some() && word(zone)? == "utc";
+                Self::new(DAY, duration(offset)?).filter(|_| is_plain)
+            }
+            _ => Self::epoch_floor(expr, column),
         }
     }
 
     /// The grain, if `expr` has one value for each bucket of `column`, and another for every other.
     pub fn naming(expr: &Expr, column: &str) -> Option<Self> {
-        let direct = Self::rounding(expr, column).or_else(|| Self::epoch_watermark(expr, column));
+        let direct = Self::rounding(expr, column).or_else(|| Self::epoch_floor(expr, column));
         direct.or_else(|| match call(expr)? {
             ("*", [bucket, factor]) if whole_number(factor)? > 0 => Self::naming(bucket, column),
             ("to_timestamp", [bucket]) => Self::naming(bucket, column),
@@ -103,12 +110,12 @@ impl Grain {
         tallyfold_sql::date_bin(self.width, ident(column), self.origin)
     }
 
-    /// `watermark(extract(epoch FROM ts) / 3600)`, as Grafana writes it.
+    /// `floor(extract(epoch FROM ts) / 3600)`, as Grafana writes it.
     ///
     /// The quotient must never round up to the next bucket. A double can, since after the year 2242
     /// it cannot hold microseconds: so neither `date_part` nor a divisor that is a double will do.
     /// A decimal keeps 16 places, and tells a microsecond apart for any divisor that fits an `INT`.
-    fn epoch_watermark(expr: &Expr, column: &str) -> Option<Self> {
+    fn epoch_floor(expr: &Expr, column: &str) -> Option<Self> {
         let ("floor", [quotient]) = call(expr)? else { return None };
         let ("/", [epoch, divisor]) = call(quotient)? else { return None };
         let ("extract", [time, unit]) = call(epoch)? else { return None };

@@ -2,6 +2,7 @@
 //!
 //! Every such line is there at the level `debug`. At `info` there are only the slow and the failed,
 //! and only a few a second: in an outage all queries fail, and the log must not fill the disk.
+//! No line has a constant of the statement, which may name a person whose rows are to be erased.
 
 use std::{fmt, sync::Arc, time::Duration};
 
@@ -82,11 +83,13 @@ impl Drop for Line {
             failure.is_some_and(|it| it.code.is_retryable() || it.code == Code::Internal);
         let unfailed = if outcome.is_some() { "ok" } else { "cancelled" };
         let outcome = failure.map_or(unfailed, |error| error.code.name());
-        let (elapsed_ms, why) = (elapsed.as_micros() as f64 / 1e3, failure.map(|it| &it.message));
+        let (elapsed_ms, why) = (elapsed.as_micros() as f64 / 1e3, failure.map(Error::for_log));
+        // The fields of a line are worked out only if it is written.
+        let sql = || sql.as_deref().map(tallyfold_sql::without_constants);
         if (is_our_fault || elapsed >= SLOW) && log.has_capacity() {
-            tracing::info!(%query, elapsed_ms, outcome, why, sql, "{part}");
+            tracing::info!(%query, elapsed_ms, outcome, why, sql = sql(), "{part}");
         } else {
-            tracing::debug!(%query, elapsed_ms, outcome, why, sql, "{part}");
+            tracing::debug!(%query, elapsed_ms, outcome, why, sql = sql(), "{part}");
         }
     }
 }

@@ -11,20 +11,20 @@ use datafusion::{
     common::ScalarValue,
     error::Result,
     logical_expr::{
-        Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature,
+        Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition,
         expr::{AggregateFunction, AggregateFunctionParams},
         function::{AccumulatorArgs, StateFieldsArgs},
         lit, when,
     },
 };
-use tallyfold_summary::{Fraction, Kind, Regression, Statistic};
+use tallyfold_summary::{Fraction, Kind, Moment, Regression, Statistic};
 
 use crate::{
     accumulator::Summarised,
     error::{bad_sql, carry, unsupported},
     names::FUNCTIONS,
     scalar,
-    types::{TIMESTAMP, canonical, holds, is_wall_clock, type_name, with_timestamps},
+    types::{NUMERIC, canonical, erased, holds, is_numeric, is_of_typing, type_name, with_leaves},
     typing::Typer,
 };
 
@@ -85,7 +85,32 @@ const REGRESSIONS: [(&str, Regression); 11] = [
 ];
 
 fn function(name: &'static str, statistic: Statistic) -> Arc<AggregateUDF> {
-    Arc::new(AggregateUDF::from(Summarise { name, statistic }))
+    Arc::new(AggregateUDF::from(Summarise { name, statistic, gives_numeric: false }))
+}
+
+/// One of our functions with another statistic, whose packed result typing takes for a [`NUMERIC`].
+pub(crate) fn numeric(function: &AggregateUDF, statistic: Statistic) -> Arc<AggregateUDF> {
+    let name = function.inner().downcast_ref::<Summarise>().expect("a function of ours").name;
+    Arc::new(AggregateUDF::from(Summarise { name, statistic, gives_numeric: true }))
+}
+
+/// Makes a [`numeric`] function give its result the type that it is packed into.
+pub(crate) fn erase(typed: &mut Arc<AggregateUDF>) {
+    if let Some(Summarise { name, statistic, gives_numeric: true }) = typed.inner().downcast_ref() {
+        *typed = function(name, statistic.clone());
+    }
+}
+
+/// The aggregate function that a node calls, with or without `OVER`.
+pub(crate) fn function_in(node: &mut Expr) -> Option<&mut Arc<AggregateUDF>> {
+    match node {
+        Expr::AggregateFunction(call) => Some(&mut call.func),
+        Expr::WindowFunction(call) => match &mut call.fun {
+            WindowFunctionDefinition::AggregateUDF(function) => Some(function),
+            WindowFunctionDefinition::WindowUDF(_) => None,
+        },
+        _ => None,
+    }
 }
 
 /// The function of a planned query that has this name and takes this statistic.
@@ -124,7 +149,7 @@ pub(crate) fn pair(first: Expr, second: Expr) -> Expr {
 /// be taken of each value once, as in `sum(DISTINCT x)`.
 pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<AggregateFunction> {
     use Statistic::*;
-    let Some(Summarise { name, statistic }) = call.func.inner().downcast_ref() else {
+    let Some(Summarise { name, statistic, .. }) = call.func.inner().downcast_ref() else {
         return Ok(call);
     };
     let AggregateFunctionParams { args, distinct, filter, order_by, .. } = call.params;
@@ -172,12 +197,24 @@ pub(crate) fn resolve(call: AggregateFunction, typer: &Typer) -> Result<Aggregat
     if matches!(*name, "bool_and" | "bool_or" | "every") && given != DataType::Boolean {
         return Err(bad_sql(format!("\"{name}\" needs a BOOLEAN, not {}", type_name(&given))));
     }
-    argument = typer.convert(argument, &input_type(&statistic, &given))?;
+    let statistic = match statistic {
+        Numeric(moment) if is_numeric(&given) => OfNumerics(moment),
+        // The moments of doubles are doubles, and a sum of exact numbers is exact as it is.
+        Numeric(moment) if given.is_floating() || moment == Moment::Sum => moment.usual(),
+        other => other,
+    };
+    argument = match statistic {
+        OfNumerics(_) => typer.split(argument).map(|[head, tail]| pair(head, tail))?,
+        _ => typer.convert(argument, &input_type(&statistic, &given))?,
+    };
     if let Some(condition) = filter {
         argument = when(typer.condition(*condition)?, argument).end()?;
     }
     let distinct = distinct && !statistic.kind().ignores_repeats();
-    let function = function(name, statistic);
+    let function = match statistic {
+        Numeric(_) | OfNumerics(_) => numeric(&call.func, statistic),
+        _ => function(name, statistic),
+    };
     Ok(AggregateFunction::new_udf(function, vec![argument], distinct, None, Vec::new(), None))
 }
 
@@ -236,14 +273,22 @@ fn input_type(statistic: &Statistic, given: &DataType) -> DataType {
             DataType::Float64
         }
         _ if given.is_null() => DataType::Int32,
+        _ if is_numeric(given) && !takes_packed_numerics(statistic) => DataType::Float64,
         _ => canonical(given),
     }
+}
+
+/// Whether it only compares its values, and gives a count or one of them.
+fn takes_packed_numerics(statistic: &Statistic) -> bool {
+    !matches!(statistic.kind(), Kind::Sum | Kind::Moments | Kind::Comoments | Kind::Frequent)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Summarise {
     name: &'static str,
     statistic: Statistic,
+    /// Whether its result is a [`NUMERIC`], as it can be only while a plan is typed.
+    gives_numeric: bool,
 }
 
 impl AggregateUDFImpl for Summarise {
@@ -263,6 +308,9 @@ impl AggregateUDFImpl for Summarise {
         let name = self.name;
         // Until `resolve` has paired and checked the arguments, only the result's type matters.
         match (&self.statistic, given) {
+            (statistic, _) if self.gives_numeric => {
+                return function(name, statistic.clone()).return_type(given).map(|_| NUMERIC);
+            }
             (_, [DataType::Struct(_)]) => {}
             (Statistic::RegrCount, _) => return Ok(DataType::Int64),
             (Statistic::Regression(_), _) => return Ok(DataType::Float64),
@@ -280,13 +328,14 @@ impl AggregateUDFImpl for Summarise {
             (kind, Some(DataType::Interval(_))) if kind != Kind::Count => Err(unsupported(
                 format!("\"{name}\" does not take an INTERVAL; give it extract(epoch FROM ...)"),
             )),
-            (_, Some(input)) if holds(&input, is_wall_clock) => {
-                let result = self.return_type(&[with_timestamps(&input, &TIMESTAMP)])?;
+            (_, Some(input)) if holds(&input, is_of_typing) => {
+                let result = self.return_type(&[erased(&input)])?;
                 let value = match &input {
                     DataType::Struct(pair) => pair[0].data_type(),
                     single => single,
                 };
-                Ok(if is_wall_clock(value) { with_timestamps(&result, value) } else { result })
+                let held = erased(value);
+                Ok(with_leaves(&result, &|leaf| if *leaf == held { value } else { leaf }.clone()))
             }
             (_, Some(input)) => (self.statistic.result_type(&input))
                 .map_err(|error| carry(error.at(format_args!("\"{name}\"")))),

@@ -33,7 +33,7 @@ use crate::{
 
 /// A reading may be made of these. Each has the same value and type for a column as for a constant.
 const ARITHMETIC: &str = "+ - * / cast current_date date date_bin date_part date_trunc extract \
-    floor localtimestamp now timezone to_timestamp";
+    floor localtimestamp now time_bucket timezone to_timestamp";
 /// A node evaluates the readings for each query, outside any sandbox.
 const MOST_WORK_BYTES: usize = 4 << 10;
 

@@ -14,8 +14,8 @@ use crate::size::{constant_bytes, is_fixed};
 
 /// Functions that go once over a text, perhaps looking for a constant at each place. Their result is
 /// at most [`GROWTH`] times as long as their arguments, plus [`FORMATTED_BYTES`].
-const LINEAR_FUNCTIONS: &str = "ascii bit_length btrim cast character_length chr contains \
-    date_part date_trunc ends_with extract initcap instant_as_text instant_in_zone left lower ltrim \
+const LINEAR_FUNCTIONS: &str = "ascii bit_length btrim calendar_bucket cast character_length chr \
+    contains date_part date_trunc ends_with extract initcap instant_as_text instant_in_zone left lower ltrim \
     md5 numeric octet_length parse_wall_clock reverse right rtrim split_part starts_with strpos \
     substr timezone to_char to_hex upper";
 /// Functions whose result is at most all their arguments together.
@@ -30,6 +30,8 @@ const LONGEST_PATTERN_BYTES: usize = 64;
 const MOST_COMPILING_STEPS: usize = 2_000;
 /// A class such as `\w` stands for thousands of characters.
 const STEPS_A_CLASS: usize = 30;
+/// A root, power or logarithm of 35 digits takes about as long as to go over so many bytes.
+const COSTLY: Bytes = Bytes { per_row: 512, per_text_byte: 0 };
 const FIXED: Bytes = Bytes { per_row: size_of::<i64>(), per_text_byte: 0 };
 
 /// A number of bytes that is linear in the size of a batch.
@@ -150,6 +152,9 @@ impl Walk<'_> {
             scalar_arguments: &Vec::from_iter(call.args.iter().map(Expr::as_literal)),
         });
         let data_type = result.ok()?.data_type().clone();
+        if crate::typing::is_costly(call.name()) {
+            self.work = self.work + COSTLY;
+        }
         let is_of_numbers = arguments.iter().all(|argument| is_fixed(&argument.data_type));
         if is_fixed(&data_type) && is_of_numbers {
             return Some((data_type, FIXED));

@@ -179,9 +179,13 @@ fn lifted(step: &LogicalPlan, outer: &[Column]) -> Option<Vec<Column>> {
     (!matched.iter().any(|it| outer.contains(it))).then_some(matched)
 }
 
+/// An alias renames a second `a` to `a:1`, and then a column of that name to `a:1:1`. So names that
+/// differ only after a colon count as the same.
 fn are_told_apart(matched: &[Column], beside: &DFSchema) -> bool {
     let all = [matched, &beside.columns()].concat();
-    matched.iter().all(|one| all.iter().all(|other| other.name != one.name || other == one))
+    let differ =
+        |one: &Column, other: &Column| one.name.split(':').next() != other.name.split(':').next();
+    matched.iter().all(|one| all.iter().all(|other| differ(one, other) || other == one))
 }
 
 /// The same subquery, matched by copies of its columns that have names of their own.

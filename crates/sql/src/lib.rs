@@ -111,10 +111,11 @@ pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};
 pub use subquery::{aggregates_its_matches, loses_unknowns};
 pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
-pub use tallyfold_summary::{Regression, Statistic};
+pub use tallyfold_summary::{Moment, Numeric, Regression, Statistic};
 pub use text::{
     LONG_TEXT_BYTES, bind, elements, locate, mentions, parameter_count, query_keyword, quoted,
-    quoted_name, repeated_parameters, statements, token_places, with_statement_time, words,
+    quoted_name, repeated_parameters, statements, token_places, with_statement_time,
+    without_constants, words,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use walk::{WalkMut, walk_expressions_mut};

@@ -25,7 +25,7 @@ use crate::{
     expand::call_of,
     scalar, statistic_of, table_of,
     ties::is_ordered,
-    types::canonical,
+    types::{canonical, is_numeric},
     typing::{Typer, renamed},
 };
 
@@ -34,7 +34,8 @@ fn collected<'a>(call: &'a AggregateFunction, typer: &Typer) -> Option<&'a Expr>
     let collects = matches!(call.func.name(), "array_agg" | "string_agg");
     let value =
         call.params.args.first().filter(|_| collects && statistic_of(&call.func).is_none())?;
-    ColumnType::from_arrow(&canonical(&typer.type_of(value).ok()?)).map(|_| value)
+    let own = canonical(&typer.type_of(value).ok()?);
+    (is_numeric(&own) || ColumnType::from_arrow(&own).is_some()).then_some(value)
 }
 
 /// Extends each order so that no result depends on the order in which rows arrived.

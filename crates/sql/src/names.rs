@@ -56,11 +56,10 @@ const BORROWED: &str = "array_element array_slice ascii atan atan2 bit_length bt
     replace reverse right rpad rtrim sha224 sha256 sha384 sha512 sinh split_part starts_with \
     string_to_array strpos struct substr tanh translate";
 
-const SYNONYMS: [(&str, &str); 9] = [
+const SYNONYMS: [(&str, &str); 8] = [
     ("ceiling", "ceil"),
     ("pow", "power"),
     ("mod", "%"),
-    ("time_bucket", "date_bin"),
     ("current_timestamp", "now"),
     ("statement_timestamp", "now"),
     ("transaction_timestamp", "now"),

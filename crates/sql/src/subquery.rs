@@ -108,8 +108,8 @@ pub fn loses_unknowns(condition: &Expr) -> bool {
 fn check_condition(condition: &Expr) -> Result<()> {
     if loses_unknowns(condition) {
         let rule = "over results, NOT IN (SELECT ...) must be a condition by itself, of a column, \
-                    with a subquery that does not read the row";
-        return Err(unsupported(format!("{rule}; use NOT EXISTS")));
+                    with a subquery that does not read the row, and IN (SELECT ...) can be no operand";
+        return Err(unsupported(format!("{rule}; use NOT EXISTS or EXISTS")));
     }
     let checked = condition.apply(|node| match node {
         Expr::Exists(Exists { subquery, .. }) | Expr::InSubquery(InSubquery { subquery, .. })
@@ -128,19 +128,21 @@ fn is_anti_join(condition: &Expr) -> bool {
     let positive = if let Expr::Not(negated) = condition { negated } else { condition };
     match positive {
         Expr::InSubquery(InSubquery { expr, subquery, .. }) => {
-            expr.any_column_refs() && subquery.outer_ref_columns.is_empty()
+            expr.any_column_refs() && !has_in(expr) && subquery.outer_ref_columns.is_empty()
         }
         _ => false,
     }
 }
 
+fn has_in(expr: &Expr) -> bool {
+    expr.exists(|it| Ok(matches!(it, Expr::InSubquery(_)))).unwrap_or(true)
+}
+
 /// In any other form, `IN` gives false where SQL gives NULL. Whether that could show, in a condition
 /// that counts only if those `beside` it are true as well.
 fn needs_null(condition: &Expr, beside: &[&Expr]) -> bool {
-    let has_in =
-        |expr: &Expr| expr.exists(|it| Ok(matches!(it, Expr::InSubquery(_)))).unwrap_or(true);
     match condition {
-        Expr::InSubquery(among) => among.negated,
+        Expr::InSubquery(among) => among.negated || has_in(&among.expr),
         Expr::BinaryExpr(BinaryExpr { op: Operator::And, .. }) => {
             let parts = split_conjunction(condition);
             parts.iter().any(|part| needs_null(part, &[beside, &parts].concat()))

@@ -5,7 +5,11 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use datafusion::sql::sqlparser::tokenizer::{Location, Token};
+use datafusion::sql::sqlparser::{
+    dialect::PostgreSqlDialect,
+    keywords::Keyword,
+    tokenizer::{Location, Token, Tokenizer},
+};
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{error_of, syntax};
@@ -82,6 +86,25 @@ pub fn words(sql: &str) -> Result<Vec<String>> {
     let mut words = Vec::new();
     words.extend(tokens(if suffices { prefix } else { sql })?.take(MOST_WORDS).map(word));
     Ok(words)
+}
+
+/// The shape of a statement, for a log: its words and signs, with `?` for each constant, and without
+/// comments. The text may be cut off or malformed, and all from the first bad token on is one more `?`.
+pub fn without_constants(sql: &str) -> String {
+    let mut tokens = Vec::new();
+    let read =
+        Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location_into_buf(&mut tokens);
+    let is_sign = |sign: char| sign.is_ascii_punctuation() && !matches!(sign, '\'' | '"' | '$');
+    let mut shown = Vec::from_iter(tokens.into_iter().map(|token| match token.token {
+        Token::Whitespace(_) => " ".into(),
+        Token::Word(word) if !matches!(word.keyword, Keyword::TRUE | Keyword::FALSE) => {
+            word.to_string()
+        }
+        sign if sign.to_string().chars().all(is_sign) => sign.to_string(),
+        _ => "?".into(),
+    }));
+    shown.dedup_by(|next, last| next == " " && last == " ");
+    shown.concat() + if read.is_ok() { "" } else { "?" }
 }
 
 /// A text as a constant. It has no type until it meets one.

@@ -6,6 +6,7 @@
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use datafusion::{error::Result, sql::sqlparser::ast};
 use tallyfold_model::ColumnType;
+use tallyfold_summary::Numeric;
 
 use crate::error::{bad_sql, unsupported};
 
@@ -14,6 +15,16 @@ pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond
 pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 pub(crate) const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
 pub(crate) const MOST_DIGITS: u8 = 38;
+/// The digits before and after the point that a cast to plain `NUMERIC` gives a value of no fixed scale.
+pub(crate) const UNDECLARED_DIGITS: (i32, i32) = (22, 16);
+
+/// A [`Numeric`]: PostgreSQL's `NUMERIC` where it has no fixed scale. Only typing knows this type, and
+/// no statement can write a decimal with its scale. It is held as [`Numeric::PACKED`].
+pub(crate) const NUMERIC: DataType = DataType::Decimal128(MOST_DIGITS, -1);
+
+pub(crate) fn is_numeric(data_type: &DataType) -> bool {
+    *data_type == NUMERIC
+}
 
 /// What a clock shows: PostgreSQL's `TIMESTAMP WITHOUT TIME ZONE`. Only typing knows this type. It
 /// is held as the instant at which a clock in UTC would show the same.
@@ -34,21 +45,51 @@ pub(crate) fn holds(data_type: &DataType, test: fn(&DataType) -> bool) -> bool {
     }
 }
 
-/// The type with `kind` in the place of each timestamp, also within arrays and records.
-pub(crate) fn with_timestamps(data_type: &DataType, kind: &DataType) -> DataType {
+/// The type with each part changed that is no array or record.
+pub(crate) fn with_leaves(
+    data_type: &DataType,
+    change: &dyn Fn(&DataType) -> DataType,
+) -> DataType {
     let within = |field: &FieldRef| {
-        Field::clone(field).with_data_type(with_timestamps(field.data_type(), kind))
+        Field::clone(field).with_data_type(with_leaves(field.data_type(), change))
     };
     match data_type {
-        DataType::Timestamp(..) => kind.clone(),
         DataType::List(item) => DataType::List(within(item).into()),
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(within).collect()),
-        other => other.clone(),
+        leaf => change(leaf),
     }
+}
+
+/// The type with `kind` in the place of each timestamp, also within arrays and records.
+pub(crate) fn with_timestamps(data_type: &DataType, kind: &DataType) -> DataType {
+    let is_timestamp = |leaf: &DataType| matches!(leaf, DataType::Timestamp(..));
+    with_leaves(data_type, &|leaf| if is_timestamp(leaf) { kind } else { leaf }.clone())
+}
+
+/// The type as a client sees it, with a double in the place of each [`NUMERIC`].
+pub(crate) fn as_shown(data_type: &DataType) -> DataType {
+    with_leaves(data_type, &|leaf| if is_numeric(leaf) { DataType::Float64 } else { leaf.clone() })
+}
+
+/// Whether it is one of the types that only typing knows.
+pub(crate) fn is_of_typing(data_type: &DataType) -> bool {
+    is_wall_clock(data_type) || is_numeric(data_type)
+}
+
+/// The type that holds the same bits once a plan is typed.
+pub(crate) fn erased(data_type: &DataType) -> DataType {
+    with_leaves(data_type, &|leaf| match leaf {
+        DataType::Timestamp(..) => TIMESTAMP,
+        _ if is_numeric(leaf) => Numeric::PACKED,
+        other => other.clone(),
+    })
 }
 
 /// What SQL calls a type that a query can return.
 pub fn type_name(data_type: &DataType) -> String {
+    if is_numeric(data_type) {
+        return "NUMERIC".into();
+    }
     if let Some(column_type) = ColumnType::from_arrow(data_type) {
         return column_type.to_string();
     }
@@ -155,6 +196,7 @@ pub(crate) fn named(name: &ast::DataType) -> Result<DataType> {
 pub(crate) fn canonical(data_type: &DataType) -> DataType {
     use DataType::*;
     match data_type {
+        _ if is_numeric(data_type) => NUMERIC,
         Int8 | Int16 | UInt8 | UInt16 => Int32,
         UInt32 | UInt64 => Int64,
         Float16 | Float32 => Float64,
@@ -204,6 +246,8 @@ pub(crate) fn common(left: &DataType, right: &DataType) -> Option<DataType> {
         _ if left == right => Some(left.clone()),
         (Null, other) | (other, Null) => Some(other.clone()),
         (Int32, Int64) | (Int64, Int32) => Some(Int64),
+        (Float64, other) | (other, Float64) if is_numeric(other) => Some(Float64),
+        (one, other) | (other, one) if is_numeric(one) => digits(other).map(|_| NUMERIC),
         (Float64, other) | (other, Float64) => digits(other).map(|_| Float64),
         (Date32, time @ Timestamp(..)) | (time @ Timestamp(..), Date32) => Some(time.clone()),
         (Timestamp(..), Timestamp(..)) => Some(TIMESTAMP),

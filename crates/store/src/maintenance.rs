@@ -100,7 +100,11 @@ async fn keep_up(folder: &Arc<Folder>) {
         let outcome = do_chores(folder, &mut eraser, &mut config, is_quiet).await.and(reviewed);
         if let Err(error) = &outcome {
             if !was_failing {
-                tracing::warn!(path = folder.path, %error, "upkeep fails, and will be tried again");
+                tracing::warn!(
+                    path = folder.path,
+                    error = error.for_log(),
+                    "upkeep fails, and will be tried again"
+                );
             }
             folder.may_need_maintenance.notify_one();
         }

@@ -5,12 +5,14 @@
 
 use arrow::{array::ArrayRef, datatypes::DataType};
 use tallyfold_codec::{Reader, Writer};
-use tallyfold_model::{Error, Result};
+use tallyfold_model::Result;
 
 use crate::{
-    Regression, Statistic,
+    Numeric, Regression, Statistic,
     count::{Count, count_array},
     exact::{Dyadic, Products, Specials},
+    moments,
+    numeric::{self, Totals},
     pair,
     sum::{self, decoded_total},
     summary::Summary,
@@ -57,15 +59,9 @@ impl<T: Products> Variable<T> {
     }
 
     /// nΣx² − (Σx)², or `None` where that is NaN.
-    fn spread(&self, n: &Dyadic) -> Result<Option<Dyadic>> {
-        if !self.is_finite() {
-            return Ok(None);
-        }
-        let spread = n * &self.squares.to_dyadic() - self.sum.to_dyadic().square();
-        if spread.is_negative() {
-            return Err(Error::corrupt("no values have such moments"));
-        }
-        Ok(Some(spread))
+    fn spread(&self, n: u64) -> Result<Option<Dyadic>> {
+        let finite = || moments::spread(n, &self.sum.to_dyadic(), self.squares.to_dyadic());
+        self.is_finite().then(finite).transpose()
     }
 
     fn mean(&self, divisor: &Dyadic) -> Result<f64> {
@@ -112,6 +108,19 @@ impl<T: Products> Comoments<T> {
             .then(|| n * &self.products.to_dyadic() - product_of_sums())
     }
 
+    /// The totals of the numerics that were [split](Numeric::split) into these pairs.
+    fn of_numerics(&self) -> Totals {
+        let (head, tail) = (&self.y, &self.x);
+        let unit = &Dyadic::new(10i64.pow((Numeric::TAIL_PLACES - Numeric::HEAD_PLACES) as u32), 0);
+        let mixed = &(unit * &self.products.to_dyadic()) * &Dyadic::new(2, 0);
+        Totals {
+            count: self.count.0,
+            sum: unit * &head.sum.to_dyadic() + tail.sum.to_dyadic(),
+            squares: &unit.square() * &head.squares.to_dyadic() + mixed + tail.squares.to_dyadic(),
+            places: Numeric::TAIL_PLACES,
+        }
+    }
+
     fn evaluate(&self, statistic: Regression, units: &Units) -> Result<Option<f64>> {
         use Regression::*;
         let count = self.count.0;
@@ -119,8 +128,8 @@ impl<T: Products> Comoments<T> {
             return Ok(None);
         }
         let n = &Dyadic::new(count, 0);
-        let xx = self.x.spread(n)?;
-        let yy = self.y.spread(n)?;
+        let xx = self.x.spread(count)?;
+        let yy = self.y.spread(count)?;
         let xy = self.joint_spread(n);
         let is_zero = |spread: &Option<Dyadic>| spread.as_ref().is_some_and(Dyadic::is_zero);
         let product = |factors: &[&Dyadic]| factors.iter().fold(Dyadic::new(1, 0), |a, b| &a * b);
@@ -193,6 +202,9 @@ impl<T: Products> Summary for Comoments<T> {
     }
 
     fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {
+        if let Statistic::OfNumerics(moment) = *statistic {
+            return numeric::finish(moment, states.iter().map(|state| state.of_numerics()));
+        }
         let Statistic::Regression(statistic) = *statistic else {
             return Ok(count_array(states.iter().map(|state| state.count.0)));
         };

@@ -32,6 +32,7 @@ mod list;
 mod mode;
 mod moments;
 mod narrowing;
+mod numeric;
 mod pair;
 mod percentile;
 mod quantiles;
@@ -44,6 +45,7 @@ mod value;
 mod wire;
 
 pub use narrowing::Thinning;
+pub use numeric::{Moment, Numeric, Rounding};
 pub use seed::{hash_seed, set_hash_seed};
 pub use states::States;
 pub use statistic::{Bound, Fraction, Kind, Regression, Statistic};

@@ -13,6 +13,7 @@ use tallyfold_model::{Error, Result};
 use crate::{
     Kind, Statistic,
     exact::{Dyadic, Total},
+    numeric,
     sum::{self, Sum},
     summary::Summary,
     value::Raw,
@@ -35,11 +36,7 @@ impl<T: Total> Moments<T> {
         if self.sum.specials.sum().is_some() {
             return Ok(Some(f64::NAN));
         }
-        let Dyadic { mantissa, exponent } = self.squares.to_dyadic();
-        let spread = Dyadic::new(mantissa * n, exponent) - self.sum.total.to_dyadic().square();
-        if spread.is_negative() {
-            return Err(Error::corrupt("no values have such moments"));
-        }
+        let spread = spread(n, &self.sum.total.to_dyadic(), self.squares.to_dyadic())?;
         let variance = spread.rounded_over(&(unit_squared * n * (n - lost_degrees)));
         variance.map(Some).map_err(|error| error.at("a variance"))
     }
@@ -47,6 +44,15 @@ impl<T: Total> Moments<T> {
     fn sums<'a>(states: &[&'a Self]) -> Vec<&'a Sum<T>> {
         states.iter().map(|state| &state.sum).collect()
     }
+}
+
+/// nΣx² − (Σx)².
+pub fn spread(n: u64, sum: &Dyadic, squares: Dyadic) -> Result<Dyadic> {
+    let spread = Dyadic::new(squares.mantissa * n, squares.exponent) - sum.square();
+    if spread.is_negative() {
+        return Err(Error::corrupt("no values have such moments"));
+    }
+    Ok(spread)
 }
 
 /// About (Σx)² / n, which is what Σx² would be if all the values were equal. Only the excess is
@@ -105,6 +111,10 @@ impl<T: Total> Summary for Moments<T> {
             Statistic::VarPop => (0, |variance| variance),
             Statistic::StddevSamp => (1, f64::sqrt),
             Statistic::StddevPop => (0, f64::sqrt),
+            Statistic::Numeric(moment) => {
+                let totals = |it: &&Self| it.sum.totals(it.squares.to_dyadic(), input);
+                return numeric::finish(*moment, states.iter().map(totals));
+            }
             _ => return Sum::finish(&Self::sums(states), statistic, input),
         };
         let unit_squared = sum::unit(input).pow(2);

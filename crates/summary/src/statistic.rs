@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Field, Fields};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, ColumnType, Error, Result};
 
-use crate::pair;
+use crate::{Moment, Numeric, pair};
 
 /// A number computed from the values of one group. NULLs never count, except as items of an array.
 ///
@@ -67,6 +67,10 @@ pub enum Statistic {
     State(Kind),
     /// As [`Self::PercentileCont`], going down from the greatest value.
     PercentileContDesc(Fraction),
+    /// A moment of integers or decimals, as a packed [`Numeric`].
+    Numeric(Moment),
+    /// The same of numerics, each of which is given as the pair that [`Numeric::split`] makes.
+    OfNumerics(Moment),
 }
 
 /// The statistics of two variables, as the SQL standard defines them.
@@ -116,6 +120,7 @@ impl Statistic {
     pub fn kind(&self) -> Kind {
         match self {
             Self::State(kind) => *kind,
+            Self::Numeric(moment) => moment.usual().kind(),
             Self::Count => Kind::Count,
             Self::Sum | Self::Avg => Kind::Sum,
             Self::VarSamp | Self::VarPop | Self::StddevSamp | Self::StddevPop => Kind::Moments,
@@ -131,7 +136,7 @@ impl Statistic {
             Self::ApproxTopK(_) => Kind::Frequent,
             Self::ArgMin => Kind::ArgMin,
             Self::ArgMax => Kind::ArgMax,
-            Self::RegrCount | Self::Regression(_) => Kind::Comoments,
+            Self::RegrCount | Self::Regression(_) | Self::OfNumerics(_) => Kind::Comoments,
             Self::Mode { .. } => Kind::Histogram,
             Self::ArrayAgg => Kind::List,
             Self::ArrayAggDistinct => Kind::DistinctList,
@@ -154,6 +159,10 @@ impl Statistic {
         Ok(match self {
             Self::State(_) => DataType::Binary,
             Self::Count | Self::CountDistinct | Self::ApproxCountDistinct => DataType::Int64,
+            Self::Numeric(_) if input.is_floating() => {
+                return Err(Error::new(Code::BadSql, "doubles have no decimal moments"));
+            }
+            Self::Numeric(_) | Self::OfNumerics(_) => Numeric::PACKED,
             Self::RegrCount => DataType::Int64,
             Self::Regression(_) => DataType::Float64,
             Self::ArgMin | Self::ArgMax => pair::types(input)?[0].clone(),

@@ -17,6 +17,7 @@ use crate::{
     Kind, Statistic,
     count::Count,
     exact::{Dyadic, Specials, Total},
+    numeric::{self, Totals},
     summary::Summary,
     value::{Raw, Value},
     wire,
@@ -40,6 +41,12 @@ impl<T: Total> Sum<T> {
         }
         let finite = || self.total.to_dyadic().rounded_over(divisor);
         self.specials.sum().map_or_else(finite, Ok).map(Some)
+    }
+
+    /// Its totals, with this Σx².
+    pub fn totals(&self, squares: Dyadic, input: &DataType) -> Totals {
+        let places = places(input).into();
+        Totals { count: self.count.0, sum: self.total.to_dyadic(), squares, places }
     }
 
     /// Each sum as an integer, if `fit` lets it be one of the type with that name.
@@ -75,8 +82,11 @@ pub fn doubles<S>(states: &[&S], each: impl Fn(&S) -> Result<Option<f64>>) -> Re
 
 /// The integer that stands for 1 in a column of this type.
 pub fn unit(input: &DataType) -> UBig {
-    let scale = if let DataType::Decimal128(_, scale) = *input { scale } else { 0 };
-    UBig::from(10u8).pow(scale.unsigned_abs().into())
+    UBig::from(10u8).pow(places(input).into())
+}
+
+fn places(input: &DataType) -> u8 {
+    if let DataType::Decimal128(_, scale) = *input { scale.unsigned_abs() } else { 0 }
 }
 
 /// The total with a value that was read from the wire.
@@ -140,6 +150,10 @@ impl<T: Total> Summary for Sum<T> {
             }
             Statistic::Sum => Self::sums(states, &statistic.result_type(input)?)
                 .map_err(|error| error.at("a sum")),
+            Statistic::Numeric(moment) => numeric::finish(
+                *moment,
+                states.iter().map(|it| it.totals(Dyadic::default(), input)),
+            ),
             _ => {
                 let unit = unit(input);
                 doubles(states, |state| state.rounded_over(&(&unit * state.count.0)))

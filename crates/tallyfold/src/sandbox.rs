@@ -26,6 +26,7 @@ pub struct Args {
 
 /// The life of a sandbox's process.
 pub fn run(args: Args) -> Result<()> {
+    crate::log::keep_values_out_of_panics();
     let service = SqlService::new(args.spill_after_bytes, Some(args.spill_dir));
     Ok(tallyfold_sandbox::serve(service, STACK_BYTES)?)
 }

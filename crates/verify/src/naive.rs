@@ -19,7 +19,7 @@ use datafusion::{
 use num_bigint::BigInt;
 use num_rational::BigRational;
 use num_traits::{ToPrimitive, Zero};
-use tallyfold_sql::{Regression, Statistic, statistic_of};
+use tallyfold_sql::{Moment, Numeric, Regression, Statistic, statistic_of};
 
 use crate::{
     cell::Cell,
@@ -140,7 +140,15 @@ impl Tally {
 
     /// The sum of the values raised to a power. They are all finite.
     fn power_sum(&self, power: i32) -> BigRational {
-        let term = |(value, count)| fraction(value, &self.input).pow(power) * BigInt::from(count);
+        let number = |value: &Cell| match (value, &self.input) {
+            // A numeric has been split into a head and a tail.
+            (Cell::Many(parts), DataType::Struct(fields)) => {
+                let [head, tail] = [0, 1].map(|at| fraction(&parts[at], fields[at].data_type()));
+                head + tail / BigInt::from(10).pow(Numeric::TAIL_PLACES as u32)
+            }
+            _ => fraction(value, &self.input),
+        };
+        let term = |(value, count)| number(value).pow(power) * BigInt::from(count);
         self.values().map(term).sum()
     }
 
@@ -213,6 +221,7 @@ impl Tally {
                 }
             }
             (Sum | Avg | VarSamp | VarPop | StddevSamp | StddevPop, _) => self.moment(rows)?,
+            (&Statistic::Numeric(moment) | &OfNumerics(moment), _) => self.numeric(moment, rows)?,
             (ArgMin, _) => self.value_with(self.pairs().map(|pair| &pair[1]).min()),
             (ArgMax, _) => self.value_with(self.pairs().map(|pair| &pair[1]).max()),
             (&Mode { descending }, _) => self.mode(descending),
@@ -251,6 +260,20 @@ impl Tally {
             (VarSamp | VarPop, None) => rounded(variance())?,
             (_, None) => rounded(variance())?.sqrt(),
         }))
+    }
+
+    /// The totals are worked out here. The last division is the dialect's, like all other arithmetic.
+    fn numeric(&self, moment: Moment, rows: u64) -> Result<Cell> {
+        const PLACES: u32 = 600;
+        let total = match moment {
+            Moment::VarSamp | Moment::StddevSamp if rows == 1 => return Ok(Cell::Null),
+            Moment::Sum | Moment::Avg => self.power_sum(1),
+            _ => self.power_sum(2) * BigInt::from(rows) - self.power_sum(1).pow(2),
+        };
+        let digits = (total * BigInt::from(10).pow(PLACES)).to_integer();
+        let value =
+            Numeric::parse(&format!("{digits}e-{PLACES}")).and_then(|it| moment.value(rows, it));
+        Ok(Cell::Whole(value.context("a statistic is out of range")?.packed()))
     }
 
     fn most_frequent(&self, k: usize) -> Result<ScalarValue> {

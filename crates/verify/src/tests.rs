@@ -69,6 +69,16 @@ async fn exact_values_must_have_the_same_bits() {
 }
 
 #[tokio::test]
+async fn what_is_computed_from_means_is_recomputed_in_decimals() {
+    let sql = "SELECT round(avg(n * 0.001) - avg(n * 0 + 0.5), 3), stddev_pop(n), stddev_pop(n) > 1 FROM t";
+    let row = |change: f64| json!([[change, 83333.25f64.sqrt(), true]]);
+    accepts_only(sql, &[row(0.001)], &[row(0.0)]).await;
+
+    let sql = "SELECT round(sum(a)), var_samp(a) * 2 FROM (SELECT avg(n) AS a FROM t GROUP BY k) g";
+    accepts_only(sql, &[json!([[1502.0, 0.5]])], &[json!([[1501.0, 0.5]])]).await;
+}
+
+#[tokio::test]
 async fn statistics_of_two_columns_and_lists_are_recomputed() {
     let sql = "SELECT corr(-n, n), regr_slope(3 * n, n), covar_pop(n, x), arg_max(n, k), \
         mode() WITHIN GROUP (ORDER BY k) FROM t";

@@ -12,6 +12,7 @@ pub(crate) mod losses;
 mod plan;
 mod report;
 pub(crate) mod restart;
+pub(crate) mod sizes;
 mod status;
 pub(crate) mod survey;
 
@@ -24,7 +25,7 @@ use std::{
 use futures::future::join_all;
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
-use tallyfold_model::{Layout, NodeId, Shard, Snapshot, TableId};
+use tallyfold_model::{Catalog, Layout, NodeId, Result, Shard, Snapshot, TableId};
 use tallyfold_net::Net;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -116,6 +117,11 @@ impl PlacementController {
     /// How far the erasure has come in each table that has had removals.
     pub async fn erasures(&self) -> Vec<ErasureStatus> {
         erasure::statuses(&self.net, &self.ledger).await
+    }
+
+    /// The bytes on disk of one copy of each table in this catalog.
+    pub async fn table_bytes(&self, catalog: &Catalog) -> Result<BTreeMap<TableId, u64>> {
+        sizes::of_tables(&self.net, &self.ledger, catalog).await
     }
 
     /// How the cluster stands, by a survey begun after this call and shared by all who wait.

@@ -15,6 +15,7 @@ use crate::{
     controller::{
         erasure::ProbeErasure,
         keys::ListKeys,
+        sizes::ProbeSizes,
         survey::{Probe, Report},
     },
     copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
@@ -29,6 +30,8 @@ impl Replica {
         self.net.serve(move |from, keep: Keep| replica.clone().keep(from, keep));
         let replica = self.clone();
         self.net.serve(move |_, probe: Probe| replica.clone().report(probe));
+        let store = self.store.clone();
+        self.net.serve(move |_, ProbeSizes| std::future::ready(Ok(ProbeSizes::answer(&store))));
         let store = self.store.clone();
         self.net.serve(move |_, Fetch { shard, wanted, erasure }| {
             let store = store.clone();

@@ -24,7 +24,6 @@
 //! - `summaries::*` restarts nodes on summaries that are whole, damaged, old or too large for memory.
 //! - `leader_loss::*` kills and freezes the ledger's leader, and holds every request to 0.7 s.
 //! - `medley::*` has all of those meet each other, and retention, faults and impatient clients.
-//! - `open_bugs::*` are expected to fail, each in one way.
 //! - `dialect` holds a list of expressions to the values that PostgreSQL gave for them.
 //! - `postgres::*` holds the random results to PostgreSQL's too, and that list, a grid of edge
 //!   values, and random nestings of joins, subqueries and windows. It needs PostgreSQL, and runs
@@ -46,7 +45,6 @@ mod joins;
 mod leader_loss;
 mod losses;
 mod medley;
-mod open_bugs;
 mod random;
 mod removals;
 mod repeats;
@@ -104,7 +102,6 @@ fn main() {
         ("dead_nodes", dead_nodes::STORIES),
         ("losses", losses::STORIES),
         ("given_up", given_up::STORIES),
-        ("open_bugs", open_bugs::STORIES),
     ] {
         for &(name, story) in stories {
             trials.push(trial(format!("{module}::{name}"), async move || story().await));

@@ -4,16 +4,18 @@
 //! better. NULL and NaN are infinite, on the side where they sort. Scores only ever *rule groups
 //! out*, so they may be rounded up at will: what is answered always comes from exact states.
 
+use std::sync::Arc;
+
 use arrow::{
     array::{Array, ArrayRef, AsArray},
     compute::{SortOptions, cast},
-    datatypes::{DataType, Float64Type},
+    datatypes::{DataType, Decimal128Type, Float64Type},
 };
 use bytes::Bytes;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, utils::split_conjunction};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
-use tallyfold_sql::{GroupPushdown, Statistic};
+use tallyfold_sql::{GroupPushdown, Moment, Numeric, Statistic};
 
 use super::{read_keys, write_keys};
 use crate::{error::OrModelError, plan::GroupPlan};
@@ -33,6 +35,8 @@ pub struct Goal {
     /// The position of the statistic among the plan's.
     pub statistic: usize,
     options: SortOptions,
+    /// Whether the statistic gives packed numerics.
+    is_packed: bool,
     pub bound: Bound,
     /// What the bound is multiplied by, to be safe.
     pub slack: f64,
@@ -62,7 +66,8 @@ impl Goal {
         let mut tests = pushdown.having.iter().flat_map(split_conjunction);
         let passing = tests.find_map(|test| Self::passing(test, plan));
         // The highest means are of the smallest groups, which is why a `HAVING` rules those out.
-        let is_by_mean = |it: &Self| plan.grouping.statistics[it.statistic].0 == Statistic::Avg;
+        let is_by_mean =
+            |it: &Self| it.is_packed || plan.grouping.statistics[it.statistic].0 == Statistic::Avg;
         let is_by_size = passing.as_ref().is_some_and(|it| it.bound == Bound::Sum);
         first.filter(|it| !(is_by_mean(it) && is_by_size)).or(passing)
     }
@@ -90,7 +95,9 @@ impl Goal {
         let (at, field) = plan.finished.column_with_name(&column.try_as_col()?.name)?;
         let own = field.data_type();
         let statistic = at.checked_sub(plan.types.keys.len())?;
+        let is_packed = plan.grouping.statistics[statistic].0 == Statistic::Numeric(Moment::Avg);
         let (bound, slack) = match plan.grouping.statistics[statistic].0 {
+            _ if is_packed => (Bound::Highest, 1.0),
             Statistic::Count | Statistic::CountDistinct if !options.descending => {
                 (Bound::Highest, 1.0)
             }
@@ -100,13 +107,17 @@ impl Goal {
             _ => return None,
         };
         ((own.is_numeric() || own.is_temporal()) && cast_to.is_none_or(|to| to == *own))
-            .then_some(Self { statistic, options, bound, slack, wanted })
+            .then_some(Self { statistic, options, is_packed, bound, slack, wanted })
     }
 
     /// A value that sorts before another never has a lower score.
     pub fn scores(&self, values: &ArrayRef) -> Result<Vec<f64>> {
         let numbers = match values.data_type().is_temporal() {
             true => cast(values, &DataType::Int64).or_model()?,
+            false if self.is_packed => {
+                let nearest = |packed| Numeric::from_packed(packed).nearest_double();
+                Arc::new(values.as_primitive::<Decimal128Type>().unary::<_, Float64Type>(nearest))
+            }
             false => values.clone(),
         };
         let doubles = cast(&numbers, &DataType::Float64).or_model()?;

@@ -125,8 +125,8 @@ pub(crate) fn plan(
     Ok(Statement::Insert(Insert { table: table.id, columns: columns.list, source }))
 }
 
-/// Has the query make the conversions that depend on what only typing knows: which way a double's half is
-/// rounded, and whether a time has an offset. [`Insert::assign`] makes the others, and names a bad column.
+/// Has the query make the conversions that depend on what only typing knows: whether a double stands for a
+/// numeric, and whether a time has an offset. [`Insert::assign`] makes the others, and names a bad column.
 fn with_typed_conversions(
     select: &str,
     given: &[OutputColumn],
@@ -138,6 +138,9 @@ fn with_typed_conversions(
         column.column_type.arrow(),
     ) {
         (DataType::Float64, to) if to.is_integer() => format!("round({name})"),
+        (DataType::Float64, DataType::Decimal128(_, scale)) => {
+            format!("{name}::numeric(38, {scale})")
+        }
         (from, DataType::Utf8) if holds(from, DataType::is_temporal) => format!("{name}::text"),
         _ => name.clone(),
     };

@@ -3,7 +3,7 @@
 //! Rows and types travel as Arrow IPC. A reply's rows come first in its bytes, where they are
 //! aligned, so the node reads them without a copy.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc};
 
 use arrow::{
     array::RecordBatch,
@@ -14,7 +14,7 @@ use arrow::{
 };
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Error, Result, TableId};
+use tallyfold_model::{Catalog, Code, Error, Result, Right, TableId};
 use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
@@ -46,6 +46,8 @@ pub(super) struct Source {
 pub(super) struct SystemRows {
     tables: Vec<(String, Bytes)>,
     settings: Vec<(String, String)>,
+    rights: Vec<Right>,
+    table_bytes: BTreeMap<TableId, u64>,
 }
 
 /// A plan that has been made before, though perhaps by another sandbox.
@@ -257,13 +259,19 @@ impl SystemRows {
     pub(super) fn of(system: &System) -> Result<Self> {
         let tables =
             system.tables.iter().map(|(name, rows)| Ok((name.clone(), write_batch(rows)?.into())));
-        Ok(Self { tables: tables.collect::<Result<_>>()?, settings: system.settings.clone() })
+        let System { settings, rights, table_bytes, .. } = system.clone();
+        Ok(Self { tables: tables.collect::<Result<_>>()?, settings, rights, table_bytes })
     }
 
     pub(super) fn read(&self) -> Result<System> {
         let tables =
             self.tables.iter().map(|(name, rows)| Ok((name.clone(), read_batch(rows.clone())?)));
-        Ok(System { tables: tables.collect::<Result<_>>()?, settings: self.settings.clone() })
+        Ok(System {
+            tables: tables.collect::<Result<_>>()?,
+            settings: self.settings.clone(),
+            rights: self.rights.clone(),
+            table_bytes: self.table_bytes.clone(),
+        })
     }
 }
 

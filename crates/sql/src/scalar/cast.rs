@@ -31,23 +31,23 @@ pub(super) const BUILTINS: &[Builtin] = &[
         },
         kernel: |call| convert(&call.array(0)?, &call.result),
     },
-    // A cast between an instant and a wall-clock time, which typing removes when it is done.
+    // A cast between two types with the same bits, which typing removes when it is done.
     Builtin {
         name: "relabel",
         types: |given, _| match given {
-            [DataType::Timestamp(..), to @ DataType::Timestamp(..)] => {
+            [from, to] if types::erased(from) == types::erased(to) => {
                 Some((given.to_vec(), to.clone()))
             }
             _ => None,
         },
-        kernel: |call| convert(&call.array(0)?, &call.result),
+        kernel: |call| relabel(&call.array(0)?, &call.result),
     },
     // A cast to NUMERIC with no digits given.
     Builtin {
         name: "numeric",
         types: |given, _| {
             let [from] = given else { return None };
-            let (before, after) = digits(from).unwrap_or((22, 16));
+            let (before, after) = digits(from).unwrap_or(types::UNDECLARED_DIGITS);
             let to = types::decimal(before, after);
             is_possible(from, &to).then(|| (vec![to.clone()], to))
         },
@@ -97,7 +97,7 @@ pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Evaluated {
         (Float64, Float64) => {
             map::<Float64Type, Float64Type>(values, to, |x| Ok(canonical_nan(x + 0.0)))
         }
-        (List(_), List(item)) => nested::convert_arrays(values.as_list(), item),
+        (List(_), List(item)) => nested::by_items(values, |items| convert(items, item.data_type())),
         (Struct(_), Struct(fields)) => nested::convert_records(values.as_struct(), fields),
         (from, to) if from == to => Ok(values.clone()),
         (Null, _) => Ok(new_null_array(to, values.len())),
@@ -160,6 +160,15 @@ pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Evaluated {
     }
 }
 
+/// The same bits as values of another type, which differs only in what typing knows.
+pub(crate) fn relabel(values: &ArrayRef, to: &DataType) -> Evaluated {
+    match to {
+        DataType::List(item) => nested::by_items(values, |items| relabel(items, item.data_type())),
+        DataType::Decimal128(..) => map::<Decimal128Type, Decimal128Type>(values, to, Ok),
+        _ => convert(values, to),
+    }
+}
+
 pub(super) fn by_arrow(values: &dyn Array, to: &DataType) -> Evaluated {
     cast_with_options(values, to, &CastOptions { safe: false, ..Default::default() })
 }
@@ -169,7 +178,7 @@ fn fit(value: i128, shift: i32, precision: u8) -> Option<i128> {
     rescale(value, shift).filter(|value| value.unsigned_abs() < limit)
 }
 
-fn map<A: ArrowPrimitiveType, R: ArrowPrimitiveType>(
+pub(super) fn map<A: ArrowPrimitiveType, R: ArrowPrimitiveType>(
     values: &ArrayRef,
     to: &DataType,
     apply: impl Fn(A::Native) -> Evaluated<R::Native>,
@@ -228,7 +237,7 @@ fn parse_double(text: &str) -> Option<f64> {
 }
 
 /// Reads every text into `held_as`, blaming a failure on `wanted`.
-fn parse_each<R: ArrowPrimitiveType>(
+pub(super) fn parse_each<R: ArrowPrimitiveType>(
     texts: &StringArray,
     held_as: &DataType,
     wanted: &DataType,

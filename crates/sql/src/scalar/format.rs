@@ -59,7 +59,7 @@ pub(super) fn each<T: ArrowPrimitiveType>(
     Ok(Arc::new(texts.collect::<Evaluated<StringArray>>()?))
 }
 
-fn double(value: f64) -> String {
+pub(super) fn double(value: f64) -> String {
     if value.is_infinite() {
         return if value > 0.0 { "Infinity" } else { "-Infinity" }.into();
     }

@@ -9,6 +9,7 @@ use arrow::{
     error::ArrowError,
 };
 use datafusion::common::ScalarValue;
+use tallyfold_summary::Rounding;
 
 use super::{Builtin, Call, Evaluated, Typed, canonical_nan, power_of_ten, rescale, takes};
 use crate::{
@@ -17,14 +18,6 @@ use crate::{
 };
 
 const RADIANS_PER_DEGREE: f64 = std::f64::consts::PI / 180.0;
-
-#[derive(Clone, Copy, PartialEq)]
-enum Rounding {
-    Nearest,
-    TowardZero,
-    Down,
-    Up,
-}
 
 macro_rules! rounding {
     ($name:literal, $rounding:expr) => {
@@ -141,9 +134,12 @@ fn width_bucket(call: &Call) -> Evaluated {
                 )
             }
         };
-        let refuse = || bad_value("\"width_bucket\" needs a number, two ends and a count above 0");
-        Ok(Some(before.ok_or_else(refuse)?.clamp(-1.0, count as f64) as i32 + 1))
+        Ok(Some(before.ok_or_else(no_buckets)?.clamp(-1.0, count as f64) as i32 + 1))
     })
+}
+
+pub(super) fn no_buckets() -> ArrowError {
+    bad_value("\"width_bucket\" needs a number, two ends and a count above 0")
 }
 
 fn logarithm(x: f64, apply: fn(f64) -> f64) -> f64 {
@@ -169,7 +165,7 @@ fn never_zero(name: &str, arguments: &[f64], result: f64) -> Evaluated<f64> {
     checked(name, arguments, result)
 }
 
-fn undefined(name: &str, arguments: &[f64]) -> ArrowError {
+pub(super) fn undefined(name: &str, arguments: &[f64]) -> ArrowError {
     bad_value(format!("\"{name}\" is not defined for {arguments:?}"))
 }
 

@@ -8,10 +8,12 @@
 mod arithmetic;
 mod bytes;
 mod cast;
+pub(crate) mod catalog;
 mod decimal;
 mod format;
 mod math;
 mod nested;
+mod numeric;
 mod output;
 mod regex;
 mod sort_key;
@@ -29,7 +31,7 @@ use arrow::{
     datatypes::{ArrowPrimitiveType, DataType, Field, FieldRef},
     error::ArrowError,
 };
-pub(crate) use cast::convert;
+pub(crate) use cast::{convert, relabel};
 use datafusion::{
     common::ScalarValue,
     error::Result,
@@ -86,6 +88,9 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         nested::BUILTINS,
         sort_key::BUILTINS,
         time::template::BUILTINS,
+        time::bucket::BUILTINS,
+        numeric::BUILTINS,
+        catalog::BUILTINS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

@@ -9,7 +9,7 @@ use arrow::{
     buffer::OffsetBuffer,
     datatypes::{
         DataType::{self, Boolean, Int32, Int64, List, Struct, Utf8},
-        FieldRef, Fields, Int64Type,
+        Field, FieldRef, Fields, Int64Type,
     },
 };
 
@@ -103,14 +103,16 @@ pub(super) fn parse_arrays(texts: &StringArray, item: &FieldRef) -> Evaluated {
     Ok(Arc::new(ListArray::try_new(item.clone(), offsets, items, texts.nulls().cloned())?))
 }
 
-/// Converts the items of arrays.
-pub(super) fn convert_arrays(arrays: &ListArray, item: &FieldRef) -> Evaluated {
+/// Converts the values, or their items if they are arrays.
+pub(super) fn by_items(values: &ArrayRef, convert: impl Fn(&ArrayRef) -> Evaluated) -> Evaluated {
+    let Some(arrays) = values.as_list_opt::<i32>() else { return convert(values) };
     let offsets = arrays.value_offsets();
     let start = offsets[0] as usize;
     let items = arrays.values().slice(start, offsets[arrays.len()] as usize - start);
-    let items = convert(&items, item.data_type())?;
+    let items = convert(&items)?;
+    let item = Field::new_list_field(items.data_type().clone(), true);
     let offsets = OffsetBuffer::from_lengths(arrays.offsets().lengths());
-    Ok(Arc::new(ListArray::try_new(item.clone(), offsets, items, arrays.nulls().cloned())?))
+    Ok(Arc::new(ListArray::try_new(item.into(), offsets, items, arrays.nulls().cloned())?))
 }
 
 /// Converts the fields of records, by position.

@@ -1,7 +1,10 @@
 //! Spells out, in the syntax tree, what PostgreSQL does and DataFusion would not: the names of
 //! columns, casts as calls of our own function, and a few other ways to say the same thing.
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+};
 
 use arrow::datatypes::DataType;
 use datafusion::{
@@ -342,13 +345,15 @@ fn respell(expr: Expr) -> Result<Expr> {
         }
         Expr::Tuple(values) => call("struct", values),
         Expr::Function(ref function) if let Some(time) = statement_time(function) => time.clone(),
-        Expr::Function(function) => match with_typed_count(checked(function)?) {
-            // DataFusion gives it 64 bits.
-            tile if parts_of(&tile.name) == ["ntile"] => {
-                cast(Expr::Function(tile), ast::DataType::Int(None))
+        Expr::Function(function) => {
+            match with_typed_count(with_bucket_options(checked(function)?)?) {
+                // DataFusion gives it 64 bits.
+                tile if parts_of(&tile.name) == ["ntile"] => {
+                    cast(Expr::Function(tile), ast::DataType::Int(None))
+                }
+                other => Expr::Function(other),
             }
-            other => Expr::Function(other),
-        },
+        }
         other => other,
     })
 }
@@ -468,6 +473,31 @@ fn with_typed_count(mut function: ast::Function) -> ast::Function {
         *count = cast(count.clone(), ast::DataType::Int(None));
     }
     function
+}
+
+/// Puts the named arguments of `time_bucket` in their places, after which typing knows them by their types.
+fn with_bucket_options(mut function: ast::Function) -> Result<ast::Function> {
+    const NAMES: [&str; 5] = ["bucket_width", "ts", "timezone", "origin", "offset"];
+    let FunctionArguments::List(list) = &mut function.args else { return Ok(function) };
+    if parts_of(&function.name) != ["time_bucket"] {
+        return Ok(function);
+    }
+    let mut placed = BTreeMap::new();
+    for (at, argument) in std::mem::take(&mut list.args).into_iter().enumerate() {
+        let (place, value) = match argument {
+            FunctionArg::Unnamed(value) => (Some(at), value),
+            FunctionArg::Named { name, arg, .. }
+            | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => {
+                (NAMES.iter().position(|it| *it == name_of(&name)), arg)
+            }
+            FunctionArg::ExprNamed { arg, .. } => (None, arg),
+        };
+        if place.is_none() || placed.insert(place, FunctionArg::Unnamed(value)).is_some() {
+            return Err(bad_sql(format!("\"time_bucket\" takes {}, each once", NAMES.join(", "))));
+        }
+    }
+    list.args = placed.into_values().collect();
+    Ok(function)
 }
 
 fn checked(mut function: ast::Function) -> Result<ast::Function> {

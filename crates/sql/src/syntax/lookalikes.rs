@@ -3,6 +3,9 @@
 //! DataFusion calls the column of an aggregate, a window function or a key of groups by its text. In a
 //! sort key, and beside an `unnest`, it takes such an output and that column for each other. Only the
 //! plan shows those texts, so names are noted from the syntax, and the plan is then held against them.
+//!
+//! An alias for a `*` that repeats a name has the same trouble. DataFusion calls the second `a` `a:1`, even
+//! if a later column is really called so.
 
 use std::{collections::BTreeMap, ops::ControlFlow};
 
@@ -51,9 +54,6 @@ impl Lookalikes {
     }
 
     pub(crate) fn check(&self, plan: &LogicalPlan) -> Result<()> {
-        if self.0.is_empty() {
-            return Ok(());
-        }
         let search = plan.apply_with_subqueries(|step| match self.confused_in(step) {
             Some(name) => Err(unsupported(format!(
                 "the output \"{name}\" is called like another value of its query; give it another name"
@@ -65,6 +65,8 @@ impl Lookalikes {
 
     fn confused_in<'a>(&self, step: &'a LogicalPlan) -> Option<&'a str> {
         let (outputs, input) = match step {
+            LogicalPlan::SubqueryAlias(it) => return taken_by_a_repeat(&it.input),
+            _ if self.0.is_empty() => return None,
             LogicalPlan::Projection(it) => (&it.expr, &*it.input),
             LogicalPlan::Distinct(Distinct::On(it)) => (&it.select_expr, &*it.input),
             // Of two values with one name, only the first is kept below it.
@@ -93,6 +95,18 @@ impl Lookalikes {
                 .then_some(name)
         })
     }
+}
+
+/// If the step renames repeated columns for an alias, the name that it takes from another column.
+fn taken_by_a_repeat(step: &LogicalPlan) -> Option<&str> {
+    let LogicalPlan::Projection(renaming) = step else { return None };
+    let renamed = renaming.expr.iter().filter_map(|output| {
+        let Expr::Alias(alias) = output else { return None };
+        let own = &*alias.expr.try_as_col()?.name;
+        alias.name.strip_prefix(own)?.starts_with(':').then_some((own, &*alias.name))
+    });
+    let renamed = Vec::from_iter(renamed);
+    renamed.iter().map(|(own, _)| *own).find(|own| renamed.iter().any(|(_, new)| new == own))
 }
 
 /// Whether an output of a `SELECT` has an `unnest`.

@@ -218,7 +218,7 @@ pub(crate) fn called(table: &ast::TableFactor) -> Option<&ast::Ident> {
     }
 }
 
-fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
+pub(crate) fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
     result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 

@@ -1,5 +1,5 @@
 -- As much of PostgreSQL 14's catalog as tools read, over the three tables of tables.rs.
--- In a function, $n stands for its nth argument.
+-- In a function, $n stands for its nth argument, and listed(list, key) is a look-up in a list of lists.rs.
 
 CREATE VIEW pg_namespace AS
 SELECT oid, nspname, 10 AS nspowner
@@ -45,7 +45,9 @@ FROM (SELECT oid, name, size, category, array_oid, 0 AS element,
 CREATE VIEW pg_database AS
 SELECT 1 AS oid, 'tallyfold' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
   'C' AS datctype, false AS datistemplate, true AS datallowconn, -1 AS datconnlimit,
-  0 AS dattablespace;
+  1663 AS dattablespace;
+
+CREATE VIEW pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname, 10 AS spcowner;
 
 CREATE VIEW pg_roles AS
 SELECT 10 AS oid, 'tallyfold' AS rolname, false AS rolsuper, true AS rolinherit,
@@ -80,7 +82,8 @@ FROM pg_namespace;
 -- PostgreSQL leaves materialized views out of the next two, and so tools would never offer them.
 CREATE VIEW information_schema.tables AS
 SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, name AS table_name,
-  CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type, 'NO' AS is_insertable_into
+  CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+  CASE kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
 FROM pg_catalog.relations JOIN pg_namespace ON oid = namespace;
 
 CREATE VIEW information_schema.columns AS
@@ -94,25 +97,18 @@ FROM pg_catalog.attributes a JOIN pg_catalog.relations r ON id = relation
   JOIN pg_namespace n ON n.oid = namespace JOIN pg_type t ON t.oid = type_id
 ORDER BY relation, number;
 
-CREATE FUNCTION format_type AS CASE $1
-  WHEN 16 THEN 'boolean' WHEN 17 THEN 'bytea' WHEN 20 THEN 'bigint' WHEN 23 THEN 'integer'
-  WHEN 25 THEN 'text' WHEN 701 THEN 'double precision' WHEN 1082 THEN 'date'
-  WHEN 1083 THEN 'time without time zone' WHEN 1114 THEN 'timestamp without time zone'
-  WHEN 1184 THEN 'timestamp with time zone'
-  WHEN 1186 THEN 'interval' WHEN 1009 THEN 'text[]' WHEN 2287 THEN 'record[]'
-  WHEN 1700 THEN CASE WHEN $2 > 0
-    THEN concat('numeric(', ($2 - 4) / 65536, ',', ($2 - 4) % 65536, ')') ELSE 'numeric' END
-  ELSE '???' END;
-CREATE FUNCTION quote_ident AS
-  CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
-CREATE FUNCTION parse_ident AS string_to_array(replace($1, '"', ''), '.');
+CREATE FUNCTION format_type AS CASE
+  WHEN $1 = 1700 AND $2 > 0 THEN concat('numeric(', ($2 - 4) / 65536, ',', ($2 - 4) % 65536, ')')
+  WHEN $1 = 1043 AND $2 > 4 THEN concat('character varying(', $2 - 4, ')')
+  WHEN $1 = 0 THEN '-'
+  WHEN $1 IS NOT NULL THEN coalesce(listed('type names', $1::TEXT), '???') END;
 CREATE FUNCTION array_upper AS array_length($1, $2);
-CREATE FUNCTION to_regtype AS (SELECT max(known.oid) FROM pg_type known WHERE typname = $1);
-CREATE FUNCTION to_regclass AS
-  (SELECT max(id) FROM pg_catalog.relations WHERE $1 IN (name, 'public.' || name));
+CREATE FUNCTION to_regtype AS listed('type ids',
+  regexp_replace(lower(btrim($1)), '^"?pg_catalog"?\.|"| *\([0-9, ]*\)', '', 'g'))::INT;
+CREATE FUNCTION to_regclass AS listed('relation ids', "catalog name"($1))::INT;
 CREATE FUNCTION pg_get_viewdef AS
-  (SELECT max(definition) FROM pg_catalog.relations WHERE id = $1::INT);
-CREATE FUNCTION pg_table_is_visible AS $1 >= 16384;
+  (SELECT max(definition) FROM pg_catalog.relations WHERE id = $1::REGCLASS::INT AND kind <> 'r');
+CREATE FUNCTION pg_table_is_visible AS listed('relation names', $1::TEXT) !~ '^[a-z_]+\.';
 
 CREATE FUNCTION current_database AS 'tallyfold';
 CREATE FUNCTION current_catalog AS 'tallyfold';
@@ -123,21 +119,30 @@ CREATE FUNCTION session_user AS current_setting('session_authorization');
 CREATE FUNCTION user AS current_setting('session_authorization');
 CREATE FUNCTION pg_backend_pid AS current_setting('backend_pid')::INT;
 CREATE FUNCTION pg_my_temp_schema AS 0;
-CREATE FUNCTION pg_get_userbyid AS 'tallyfold';
-CREATE FUNCTION pg_encoding_to_char AS 'UTF8';
+CREATE FUNCTION pg_get_userbyid AS
+  CASE WHEN $1 = 10 THEN 'tallyfold' ELSE 'unknown (OID=' || $1 || ')' END;
+CREATE FUNCTION pg_encoding_to_char AS
+  CASE WHEN $1 IS NOT NULL THEN coalesce(listed('encodings', $1::TEXT), '') END;
 CREATE FUNCTION pg_is_in_recovery AS false;
 CREATE FUNCTION pg_type_is_visible AS true;
 CREATE FUNCTION pg_collation_is_visible AS true;
-CREATE FUNCTION has_table_privilege AS true;
-CREATE FUNCTION has_schema_privilege AS true;
-CREATE FUNCTION has_database_privilege AS true;
+
+-- The last argument of these is a pattern for the privileges that the session's token has.
+CREATE FUNCTION has_table_privilege AS
+  CASE WHEN listed('relation names', $1::REGCLASS::BIGINT::TEXT) IS NOT NULL THEN $2 ~* $3 END;
+CREATE FUNCTION has_schema_privilege AS $2 ~* $3;
+CREATE FUNCTION has_database_privilege AS $2 ~* $3;
 
 CREATE FUNCTION pg_advisory_unlock_all AS NULL::TEXT;
 CREATE FUNCTION obj_description AS NULL::TEXT;
 CREATE FUNCTION col_description AS NULL::TEXT;
 CREATE FUNCTION shobj_description AS NULL::TEXT;
 CREATE FUNCTION pg_get_partkeydef AS NULL::TEXT;
-CREATE FUNCTION pg_size_pretty AS NULL::TEXT;
-CREATE FUNCTION pg_table_size AS NULL::BIGINT;
-CREATE FUNCTION pg_relation_size AS NULL::BIGINT;
-CREATE FUNCTION pg_total_relation_size AS NULL::BIGINT;
+CREATE FUNCTION pg_tablespace_location AS '';
+
+CREATE FUNCTION pg_table_size AS listed('relation sizes', $1::REGCLASS::BIGINT::TEXT)::BIGINT;
+CREATE FUNCTION pg_relation_size AS pg_table_size($1);
+CREATE FUNCTION pg_total_relation_size AS pg_table_size($1);
+CREATE FUNCTION pg_indexes_size AS 0 * pg_table_size($1);
+CREATE FUNCTION pg_database_size AS listed('total sizes', $1::TEXT)::BIGINT;
+CREATE FUNCTION pg_tablespace_size AS pg_database_size($1);

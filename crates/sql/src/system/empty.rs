@@ -21,20 +21,23 @@ const EMPTY: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_co
     pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_get_keywords pg_index pg_indexes \
     pg_inherits pg_language pg_locks pg_opclass pg_operator pg_partitioned_table pg_policy pg_proc \
     pg_publication pg_publication_namespace pg_publication_rel pg_range pg_rewrite pg_sequence \
-    pg_sequences pg_shdescription pg_statistic_ext pg_tablespace pg_trigger \
+    pg_sequences pg_shdescription pg_statistic_ext pg_trigger \
     information_schema.check_constraints information_schema.constraint_column_usage \
     information_schema.key_column_usage information_schema.referential_constraints \
     information_schema.routines information_schema.sequences information_schema.table_constraints \
     information_schema.triggers";
 
 /// Columns that list options or privileges, of which there are none either.
-const NULL_COLUMNS: &str =
-    "attacl attfdwoptions attoptions datacl nspacl relacl reloptions relpartbound";
+const NULL_COLUMNS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions relpartbound spcacl spcoptions";
 
 const AGGREGATES: &str = "count sum min max avg bool_and bool_or array_agg string_agg json_agg";
 
+pub(super) fn names() -> impl Iterator<Item = &'static str> {
+    EMPTY.split(' ')
+}
+
 pub(super) fn is_listed(name: &str) -> bool {
-    EMPTY.split(' ').any(|listed| listed == name.trim_start_matches("pg_catalog."))
+    names().any(|listed| listed == name.trim_start_matches("pg_catalog."))
 }
 
 pub(super) fn prune(query: &mut Query) {

@@ -9,10 +9,14 @@
 //! 3. `tables` gives the rest their rows, through the views of `catalog.sql`.
 
 mod empty;
+mod lists;
 mod respell;
 mod tables;
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+};
 
 use arrow::array::RecordBatch;
 use datafusion::{
@@ -21,6 +25,7 @@ use datafusion::{
 };
 use serde::{Deserialize, Serialize};
 pub(crate) use tables::source;
+use tallyfold_model::{Right, TableId};
 
 use crate::{
     syntax::{self, name_of, parts_of},
@@ -34,6 +39,15 @@ pub struct System {
     pub tables: Vec<(String, RecordBatch)>,
     /// The session's settings, by name.
     pub settings: Vec<(String, String)>,
+    /// What the session's token allows.
+    pub rights: Vec<Right>,
+    /// What one copy of each table takes on disk, if the query [asks](Self::SIZES).
+    pub table_bytes: BTreeMap<TableId, u64>,
+}
+
+impl System {
+    /// Stands among the relations of a [`Subject::System`] if the query calls a function of sizes.
+    pub const SIZES: &str = "pg_catalog.sizes";
 }
 
 /// What a statement is about.
@@ -81,9 +95,11 @@ impl Subject {
     pub fn may_be_system(sql: &str) -> bool {
         let sql = sql.to_ascii_lowercase();
         let words = sql.split(|c: char| !c.is_alphanumeric() && c != '_');
-        words
-            .filter(|word| !word.is_empty())
-            .any(|word| word == "system" || is_catalog_name(word) || respell::is_function(word))
+        words.filter(|word| !word.is_empty()).any(|word| {
+            ["system", "regclass", "regtype"].contains(&word)
+                || is_catalog_name(word)
+                || respell::is_function(word)
+        })
     }
 
     pub(crate) fn of(sql: &str) -> Result<Self> {
@@ -142,6 +158,17 @@ impl Visitor for Named {
         };
         let named = named.filter(|named| !reads_namesake(named));
         self.with_queries.extend(named.map(|named| name_of(&named.alias.name)));
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Expr::Function(call) = expr
+            && let Some(name) = parts_of(&call.name).pop()
+            && name.ends_with("_size")
+            && respell::is_function(&name)
+        {
+            self.of_system.insert(System::SIZES.into());
+        }
         ControlFlow::Continue(())
     }
 

@@ -5,18 +5,19 @@ use std::{collections::HashMap, ops::ControlFlow, sync::LazyLock};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
-        self, BinaryOperator, DataType, Expr, FunctionArguments, Query, Value, VisitorMut,
+        self, BinaryOperator, DataType, Expr, FunctionArg::Unnamed,
+        FunctionArgExpr::Expr as Argument, FunctionArguments, Query, Value, VisitorMut,
     },
 };
 use tallyfold_model::Catalog;
 
-use super::{Fact, System, empty, tables};
+use super::{Fact, System, empty, lists, tables};
 use crate::{
     bind,
     error::carry,
     quoted,
     syntax::{self, name_of, number, parts_of, sql_of},
-    walk::WalkMut,
+    walk::{WalkMut, walk_expressions_mut},
 };
 
 /// What each function stands for.
@@ -32,8 +33,48 @@ pub(super) fn is_function(name: &str) -> bool {
 }
 
 pub(super) fn respell(query: &mut Query, catalog: &Catalog, system: &System) -> Result<()> {
+    if let ast::SetExpr::Select(select) = &mut *query.body {
+        for item in &mut select.projection {
+            if let ast::SelectItem::ExprWithAlias { expr, .. } = item {
+                show_name(expr)?;
+            }
+        }
+    }
     let mut respeller = Respeller { catalog, system };
-    query.walk_mut(&mut respeller).break_value().map_or(Ok(()), Err)
+    query.walk_mut(&mut respeller).break_value().map_or(Ok(()), Err)?;
+    // The lists come last, since they may be too long to be written out and read again.
+    let _ = walk_expressions_mut(query, |expr| {
+        if let Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) =
+            expr
+            && let [Unnamed(Argument(list)), Unnamed(Argument(key))] = &list.args[..]
+            && parts_of(name) == ["listed"]
+            && let Some(list) = text_of(list)
+            && let Some(call) = lists::look_up(list, key.clone(), catalog, system)
+        {
+            *expr = call;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Ok(())
+}
+
+/// If the value is a `regclass` or a `regtype`, puts the name that PostgreSQL shows in the place of the id.
+fn show_name(value: &mut Expr) -> Result<()> {
+    let of_type = match &mut *value {
+        Expr::Nested(inner) => return show_name(inner),
+        Expr::Cast { data_type, .. } => data_type.to_string(),
+        Expr::Function(call) => call.name.to_string(),
+        _ => return Ok(()),
+    };
+    let template = match of_type.to_lowercase().trim_start_matches("pg_catalog.") {
+        "regclass" | "to_regclass" => {
+            "CASE WHEN $1 = 0 THEN '-' ELSE coalesce(listed('relation names', $1::TEXT), $1::TEXT) END"
+        }
+        "regtype" | "to_regtype" => "format_type($1, -1)",
+        _ => return Ok(()),
+    };
+    let text = bind(template, &[format!("({})::BIGINT", sql_of(value))]).map_err(carry)?;
+    syntax::parse_expr(&text).map(|name| *value = name)
 }
 
 struct Respeller<'a> {
@@ -43,6 +84,16 @@ struct Respeller<'a> {
 
 impl VisitorMut for Respeller<'_> {
     type Break = DataFusionError;
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        let Expr::Cast { expr: value, data_type, .. } = expr else {
+            return ControlFlow::Continue(());
+        };
+        match data_type.to_string().to_lowercase().trim_start_matches("pg_catalog.") {
+            "text" | "name" | "varchar" | "character varying" => syntax::flow(show_name(value)),
+            _ => ControlFlow::Continue(()),
+        }
+    }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         let respelt = self.expr(std::mem::replace(expr, Expr::value(Value::Null)));
@@ -169,17 +220,20 @@ impl Respeller<'_> {
     }
 
     fn call(&mut self, name: &str, arguments: &[ast::FunctionArg]) -> Result<Option<Expr>> {
-        if let (
-            "current_setting",
-            [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(name)), ..],
-        ) = (name, arguments)
+        if let ("current_setting", [Unnamed(Argument(name)), ..]) = (name, arguments)
             && let Some(name) = text_of(name)
         {
             let found = self.system.settings.iter().find(|(it, _)| it.eq_ignore_ascii_case(name));
             let value = found.map_or("NULL::TEXT".into(), |(_, value)| quoted(value));
             return self.written(&value, &[]).map(Some);
         }
-        let arguments: Vec<_> = arguments.iter().map(|it| format!("({})", sql_of(it))).collect();
+        let mut arguments: Vec<_> =
+            arguments.iter().map(|it| format!("({})", sql_of(it))).collect();
+        if name.ends_with("_privilege") {
+            // There is only one role, so it need not be named.
+            arguments.drain(..arguments.len().saturating_sub(2));
+            arguments.push(quoted(&lists::held_privileges(self.system)));
+        }
         if name == "current_schemas" && arguments == ["(true)"] {
             return self.written("ARRAY['pg_catalog', 'public']", &[]).map(Some);
         }
@@ -196,7 +250,11 @@ impl Respeller<'_> {
     fn cast(&mut self, value: Expr, to: &str) -> Result<Expr> {
         let template = match (to, text_of(&value)) {
             ("regclass", Some(name)) if name.parse::<u32>().is_err() => {
-                return Ok(number(&tables::oid_of(name, self.catalog)?.to_string()));
+                return Ok(number(&tables::oid_of(name, self.catalog, self.system)?.to_string()));
+            }
+            ("regclass", None) => {
+                // It is a name or an id. A name that is not listed is left to fail in the cast.
+                "coalesce(to_regclass($1::TEXT)::BIGINT::TEXT, $1::TEXT)::BIGINT".into()
             }
             ("regproc", Some(_)) => "replace($1, 'pg_catalog.', '')".into(),
             ("regtype", Some(_)) => "to_regtype($1)".into(),

@@ -7,21 +7,24 @@ use arrow::{
     datatypes::{DataType, Field},
 };
 use datafusion::{common::TableReference, error::Result, logical_expr::TableSource};
-use tallyfold_model::{Catalog, Code, Error, Table, ViewId};
+use tallyfold_model::{Catalog, Code, Error, TableId, ViewId};
 
-use super::{System, qualified};
+use super::{System, empty, qualified};
 use crate::{
     error::carry,
     names::{Names, in_memory},
+    scalar::catalog::{quote_ident, shortest_name},
     syntax::{self, shown_name},
     types::{self, postgres_type},
-    typing, words,
+    typing,
 };
 
 /// PostgreSQL numbers users' objects from here. `catalog.sql` has the same three numbers.
 const FIRST_OID: u32 = 16384;
 const PUBLIC: i32 = 2200;
 const SYSTEM: i32 = 9000;
+/// The relations of the catalog itself are numbered from here. `pg_class` does not list them.
+const FIRST_OF_CATALOG: i32 = 10_000;
 
 /// The name and the body of each definition in `catalog.sql` that begins so.
 pub(super) fn definitions(begins: &str) -> impl Iterator<Item = (&'static str, &'static str)> {
@@ -39,22 +42,33 @@ pub(super) fn exists(name: &str) -> bool {
 }
 
 // An id is the same at every gateway, and for as long as its table or view exists.
-fn table_oid(table: &Table) -> i32 {
-    table.id.0.wrapping_mul(2).wrapping_add(FIRST_OID) as i32
+pub(super) fn table_oid(table: TableId) -> i32 {
+    table.0.wrapping_mul(2).wrapping_add(FIRST_OID) as i32
 }
 
 fn view_oid(view: ViewId) -> i32 {
     view.0.wrapping_mul(2).wrapping_add(FIRST_OID + 1) as i32
 }
 
-/// The id of the relation that a text names. The catalog does not list itself, so its own get 0.
-pub(super) fn oid_of(text: &str, catalog: &Catalog) -> Result<i32> {
-    let name = words(text).map_err(carry)?.pop().unwrap_or_default();
-    let of_table = catalog.table(&name).ok().map(|table| table_oid(table));
-    let found = of_table.or(catalog.view(&name).map(|view| view_oid(view.id)));
-    let found = found.or(catalog.plain_views.get(&name).map(|view| view_oid(view.id)));
+/// Every relation's [shortest name](shortest_name), with its id.
+pub(super) fn named_oids(
+    catalog: &Catalog,
+    system: &System,
+) -> impl Iterator<Item = (String, i32)> {
+    let listed = listed(catalog, system).into_iter().map(|(id, schema, name, ..)| match schema {
+        SYSTEM => (format!("system.{name}"), id),
+        _ => (quote_ident(name), id),
+    });
+    let of_catalog = definitions("CREATE VIEW ").map(|(name, _)| name).chain(empty::names());
+    Vec::from_iter(of_catalog.map(String::from).zip(FIRST_OF_CATALOG..).chain(listed)).into_iter()
+}
+
+/// The id of the relation that a text names.
+pub(super) fn oid_of(text: &str, catalog: &Catalog, system: &System) -> Result<i32> {
+    let name = shortest_name(text)?;
+    let found = named_oids(catalog, system).filter(|(listed, _)| *listed == name).last();
     let unknown = || carry(Error::new(Code::UnknownTable, format!("there is no table \"{text}\"")));
-    found.or(qualified(&[name]).map(|_| 0)).ok_or_else(unknown)
+    found.map(|(_, id)| id).ok_or_else(unknown)
 }
 
 /// What a name stands for in a query about the system, if it is one of the system's.
@@ -87,9 +101,13 @@ fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(values))
 }
 
-fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
+/// The id, the schema, the name, the kind and the query of each relation in `pg_class`.
+fn listed<'a>(
+    catalog: &'a Catalog,
+    system: &'a System,
+) -> Vec<(i32, i32, &'a str, &'a str, &'a str)> {
     let tables =
-        catalog.visible_tables().map(|it| (table_oid(it), PUBLIC, &*it.spec.name, "r", ""));
+        catalog.visible_tables().map(|it| (table_oid(it.id), PUBLIC, &*it.spec.name, "r", ""));
     let views =
         catalog.views.values().map(|it| (view_oid(it.id), PUBLIC, &*it.name, "m", &*it.select));
     let plain_views = catalog
@@ -98,7 +116,11 @@ fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
         .map(|(name, it)| (view_oid(it.id), PUBLIC, &**name, "v", &*it.select));
     let ours =
         (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, &**name, "v", ""));
-    let all: Vec<_> = tables.chain(views).chain(plain_views).chain(ours).collect();
+    tables.chain(views).chain(plain_views).chain(ours).collect()
+}
+
+fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
+    let all = listed(catalog, system);
     Ok(RecordBatch::try_from_iter([
         ("id", numbers(all.iter().map(|it| it.0))),
         ("namespace", numbers(all.iter().map(|it| it.1))),
@@ -116,7 +138,7 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
     for table in names.catalog.visible_tables() {
         let columns = table.spec.columns.iter();
         let fields = columns.map(|it| Field::new(&it.name, it.column_type.arrow(), it.nullable));
-        add(table_oid(table), fields.collect());
+        add(table_oid(table.id), fields.collect());
     }
     let shown = |field: &Arc<Field>| {
         Field::new(shown_name(field.name()), types::canonical(field.data_type()), true)

@@ -16,12 +16,13 @@ use datafusion::{
     },
 };
 use tallyfold_model::TimeSpan;
+use tallyfold_summary::{Numeric, Rounding};
 
 use super::{Typer, expr::is_quoted, fold, guarded_logic};
 use crate::{
     error::unsupported,
     scalar,
-    types::{MOST_DIGITS, digits},
+    types::{MOST_DIGITS, digits, is_numeric},
 };
 
 pub(super) fn compares(op: Operator) -> bool {
@@ -38,6 +39,14 @@ fn at_or_below(constant: &Expr, to: &DataType) -> Option<(Expr, bool)> {
         }
         ScalarValue::Int32(Some(value)) => (value.into(), 0),
         ScalarValue::Int64(Some(value)) => (value.into(), 0),
+        ref numeric @ ScalarValue::Decimal128(Some(packed), ..)
+            if is_numeric(&numeric.data_type()) =>
+        {
+            let (exact, places) = (Numeric::from_packed(packed), digits(to)?.1);
+            let below = exact.round(places, Rounding::Down)?;
+            // One more place tells whether the constant lies between two values of the type.
+            (below.to_units(places)?.checked_mul(10)? + i128::from(below != exact), places + 1)
+        }
         ScalarValue::Decimal128(Some(value), _, scale) => (value, i32::from(scale)),
         _ => return None,
     };
@@ -117,7 +126,7 @@ impl Typer<'_> {
     /// The values in one type that holds them all, and that Arrow orders as PostgreSQL does.
     fn measured(&self, values: Vec<Expr>) -> Result<Vec<Expr>> {
         let mut shared = self.shared_type(&values)?;
-        if let DataType::Decimal128(MOST_DIGITS, scale) = shared {
+        if let DataType::Decimal128(MOST_DIGITS, scale @ 0..) = shared {
             let space = i32::from(MOST_DIGITS) - i32::from(scale);
             let is_wider = |value| {
                 self.type_of(value).is_ok_and(|own| digits(&own).is_some_and(|own| own.0 > space))

@@ -25,16 +25,18 @@ use datafusion::{
 };
 use tallyfold_model::{Code, Error};
 
-use super::{intervals::holds_interval, time};
+use super::{intervals::holds_interval, numeric, time, uses};
 use crate::{
     aggregate,
     error::{bad_sql, carry, unsupported},
+    names::FUNCTIONS,
     parameters, scalar,
     size::{constant_bytes, total_bytes},
     syntax::LABEL,
     template::condition_name,
     types::{
-        MOST_DIGITS, TIMESTAMP, canonical, common, decimal, digits, holds, type_name, wall_clock,
+        MOST_DIGITS, TIMESTAMP, as_shown, canonical, common, decimal, digits, holds, is_numeric,
+        type_name, wall_clock,
     },
 };
 
@@ -106,7 +108,7 @@ pub(crate) fn fold(expr: Expr) -> Expr {
 
 /// Whether a node is one that queries commonly keep from the values on which it fails.
 pub(crate) fn may_fail(node: &Expr) -> bool {
-    matches!(node, Expr::ScalarFunction(call) if match call.name() {
+    matches!(node, Expr::ScalarFunction(call) if match call.name().trim_start_matches(numeric::PREFIX) {
         "/" | "%" => call.args[1].as_literal().is_none_or(|divisor| {
             ScalarValue::new_zero(&divisor.data_type()).is_ok_and(|zero| zero == *divisor)
         }),
@@ -141,6 +143,13 @@ fn quoted_decimal(expr: &Expr) -> Option<Expr> {
     })
 }
 
+/// A quoted NaN or infinity as a double, since no numeric holds it.
+fn quoted_beyond_numbers(expr: &Expr) -> Option<Expr> {
+    let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return None };
+    let is_word = !text.contains(|sign: char| sign.is_ascii_digit());
+    text.trim_ascii().parse::<f64>().ok().filter(|_| is_word).map(lit)
+}
+
 /// A decimal with just the digits that the text has.
 fn exact_decimal(text: &str) -> Option<Expr> {
     let (value, exponent) = scalar::parse_decimal(text)?;
@@ -162,6 +171,7 @@ fn lists_more_places(expr: &Expr, scale: i8) -> bool {
 /// The type that a value has once `=` has compared it with another, which is the type of `nullif`.
 fn compared_as(own: &DataType, other: &DataType) -> DataType {
     match (digits(own), other) {
+        _ if is_numeric(own) || is_numeric(other) => common(own, other).unwrap_or(own.clone()),
         (Some(_), DataType::Float64) => DataType::Float64,
         (Some((before, after)), DataType::Decimal128(..)) => decimal(before, after),
         _ => own.clone(),
@@ -188,10 +198,13 @@ impl<'a> Typer<'a> {
     }
 
     pub(crate) fn convert(&self, expr: Expr, to: &DataType) -> Result<Expr> {
-        let expr = parameters::note_conversion(expr, to);
+        let expr = parameters::note_conversion(expr, &as_shown(to));
         let from = self.type_of(&expr)?;
         match expr {
             _ if from == *to => Ok(expr),
+            _ if holds(&from, is_numeric) || holds(to, is_numeric) => {
+                self.convert_numeric(expr, &from, to)
+            }
             _ if Self::depends_on_kind(&from, to) => self.convert_time(expr, &from, to),
             Expr::Literal(value, _) => {
                 let converted = scalar::convert(&value.to_array()?, to)?;
@@ -262,11 +275,14 @@ impl<'a> Typer<'a> {
     /// Reads the quoted constants among values whose shared type is a decimal. In that type, they would
     /// be rounded first. Those that also meet a double stay as they are, since a decimal has no negative zero.
     pub(super) fn read_decimals(&self, values: &mut [Expr]) {
-        if matches!(self.shared_type(values), Ok(DataType::Decimal128(..))) {
-            for value in values {
-                if let Some(decimal) = quoted_decimal(value) {
-                    *value = decimal;
-                }
+        let read = match self.shared_type(values) {
+            Ok(shared) if is_numeric(&shared) => quoted_beyond_numbers,
+            Ok(DataType::Decimal128(..)) => quoted_decimal,
+            _ => return,
+        };
+        for value in values {
+            if let Some(number) = read(value) {
+                *value = number;
             }
         }
     }
@@ -415,17 +431,24 @@ impl<'a> Typer<'a> {
 
     pub(super) fn call(&self, call: Expr) -> Result<Expr> {
         let Expr::ScalarFunction(ScalarFunction { func, mut args }) = call else { return Ok(call) };
+        let is_in_doubles = uses::asks_for_doubles(&func);
+        let func = if is_in_doubles { FUNCTIONS.scalars[func.name()].clone() } else { func };
         let name = func.name();
         if ["+", "-", "*", "/", "%", "nullif"].contains(&name) {
             self.read_decimals(&mut args);
         } else if let ("width_bucket", [numbers @ .., _]) = (name, &mut args[..]) {
             self.read_decimals(numbers);
         }
-        let given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
+        let mut given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
+        if !is_in_doubles && let Some(call) = self.numeric_call(name, &args, &given)? {
+            return Ok(call);
+        }
+        self.show_unless_chosen(name, &mut args, &mut given)?;
         let wanted = scalar::operand_types(&func, &given)?;
         match (name, &args[..]) {
             _ if time::reads_clock(name) => return self.clock(name),
             ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
+            ("time_bucket", _) => return self.time_bucket(args, &given),
             ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
             ("numeric", [text]) if let Some(decimal) = quoted_decimal(text) => return Ok(decimal),
             ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {

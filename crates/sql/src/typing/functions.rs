@@ -72,6 +72,7 @@ impl Typer<'_> {
     /// Types an operator that is not logic, arithmetic or a comparison.
     pub(super) fn operator(&self, BinaryExpr { left, op, right }: BinaryExpr) -> Result<Expr> {
         use Operator::*;
+        let [left, right] = [self.shown(*left)?, self.shown(*right)?].map(Box::new);
         match op {
             RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch => {
                 let flags = matches!(op, RegexIMatch | RegexNotIMatch).then(|| lit("i"));

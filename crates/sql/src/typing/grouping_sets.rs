@@ -13,7 +13,7 @@ use datafusion::{
     logical_expr::{BinaryExpr, Expr, GroupingSet, Operator, expr_rewriter::NamePreserver, lit},
 };
 
-use super::{Typer, fold, time::erased_node};
+use super::{Typer, erase::erased_node, fold};
 use crate::error::unsupported;
 
 impl Typer<'_> {
@@ -74,7 +74,7 @@ impl Typer<'_> {
                 // A conversion has its type as a NULL. To take a few other calls for NULL only refuses more.
                 Expr::ScalarFunction(call)
                     if call.args.iter().any(is_null)
-                        && !matches!(call.name(), "cast" | "relabel") =>
+                        && !matches!(call.name(), "cast" | "relabel" | "numeric unpack") =>
                 {
                     null
                 }

@@ -4,13 +4,16 @@
 //! to the root. Afterwards every conversion is explicit, an expression is one of the few kinds
 //! that `wire` can encode, and two ways to write a condition have become the same tree.
 
+mod bucket;
 mod compare;
+mod erase;
 mod expr;
 mod functions;
 mod grouping_sets;
 mod intervals;
-mod rounding;
+mod numeric;
 mod time;
+mod uses;
 mod using;
 mod window;
 
@@ -33,6 +36,7 @@ use datafusion::{
 };
 use expr::is_quoted;
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};
+pub(crate) use numeric::is_costly;
 pub(crate) use time::{are_wall_clock, reads_clock};
 pub(crate) use window::by_order as windows_by_order;
 
@@ -52,12 +56,12 @@ pub(crate) fn typed_with_kinds(
     plan: LogicalPlan,
     now_micros: Option<i64>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
-    let plan = rounding::as_numerics_round(plan)?;
+    let plan = uses::marked(plan)?;
     let run = |pass: &Pass| -> Result<_> {
-        let plan = typed_within(plan.clone(), &DFSchema::empty(), pass)?;
+        let plan = numeric::shown(typed_within(plan.clone(), &DFSchema::empty(), pass)?)?;
         let fields = plan.schema().fields().iter();
         let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
-        Ok((time::erase(plan)?, types))
+        Ok((erase::erase(plan)?, types))
     };
     let pass = Pass {
         now_micros,
@@ -210,13 +214,7 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
             LogicalPlan::Join(join).recompute_schema()
         }
         LogicalPlan::Limit(Limit { skip, fetch, input }) => {
-            let count = |rows: Box<Expr>| match rows.as_literal() {
-                // Which way its half is rounded depends on whether it stands for a `NUMERIC`.
-                Some(ScalarValue::Float64(Some(rows))) if rows.fract() == 0.5 => {
-                    Err(unsupported("a number of rows must be whole; round it"))
-                }
-                _ => typer.convert(*rows, &DataType::Int64).map(Box::new),
-            };
+            let count = |rows: Box<Expr>| typer.convert(*rows, &DataType::Int64).map(Box::new);
             let (skip, fetch) = (skip.map(count).transpose()?, fetch.map(count).transpose()?);
             Ok(LogicalPlan::Limit(Limit { skip, fetch, input }))
         }
@@ -350,8 +348,10 @@ pub(crate) fn renamed(
     input: Arc<LogicalPlan>,
     names: &DFSchema,
 ) -> Result<LogicalPlan> {
+    Ok(LogicalPlan::Projection(Projection::try_new(named_as(columns, names), input)?))
+}
+
+fn named_as(columns: Vec<Expr>, names: &DFSchema) -> Vec<Expr> {
     let named = columns.into_iter().zip(names.iter());
-    let named =
-        named.map(|(expr, (table, field))| expr.alias_qualified(table.cloned(), field.name()));
-    Ok(LogicalPlan::Projection(Projection::try_new(named.collect(), input)?))
+    named.map(|(expr, (table, field))| expr.alias_qualified(table.cloned(), field.name())).collect()
 }

@@ -5,31 +5,27 @@
 //! keeps the value. They differ only in which way `AT TIME ZONE` converts, and in their text.
 //!
 //! So a wall-clock time has [a type of its own](wall_clock) only while a plan is typed. Those few
-//! operations become different functions here, and [`erase`] then leaves one kind of timestamp.
+//! operations become different functions here, and [`erase`](super::erase) then leaves one kind of timestamp.
 //! Pruning, rollups and caches see `ts::timestamp` as plain `ts`.
-
-use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::{
-    common::{
-        DFSchemaRef, ScalarValue,
-        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
-    },
+    common::ScalarValue,
     error::Result,
-    logical_expr::{Expr, LogicalPlan, expr::ScalarFunction, lit},
+    logical_expr::{Expr, expr::ScalarFunction, lit},
 };
 use tallyfold_model::TimeSpan;
 
-use super::{Typer, expr::evaluate, fold, retyped};
+use super::{Typer, erase::relabel, expr::evaluate, fold};
 use crate::{
     error::unsupported,
     scalar,
-    types::{INTERVAL, TIMESTAMP, holds, is_wall_clock, wall_clock, with_timestamps},
+    types::{INTERVAL, TIMESTAMP, holds, is_wall_clock, wall_clock},
 };
 
 /// The functions whose texts and intervals are settings: a unit, a format or a zone.
-const WITH_SETTINGS: [&str; 5] = ["date_trunc", "date_part", "extract", "timezone", "to_char"];
+const WITH_SETTINGS: [&str; 6] =
+    ["calendar_bucket", "date_trunc", "date_part", "extract", "timezone", "to_char"];
 
 /// Whether a function of these operands works on wall-clock times. Beside an instant, a wall-clock
 /// time is taken for one.
@@ -67,10 +63,7 @@ impl Typer<'_> {
             (DataType::Timestamp(..), _) => value,
             _ => self.convert(value, &TIMESTAMP)?,
         };
-        Ok(match micros {
-            Expr::Literal(constant, _) => relabelled(&constant, to)?,
-            _ => scalar::call("relabel", vec![micros, lit(ScalarValue::try_from(to)?)]),
-        })
+        relabel(micros, to)
     }
 
     /// Gives a call of a builtin the kind of timestamp that PostgreSQL's has.
@@ -137,56 +130,4 @@ pub(super) fn check_settings(call: &mut ScalarFunction, wanted: &[DataType]) -> 
         *spelling = own_name.to_owned();
     }
     Ok(())
-}
-
-/// The typed plan with every wall-clock time as a plain timestamp of the same microseconds.
-pub(super) fn erase(plan: LogicalPlan) -> Result<LogicalPlan> {
-    // Each wall-clock time stems from a constant of that type, if only the NULL in a `relabel`.
-    let search = plan.apply_with_subqueries(|step| {
-        step.apply_expressions(|expr| {
-            let is_found = expr.exists(|node| Ok(node.as_literal().is_some_and(has_wall_clock)))?;
-            Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-        })
-    })?;
-    if search != TreeNodeRecursion::Stop {
-        return Ok(plan);
-    }
-    let erased = plan.transform_up_with_subqueries(|step| {
-        let mut step = step.map_expressions(|expr| expr.transform_up(erased_node)).data()?;
-        match &mut step {
-            LogicalPlan::Values(values) => values.schema = erased_schema(&values.schema)?,
-            LogicalPlan::Union(union) => union.schema = erased_schema(&union.schema)?,
-            _ => step = step.recompute_schema()?,
-        }
-        Ok(Transformed::yes(step))
-    });
-    erased.data()
-}
-
-fn has_wall_clock(constant: &ScalarValue) -> bool {
-    holds(&constant.data_type(), is_wall_clock)
-}
-
-pub(super) fn erased_node(node: Expr) -> Result<Transformed<Expr>> {
-    Ok(Transformed::yes(match node {
-        Expr::ScalarFunction(mut call) if call.name() == "relabel" => call.args.swap_remove(0),
-        Expr::Literal(constant, _) if has_wall_clock(&constant) => {
-            relabelled(&constant, &with_timestamps(&constant.data_type(), &TIMESTAMP))?
-        }
-        Expr::OuterReferenceColumn(field, column) => {
-            let erased = with_timestamps(field.data_type(), &TIMESTAMP);
-            let field = Arc::unwrap_or_clone(field).with_data_type(erased);
-            Expr::OuterReferenceColumn(field.into(), column)
-        }
-        other => return Ok(Transformed::no(other)),
-    }))
-}
-
-fn erased_schema(schema: &DFSchemaRef) -> Result<DFSchemaRef> {
-    let types = schema.fields().iter().map(|field| with_timestamps(field.data_type(), &TIMESTAMP));
-    retyped(schema, &types.collect::<Vec<_>>())
-}
-
-fn relabelled(constant: &ScalarValue, to: &DataType) -> Result<Expr> {
-    Ok(lit(ScalarValue::try_from_array(&scalar::convert(&constant.to_array()?, to)?, 0)?))
 }

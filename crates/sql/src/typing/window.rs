@@ -19,7 +19,7 @@ use crate::{
     aggregate,
     error::{bad_sql, unsupported},
     scalar,
-    types::{TIMESTAMP, type_name},
+    types::{TIMESTAMP, is_numeric, type_name},
 };
 
 /// The functions of one step must be in the same order, and typing may have changed the keys of some.
@@ -124,6 +124,9 @@ impl Typer<'_> {
                         ));
                     }
                     self.convert(key.expr.clone(), &TIMESTAMP)?
+                }
+                own if is_numeric(&own) => {
+                    self.call(scalar::call("numeric", vec![key.expr.clone()]))?
                 }
                 // An integer and its offset might overflow, which would reach to the NULLs.
                 DataType::Int32 | DataType::Int64 | DataType::Decimal128(..) => {

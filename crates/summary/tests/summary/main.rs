@@ -4,6 +4,7 @@ mod bounds;
 mod data;
 mod exact;
 mod laws;
+mod numeric;
 mod pairs;
 mod wire;
 

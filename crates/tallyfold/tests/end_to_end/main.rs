@@ -12,6 +12,7 @@ mod faults;
 mod greed;
 mod harness;
 mod interruptions;
+mod introspection;
 mod load;
 mod offsets;
 mod operations;

@@ -16,7 +16,7 @@ use crate::{
 /// A deletion that cannot be located now counts as touching all that its predicate allows.
 pub async fn locate_deletions(context: &Context, shard: Shard, table: &Table) {
     if let Err(error) = contained(try_locate(context, shard, table)).await.flatten() {
-        tracing::debug!(%shard, %error, "the rows of a deletion were not located");
+        tracing::debug!(%shard, error = error.for_log(), "the rows of a deletion were not located");
     }
 }
 

@@ -158,7 +158,7 @@ impl ShardSummaries {
     }
 
     fn give_up(&self, view: ViewId, error: &Error) {
-        tracing::warn!(%view, shard = %self.shard, %error, "not keeping a rollup");
+        tracing::warn!(%view, shard = %self.shard, error = error.for_log(), "not keeping a rollup");
         self.rollups.lock().insert(view, None);
     }
 

@@ -3,6 +3,7 @@
 //! A kernel sees a timestamp as a count of microseconds. Whether that is an instant or a wall-clock
 //! time is settled in `typing::time`, which picks the function where the two differ.
 
+pub(super) mod bucket;
 pub(super) mod calendar;
 pub(super) mod extract;
 pub(super) mod interval;
@@ -173,18 +174,30 @@ fn floor(time: i64, width: i64, origin: i64) -> Evaluated<i64> {
     time.checked_sub(since.rem_euclid(width)).ok_or_else(|| overflow("TIMESTAMP"))
 }
 
-/// The buckets that `date_trunc` cuts time into.
+/// How many months lie between the start of the year 0 and the month of this time.
+fn month_number(time: i64) -> Evaluated<i32> {
+    civil(time).map(|time| time.year() * 12 + time.month0() as i32)
+}
+
+/// The buckets that `date_trunc` and `time_bucket` cut time into.
 #[derive(Clone, Copy)]
 enum Buckets {
-    Fixed { width: i64, origin: i64 },
-    Months { count: i32, first_year: i32 },
+    Fixed {
+        width: i64,
+        origin: i64,
+    },
+    /// So many months each, of which one has the [number](month_number) `first`.
+    Months {
+        count: i32,
+        first: i32,
+    },
 }
 
 impl Buckets {
     fn of(unit: &str) -> Evaluated<Self> {
         const A_MONDAY: i64 = 4 * DAY;
         let fixed = |width, origin| Self::Fixed { width, origin };
-        let months = |count, first_year| Self::Months { count, first_year };
+        let months = |count, first_year: i32| Self::Months { count, first: first_year * 12 };
         Ok(match unit {
             "microsecond" => fixed(1, 0),
             "millisecond" => fixed(1000, 0),
@@ -206,10 +219,9 @@ impl Buckets {
     fn start(self, time: i64) -> Evaluated<i64> {
         match self {
             Self::Fixed { width, origin } => floor(time, width, origin),
-            Self::Months { count, first_year } => {
-                let time = civil(time)?;
-                let month = time.year() * 12 + time.month0() as i32;
-                let month = month - (month - first_year * 12).rem_euclid(count);
+            Self::Months { count, first } => {
+                let month = month_number(time)?;
+                let month = month.saturating_sub((month - first).rem_euclid(count));
                 let year = month.div_euclid(12);
                 let start = NaiveDate::from_ymd_opt(year, month.rem_euclid(12) as u32 + 1, 1);
                 calendar::micros_of(start.map(|start| start.and_time(NaiveTime::MIN)))

@@ -1,0 +1,112 @@
+//! The forms of `time_bucket(width, time [, zone] [, origin] [, offset])`.
+
+use arrow::datatypes::{DataType, IntervalMonthDayNano as Interval};
+use datafusion::{
+    common::ScalarValue,
+    error::Result,
+    logical_expr::{Expr, lit},
+};
+use tallyfold_model::time::{DAY, Zone, parse_instant};
+
+use super::{Typer, are_wall_clock, expr::is_quoted, fold};
+use crate::{
+    error::bad_sql,
+    scalar,
+    types::{INTERVAL, TIMESTAMP, wall_clock},
+};
+
+/// Buckets of months are counted from January 2000, and all others from its first Monday.
+const DEFAULT_ORIGIN: i64 = 10_959 * DAY;
+
+/// The arguments that follow the width and the time.
+#[derive(Default)]
+struct Options {
+    zone: Option<Expr>,
+    origin: Option<Expr>,
+    offset: Option<Expr>,
+}
+
+impl Typer<'_> {
+    /// Types a call of `time_bucket`, which has at least a width and a time.
+    pub(super) fn time_bucket(&self, mut arguments: Vec<Expr>, given: &[DataType]) -> Result<Expr> {
+        if given[1].is_integer() {
+            let shared = self.shared_type(&arguments)?;
+            let wide = arguments.into_iter().map(|it| self.convert(it, &DataType::Int64));
+            let call = scalar::call("time_bucket", wide.collect::<Result<_>>()?);
+            return self.convert(fold(call), &shared);
+        }
+        let Options { zone, origin, offset } = self.options(arguments.split_off(2), &given[2..])?;
+        let is_wall_clock = zone.is_none() && are_wall_clock(given);
+        let kind = if is_wall_clock { wall_clock() } else { TIMESTAMP };
+        let micros = |time| self.convert(self.convert(time, &kind)?, &TIMESTAMP);
+        let time = micros(arguments.remove(1))?;
+        let width = self.convert(arguments.remove(0), &INTERVAL)?;
+        let offset = self.convert(offset.unwrap_or(lit("0")), &INTERVAL)?;
+        let origin = match (origin, &zone) {
+            (None, _) => instant(DEFAULT_ORIGIN),
+            (Some(origin), None) => micros(origin)?,
+            (Some(origin), Some(zone)) => {
+                fold(scalar::call("timezone", vec![zone.clone(), micros(origin)?]))
+            }
+        };
+        let is_of_days =
+            |length: &Expr| interval(length).is_some_and(|it| it.nanoseconds % (DAY * 1000) == 0);
+        let gives_dates = given[1] == DataType::Date32
+            && zone.is_none()
+            && [&width, &offset].into_iter().all(is_of_days)
+            && !given.iter().any(|own| matches!(own, DataType::Timestamp(..)));
+        let call = match (&zone, phase(&width, &origin, &offset)) {
+            (None, Some(0)) => scalar::call("date_bin", vec![width, time]),
+            (None, Some(phase)) => scalar::call("date_bin", vec![width, time, instant(phase)]),
+            _ => {
+                let operands = vec![width, time, origin, offset, zone.unwrap_or(lit("UTC"))];
+                self.call(scalar::call("calendar_bucket", operands))?
+            }
+        };
+        self.convert(fold(call), if gives_dates { &DataType::Date32 } else { &kind })
+    }
+
+    /// Tells the options apart by their types, and a quoted constant by what it spells.
+    fn options(&self, arguments: Vec<Expr>, given: &[DataType]) -> Result<Options> {
+        let mut options = Options::default();
+        for (at, (value, own)) in arguments.into_iter().zip(given).enumerate() {
+            let constant = value.as_literal();
+            let text = constant.and_then(|it| it.try_as_str()?).map(str::trim_ascii);
+            let is_interval =
+                || is_quoted(&value) && self.convert(value.clone(), &INTERVAL).is_ok();
+            let option = match (own, text) {
+                // After a zone, NULL stands for the default.
+                _ if options.zone.is_some() && constant.is_some_and(ScalarValue::is_null) => {
+                    continue;
+                }
+                (_, Some(text)) if parse_instant(text).is_some() => &mut options.origin,
+                (_, Some(text)) if at == 0 && Zone::named(text).is_some() => &mut options.zone,
+                _ if *own == INTERVAL || is_interval() => &mut options.offset,
+                (DataType::Utf8, _) if at == 0 => &mut options.zone,
+                _ => &mut options.origin,
+            };
+            if option.replace(value).is_some() {
+                let form = "time_bucket(width, time [, zone] [, origin] [, offset])";
+                return Err(bad_sql(format!("\"time_bucket\" is written {form}")));
+            }
+        }
+        Ok(options)
+    }
+}
+
+fn instant(micros: i64) -> Expr {
+    lit(ScalarValue::TimestampMicrosecond(Some(micros), None))
+}
+
+fn interval(value: &Expr) -> Option<Interval> {
+    let ScalarValue::IntervalMonthDayNano(interval) = value.as_literal()? else { return None };
+    *interval
+}
+
+/// How long after the start of 1970 a bucket begins, if all buckets have one known width.
+fn phase(width: &Expr, origin: &Expr, offset: &Expr) -> Option<i64> {
+    let micros = |length| scalar::shift(0, interval(length).filter(|it| it.months == 0)?, 1).ok();
+    let ScalarValue::TimestampMicrosecond(origin, _) = origin.as_literal()? else { return None };
+    let width = micros(width).filter(|width| *width > 0)?;
+    Some((*origin)?.checked_add(micros(offset)?)?.rem_euclid(width))
+}
