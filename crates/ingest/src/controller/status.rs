@@ -47,6 +47,7 @@ pub struct NodeStatus {
     pub disk_failing: bool,
     /// How many of its files cannot be read, or have missed an erasure, and are kept until their
     /// batches are held again.
+    #[serde(rename = "files_set_aside")]
     pub files_quarantined: u64,
     /// Whether it is on its way out.
     pub retiring: bool,
