@@ -67,6 +67,14 @@ impl BatchCopy {
     }
 }
 
+/// The rows of a copy, with as many of its table's columns as it was stored with.
+pub fn decode(table: &Table, mut copy: Reader) -> Result<RecordBatch> {
+    let width = copy.clone().column_count()?.min(table.spec.columns.len());
+    let stored = table.spec.arrow_schema().project(&Vec::from_iter(0..width));
+    let rows = copy.rows(&stored.expect("the columns are the table's").into(), None)?;
+    copy.finish().map(|()| rows)
+}
+
 #[cfg(test)]
 mod tests {
     use arrow::array::{ArrayRef, Int64Array};

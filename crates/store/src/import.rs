@@ -12,33 +12,38 @@ use tallyfold_model::{
 };
 
 use crate::{
-    BatchCopy, Erasure, Store, StoreConfig, TrimmedDigest, Wanted,
-    batch::{Batch, Listing},
+    batch::{Batch, Listing, Wanted},
+    batch_copy::{BatchCopy, TrimmedDigest},
     compaction::write_units,
-    folder::{Folder, Surroundings},
+    config::StoreConfig,
+    context::StoreContext,
+    erasure_progress::Erasure,
+    folder::Folder,
     log::LogCopy,
     recovery::folder_path,
-    segment::Segment,
+    segment_handle::Segment,
+    shard::LocalShard,
     source::Source,
+    store::Store,
 };
 pub use crate::{
+    batch_copy::decode,
     frame::{Framing, HEADER_BYTES, OVERHEAD_BYTES},
     log::read_whole,
     parity::mend_unopened,
-    verification::decode,
 };
 
 /// A shard that is being written.
 #[derive(Clone)]
 pub struct ShardImport {
-    around: Arc<Surroundings>,
+    context: Arc<StoreContext>,
     shard: Shard,
     erasure: Erasure,
 }
 
 /// One span of such a shard.
 pub struct SpanImport {
-    folder: Arc<Folder>,
+    shard: Arc<LocalShard>,
     span: Span,
 }
 
@@ -52,39 +57,44 @@ impl ShardImport {
         erasure: Erasure,
         timeline_ids: BTreeMap<u32, Snapshot>,
     ) -> Result<Self> {
-        let around = Arc::new(Surroundings::new(host, config));
-        around.tables.get_or_init(|| Box::new(move |_| table.clone()));
-        let import = Self { around, shard, erasure };
-        let folder = import.empty_folder();
-        folder.shard_state.lock().erasure.ordered = timeline_ids;
-        folder.raise_notice(erasure.erasing)?;
-        folder.record_timeline_ids()?;
-        folder.shard_state.lock().erasure.restore(erasure.clean, erasure.erasing);
-        folder.mend_mark().map(|()| import)
+        let context = Arc::new(StoreContext::new(host, config));
+        context.tables.get_or_init(|| Box::new(move |_| table.clone()));
+        let import = Self { context, shard, erasure };
+        let shard = import.empty_shard();
+        shard.notice.note_ordered(timeline_ids);
+        shard.notice.raise(erasure.erasing)?;
+        shard.segments.mark.mend().map(|()| import)
     }
 
-    fn empty_folder(&self) -> Arc<Folder> {
-        let path = folder_path(self.shard, 1);
-        Arc::new(Folder::new(self.around.clone(), self.shard, path, Vec::new()))
+    fn empty_shard(&self) -> Arc<LocalShard> {
+        let folder =
+            Folder::new(self.context.clone(), self.shard, folder_path(self.shard, 1), Vec::new());
+        folder.shard_state.lock().erasure.restore(self.erasure.clean);
+        LocalShard::new(folder)
     }
 
     /// The spans that already have their segments. Blocks.
     pub fn flushed(&self) -> Result<Vec<Span>> {
-        Ok(self.empty_folder().files()?.iter().filter_map(|path| Segment::span_of(path)).collect())
+        Ok(self
+            .empty_shard()
+            .folder
+            .files()?
+            .iter()
+            .filter_map(|path| Segment::span_of(path))
+            .collect())
     }
 
     /// Begins a span, whose batches are just these.
     pub fn span(&self, span: Span, entries: &[Entry]) -> SpanImport {
-        let folder = self.empty_folder();
-        let mut state = folder.shard_state.lock();
-        state.erasure.restore(self.erasure.clean, self.erasure.erasing);
+        let shard = self.empty_shard();
+        let mut state = shard.folder.shard_state.lock();
         state.is_fed = true;
         // The log must vouch for no snapshot before the span.
         state.recorded = span.after;
         let batches = Batch::from_entries(entries.iter());
         state.learn(Listing { span: Span::through(span.through), batches });
         drop(state);
-        SpanImport { folder, span }
+        SpanImport { shard, span }
     }
 }
 
@@ -92,21 +102,20 @@ impl SpanImport {
     /// Makes copies durable, like [`Store::put_copy`], together with the span's entries. Blocks.
     pub fn put(&self, copies: Vec<(Attempt, Digest, BatchCopy)>) -> Result<()> {
         let named = |(attempt, Digest(digest), copy)| LogCopy { name: (attempt, digest), copy };
-        self.folder.append(&Vec::from_iter(copies.into_iter().map(named)))
+        self.shard.wal.append(&Vec::from_iter(copies.into_iter().map(named)))
     }
 
     /// Moves the span from the log into a segment. All its batches must have been put.
     pub async fn flush(&self) -> Result<()> {
-        let folder = self.folder.clone();
-        let writer = write_units(&folder, self.span, RetentionWatermark::NONE, None).await?;
-        let finish = move || {
-            let clean = folder.shard_state.lock().erasure().clean;
-            writer
-                .finish(|path, metadata, file| folder.prepare_name(path, metadata, file, clean))?;
-            let logs = folder.log.lock().seal();
-            logs.iter().try_for_each(|log| folder.delete(&log.path))
+        let writer = write_units(&self.shard, self.span, RetentionWatermark::NONE, None).await?;
+        let finish = move |shard: &Arc<LocalShard>| {
+            let clean = shard.folder.shard_state.lock().erasure().clean;
+            writer.finish(|path, metadata, file| {
+                shard.segments.prepare_name(path, metadata, file, clean)
+            })?;
+            shard.wal.delete_all()
         };
-        self.folder.around.host.io(finish).await
+        self.shard.io(finish).await
     }
 }
 
@@ -127,6 +136,6 @@ impl Store {
             let digest = |it: &Batch| contents.trimmed_digest(it).unwrap_or_else(|| emptied(it));
             Ok((segment.span(), trimmed.map(|it| (it.id, it.rows, digest(it))).collect()))
         };
-        self.around.host.io(move || segments.iter().map(list).collect()).await
+        self.context.host.io(move || segments.iter().map(list).collect()).await
     }
 }

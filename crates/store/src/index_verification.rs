@@ -2,7 +2,7 @@
 //! segments, units, batches and tiles, the key index, and the stored totals. No digest covers these.
 //!
 //! A batch in the log is passed over only by a zone map that was taken from its verified rows. A
-//! new segment's are compared with its [verified](crate::verification) rows before it gets its
+//! new segment's are compared with its verified rows before it gets its
 //! name. The totals and the tiles' zone maps then lie under the hashes of their units, and the rest
 //! under the segment's *seal*.
 
@@ -10,21 +10,6 @@ use std::sync::Arc;
 
 use tallyfold_codec::{Block, BlockReader, Reader};
 use tallyfold_model::{Error, KeySet, Result, TableSpec, TimeSpan, ZoneMap};
-
-use crate::{batch::Batch, folder::Folder, log::Place};
-
-impl Folder {
-    /// The zone map of the rows that the log has of a batch.
-    pub fn zone_map_in_log(&self, batch: &Batch, place: &Place) -> Result<Arc<ZoneMap>> {
-        if let Some(known) = place.zone_map() {
-            return Ok(known);
-        }
-        let copy = self.verify_anew(batch, place)?;
-        let found = Arc::new(zone_map_of(&self.table()?.spec, &copy.bytes)?);
-        place.note_zone_map(found.clone());
-        Ok(found)
-    }
-}
 
 /// Takes the zone map of a copy, and decodes only the columns that it needs.
 pub fn zone_map_of(table: &TableSpec, copy: &[u8]) -> Result<ZoneMap> {

@@ -7,15 +7,22 @@
 //! every entry up to it and holds every batch. A crash, an empty disk, an old disk and a flipped bit
 //! all come down to an entry or a copy that is missing, and are all mended alike.
 //!
-//! Each shard has a folder. Copies and entries are appended to its write-ahead `log`. Committed
-//! batches are then flushed to immutable `segment`s, which `compaction` merges in tiers.
-//! `shard_state` is the account of both, kept in memory: an entry for each batch in the log, and a
-//! metadata for each segment.
+//! Copies and entries are appended to a shard's write-ahead log. Committed batches are then flushed to
+//! immutable segments, which are merged in tiers. No row is answered or rewritten until it has been
+//! verified against its batch's digest, and no file is deleted on a doubt.
 //!
-//! No file is deleted on a doubt. One that fails a read is quarantined, and `review` tries it
-//! again. No row is answered or rewritten without `verification` that it is the one that was saved.
+//! Each module uses only those in its own row of this table and in the rows below.
 //!
-//! Rows that the ledger has `removed` are left out of every scan, until `erasure` has rewritten their files.
+//! | modules | their job |
+//! | --- | --- |
+//! | `store`, `recovery` | all shards of one node, as others see them and as a start finds them |
+//! | `maintenance` | a shard's two tasks, which drive the next row |
+//! | `reader`, `compaction`, `erasure`, `quarantine`, `shipping` | what is done with a shard |
+//! | `shard` | a shard, put together from the next row |
+//! | `segment_set`, `wal`, `mark`, `notice` | each kind of file in a shard's folder, with its locks |
+//! | `source`, `folder`, `summaries` | what all of those share, and the reporting of damage |
+//! | `shard_state` | in memory: which entries are known, and where each batch lies |
+//! | `segment`, `log`, `parity`, `batch`, `batch_copy` | the formats |
 //!
 //! This crate must not know about the network: others bring it entries, missing copies, and the
 //! segments of other replicas (`shipping`).
@@ -24,8 +31,10 @@ mod batch;
 mod batch_copy;
 mod blobs;
 mod compaction;
-mod corrections;
+mod config;
+mod context;
 mod erasure;
+mod erasure_progress;
 mod folder;
 mod frame;
 #[doc(hidden)]
@@ -36,24 +45,33 @@ mod lull;
 mod maintenance;
 mod mark;
 mod morsels;
+mod notice;
 mod parity;
+mod quarantine;
 mod reader;
 mod recovery;
 mod remains;
 mod removed;
-mod review;
+mod removed_search;
 mod segment;
+mod segment_handle;
+mod segment_set;
 mod selection;
+mod shard;
 mod shard_state;
 mod shipping;
 mod source;
 mod store;
-mod verification;
+mod summaries;
+mod wal;
 
 pub use batch::Wanted;
 pub use batch_copy::{BatchCopy, TrimmedDigest};
 pub use blobs::Blobs;
-pub use erasure::{Erasure, Peers, TrimCheck, TrimVerdict};
+pub use config::StoreConfig;
+pub use context::Tables;
+pub use erasure::{Peers, TrimCheck, TrimVerdict};
+pub use erasure_progress::Erasure;
 pub use morsels::Morsels;
 pub use reader::{Scan, ShardReader};
 pub use recovery::has_shards;
@@ -61,5 +79,4 @@ pub use remains::Hole;
 pub use removed::{CompilePredicate, RemovalNews, undeleted};
 pub use shard_state::Status;
 pub use shipping::{Arrival, Flaw, Incoming, Offer, SegmentId, Unpacker};
-pub use store::{Scrubbed, Store, StoreConfig};
-pub use verification::Tables;
+pub use store::{Scrubbed, Store};

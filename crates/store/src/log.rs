@@ -1,4 +1,4 @@
-//! A shard's write log: copies, and listings of the entries that the ledger has committed.
+//! The files of a shard's write-ahead log: copies, and listings of the entries that the ledger has committed.
 //!
 //! Each record stands alone, so neither their order nor that of the files matters, and a bad one
 //! costs only itself. A file is appended to only by the incarnation that made it, and only until a
@@ -18,8 +18,8 @@ use tallyfold_host::{File, Host};
 use tallyfold_model::{Attempt, Error, Result, WriterId, ZoneMap};
 
 use crate::{
-    BatchCopy, TrimmedDigest,
     batch::{CopyName, Listing},
+    batch_copy::{BatchCopy, TrimmedDigest},
     frame::{Framing, OVERHEAD_BYTES},
 };
 
@@ -46,7 +46,7 @@ pub struct LogFile {
     /// Whether maintenance has begun to delete it, so that its name may be gone while it is still
     /// listed.
     pub is_spent: AtomicBool,
-    /// Whether the copies at these offsets have [verified](crate::verification) right.
+    /// Whether the copies at these offsets were found to match their digests.
     verdicts: Mutex<BTreeMap<u64, bool>>,
     /// The zone maps that have been taken from the rows of the copies at these offsets.
     zone_maps: Mutex<BTreeMap<u64, Arc<ZoneMap>>>,

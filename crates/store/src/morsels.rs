@@ -18,11 +18,13 @@ use tallyfold_model::{Error, KeySet, Result, Snapshot};
 
 use crate::{
     batch::Batch,
-    folder::{Folder, Selected},
     log::Place,
     removed::{Filter, row_by_row},
-    segment::{Segment, UnitReader},
+    removed_search::filters_by_unit,
+    segment::UnitReader,
+    segment_handle::Segment,
     selection::Selection,
+    shard::{LocalShard, Selected},
     source::Source,
 };
 
@@ -39,7 +41,7 @@ enum Morsel {
 
 /// Which batches a scan reads, and what it wants of their rows.
 pub(crate) struct Request {
-    pub folder: Arc<Folder>,
+    pub shard: Arc<LocalShard>,
     pub selection: Selection,
     pub schema: SchemaRef,
     /// The columns that the reader will look at.
@@ -156,10 +158,10 @@ impl Morsels {
 impl Request {
     /// The units that neither their zone maps nor the key index rule out.
     fn units_of(&self, segment: &Arc<Segment>) -> Result<Vec<Morsel>> {
-        let source = Source::open(&self.folder, segment)?;
+        let source = Source::open(&self.shard.folder, segment)?;
         // The file that has just been opened may already do without rows that this scan needs.
-        if self.selection.is_overtaken_by(self.folder.shard_state.lock().removals.erasing()) {
-            return Err(self.folder.overtaken());
+        if self.selection.is_overtaken_by(self.shard.folder.shard_state.lock().removals.erasing()) {
+            return Err(self.shard.folder.overtaken());
         }
         let units = source.units()?;
         let mut wanted: Vec<usize> = (0..units.len()).collect();
@@ -171,7 +173,7 @@ impl Request {
                 wanted.retain(|&at| may_have[at]);
             }
         }
-        let filters = self.selection.removed.filters_by_unit(&source, &wanted)?;
+        let filters = filters_by_unit(&self.selection.removed, &source, &wanted)?;
         let units = wanted.into_iter().zip(filters);
         Ok(units.map(|(at, filters)| Morsel::Unit(source.clone(), at, filters)).collect())
     }
@@ -236,7 +238,7 @@ impl Request {
     }
 
     fn narrowed(&self, batch: &Batch, place: &Place) -> Result<Option<Batch>> {
-        Ok(self.selection.narrowed(batch, &*self.folder.zone_map_in_log(batch, place)?))
+        Ok(self.selection.narrowed(batch, &*self.shard.wal.zone_map(batch, place)?))
     }
 
     fn tiles_in_log(&self, batch: &Batch, place: &Place) -> Result<Vec<Tile>> {
@@ -245,7 +247,7 @@ impl Request {
         if must_look && self.narrowed(batch, place)?.is_none() {
             return Ok(Vec::new());
         }
-        self.tiles_of_copy(batch, self.folder.read_verified(batch, place)?.bytes)
+        self.tiles_of_copy(batch, self.shard.wal.read_verified(batch, place)?.bytes)
     }
 
     fn tiles_of_copy(&self, batch: &Batch, copy: Bytes) -> Result<Vec<Tile>> {

@@ -12,17 +12,14 @@
 //! one bad page in each group can be mended, and thus any run of as many pages as there are groups.
 //! It all takes 0.3% of a large segment. It has its segment's values, and is deleted with it.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
 use bytes::Bytes;
 use crc32c::crc32c;
-use tallyfold_host::File;
+use tallyfold_host::{File, Host};
 use tallyfold_model::Result;
 
-use crate::{
-    folder::Folder,
-    segment::{self, OpenSegment, Segment, SegmentMetadata},
-};
+use crate::segment::{self, OpenSegment, SegmentMetadata};
 
 pub const SUFFIX: &str = ".parity";
 const STRIPE_BYTES: u64 = 4 << 20;
@@ -160,73 +157,50 @@ pub fn mend_unopened(
     Some(())
 }
 
-impl Folder {
-    /// Writes the parity for the segment at `path`, from a file that has or will get that name. The
-    /// caller must hold the lock of [`Self::span_in_compaction`].
-    pub fn write_parity(
-        &self,
-        path: &str,
-        metadata: &SegmentMetadata,
-        file: &dyn File,
-    ) -> Result<()> {
-        let Some(path) = path_of(path).filter(|_| self.around.config.keeps_parity) else {
-            return Ok(());
-        };
-        let parity = self.around.host.create(&path)?;
-        for stripe in Stripe::all_of(metadata.size_bytes) {
-            parity.write_at(stripe.record_offset, &stripe.record(&header_of(metadata), file)?)?;
-        }
-        Ok(parity.sync()?)
+/// Writes the parity for the segment at `path`, from a file that has or will get that name.
+pub fn write(host: &Host, path: &str, metadata: &SegmentMetadata, file: &dyn File) -> Result<()> {
+    let Some(path) = path_of(path) else { return Ok(()) };
+    let parity = host.create(&path)?;
+    for stripe in Stripe::all_of(metadata.size_bytes) {
+        parity.write_at(stripe.record_offset, &stripe.record(&header_of(metadata), file)?)?;
     }
+    Ok(parity.sync()?)
+}
 
-    /// Has a segment's parity written anew if it is missing or damaged.
-    pub fn check_parity(&self, segment: &Arc<Segment>) {
-        let Some(path) = path_of(&segment.path).filter(|_| self.around.config.keeps_parity) else {
-            return;
-        };
-        let header = header_of(&segment.metadata);
-        let is_sound = self.around.host.open(&path).is_ok_and(|parity| {
-            let mut stripes = Stripe::all_of(segment.metadata.size_bytes);
-            stripes.all(|stripe| stripe.read_record(&header, &*parity).is_some())
-        });
-        let mut shard_state = self.shard_state.lock();
-        if !is_sound && shard_state.is_sound(segment) {
-            shard_state.without_parity.insert(segment.span().through);
-            self.may_need_maintenance.notify_one();
-        }
-    }
+/// Whether a segment has all of its parity.
+pub fn is_sound(host: &Host, path: &str, metadata: &SegmentMetadata) -> bool {
+    let header = header_of(metadata);
+    path_of(path).and_then(|path| host.open(&path).ok()).is_some_and(|parity| {
+        Stripe::all_of(metadata.size_bytes).all(|it| it.read_record(&header, &*parity).is_some())
+    })
+}
 
-    /// Writes over those bad pages of a segment whose right bytes its parity verifies, and gives
-    /// the others. The caller must hold the lock of [`Self::span_in_compaction`].
-    pub fn mend_from_parity(&self, path: &str) -> Result<Vec<Page>> {
-        let mut unmended = Vec::new();
-        let host = &self.around.host;
-        let Some(parity) = path_of(path).and_then(|path| host.open(&path).ok()) else {
-            return Ok(unmended);
-        };
-        let file = host.open(path)?;
-        let header = parity.read_at(0, HEADER_BYTES)?;
-        let size_bytes = u64::from_le_bytes(header.as_chunks().0[1]);
-        let is_its_parity = match OpenSegment::open(host, path)? {
-            Some(open) => header == header_of(&open.metadata),
-            None => size_bytes == file.size()?,
-        };
-        for stripe in Stripe::all_of(size_bytes).take_while(|_| is_its_parity) {
-            let Some(record) = stripe.read_record(&header, &*parity) else { continue };
-            for (page, bytes) in stripe.patches(&record, &*file) {
-                if !page.is(&bytes) {
-                    unmended.push(page);
-                    continue;
-                }
-                tracing::warn!(
-                    path,
-                    page.range.start,
-                    "mending a page of a segment from its parity"
-                );
-                file.write_at(page.range.start, &bytes)?;
-                file.sync()?;
+/// Writes over those bad pages of a segment whose right bytes its parity verifies, and gives
+/// the others.
+pub fn mend(host: &Host, path: &str) -> Result<Vec<Page>> {
+    let mut unmended = Vec::new();
+
+    let Some(parity) = path_of(path).and_then(|path| host.open(&path).ok()) else {
+        return Ok(unmended);
+    };
+    let file = host.open(path)?;
+    let header = parity.read_at(0, HEADER_BYTES)?;
+    let size_bytes = u64::from_le_bytes(header.as_chunks().0[1]);
+    let is_its_parity = match OpenSegment::open(host, path)? {
+        Some(open) => header == header_of(&open.metadata),
+        None => size_bytes == file.size()?,
+    };
+    for stripe in Stripe::all_of(size_bytes).take_while(|_| is_its_parity) {
+        let Some(record) = stripe.read_record(&header, &*parity) else { continue };
+        for (page, bytes) in stripe.patches(&record, &*file) {
+            if !page.is(&bytes) {
+                unmended.push(page);
+                continue;
             }
+            tracing::warn!(path, page.range.start, "mending a page of a segment from its parity");
+            file.write_at(page.range.start, &bytes)?;
+            file.sync()?;
         }
-        Ok(unmended)
     }
+    Ok(unmended)
 }

@@ -12,10 +12,10 @@ use tallyfold_model::{
 };
 
 use crate::{
-    Blobs,
-    folder::Folder,
+    blobs::Blobs,
     morsels::{Morsels, Request},
     selection::Selection,
+    shard::LocalShard,
     shard_state::ShardState,
 };
 
@@ -35,7 +35,7 @@ pub struct Scan {
 /// Reads one shard, at one snapshot or before it.
 #[derive(Clone)]
 pub struct ShardReader {
-    folder: Arc<Folder>,
+    shard: Arc<LocalShard>,
     through: Snapshot,
     changed: Snapshot,
     watermark: RetentionWatermark,
@@ -48,9 +48,13 @@ pub struct ShardReader {
 
 impl ShardReader {
     /// `shard_state` are the folder's, and must be followed that far.
-    pub(crate) fn new(folder: &Arc<Folder>, shard_state: &ShardState, through: Snapshot) -> Self {
+    pub(crate) fn new(
+        shard: &Arc<LocalShard>,
+        shard_state: &ShardState,
+        through: Snapshot,
+    ) -> Self {
         Self {
-            folder: folder.clone(),
+            shard: shard.clone(),
             through,
             changed: shard_state.changed(through),
             watermark: shard_state.watermark(),
@@ -80,21 +84,21 @@ impl ShardReader {
 
     /// Fails if the shard's watermark has risen since, or batches have been given up.
     pub fn check_watermark(&self) -> Result<()> {
-        let shard_state = self.folder.shard_state.lock();
+        let shard_state = self.shard.folder.shard_state.lock();
         let is_newest =
             shard_state.watermark() == self.watermark && shard_state.losses().len() == self.losses;
-        is_newest.then_some(()).ok_or_else(|| self.folder.overtaken())
+        is_newest.then_some(()).ok_or_else(|| self.shard.folder.overtaken())
     }
 
     /// Fails if rows of its snapshot are being erased by now.
     pub fn check_unerased(&self) -> Result<()> {
-        let erasing = self.folder.shard_state.lock().removals.erasing();
-        (erasing <= self.through).then_some(()).ok_or_else(|| self.folder.overtaken())
+        let erasing = self.shard.folder.shard_state.lock().removals.erasing();
+        (erasing <= self.through).then_some(()).ok_or_else(|| self.shard.folder.overtaken())
     }
 
     /// A reader at the same snapshot, of the batches that have not expired since.
     pub fn under_newest_watermark(&self) -> Self {
-        Self { watermark: self.folder.shard_state.lock().watermark(), ..self.clone() }
+        Self { watermark: self.shard.folder.shard_state.lock().watermark(), ..self.clone() }
     }
 
     /// A snapshot that has the same removals as [`Self::through`]. It is the empty one if the table
@@ -106,7 +110,7 @@ impl ShardReader {
     /// Zone maps of the rows that count at one of these snapshots and are removed at the other.
     pub fn removed_between(&self, one: Snapshot, other: Snapshot) -> Vec<ZoneMap> {
         let span = Span { after: one.min(other), through: one.max(other) };
-        self.folder.shard_state.lock().removed_in(span)
+        self.shard.folder.shard_state.lock().removed_in(span)
     }
 
     /// The last removal whose rows are being erased, or have been. No earlier snapshot can be read.
@@ -116,7 +120,7 @@ impl ShardReader {
 
     /// The snapshot at which the ledger ordered the newest erasure.
     pub fn erasing_since(&self) -> Snapshot {
-        self.folder.shard_state.lock().removals.state().erasing_since
+        self.shard.folder.shard_state.lock().removals.state().erasing_since
     }
 
     /// A reader that also gives the removed rows which some readable snapshot still has.
@@ -131,7 +135,7 @@ impl ShardReader {
         schema: &SchemaRef,
         columns: Vec<usize>,
     ) -> Result<Option<(Snapshot, Morsels)>> {
-        let Some(filter) = self.folder.shard_state.lock().unlocated(self.through) else {
+        let Some(filter) = self.shard.folder.shard_state.lock().unlocated(self.through) else {
             return Ok(None);
         };
         let ZoneMap { times, keys } = filter.zone_map().cloned().unwrap_or_default();
@@ -145,7 +149,7 @@ impl ShardReader {
     /// Gives the times of the rows that such a scan has found, if any. They must be
     /// [`TimeSpan::ALL`] if one had no time.
     pub fn note_located(&self, deletion: Snapshot, times: Option<TimeSpan>) {
-        let unlocated = self.folder.shard_state.lock().unlocated(self.through);
+        let unlocated = self.shard.folder.shard_state.lock().unlocated(self.through);
         if let Some(filter) = unlocated.filter(|filter| filter.snapshot() == deletion) {
             filter.note_located(times);
         }
@@ -153,17 +157,17 @@ impl ShardReader {
 
     /// Whether the [summaries](Self::summaries) on the disk may have rows that are to be erased.
     pub fn must_erase_summaries(&self) -> bool {
-        self.folder.shard_state.lock().erasure.summaries < self.erasing
+        self.shard.folder.shard_state.lock().erasure.summaries < self.erasing
     }
 
     /// Says that they no longer have.
     pub fn note_summaries_erased(&self) {
-        self.folder.shard_state.lock().erasure.summaries = self.erasing;
+        self.shard.folder.shard_state.lock().erasure.summaries = self.erasing;
     }
 
     /// The files in which others keep what they have worked out from this shard's rows.
     pub fn summaries(&self) -> Blobs {
-        self.folder.summaries()
+        self.shard.folder.summaries.blobs()
     }
 
     /// The newest snapshot that it can read.
@@ -214,16 +218,16 @@ impl ShardReader {
         let selected = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
-            self.folder.select(&mut selection).and_then(|selected| {
+            self.shard.select(&mut selection).and_then(|selected| {
                 let is_current = selection.losses.len() == self.losses;
-                is_current.then_some(selected).ok_or_else(|| self.folder.overtaken())
+                is_current.then_some(selected).ok_or_else(|| self.shard.folder.overtaken())
             })
         };
-        let folder = self.folder.clone();
+        let shard = self.shard.clone();
         // A deletion may test a column that was added after the caller had taken its schema.
         let is_wider = |newest: &&SchemaRef| newest.fields().len() > schema.fields().len();
         let schema = selection.removed.schema.as_ref().filter(is_wider).unwrap_or(schema).clone();
-        Morsels::new(Request { folder, selection, schema, columns, conditions }, selected)
+        Morsels::new(Request { shard, selection, schema, columns, conditions }, selected)
     }
 }
 

@@ -19,11 +19,16 @@ use tallyfold_host::Host;
 use tallyfold_model::{Code, PartitionId, Result, Shard, Snapshot, TableId};
 
 use crate::{
-    batch::CopyName,
+    batch::{CopyName, Listing},
     blobs::SUMMARIES,
-    folder::{Folder, Surroundings},
+    context::StoreContext,
+    folder::Folder,
     log, mark, parity,
-    segment::{self, OpenSegment, Segment, SegmentWriter},
+    segment::{self, OpenSegment, SegmentWriter},
+    segment_handle::Segment,
+    shard::LocalShard,
+    source::check_segment,
+    wal::Wal,
 };
 
 pub const ROOT: &str = "shards";
@@ -47,9 +52,9 @@ pub fn has_shards(host: &tallyfold_host::Host) -> Result<bool> {
 }
 
 /// Every shard on the disk, and the last generation that was used.
-pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Arc<Folder>>, u64)> {
+pub fn recover(context: &Arc<StoreContext>) -> Result<(Vec<Arc<LocalShard>>, u64)> {
     let mut found: Vec<_> =
-        around.host.list(ROOT)?.iter().filter_map(|n| parse_folder(n)).collect();
+        context.host.list(ROOT)?.iter().filter_map(|n| parse_folder(n)).collect();
     found.sort_unstable();
     let mut paths = BTreeMap::<Shard, Vec<String>>::new();
     for &(generation, shard) in &found {
@@ -57,8 +62,9 @@ pub fn recover(around: &Arc<Surroundings>) -> Result<(Vec<Arc<Folder>>, u64)> {
     }
     let folders = paths.into_iter().map(|(shard, mut former)| {
         let path = former.pop().expect("a shard was found by a folder");
-        former.retain(|path| !delete_if_spent(&around.host, path));
-        Arc::new(Folder::new(around.clone(), shard, path, former)).recover()
+        former.retain(|path| !delete_if_spent(&context.host, path));
+        let shard = LocalShard::new(Folder::new(context.clone(), shard, path, former));
+        recover_shard(&shard).map(|()| shard)
     });
     let folders: Vec<_> = folders.collect::<Result<_>>()?;
     Ok((folders, found.last().map_or(0, |(generation, _)| *generation)))
@@ -73,123 +79,6 @@ fn delete_if_spent(host: &Host, folder: &str) -> bool {
     !names.iter().any(has_rows) && host.remove(folder).is_ok()
 }
 
-impl Folder {
-    fn recover(self: Arc<Self>) -> Result<Arc<Self>> {
-        let host = &self.around.host;
-        let (logs, others): (Vec<_>, Vec<_>) =
-            self.files()?.into_iter().partition(|path| path.ends_with(log::SUFFIX));
-        let mut listings = Vec::new();
-        let mut log_bytes = 0;
-        for path in logs {
-            let recovered = self.log.lock().recover(host, path.clone());
-            let mut shard_state = self.shard_state.lock();
-            let salvage = match recovered {
-                Ok(salvage) => salvage,
-                Err(error) if error.code == Code::Unsupported => return Err(error.at(&path)),
-                Err(error) => {
-                    tracing::warn!(path, %error, "a log file cannot be opened, and is set aside");
-                    shard_state.quarantine.logs.entry(path).or_default().is_unopened = true;
-                    continue;
-                }
-            };
-            salvage.copies.into_iter().for_each(|(name, place)| shard_state.add_copy(name, place));
-            listings.extend(salvage.listings);
-            log_bytes += salvage.bytes + self.around.config.clutter_bytes();
-            if salvage.skipped_bytes > 0 {
-                let doubt = shard_state.quarantine.logs.entry(path).or_default();
-                doubt.is_partly_unread = salvage.is_partly_unread;
-                doubt.failed = salvage.damaged;
-            }
-        }
-        // What this incarnation says that it holds must outlast a power loss, as far as the disk
-        // allows.
-        if let Err(error) = self.sync_names() {
-            tracing::warn!(path = self.path, %error, "a shard's folder cannot be synced");
-        }
-        let marked = mark::last_mark(&others);
-        let vouchers = self.vouchers(marked);
-        let timeline_ids = self.timeline_ids(&others);
-        let mut shard_state = self.shard_state.lock();
-        shard_state.erasure.restore(marked, mark::last_notice(&others));
-        shard_state.erasure.timeline_ids = timeline_ids;
-        // An old file of the log may have been copied in, with erased rows among its dead bytes.
-        shard_state.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
-        shard_state.dead_bytes = log_bytes - shard_state.live_bytes();
-
-        let mut segments = Vec::new();
-        let paths =
-            Vec::from_iter(others.iter().filter_map(|it| Some((it, Segment::span_of(it)?))));
-        for &(path, span) in &paths {
-            if let Err(error) = host.open(path) {
-                tracing::warn!(path, %error, "a segment cannot be opened, and is set aside");
-                shard_state.quarantine.add(path.clone(), span);
-                continue;
-            }
-            match OpenSegment::open(host, path)? {
-                Some(open) if vouchers.cover(&open.metadata) => {
-                    let twins = twins(&open, shard_state.copies().keys());
-                    let has_its_length = open.has_its_length();
-                    segments.push((
-                        has_its_length,
-                        Segment::new(path.clone(), open.metadata),
-                        twins,
-                    ));
-                }
-                _ => {
-                    tracing::warn!(
-                        path,
-                        "a segment is unreadable or has missed an erasure, and is set aside"
-                    );
-                    shard_state.quarantine.add(path.clone(), span);
-                }
-            }
-        }
-        // A draft has never stood for the files that it was made from. A file that was being shipped
-        // here is left for its transfer to go on with.
-        let parities = BTreeSet::from_iter(paths.iter().filter_map(|it| parity::path_of(it.0)));
-        let former = Vec::from_iter(self.former_paths.iter().map(|it| format!("{it}/{SUMMARIES}")));
-        let is_remnant = |path: &&String| {
-            path.ends_with(&SegmentWriter::draft_path(segment::SUFFIX))
-                || former.contains(path)
-                || path.ends_with(parity::SUFFIX) && !parities.contains(*path)
-        };
-        shard_state.trash.extend(others.iter().filter(is_remnant).cloned());
-        segments.sort_by_key(|(_, it, _)| (it.span().after, Reverse(it.span().through)));
-        let mut suspects = Vec::new();
-        for (has_its_length, segment, twins) in segments {
-            let span = segment.span();
-            if shard_state.segments(span).next().is_some() {
-                shard_state.quarantine.add(segment.path, span);
-                continue;
-            }
-            shard_state.install_segment(segment);
-            // A copy that is also in the log was either just flushed, or fetched to mend damage.
-            if !has_its_length || !twins.is_empty() {
-                suspects.extend(shard_state.segment_at(span.through).map(|s| (s.clone(), twins)));
-            }
-        }
-        listings.sort_by_key(|listing| listing.span);
-        for listing in listings {
-            shard_state.learn(listing);
-        }
-        shard_state.recorded = shard_state.cursor();
-        drop(shard_state);
-
-        for (segment, twins) in suspects {
-            let is_checked = self.check_segment(&segment);
-            let mut shard_state = self.shard_state.lock();
-            if is_checked && shard_state.is_sound(&segment) {
-                twins.into_iter().for_each(|name| shard_state.drop_copy(name));
-            }
-        }
-        if let Err(error) = self.mend_mark() {
-            tracing::warn!(path = self.path, %error, "the mark of an erasure cannot be written");
-        }
-        self.may_need_maintenance.notify_one();
-        Ok(self)
-    }
-}
-
 /// Those of some copies in the log that a segment has too.
 fn twins<'a>(open: &OpenSegment, copies: impl Iterator<Item = &'a CopyName>) -> Vec<CopyName> {
     let likely = copies.filter(|(attempt, _)| open.metadata.may_hold(*attempt));
@@ -197,4 +86,119 @@ fn twins<'a>(open: &OpenSegment, copies: impl Iterator<Item = &'a CopyName>) -> 
     let contents = (!likely.is_empty()).then(|| open.contents()).flatten();
     let batches = contents.iter().flat_map(|contents| &contents.listing.batches);
     batches.map(|batch| batch.id.copy_name()).filter(|name| likely.contains(name)).collect()
+}
+/// Takes in the copies of the log's files. Gives their listings, and how many bytes they count for.
+fn recover_log(folder: &Folder, wal: &Wal, logs: Vec<String>) -> Result<(Vec<Listing>, u64)> {
+    let mut listings = Vec::new();
+    let mut log_bytes = 0;
+    for path in logs {
+        let recovered = wal.recover_file(&path);
+        let mut shard_state = folder.shard_state.lock();
+        let salvage = match recovered {
+            Ok(salvage) => salvage,
+            Err(error) if error.code == Code::Unsupported => return Err(error.at(&path)),
+            Err(error) => {
+                tracing::warn!(path, %error, "a log file cannot be opened, and is set aside");
+                shard_state.quarantine.logs.entry(path).or_default().is_unopened = true;
+                continue;
+            }
+        };
+        salvage.copies.into_iter().for_each(|(name, place)| shard_state.add_copy(name, place));
+        listings.extend(salvage.listings);
+        log_bytes += salvage.bytes + folder.context.config.clutter_bytes();
+        if salvage.skipped_bytes > 0 {
+            let doubt = shard_state.quarantine.logs.entry(path).or_default();
+            doubt.is_partly_unread = salvage.is_partly_unread;
+            doubt.failed = salvage.damaged;
+        }
+    }
+    Ok((listings, log_bytes))
+}
+
+fn recover_shard(shard: &LocalShard) -> Result<()> {
+    let LocalShard { folder, notice, wal, .. } = shard;
+    let host = &folder.context.host;
+    let (logs, others): (Vec<_>, Vec<_>) =
+        folder.files()?.into_iter().partition(|path| path.ends_with(log::SUFFIX));
+    let (mut listings, log_bytes) = recover_log(folder, wal, logs)?;
+    // What this incarnation says that it holds must outlast a power loss, as far as the disk
+    // allows.
+    if let Err(error) = folder.sync_names() {
+        tracing::warn!(path = folder.path, %error, "a shard's folder cannot be synced");
+    }
+    let marked = mark::last_mark(&others);
+    let vouchers = shard.segments.mark.vouchers(marked);
+    notice.recover(&others);
+    let mut shard_state = folder.shard_state.lock();
+    shard_state.erasure.restore(marked);
+    // An old file of the log may have been copied in, with erased rows among its dead bytes.
+    shard_state.rewrites_ordered += u64::from(marked > Snapshot::EMPTY);
+    shard_state.dead_bytes = log_bytes - shard_state.live_bytes();
+
+    let mut segments = Vec::new();
+    let paths = Vec::from_iter(others.iter().filter_map(|it| Some((it, Segment::span_of(it)?))));
+    for &(path, span) in &paths {
+        if let Err(error) = host.open(path) {
+            tracing::warn!(path, %error, "a segment cannot be opened, and is set aside");
+            shard_state.quarantine.add(path.clone(), span);
+            continue;
+        }
+        match OpenSegment::open(host, path)? {
+            Some(open) if vouchers.cover(&open.metadata) => {
+                let twins = twins(&open, shard_state.copies().keys());
+                let has_its_length = open.has_its_length();
+                segments.push((has_its_length, Segment::new(path.clone(), open.metadata), twins));
+            }
+            _ => {
+                tracing::warn!(
+                    path,
+                    "a segment is unreadable or has missed an erasure, and is set aside"
+                );
+                shard_state.quarantine.add(path.clone(), span);
+            }
+        }
+    }
+    // A draft has never stood for the files that it was made from. A file that was being shipped
+    // here is left for its transfer to go on with.
+    let parities = BTreeSet::from_iter(paths.iter().filter_map(|it| parity::path_of(it.0)));
+    let former = Vec::from_iter(folder.former_paths.iter().map(|it| format!("{it}/{SUMMARIES}")));
+    let is_remnant = |path: &&String| {
+        path.ends_with(&SegmentWriter::draft_path(segment::SUFFIX))
+            || former.contains(path)
+            || path.ends_with(parity::SUFFIX) && !parities.contains(*path)
+    };
+    shard_state.trash.extend(others.iter().filter(is_remnant).cloned());
+    segments.sort_by_key(|(_, it, _)| (it.span().after, Reverse(it.span().through)));
+    let mut suspects = Vec::new();
+    for (has_its_length, segment, twins) in segments {
+        let span = segment.span();
+        if shard_state.segments(span).next().is_some() {
+            shard_state.quarantine.add(segment.path, span);
+            continue;
+        }
+        shard_state.install_segment(segment);
+        // A copy that is also in the log was either just flushed, or fetched to mend damage.
+        if !has_its_length || !twins.is_empty() {
+            suspects.extend(shard_state.segment_at(span.through).map(|s| (s.clone(), twins)));
+        }
+    }
+    listings.sort_by_key(|listing| listing.span);
+    for listing in listings {
+        shard_state.learn(listing);
+    }
+    shard_state.recorded = shard_state.cursor();
+    drop(shard_state);
+
+    for (segment, twins) in suspects {
+        let is_checked = check_segment(folder, &segment);
+        let mut shard_state = folder.shard_state.lock();
+        if is_checked && shard_state.is_sound(&segment) {
+            twins.into_iter().for_each(|name| shard_state.drop_copy(name));
+        }
+    }
+    if let Err(error) = shard.segments.mark.mend() {
+        tracing::warn!(path = folder.path, %error, "the mark of an erasure cannot be written");
+    }
+    folder.may_need_maintenance.notify_one();
+    Ok(())
 }

@@ -3,16 +3,14 @@
 //! Replicas are seldom damaged in the same bytes. Their copies in the log are equal, and so are their
 //! segments if they happened to flush the same span.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use tallyfold_model::{Result, Shard};
+use tallyfold_model::Result;
 
 use crate::{
-    BatchCopy, SegmentId, Store, Wanted,
-    folder::Folder,
-    parity::Page,
-    segment::{OpenSegment, Segment},
+    parity::Page, segment::OpenSegment, segment_handle::Segment, shard::LocalShard,
+    shipping::SegmentId,
 };
 
 /// A hole has at most so many pages, which take at most 1 MiB.
@@ -20,22 +18,21 @@ const MOST_PAGES: usize = 256;
 
 /// Some bad pages in a row, which a segment's parity cannot mend.
 pub struct Hole {
-    folder: Arc<Folder>,
+    shard: Arc<LocalShard>,
     segment: Arc<Segment>,
     pages: Vec<Page>,
 }
 
-impl Store {
+impl Hole {
     /// The holes that have been found in a shard's segments since the last call.
-    pub fn take_holes(&self, shard: Shard) -> Vec<Hole> {
-        let Ok(folder) = self.folder(shard) else { return Vec::new() };
-        let unmended = folder.shard_state.lock().unmended();
+    pub(crate) fn take_all(shard: &Arc<LocalShard>) -> Vec<Self> {
+        let unmended = shard.folder.shard_state.lock().unmended();
         let mut holes = Vec::new();
         for segment in unmended {
             let pages = std::mem::take(&mut *segment.bad_pages.lock());
             let runs = pages.chunk_by(|page, next| page.range.end == next.range.start);
-            holes.extend(runs.flat_map(|run| run.chunks(MOST_PAGES)).map(|pages| Hole {
-                folder: folder.clone(),
+            holes.extend(runs.flat_map(|run| run.chunks(MOST_PAGES)).map(|pages| Self {
+                shard: shard.clone(),
                 segment: segment.clone(),
                 pages: pages.to_vec(),
             }));
@@ -43,31 +40,6 @@ impl Store {
         holes
     }
 
-    /// The lacking batches of which the log has a damaged copy.
-    pub fn lacking_with_remains(&self, shard: Shard) -> Vec<Wanted> {
-        let find = self.inspect(shard, |shard_state| {
-            let failed = shard_state.quarantine.logs.values().flat_map(|log| &log.failed);
-            let names = BTreeSet::from_iter(failed.map(|(name, _)| *name));
-            let lacking = shard_state.lacking(None).take_while(|_| !names.is_empty());
-            lacking.filter(|batch| names.contains(&shard_state.copy_name(batch))).collect()
-        });
-        find.unwrap_or_default()
-    }
-
-    /// The bytes of a batch's damaged copy in the log, unchecked.
-    pub async fn remains(&self, shard: Shard, batch: Wanted) -> Option<BatchCopy> {
-        let folder = self.folder(shard).ok()?;
-        let place = {
-            let shard_state = folder.shard_state.lock();
-            let name = shard_state.copy_name(&batch);
-            let mut failed = shard_state.quarantine.logs.values().flat_map(|log| &log.failed);
-            failed.find(|(own, _)| *own == name)?.1.clone()
-        };
-        folder.around.host.io(move || place.remains()).await
-    }
-}
-
-impl Hole {
     /// The name of its segment, and where it lies in that.
     pub fn place(&self) -> (SegmentId, Range<u64>) {
         let id =
@@ -84,22 +56,22 @@ impl Hole {
             page.is(own).then(|| (page.range.start, bytes.slice_ref(own)))
         };
         let patches = Vec::from_iter(self.pages.iter().filter_map(patch));
-        let _claim = self.folder.span_in_compaction.lock().await;
-        let (folder, segment) = (self.folder.clone(), self.segment.clone());
+        let _claim = self.shard.segments.span_in_compaction.lock().await;
+        let (folder, segment) = (self.shard.folder.clone(), self.segment.clone());
         let write = move || {
             let is_current = !patches.is_empty() && folder.shard_state.lock().is_current(&segment);
             // A file that has taken its name is not the one that the checksums are of.
-            let open = OpenSegment::open(&folder.around.host, &segment.path)?;
+            let open = OpenSegment::open(&folder.context.host, &segment.path)?;
             if is_current
                 && open
                     .is_some_and(|it| it.metadata.fingerprint() == segment.metadata.fingerprint())
             {
-                let file = folder.around.host.open(&segment.path)?;
+                let file = folder.context.host.open(&segment.path)?;
                 patches.iter().try_for_each(|(offset, page)| file.write_at(*offset, page))?;
                 file.sync()?;
             }
             Ok(())
         };
-        self.folder.around.host.io(write).await
+        self.shard.folder.context.host.io(write).await
     }
 }

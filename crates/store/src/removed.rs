@@ -16,7 +16,7 @@ use arrow::{
     error::ArrowError,
 };
 use bytes::Bytes;
-use tallyfold_codec::{BlockReader, Condition, Expression, Reader, Tile, Writer};
+use tallyfold_codec::{Condition, Expression, Reader, Writer};
 use tallyfold_model::{
     Attempt, Code, Deletion, Error, KeySet, Predicate, Removals, Result, Snapshot, Span, TimeSpan,
     WriterId, ZoneMap,
@@ -24,9 +24,7 @@ use tallyfold_model::{
 
 use crate::{
     batch::{Batch, Position},
-    segment::UnitReader,
-    source::Source,
-    verification::unheard,
+    context::unheard,
 };
 
 /// Turns a predicate into its conjuncts. The store does not know SQL.
@@ -139,7 +137,7 @@ impl Filter {
         self.deletion.predicate.as_ref().expect("only a deletion with a predicate has a filter")
     }
 
-    fn conjuncts(&self) -> Result<&Arc<[Condition]>> {
+    pub fn conjuncts(&self) -> Result<&Arc<[Condition]>> {
         if let Some(conjuncts) = self.conjuncts.get() {
             return Ok(conjuncts);
         }
@@ -148,7 +146,7 @@ impl Filter {
     }
 
     /// Whether it may match a row of some batches, the first of which has this snapshot.
-    fn touches(&self, first: Snapshot, times: Option<TimeSpan>, keys: &KeySet) -> bool {
+    pub fn touches(&self, first: Snapshot, times: Option<TimeSpan>, keys: &KeySet) -> bool {
         let meets = |zone_map: &ZoneMap| {
             let in_time =
                 |own: TimeSpan| own == TimeSpan::ALL || times.is_some_and(|it| it.overlaps(own));
@@ -216,66 +214,6 @@ impl Removed {
         self.filters.iter().filter(touches).cloned().collect()
     }
 
-    /// For each of some units of a segment, the filters that its zone maps and key index leave.
-    pub fn filters_by_unit(
-        &self,
-        source: &Source,
-        wanted: &[usize],
-    ) -> Result<Vec<Vec<Arc<Filter>>>> {
-        let units = source.units()?;
-        let mut by_unit = vec![Vec::new(); wanted.len()];
-        for filter in &self.filters {
-            let mut touched = Vec::from_iter(0..wanted.len());
-            touched.retain(|&nth| {
-                let unit = &units[wanted[nth]].unit;
-                filter.touches(unit.snapshots.0, unit.zone_map.times, &unit.zone_map.keys)
-            });
-            for Condition { test, key_hashes, .. } in filter.conjuncts()?.iter() {
-                if let (Some(hashes), &[column], [_, ..]) =
-                    (key_hashes, test.columns(), &touched[..])
-                    && let Some(may_have) = source.may_have(column, hashes)
-                {
-                    touched.retain(|&nth| may_have[wanted[nth]]);
-                }
-            }
-            touched.into_iter().for_each(|nth| by_unit[nth].push(filter.clone()));
-        }
-        Ok(by_unit)
-    }
-
-    /// A scan of the predicates' columns costs a small part of what restoring the batches does.
-    pub fn may_match(
-        &self,
-        source: &Arc<Source>,
-        unit: &UnitReader,
-        batches: &[(usize, &Batch)],
-        filters: &[Arc<Filter>],
-    ) -> Result<bool> {
-        if batches.is_empty() || filters.is_empty() || !unit.is_block() {
-            return Ok(!batches.is_empty() && !filters.is_empty());
-        }
-        for filter in filters {
-            let mut is_wanted = vec![false; unit.places.len()];
-            for (place, batch) in batches {
-                is_wanted[*place] = batch.id.snapshot <= filter.through();
-            }
-            let mut matches = filter.matches()?;
-            if filter.through() < unit.unit.snapshots.1 {
-                matches = row_by_row(matches);
-            }
-            let (head, body) = source.block(unit)?;
-            let block = BlockReader::new(&head, body, self.schema()?, matches.test.columns())?;
-            for mut tile in Tile::all_of(&block, Some(&is_wanted), &[matches])? {
-                while !tile.is_finished() {
-                    if tile.next_slice(usize::MAX)?.rows() > 0 {
-                        return Ok(true);
-                    }
-                }
-            }
-        }
-        Ok(false)
-    }
-
     /// Whether some rows of a batch may be removed.
     pub fn may_take_from(&self, batch: &Batch) -> bool {
         self.has_whole(batch) || !self.filters_of(batch).is_empty()
@@ -302,7 +240,7 @@ impl Removed {
         surviving(Reader::new(copy).rows(&stored.into(), None)?, schema, &self.filters_of(batch))
     }
 
-    fn schema(&self) -> Result<&SchemaRef> {
+    pub fn schema(&self) -> Result<&SchemaRef> {
         self.schema.as_ref().ok_or_else(unheard)
     }
 }

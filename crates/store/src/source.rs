@@ -1,4 +1,9 @@
 //! A segment that is open for reading. Whoever meets damage in it reports that, and so sets off repair.
+//!
+//! A checksum shows only that bytes are as they were written, and a value may have gone wrong before.
+//! So each unit is decoded and verified against its batches' digests when it is written, and the segment
+//! keeps a hash of its bytes. Each incarnation checks that hash before the unit's first use. If it fails,
+//! the batches are verified one by one, and those that fail are *corrupt*: lacking, like damaged ones.
 
 use std::{
     collections::BTreeMap,
@@ -10,10 +15,11 @@ use tallyfold_codec::{BatchMetadata, Batches, BlockReader, Storage};
 use tallyfold_model::{Error, Result};
 
 use crate::{
-    BatchCopy, Wanted,
-    batch::{Batch, CopyName},
+    batch::{Batch, CopyName, Wanted},
+    batch_copy::BatchCopy,
     folder::Folder,
-    segment::{Contents, OpenSegment, Segment, UnitReader, WatchedUnit},
+    segment::{Contents, OpenSegment, UnitReader, WatchedUnit},
+    segment_handle::Segment,
 };
 
 pub struct Source {
@@ -24,16 +30,16 @@ pub struct Source {
 
 impl Source {
     pub fn open(folder: &Arc<Folder>, segment: &Arc<Segment>) -> Result<Arc<Self>> {
-        let open = segment.open(&folder.around.host)?.ok_or_else(|| folder.lose(segment))?;
+        let open = segment.open(&folder.context.host)?.ok_or_else(|| lose(folder, segment))?;
         Ok(Arc::new(Self { folder: folder.clone(), segment: segment.clone(), open }))
     }
 
     pub fn units(&self) -> Result<&[UnitReader]> {
-        self.open.units().ok_or_else(|| self.folder.lose(&self.segment))
+        self.open.units().ok_or_else(|| lose(&self.folder, &self.segment))
     }
 
     pub fn contents(&self) -> Result<&Contents> {
-        self.open.contents().ok_or_else(|| self.folder.lose(&self.segment))
+        self.open.contents().ok_or_else(|| lose(&self.folder, &self.segment))
     }
 
     /// For each unit, whether it may have one of these values in a column, if the key index can tell.
@@ -75,7 +81,7 @@ impl Source {
     /// already awaits its rewrite is searched again only if rows are at stake.
     pub fn report_damage(&self, is_essential: bool) -> Error {
         if is_essential || self.folder.shard_state.lock().is_sound(&self.segment) {
-            self.folder.check_segment(&self.segment);
+            check_segment(&self.folder, &self.segment);
         }
         self.folder.damaged()
     }
@@ -135,6 +141,139 @@ impl Source {
         BlockReader::untyped(&head, body)?.restore(&pairs, &mut batches)?;
         members.iter().zip(0..).map(|(&(_, it), at)| Ok(copy(it, copy_of(&batches, at)?))).collect()
     }
+
+    /// Fails unless a scan may read the batches of a unit that it takes, and the totals of their tiles.
+    pub fn verify_unit(self: &Arc<Self>, at: usize, takes: impl Fn(&Batch) -> bool) -> Result<()> {
+        match self.verify_rows(at, takes)? {
+            Bytewise::Altered => Err(self.folder.damaged()),
+            Bytewise::Unsuspected => Ok(()),
+        }
+    }
+
+    /// Fails unless the batches of a unit that a reader takes have the rows that were saved.
+    pub fn verify_rows(
+        self: &Arc<Self>,
+        at: usize,
+        takes: impl Fn(&Batch) -> bool,
+    ) -> Result<Bytewise> {
+        let Self { folder, segment, .. } = &**self;
+        let unit = &self.units()?[at];
+        if segment.verified_units.lock().contains(&at) {
+            return Ok(Bytewise::Unsuspected);
+        }
+        if unit.has_its_hash() {
+            segment.verified_units.lock().insert(at);
+            return Ok(Bytewise::Unsuspected);
+        }
+        let (is_damaged, _) = unit.check();
+        // A read may have failed just once, so the hash is tried again. An altered head makes sound
+        // parts of its body look damaged.
+        let is_altered = !is_damaged && unit.has_another_hash() || unit.has_unequal_heads();
+        if is_damaged {
+            self.report_damage(false);
+        }
+
+        let batches = self.contents()?.stored(unit.places.clone()).map(|(batch, _)| batch);
+        let mut members = Vec::from_iter(batches.enumerate());
+        // The batches of a damaged tile are verified once they can be read again.
+        members.retain(|(_, batch)| !is_damaged || takes(batch));
+        let wrong = self.wrong_among(unit, &members, is_altered)?;
+        let is_wrong_taken = wrong.iter().any(takes);
+        if wrong.is_empty() && !is_damaged && !is_altered {
+            segment.verified_units.lock().insert(at);
+        }
+        self.mark_corrupt(wrong)?;
+        if is_altered && folder.shard_state.lock().is_sound(segment) {
+            folder.report(&segment.path, |shard_state| shard_state.mark_damaged(segment, []));
+            folder.discard_summaries()?;
+        }
+        match is_altered {
+            _ if is_wrong_taken => Err(folder.damaged()),
+            true => Ok(Bytewise::Altered),
+            false => Ok(Bytewise::Unsuspected),
+        }
+    }
+
+    /// If a unit that `is_altered` cannot be decoded, all its batches are wrong.
+    fn wrong_among(
+        self: &Arc<Self>,
+        unit: &UnitReader,
+        members: &[(usize, &Batch)],
+        is_altered: bool,
+    ) -> Result<Vec<Batch>> {
+        let copies = match members {
+            [] => Vec::new(),
+            _ => match self.restore(unit, members) {
+                Err(_) if is_altered => return Ok(members.iter().map(|it| it.1.clone()).collect()),
+                copies => copies?,
+            },
+        };
+        let mut wrong = Vec::new();
+        for (&(_, batch), copy) in members.iter().zip(copies) {
+            if !self.folder.is_right(batch, &copy)? {
+                wrong.push(batch.clone());
+            }
+        }
+        Ok(wrong)
+    }
+
+    /// Makes some batches of the segment lacking, although their checksums hold.
+    fn mark_corrupt(&self, mut wrong: Vec<Batch>) -> Result<()> {
+        let segment = &self.segment;
+        let mut corrupt = segment.corrupt.lock();
+        wrong.retain(|batch| !corrupt.contains(batch));
+        corrupt.extend_from_slice(&wrong);
+        drop(corrupt);
+        if wrong.is_empty() {
+            return Ok(());
+        }
+        self.folder.report(&segment.path, |shard_state| shard_state.mark_damaged(segment, wrong));
+        // A summary may have taken them in since their verification.
+        self.folder.discard_summaries()
+    }
+
+    /// Compares the units with their hashes again, which finds what a checksum misses.
+    pub fn check_hashes(self: &Arc<Self>) -> Result<()> {
+        for (at, unit) in self.units()?.iter().enumerate() {
+            if unit.has_its_hash() {
+                self.segment.verified_units.lock().insert(at);
+            } else {
+                self.segment.verified_units.lock().remove(&at);
+                self.verify_rows(at, |_| true)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What is known of a unit's bytes, beyond its rows.
+pub enum Bytewise {
+    Unsuspected,
+    /// They pass their checksums and are not those that were verified, so its totals may be wrong.
+    Altered,
+}
+
+/// Quarantines a segment whose file or index cannot be read, and returns the error for its
+/// reader.
+pub fn lose(folder: &Folder, segment: &Arc<Segment>) -> Error {
+    if !folder.shard_state.lock().is_current(segment) {
+        return folder.overtaken();
+    }
+    folder.report(&segment.path, |shard_state| shard_state.quarantine_segment(segment));
+    folder.damaged()
+}
+
+/// Reads all of a segment, and reports what is damaged. Says whether it got as far as trying.
+pub fn check_segment(folder: &Folder, segment: &Arc<Segment>) -> bool {
+    let Ok(open) = segment.open(&folder.context.host) else { return false };
+    match open.and_then(|open| open.check()) {
+        None => drop(lose(folder, segment)),
+        Some((true, lost)) => {
+            folder.report(&segment.path, |shard_state| shard_state.mark_damaged(segment, lost))
+        }
+        Some((false, _)) => {}
+    }
+    true
 }
 
 pub fn metadata_of(batch: &Batch) -> BatchMetadata {

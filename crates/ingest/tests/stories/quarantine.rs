@@ -216,7 +216,7 @@ async fn forget_unfinished_erasure(cluster: &mut Cluster, remembered: Snapshot) 
 
 /// Takes away what format 3 did not write.
 fn forget_notices(disk: &mut DiskImage) {
-    disk.files.retain(|path, _| !path.contains("/erasing-") && !path.contains("/era-"));
+    disk.files.retain(|path, _| !path.contains("/erasing-"));
 }
 
 #[tokio::test(start_paused = true)]

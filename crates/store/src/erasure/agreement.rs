@@ -13,7 +13,11 @@
 //! not trimmed unless another peer agrees. One that no peer within reach holds is planned a second time
 //! on this node, as is everything on a sole replica. If there are peers and none answers, the erasure waits.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -25,7 +29,7 @@ use tokio::{
 };
 
 use super::plan::{Outcome, OutcomeHash, TrimPlan, TrimPlanner};
-use crate::{Store, batch::Position, folder::Folder};
+use crate::{batch::Position, folder::Folder, shard::LocalShard};
 
 /// How long a peer holds a request while its own plan is unfinished.
 const HOLD: Duration = Duration::from_secs(1);
@@ -36,15 +40,24 @@ const PATIENCE: Duration = Duration::from_secs(600);
 pub trait Peers: Send + Sync {
     /// Those of one shard, best first.
     fn of(&self, shard: Shard) -> Vec<NodeId>;
-    /// Has one of them call [`Store::check_trim`].
+    /// Has one of them call [`crate::Store::check_trim`].
     fn ask(&self, peer: NodeId, check: TrimCheck) -> BoxFuture<'_, Result<TrimVerdict>>;
 }
+
+/// A store learns its peers after it has opened its shards.
+pub type SharedPeers = Arc<OnceLock<Box<dyn Peers>>>;
 
 /// Asks a peer what the removals through a snapshot leave of the batches of a span.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrimCheck {
     subject: Subject,
     step: Step,
+}
+
+impl TrimCheck {
+    pub(crate) fn shard(&self) -> Shard {
+        self.subject.shard
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,21 +90,20 @@ pub struct PlansForPeers(Mutex<BTreeMap<NodeId, (Subject, PendingOutcome)>>);
 
 type PendingOutcome = oneshot::Receiver<Result<Outcome>>;
 
-impl Store {
-    /// Has each erasure checked by other holders from now on. Without any, the store is a sole replica.
-    pub fn agree_with(&self, peers: Box<dyn Peers>) {
-        self.around.peers.get_or_init(|| peers);
-    }
-
+impl PlansForPeers {
     /// Takes one step in the check of another holder's erasure.
-    pub async fn check_trim(&self, peer: NodeId, check: TrimCheck) -> Result<TrimVerdict> {
+    pub async fn check(
+        &self,
+        shard: &Arc<LocalShard>,
+        peer: NodeId,
+        check: TrimCheck,
+    ) -> Result<TrimVerdict> {
         let TrimCheck { subject, step } = check;
-        let folder = self.folder(subject.shard)?;
-        let PlansForPeers(plans) = &folder.plans_for_peers;
+        let Self(plans) = self;
         let Step::Compare(theirs) = step else {
-            let planner = TrimPlanner::new(&folder, subject.span, subject.erasing)?;
+            let planner = TrimPlanner::new(shard, subject.span, subject.erasing)?;
             let plan = async move { Ok(planner.plan().await?.outcome) };
-            plans.lock().insert(peer, (subject, super::in_background(&folder, plan)));
+            plans.lock().insert(peer, (subject, in_background(&shard.folder, plan)));
             return Ok(TrimVerdict::Working);
         };
         let not_begun = || Error::unavailable("that check of an erasure has not begun here");
@@ -107,11 +119,15 @@ impl Store {
 }
 
 /// Plans the trimming of a span, and fails unless a second plan bears out every batch.
-pub async fn agreed_plan(folder: Arc<Folder>, span: Span) -> Result<TrimPlan> {
-    let (shard, erasing) = (folder.shard, folder.shard_state.lock().erasure().erasing);
+pub async fn agreed_plan(
+    local: Arc<LocalShard>,
+    peers: SharedPeers,
+    span: Span,
+) -> Result<TrimPlan> {
+    let (shard, erasing) = (local.folder.shard, local.folder.shard_state.lock().erasure().erasing);
     let subject = Subject { shard, span, erasing };
-    let planner = TrimPlanner::new(&folder, span, erasing)?;
-    let peers = folder.around.peers.get().into_iter();
+    let planner = TrimPlanner::new(&local, span, erasing)?;
+    let peers = peers.get().into_iter();
     let peers =
         peers.flat_map(|all| all.of(shard).into_iter().map(|id| Peer { all: &**all, id, subject }));
     let peers = Vec::from_iter(peers);
@@ -201,4 +217,20 @@ impl Tally {
     fn is_contradicted(&self) -> bool {
         self.contradicted.iter().any(|position| self.unconfirmed.0.contains_key(position))
     }
+}
+
+/// Runs some work on a task of its own, for as long as the receiver of its result is kept.
+pub fn in_background<T: Send + 'static>(
+    folder: &Folder,
+    work: impl Future<Output = T> + Send + 'static,
+) -> oneshot::Receiver<T> {
+    let (mut sender, receiver) = oneshot::channel();
+    folder.context.host.spawn(async move {
+        tokio::select! {
+            biased;
+            () = sender.closed() => {}
+            result = work => drop(sender.send(result)),
+        }
+    });
+    receiver
 }

@@ -1,15 +1,18 @@
 //! Takes a shard through a pass, one [`Step`] at a time.
 //!
 //! A step is planned in the background, so a slow peer keeps the shard from no flush. The plan is carried
-//! out by the shard's maintenance task, which is the only one to rewrite its files.
+//! out by the shard's maintenance task.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyfold_model::{Error, Result, Snapshot, Span};
 use tokio::{sync::oneshot, time::timeout};
 
-use super::{agreement::agreed_plan, in_background, plan::TrimPlan};
-use crate::{folder::Folder, log::LogCopy, shard_state::Step};
+use super::{
+    agreement::{SharedPeers, agreed_plan, in_background},
+    plan::TrimPlan,
+};
+use crate::{log::LogCopy, shard::LocalShard, shard_state::Step};
 
 /// How long maintenance waits for a plan, before it sees to its other work.
 const PLAN_WAIT: Duration = Duration::from_secs(1);
@@ -20,22 +23,28 @@ pub struct Trimming {
     pub plan: TrimPlan,
 }
 
-#[derive(Default)]
 pub struct Eraser {
+    shard: Arc<LocalShard>,
+    peers: SharedPeers,
     planning: Option<Planning>,
 }
 
 struct Planning {
     step: Step,
-    /// How [clean](super::Erasure::clean) the shard was. The plan is void once that has changed.
+    /// How [clean](crate::Erasure::clean) the shard was. The plan is void once that has changed.
     clean: Snapshot,
     plan: oneshot::Receiver<Result<TrimPlan>>,
 }
 
 impl Eraser {
+    pub fn new(shard: Arc<LocalShard>, peers: SharedPeers) -> Self {
+        Self { shard, peers, planning: None }
+    }
+
     /// Takes steps until one needs a compaction or is slow, or none is left.
-    pub async fn advance(&mut self, folder: &Arc<Folder>) -> Result<Option<Trimming>> {
-        while let Some(mut planning) = self.planning.take().or_else(|| Planning::next(folder)) {
+    pub async fn advance(&mut self) -> Result<Option<Trimming>> {
+        let folder = &self.shard.folder;
+        while let Some(mut planning) = self.planning.take().or_else(|| self.plan_next()) {
             let Ok(plan) = timeout(PLAN_WAIT, &mut planning.plan).await else {
                 self.planning = Some(planning);
                 break;
@@ -48,7 +57,7 @@ impl Eraser {
             match step {
                 Step::Search(segment)
                     if plan.remainders.is_empty()
-                        && !folder.shard_state.lock().has_expired_batches(&segment) =>
+                        && folder.shard_state.lock().counts_all_of(&segment) =>
                 {
                     folder.shard_state.lock().note_vetted(&segment);
                 }
@@ -56,26 +65,26 @@ impl Eraser {
                     return Ok(Some(Trimming { span: step.span(), plan }));
                 }
                 Step::TrimLog(span) => {
-                    let job = folder.clone();
-                    folder.around.host.io(move || trim_log(&job, span, &plan, clean)).await?;
+                    self.shard.io(move |shard| trim_log(shard, span, &plan, clean)).await?;
                 }
             }
         }
         Ok(None)
     }
-}
 
-impl Planning {
-    fn next(folder: &Arc<Folder>) -> Option<Self> {
+    fn plan_next(&self) -> Option<Planning> {
+        let folder = &self.shard.folder;
         let mut state = folder.shard_state.lock();
         let step = state.next_erasure_step().filter(|_| !folder.removed.is_cancelled())?;
-        let plan = in_background(folder, agreed_plan(folder.clone(), step.span()));
-        Some(Self { step, clean: state.erasure().clean, plan })
+        let plan =
+            in_background(folder, agreed_plan(self.shard.clone(), self.peers.clone(), step.span()));
+        Some(Planning { step, clean: state.erasure().clean, plan })
     }
 }
 
 /// Puts trimmed copies in the place of those that the log has of a span.
-fn trim_log(folder: &Folder, span: Span, plan: &TrimPlan, clean: Snapshot) -> Result<()> {
+fn trim_log(shard: &LocalShard, span: Span, plan: &TrimPlan, clean: Snapshot) -> Result<()> {
+    let LocalShard { folder, wal, .. } = shard;
     let state = folder.shard_state.lock();
     if state.erasure().clean != clean {
         return Ok(());
@@ -86,13 +95,13 @@ fn trim_log(folder: &Folder, span: Span, plan: &TrimPlan, clean: Snapshot) -> Re
     }));
     drop(state);
     for (batch, name, place, planned) in held {
-        let original = folder.read_committed(&batch, &place)?;
+        let original = wal.read_committed(&batch, &place)?;
         if original.trimmed != planned {
             let copy = plan.apply(&batch, &original.bytes)?;
             if !folder.is_right(&batch, &copy)? {
                 return Err(Error::corrupt("a trimmed batch does not have its agreed digest"));
             }
-            folder.append(&[LogCopy { name, copy }])?;
+            wal.append(&[LogCopy { name, copy }])?;
             folder.shard_state.lock().rewrites_ordered += 1;
         }
         folder.shard_state.lock().note_trimmed(&batch);

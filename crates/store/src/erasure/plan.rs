@@ -11,13 +11,14 @@ use tallyfold_model::{Error, KeySet, Result, Snapshot, Span, TableSpec, ZoneMap}
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    BatchCopy, TrimmedDigest,
     batch::{Batch, Position},
-    folder::Folder,
+    batch_copy::{BatchCopy, TrimmedDigest},
     log::Place,
     removed::{Locations, Removed},
-    segment::Segment,
+    removed_search::{filters_by_unit, may_match},
+    segment_handle::Segment,
     selection::Selection,
+    shard::LocalShard,
     source::Source,
 };
 
@@ -82,7 +83,7 @@ impl TrimPlan {
 /// The files of a span and the removals from it, as they were at one moment. They stay readable when
 /// a later erasure replaces them.
 pub struct TrimPlanner {
-    folder: Arc<Folder>,
+    shard: Arc<LocalShard>,
     selection: Selection,
     segments: Vec<Arc<Segment>>,
     logged: Vec<(Batch, Place)>,
@@ -91,10 +92,12 @@ pub struct TrimPlanner {
 
 impl TrimPlanner {
     /// Fails unless the shard has been told to erase just the removals through `erasing`, and knows them all.
-    pub fn new(folder: &Arc<Folder>, span: Span, erasing: Snapshot) -> Result<Arc<Self>> {
-        let state = folder.shard_state.lock();
-        if !state.knows_removals_through(erasing) {
-            let message = format!("{} is not erasing through {erasing}", folder.shard);
+    pub fn new(shard: &Arc<LocalShard>, span: Span, erasing: Snapshot) -> Result<Arc<Self>> {
+        // After a restart, the files may be trimmed by an erasure that has yet to be heard of again.
+        let is_ahead = erasing < shard.notice.erasing();
+        let state = shard.folder.shard_state.lock();
+        if is_ahead || !state.knows_removals_through(erasing) {
+            let message = format!("{} is not erasing through {erasing}", shard.folder.shard);
             return Err(Error::unavailable(message));
         }
         let selection = Selection {
@@ -103,7 +106,7 @@ impl TrimPlanner {
             ..Selection::everything(span, state.watermark())
         };
         Ok(Arc::new(Self {
-            folder: folder.clone(),
+            shard: shard.clone(),
             selection,
             segments: state.segments(span).cloned().collect(),
             logged: state.logged(span),
@@ -113,33 +116,33 @@ impl TrimPlanner {
 
     /// Reads the rows. It takes turns with compactions, which bounds the memory of both.
     pub async fn plan(self: &Arc<Self>) -> Result<TrimPlan> {
-        let around = &self.folder.around;
-        let _permit = around.compacting.lock().await;
+        let context = &self.shard.folder.context;
+        let _permit = context.compacting.lock().await;
         let planner = self.clone();
-        around.host.io(move || planner.read_all()).await
+        context.host.io(move || planner.read_all()).await
     }
 
     fn read_all(&self) -> Result<TrimPlan> {
         let (outcome, remainders) = Default::default();
         let mut plan = TrimPlan { outcome, remainders, removed: self.removed.clone() };
         for segment in &self.segments {
-            self.read_segment(&Source::open(&self.folder, segment)?, &mut plan)?;
+            self.read_segment(&Source::open(&self.shard.folder, segment)?, &mut plan)?;
         }
         for (batch, place) in &self.logged {
-            let copy = self.folder.verify_anew(batch, place)?;
+            let copy = self.shard.wal.verify_anew(batch, place)?;
             plan.outcome.0.insert(batch.id.position(), copy.trimmed);
             if self.removed.may_take_from(batch) {
-                plan.note_copy(&self.folder.table()?.spec, batch, &copy.bytes)?;
+                plan.note_copy(&self.shard.folder.table()?.spec, batch, &copy.bytes)?;
             }
         }
         Ok(plan)
     }
 
     fn read_segment(&self, source: &Arc<Source>, plan: &mut TrimPlan) -> Result<()> {
-        let Self { folder, selection, removed, .. } = self;
+        let (Self { selection, removed, .. }, folder) = (self, &self.shard.folder);
         let is_taken = |batch: &Batch| selection.takes_stored(batch);
         let (units, contents) = (source.units()?, source.contents()?);
-        let filters = removed.filters_by_unit(source, &Vec::from_iter(0..units.len()))?;
+        let filters = filters_by_unit(removed, source, &Vec::from_iter(0..units.len()))?;
         for (at, (unit, filters)) in units.iter().zip(filters).enumerate() {
             let mut candidates = Vec::new();
             let batches = contents.stored(unit.places.clone()).map(|(batch, _)| batch);
@@ -155,7 +158,7 @@ impl TrimPlanner {
                 continue;
             }
             source.verify_unit(at, is_taken)?;
-            if !removed.may_match(source, unit, &candidates, &filters)? {
+            if !may_match(removed, source, unit, &candidates, &filters)? {
                 continue;
             }
             for ((_, batch), copy) in candidates.iter().zip(source.restore(unit, &candidates)?) {
@@ -165,7 +168,7 @@ impl TrimPlanner {
                     source.verify_unit(at, is_taken)?;
                     return Err(folder.damaged());
                 }
-                plan.note_copy(&self.folder.table()?.spec, batch, &copy.bytes)?;
+                plan.note_copy(&self.shard.folder.table()?.spec, batch, &copy.bytes)?;
             }
         }
         Ok(())

@@ -13,11 +13,12 @@ use tallyfold_model::{
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
-    TrimmedDigest,
     batch::{Batch, Listing, Position},
+    batch_copy::TrimmedDigest,
     frame::{Framing, OVERHEAD_BYTES},
 };
 
+pub const SUFFIX: &str = ".segment";
 /// The version of a segment's frames.
 const FORMAT: u8 = 5;
 
@@ -27,7 +28,7 @@ pub fn framing(path: &str) -> Framing {
     let (folder, name) = path.rsplit_once('/').unwrap_or_default();
     let (shard, _generation) = folder.rsplit_once('-').unwrap_or_default();
     let (span, _suffixes) = name.split_once('.').unwrap_or_default();
-    Framing::new(&format!("{shard}/{span}{}", super::SUFFIX), FORMAT)
+    Framing::new(&format!("{shard}/{span}{SUFFIX}"), FORMAT)
 }
 
 /// What a node remembers of a segment. Its size does not depend on the number of batches.
@@ -127,7 +128,7 @@ pub struct Unit {
     pub snapshots: (Snapshot, Snapshot),
     pub zone_map: ZoneMap,
     pub storage: UnitStorage,
-    /// Its rows were [verified](crate::verification) when it had this hash.
+    /// Its rows were [verified](crate::source) when it had this hash.
     pub hash: UnitHash,
 }
 

@@ -96,7 +96,7 @@ impl OpenSegment {
         }
     }
 
-    pub(super) fn of(file: Arc<dyn File>, path: &str) -> Result<Option<Self>> {
+    pub fn of(file: Arc<dyn File>, path: &str) -> Result<Option<Self>> {
         let frames = Frames { size_bytes: file.size()?, file, framing: index::framing(path) };
         let found = frames.either(0, is_metadata).map_err(|error| error.at(path))?;
         Ok(found.and_then(|(payload, frame_bytes)| {
@@ -107,7 +107,7 @@ impl OpenSegment {
         }))
     }
 
-    pub(super) fn file(&self) -> &Arc<dyn File> {
+    pub fn file(&self) -> &Arc<dyn File> {
         &self.frames.file
     }
 

@@ -9,7 +9,7 @@ use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, Result};
 
 use super::{
-    Contents, OpenSegment, Segment, SegmentMetadata, UnitHash,
+    Contents, OpenSegment, SegmentMetadata, UnitHash,
     index::{self, Index, UnitStorage},
     key_index::{self, KeyIndex},
 };
@@ -111,7 +111,7 @@ impl SegmentWriter {
     pub fn finish(
         mut self,
         before_naming: impl FnOnce(&str, &SegmentMetadata, &dyn File) -> Result<()>,
-    ) -> Result<Segment> {
+    ) -> Result<SegmentMetadata> {
         let framing = index::framing(&self.path);
         let (buckets, key_index) = key_index::write(&self.keys, self.units_written);
         self.index.seal(&key_index);
@@ -135,7 +135,7 @@ impl SegmentWriter {
         before_naming(&self.path, &metadata, &*self.draft)?;
         self.host.rename(&Self::draft_path(&self.path), &self.path)?;
         self.host.sync_folder(self.path.rsplit_once('/').map_or("", |(folder, _)| folder))?;
-        Ok(Segment::new(self.path, metadata))
+        Ok(metadata)
     }
 
     /// Reads the index back from the draft, and fails unless it has all the batches and keys.

@@ -1,17 +1,14 @@
 //! The account of an erasure: which files may still have removed rows. [`crate::erasure`] does the I/O.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{Attempt, Snapshot, Span};
 
 use super::ShardState;
 use crate::{
-    Erasure, Wanted,
-    batch::{Batch, CopyName, Position},
-    segment::Segment,
+    batch::{Batch, CopyName, Position, Wanted},
+    erasure_progress::Erasure,
+    segment_handle::Segment,
 };
 
 #[derive(Default)]
@@ -22,12 +19,6 @@ pub struct ErasureState {
     pub marked: Snapshot,
     /// The same of its summaries.
     pub summaries: Snapshot,
-    /// See [`crate::Store::trimmed_through`].
-    pub noticed: Snapshot,
-    /// See [`crate::Store::note_timeline_ids`].
-    pub ordered: BTreeMap<u32, Snapshot>,
-    /// See [`crate::Store::timeline_ids`].
-    pub timeline_ids: BTreeMap<u32, Snapshot>,
     pass: Option<Pass>,
 }
 
@@ -64,8 +55,7 @@ impl Step {
 }
 
 impl ErasureState {
-    pub fn restore(&mut self, marked: Snapshot, noticed: Snapshot) {
-        self.noticed = noticed.max(marked);
+    pub fn restore(&mut self, marked: Snapshot) {
         self.clean = marked;
         self.marked = marked;
     }
@@ -199,6 +189,12 @@ impl ShardState {
     /// The snapshot through which the running pass erases.
     fn erasure_goal(&self) -> Snapshot {
         self.erasure.pass.as_ref().map_or(self.erasure.clean, |pass| pass.goal)
+    }
+
+    /// Whether a plan has taken in every batch of a segment. It passes over damaged ones, which may be
+    /// mended later, and expired ones, of which the ledger no longer tells whether they were retracted.
+    pub fn counts_all_of(&self, segment: &Arc<Segment>) -> bool {
+        self.is_sound(segment) && self.watermark <= segment.metadata.first_expiry
     }
 
     /// Notes that a segment has none of the rows that the running pass takes.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tallyfold_model::{RetentionWatermark, Snapshot};
 
 use super::ShardState;
-use crate::segment::Segment;
+use crate::segment_handle::Segment;
 
 impl ShardState {
     pub fn watermark(&self) -> RetentionWatermark {
@@ -46,12 +46,6 @@ impl ShardState {
             // It vouched for its span, and now the log must.
             self.recorded = self.recorded.min(segment.span().after);
         }
-    }
-
-    /// An erasure writes such a segment anew, since the ledger no longer tells which of the expired
-    /// batches were retracted.
-    pub fn has_expired_batches(&self, segment: &Segment) -> bool {
-        segment.metadata.first_expiry < self.watermark
     }
 
     /// A segment is written anew once half of its batches have expired: one row from the far future

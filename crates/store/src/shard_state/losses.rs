@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tallyfold_model::{Loss, Snapshot};
 
 use super::ShardState;
-use crate::{batch::Batch, segment::Segment};
+use crate::{batch::Batch, segment_handle::Segment};
 
 pub fn is_given_up(losses: &[Arc<Loss>], batch: &Batch) -> bool {
     losses.iter().any(|loss| loss.has(batch.id.snapshot, batch.id.attempt))

@@ -30,13 +30,11 @@ pub use self::{
     erasure::{ErasureState, Step},
     losses::is_given_up,
 };
-use self::{quarantine::Quarantine, removals::KnownRemovals};
+use self::{quarantine::QuarantinedFiles, removals::KnownRemovals};
 use crate::{
-    Wanted,
-    batch::{Batch, CopyName, Listing, Position},
-    corrections::Corrections,
+    batch::{Batch, CopyName, Listing, Position, Wanted},
     log::Place,
-    segment::Segment,
+    segment_handle::Segment,
 };
 
 /// An idle shard notes its cursor this seldom. A restart re-reads at most so much of the ledger.
@@ -86,7 +84,6 @@ pub struct ShardState {
     doubtful: BTreeSet<Snapshot>,
     pub removals: KnownRemovals,
     pub erasure: ErasureState,
-    pub corrections: Corrections,
     /// Whether the ledger has been heard in this incarnation. Until then, expired batches may be
     /// back.
     pub is_fed: bool,
@@ -98,9 +95,7 @@ pub struct ShardState {
     /// of those times the disk reflects.
     pub rewrites_ordered: u64,
     pub rewrites_done: u64,
-    pub quarantine: Quarantine,
-    /// The segments whose parity is missing or damaged, by the ends of their spans.
-    pub without_parity: BTreeSet<Snapshot>,
+    pub quarantine: QuarantinedFiles,
     /// Files that must go before another segment is written.
     pub trash: Vec<String>,
 }
@@ -353,7 +348,6 @@ impl ShardState {
         self.segments.remove(&end);
         self.rewrite_candidates.remove(&end);
         self.doubtful.remove(&end);
-        self.without_parity.remove(&end);
         self.erasure.forget_segment(end);
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tallyfold_model::Span;
 
 use super::{ShardState, positions};
-use crate::{StoreConfig, segment::Segment};
+use crate::{config::StoreConfig, segment_handle::Segment};
 
 /// A merged segment has at most this many times the batches of a flush, and the rows of a block.
 /// It is full at half of that.

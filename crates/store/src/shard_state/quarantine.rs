@@ -3,7 +3,7 @@
 //! A read that fails says little about a file, and what befalls one replica may befall them all. So
 //! a file that is in doubt stays where it is, until it can be read again or its batches are held
 //! elsewhere on this disk. Nothing records this, since each start finds the same doubts anew.
-//! [`crate::review`] does the I/O.
+//! [`crate::quarantine`] does the I/O.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +16,7 @@ use super::{ShardState, positions};
 use crate::{
     batch::{Batch, CopyName},
     log::Place,
-    segment::Segment,
+    segment_handle::Segment,
 };
 
 /// A file of the log may have copies that are committed later, so it is not given up at once even if
@@ -25,7 +25,7 @@ const MOST_REFUSALS: u32 = 300;
 
 /// By their paths.
 #[derive(Default)]
-pub struct Quarantine {
+pub struct QuarantinedFiles {
     pub segments: BTreeMap<String, QuarantinedSegment>,
     pub logs: BTreeMap<String, QuarantinedLog>,
 }
@@ -75,7 +75,7 @@ impl Wait {
     }
 }
 
-impl Quarantine {
+impl QuarantinedFiles {
     /// Notes that the ledger has sent entries, or said that there are none.
     pub fn hear_ledger(&mut self) {
         for QuarantinedLog { wait, .. } in self.logs.values_mut() {
@@ -203,7 +203,7 @@ impl ShardState {
         self.quarantine.files() - gone + self.unmended().len() + stale.len()
     }
 
-    /// Whether there is anything for [`crate::review`] to do.
+    /// Whether there is anything for [`crate::quarantine`] to do.
     pub fn has_doubts(&self) -> bool {
         self.quarantine.files() > 0
             || !self.unmended().is_empty()

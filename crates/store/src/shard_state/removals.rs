@@ -11,9 +11,8 @@ use tallyfold_model::{Removals, Snapshot, Span, Tombstone, ZoneMap};
 
 use super::{ShardState, positions};
 use crate::{
-    RemovalNews,
     batch::Position,
-    removed::{Filter, Locations, Removed},
+    removed::{Filter, Locations, RemovalNews, Removed},
 };
 
 #[derive(Default)]
@@ -114,12 +113,10 @@ impl ShardState {
         }
     }
 
-    /// Whether the shard is to erase just the removals through a snapshot, and knows them all. After
-    /// a restart, its files may have been trimmed by an erasure of which it has yet to hear again.
+    /// Whether the shard is to erase just the removals through a snapshot, and knows them all.
     pub fn knows_removals_through(&self, erasing: Snapshot) -> bool {
         self.is_fed
             && self.removals.erasing() == erasing
-            && self.erasure.noticed <= erasing
             && erasing <= self.removals.complete_through()
     }
 

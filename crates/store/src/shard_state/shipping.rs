@@ -3,7 +3,7 @@
 use tallyfold_model::Span;
 
 use super::{ShardState, positions};
-use crate::Wanted;
+use crate::batch::Wanted;
 
 impl ShardState {
     /// Whether every entry of a span is known, and which of them have expired.

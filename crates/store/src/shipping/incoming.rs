@@ -8,25 +8,23 @@ use std::{io::ErrorKind, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_host::File;
-use tallyfold_model::{Error, Result, Snapshot};
+use tallyfold_model::{Error, Result};
 
-use super::{SegmentId, Unpacker};
+use super::{
+    offer::SegmentId,
+    unpacker::{Flaw, Unpacker},
+};
 use crate::{
-    Erasure,
-    batch::Batch,
-    folder::Folder,
-    segment::{OpenSegment, Segment},
-    shard_state::is_given_up,
-    source::Source,
+    batch::Batch, erasure_progress::Erasure, segment::OpenSegment, segment_handle::Segment,
+    segment_set::INCOMING_SUFFIX, shard::LocalShard, shard_state::is_given_up, source::Source,
 };
 
-pub const SUFFIX: &str = ".incoming";
 /// About what an entry takes in the log.
 const ENTRY_BYTES: u64 = 24;
 
 /// A file that is being received.
 pub struct Incoming {
-    folder: Arc<Folder>,
+    shard: Arc<LocalShard>,
     id: SegmentId,
     path: String,
     file: Arc<dyn File>,
@@ -42,34 +40,31 @@ pub enum Arrival {
     Unfit(Unpacker, Flaw),
 }
 
-/// Why a file is not installed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
-    /// It does not match its checksums, or cannot be decoded.
-    Damaged,
-    /// Some batch does not match its digest.
-    WrongRows,
-    /// It cannot take the place of what the shard has in its span.
-    Misfit,
-}
-
 impl Incoming {
-    pub(super) async fn open(folder: Arc<Folder>, id: SegmentId, erasure: Erasure) -> Result<Self> {
-        let path = format!("{}.{}{SUFFIX}", Segment::path(&folder.path, id.span), id.size_bytes);
-        let host = folder.around.host.clone();
+    pub(crate) async fn open(
+        shard: Arc<LocalShard>,
+        id: SegmentId,
+        erasure: Erasure,
+    ) -> Result<Self> {
+        let path = format!(
+            "{}.{}{INCOMING_SUFFIX}",
+            Segment::path(&shard.folder.path, id.span),
+            id.size_bytes
+        );
+        let host = shard.folder.context.host.clone();
         let open = move || {
-            let host = &folder.around.host;
+            let host = &shard.folder.context.host;
             let file = host.open(&path).or_else(|_| host.create(&path))?;
-            host.sync_folder(&folder.path)?;
-            let chunk_bytes = folder.around.config.shipping_chunk_bytes;
+            host.sync_folder(&shard.folder.path)?;
+            let chunk_bytes = shard.folder.context.config.shipping_chunk_bytes;
             let written_bytes = file.size()?.min(id.size_bytes);
             let received_bytes = written_bytes.saturating_sub(1) / chunk_bytes * chunk_bytes;
             tracing::debug!(path, received_bytes, "receiving a segment");
-            let incoming = Self { folder, id, path, file, received_bytes, erasure };
+            let incoming = Self { shard, id, path, file, received_bytes, erasure };
             // Creating the file may have made the folder again after its shard was removed.
-            if incoming.folder.removed.is_cancelled() {
-                incoming.folder.delete(&incoming.folder.path)?;
-                return Err(incoming.folder.overtaken());
+            if incoming.shard.folder.removed.is_cancelled() {
+                incoming.shard.folder.delete(&incoming.shard.folder.path)?;
+                return Err(incoming.shard.folder.overtaken());
             }
             Ok(incoming)
         };
@@ -78,7 +73,7 @@ impl Incoming {
 
     /// The chunks that have yet to be appended, in order.
     pub fn missing_chunks(&self) -> impl Iterator<Item = Range<u64>> + Send + use<> {
-        let chunk_bytes = self.folder.around.config.shipping_chunk_bytes;
+        let chunk_bytes = self.shard.folder.context.config.shipping_chunk_bytes;
         let end = self.id.size_bytes;
         let starts = (self.received_bytes..end).step_by(chunk_bytes as usize);
         starts.map(move |start| start..end.min(start.saturating_add(chunk_bytes)))
@@ -91,11 +86,11 @@ impl Incoming {
         if expected_bytes != Some(chunk.len() as u64) {
             return Err(Error::corrupt("a chunk of a segment has the wrong length"));
         }
-        let host = self.folder.around.host.clone();
+        let host = self.shard.folder.context.host.clone();
         let write = move || {
             let written = self.file.write_at(self.received_bytes, &chunk);
             if let Err(error) = written.and_then(|()| self.file.sync()) {
-                let _ = self.folder.delete(&self.path);
+                let _ = self.shard.folder.delete(&self.path);
                 return Err(Error::from(error).at(&self.path));
             }
             self.received_bytes += chunk.len() as u64;
@@ -108,42 +103,42 @@ impl Incoming {
     /// lists for its span, and cuts through none of the shard's own segments. Each batch must also
     /// match its digest, since a value may have gone wrong before it got its checksum.
     pub async fn finish(self) -> Result<Arrival> {
-        let folder = self.folder.clone();
+        let shard = self.shard.clone();
         let span = self.id.span;
-        let around = &folder.around;
-        let mut checked = around.host.io(move || self.check()).await?;
+        let context = &shard.folder.context;
+        let mut checked = context.host.io(move || self.check()).await?;
         for unit in 0..checked.open.units().map_or(0, <[_]>::len) {
             if checked.flaw.is_some() {
                 break;
             }
             let unpacker = checked.unpacker.clone();
-            checked.flaw = around.host.io(move || unpacker.flaw_in(unit)).await?;
+            checked.flaw = context.host.io(move || unpacker.flaw_in(unit)).await?;
         }
         // Compaction runs at a low priority, so repair waits for it only if their spans overlap.
-        let mut claim = folder.span_in_compaction.lock().await;
+        let mut claim = shard.segments.span_in_compaction.lock().await;
         let _permit;
         if claim.is_some_and(|claimed| claimed.overlaps(span)) {
             drop(claim);
-            _permit = around.compacting.lock().await;
-            claim = folder.span_in_compaction.lock().await;
+            _permit = context.compacting.lock().await;
+            claim = shard.segments.span_in_compaction.lock().await;
         }
-        let arrival = around.host.io(move || checked.install()).await;
+        let arrival = context.host.io(move || checked.install()).await;
         drop(claim);
         arrival
     }
 
     fn check(self) -> Result<Checked> {
-        let open = OpenSegment::open(&self.folder.around.host, &self.path)?;
+        let open = OpenSegment::open(&self.shard.folder.context.host, &self.path)?;
         let open = open.filter(|open| open.metadata.span == self.id.span);
         let Some(((is_damaged, lost), open)) = open.as_ref().and_then(OpenSegment::check).zip(open)
         else {
-            self.folder.delete(&self.path)?;
+            self.shard.folder.delete(&self.path)?;
             return Err(Error::corrupt(format!("{} has no sound index", self.path)));
         };
         let staged = Arc::new(Segment::new(self.path.clone(), open.metadata.clone()));
         Ok(Checked {
-            unpacker: Unpacker::new(&self.folder, &staged, &lost)?,
-            folder: self.folder,
+            unpacker: Unpacker::new(&self.shard.folder, &staged, &lost)?,
+            shard: self.shard,
             path: self.path,
             open,
             flaw: is_damaged.then_some(Flaw::Damaged),
@@ -154,7 +149,7 @@ impl Incoming {
 
 /// An incoming file, of which every byte has been read and compared with its checksum.
 struct Checked {
-    folder: Arc<Folder>,
+    shard: Arc<LocalShard>,
     path: String,
     open: OpenSegment,
     flaw: Option<Flaw>,
@@ -164,7 +159,7 @@ struct Checked {
 
 impl Checked {
     fn install(self) -> Result<Arrival> {
-        let folder = &self.folder;
+        let LocalShard { folder, segments, .. } = &*self.shard;
         if self.flaw.is_some() || !self.fits()? {
             let flaw = self.flaw.unwrap_or(Flaw::Misfit);
             let why = format!("{flaw:?}").to_lowercase();
@@ -172,26 +167,26 @@ impl Checked {
             return Ok(Arrival::Unfit(self.unpacker, flaw));
         }
         // A file in the trash may overlap this one, and a restart might keep that instead.
-        folder.empty_trash()?;
+        segments.empty_trash()?;
         let metadata = self.open.metadata;
         let span = metadata.span;
         let path = Segment::path(&folder.path, span);
-        let host = &folder.around.host;
+        let host = &folder.context.host;
         // A new mark deletes the files that are on their way, which is no fault of the disk.
         let file = match host.open(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Err(folder.overtaken()),
             file => file?,
         };
-        let prepared = folder.prepare_name(&path, &metadata, &*file, self.erasure.clean);
-        prepared.inspect_err(|_| folder.abandon(span))?;
+        let prepared = segments.prepare_name(&path, &metadata, &*file, self.erasure.clean);
+        prepared.inspect_err(|_| segments.abandon(span))?;
         let renamed = host.rename(&self.path, &path).and_then(|()| host.sync_folder(&folder.path));
-        renamed.inspect_err(|_| folder.abandon(span))?;
+        renamed.inspect_err(|_| segments.abandon(span))?;
         tracing::debug!(path, "installed a shipped segment");
         let entries_bytes = metadata.batches * ENTRY_BYTES;
-        folder.put_to_use(Segment::new(path, metadata), self.erasure.clean);
+        segments.put_to_use(Segment::new(path, metadata), self.erasure.clean);
         folder.shard_state.lock().dead_bytes += entries_bytes;
         folder.may_need_maintenance.notify_one();
-        folder.delete_needless_incoming();
+        segments.delete_needless_incoming();
         Ok(Arrival::Installed)
     }
 
@@ -202,7 +197,7 @@ impl Checked {
     /// that have not.
     fn fits(&self) -> Result<bool> {
         let span = self.open.metadata.span;
-        let shard_state = self.folder.shard_state.lock();
+        let shard_state = self.shard.folder.shard_state.lock();
         if !shard_state.knows(span)
             || shard_state.is_straddled(span)
             || shard_state.erasure().clean != self.erasure.clean
@@ -215,7 +210,7 @@ impl Checked {
         let mut known = Vec::from_iter(shard_state.loose(span).map(|(batch, _)| batch.clone()));
         drop(shard_state);
         for segment in segments {
-            let source = Source::open(&self.folder, &segment)?;
+            let source = Source::open(&self.shard.folder, &segment)?;
             known.extend_from_slice(&source.contents()?.listing.batches);
         }
         known.sort_by_key(|batch| batch.id.position());
@@ -228,23 +223,4 @@ impl Checked {
         let comparable = Batch::entry;
         Ok(shipped.filter(counts).map(comparable).eq(known.iter().filter(counts).map(comparable)))
     }
-}
-
-impl Folder {
-    /// Deletes what is left of transfers that were given up, once their spans are held after all.
-    pub(crate) fn delete_needless_incoming(&self) {
-        let followed = self.shard_state.lock().followed();
-        let names = self.around.host.list(&self.path).unwrap_or_default();
-        for name in names.iter().filter(|name| name.ends_with(SUFFIX)) {
-            if last_snapshot(name).is_none_or(|through| through <= followed) {
-                // Should this fail, the scrubber tries again.
-                let _ = self.delete(&format!("{}/{name}", self.path));
-            }
-        }
-    }
-}
-
-/// The snapshot through which an incoming file goes, as its name says.
-fn last_snapshot(name: &str) -> Option<Snapshot> {
-    name.split(['-', '.']).nth(1)?.parse().ok().map(Snapshot)
 }

@@ -5,12 +5,23 @@ use std::{collections::BTreeSet, sync::Arc};
 use tallyfold_model::Result;
 
 use crate::{
-    BatchCopy, Flaw, Wanted,
-    batch::{Batch, Position},
+    batch::{Batch, Position, Wanted},
+    batch_copy::BatchCopy,
     folder::Folder,
-    segment::Segment,
+    segment_handle::Segment,
     source::Source,
 };
+
+/// Why a file is not installed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// It does not match its checksums, or cannot be decoded.
+    Damaged,
+    /// Some batch does not match its digest.
+    WrongRows,
+    /// It cannot take the place of what the shard has in its span.
+    Misfit,
+}
 
 /// A file's batches, a unit at a time. They are as unverified as any that a peer sends.
 #[derive(Clone)]
@@ -41,7 +52,7 @@ impl Unpacker {
             None => job.folder.delete(&job.source.segment.path).map(|()| None),
             copies => Ok(copies),
         };
-        self.folder.around.host.io(unpack).await
+        self.folder.context.host.io(unpack).await
     }
 
     /// Verifies all the batches of a unit. It blocks.

@@ -6,92 +6,43 @@
 //! Only the coding has a low priority. A thread that waits long for a core must not be inside the
 //! file system, where it would hold up the syncs of every process on the machine.
 
+mod input;
+mod member;
+
+pub use self::member::NARROW_BYTES;
+
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, btree_map::Entry},
     sync::Arc,
 };
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_codec::{BatchMetadata, Batches, Block, BlockReader, Reader};
+use tallyfold_codec::{Block, BlockReader, Reader};
 use tallyfold_model::{Error, Result, RetentionWatermark, Span, ZoneMap};
 
-use crate::{
-    BatchCopy, StoreConfig, TrimmedDigest,
-    batch::{Batch, Listing, Position},
-    erasure::TrimPlan,
-    folder::{Folder, Selected},
-    index_verification::{is_true_of_its_rows, zone_map_of},
-    log::Place,
-    segment::{self, CodedUnit, Contents, Segment, SegmentWriter, UnitHash, UnitReader, encloses},
-    selection::Selection,
-    source::{Source, copy_of, metadata_of},
+use self::{
+    input::{Input, copies_of, decode},
+    member::{Member, Origin, by_columns},
 };
-
-/// A row of a narrow table has at most so many columns, and takes at most so much in a copy.
-const NARROW_COLUMNS: usize = 8;
-pub const NARROW_BYTES: u32 = 16;
-/// It has at most this much text before compression, so that a block's dictionaries hold all of it.
-const NARROW_TEXT_BYTES: usize = 48;
+use crate::{
+    batch::{Batch, Listing, Position},
+    batch_copy::BatchCopy,
+    config::StoreConfig,
+    erasure::TrimPlan,
+    folder::Folder,
+    index_verification::{is_true_of_its_rows, zone_map_of},
+    segment::{self, CodedUnit, Contents, SegmentWriter, UnitHash, UnitReader, encloses},
+    segment_handle::Segment,
+    selection::Selection,
+    shard::{LocalShard, Selected},
+    source::{Source, metadata_of},
+    wal::Wal,
+};
 
 /// A lone batch of at most this weight is coded however small the blocks are.
 const LIGHT_WEIGHT: usize = 1 << 18;
-
-/// Where a batch lies.
-enum Origin {
-    Log(Place),
-    Segment {
-        source: usize,
-        unit: usize,
-        place: usize,
-    },
-    /// All its rows are erased, and this copy has none.
-    Emptied(Bytes),
-}
-
-/// A batch as the new segment will list it.
-struct Member {
-    batch: Batch,
-    weight: u32,
-    trimmed: Option<TrimmedDigest>,
-    origin: Origin,
-}
-
-impl Member {
-    /// The new segment is verified against all that is taken from the copy here.
-    fn in_log(folder: &Folder, mut batch: Batch, place: Place) -> Result<(Self, usize)> {
-        let BatchCopy { bytes, trimmed } = folder.read_committed(&batch, &place)?;
-        let found = zone_map_of(&folder.table()?.spec, &bytes);
-        // A trimmed copy's count of rows is relied on, and one that cannot be decoded must be reported.
-        if trimmed.is_some() || found.is_err() {
-            folder.verify_anew(&batch, &place)?;
-            batch.rows = Reader::new(&bytes).row_count()? as u32;
-        }
-        let batch = batch.with_zone_map(found?);
-        let columns = Reader::new(&bytes).column_count().unwrap_or(0);
-        let weight = weight_of(&batch, &bytes, columns);
-        Ok((Self { batch, weight, trimmed, origin: Origin::Log(place) }, columns))
-    }
-
-    /// Makes it what a plan says. If it must be trimmed for that, it gives the batch as it was.
-    fn follow(&mut self, plan: &TrimPlan) -> Result<Option<Batch>> {
-        // A repair may have brought another copy since the plan was made.
-        let outdated = || Error::unavailable("a batch has changed since its erasure was planned");
-        let position = self.batch.id.position();
-        let planned = *plan.outcome.0.get(&position).ok_or_else(outdated)?;
-        if std::mem::replace(&mut self.trimmed, planned) == planned {
-            return Ok(None);
-        }
-        let remainder = plan.remainders.get(&position).ok_or_else(outdated)?;
-        let before = self.batch.clone();
-        (self.batch.rows, self.batch.keys) = (remainder.rows, remainder.keys.clone().into());
-        if remainder.rows == 0 {
-            (self.weight, self.origin) = (0, Origin::Emptied(plan.removed.empty_copy()?));
-        }
-        Ok((remainder.rows > 0).then_some(before))
-    }
-}
 
 /// A unit of an old segment, in memory.
 #[derive(Clone)]
@@ -100,14 +51,9 @@ enum Loaded {
     Copies(Arc<[Bytes]>),
 }
 
-/// A batch for a new unit, in memory.
-enum Input {
-    Copy(Bytes),
-    InBlock(Arc<BlockReader>, usize),
-}
-
 struct Compaction {
     folder: Arc<Folder>,
+    wal: Arc<Wal>,
     sources: Vec<Arc<Source>>,
     contents: Contents,
     /// For each batch of the listing.
@@ -123,24 +69,24 @@ struct Compaction {
 /// Writes all the units of a span's segment, and leaves it to the caller to finish it. Rows
 /// are left out only by an agreed `plan`.
 pub async fn write_units(
-    folder: &Arc<Folder>,
+    shard: &Arc<LocalShard>,
     span: Span,
     watermark: RetentionWatermark,
     plan: Option<TrimPlan>,
 ) -> Result<SegmentWriter> {
-    let host = &folder.around.host;
-    let planner = folder.clone();
-    let begin = move || {
-        let job = Compaction::new(&planner, span, watermark, plan)?;
-        let path = Segment::path(&planner.path, span);
+    let folder = &shard.folder;
+    let host = &folder.context.host;
+    let begin = move |shard: &Arc<LocalShard>| {
+        let job = Compaction::new(shard, span, watermark, plan)?;
+        let path = Segment::path(&shard.folder.path, span);
         let unit_sizes = job.units.iter().map(Vec::len);
-        let host = &planner.around.host;
+        let host = &shard.folder.context.host;
         let writer = SegmentWriter::create(host, &path, &job.contents, unit_sizes)?;
         Result::<_>::Ok((Arc::new(job), writer))
     };
-    let (job, mut writer) = host.io(begin).await?;
+    let (job, mut writer) = shard.io(begin).await?;
     let units = stream::iter(0..job.units.len()).map(|unit| job.clone().make_unit(unit).boxed());
-    let mut units = units.buffered(folder.around.config.blocks_at_once).boxed();
+    let mut units = units.buffered(folder.context.config.blocks_at_once).boxed();
     while let Some((unit, hash)) = units.try_next().await? {
         if folder.removed.is_cancelled() {
             return Err(folder.overtaken());
@@ -152,14 +98,15 @@ pub async fn write_units(
 
 impl Compaction {
     fn new(
-        folder: &Arc<Folder>,
+        shard: &LocalShard,
         span: Span,
         watermark: RetentionWatermark,
         plan: Option<TrimPlan>,
     ) -> Result<Self> {
+        let folder = &shard.folder;
         // Removed batches stay in the list, so they are selected like any others.
         let mut selection = Selection::everything(span, watermark);
-        let Selected { segments, logged, .. } = folder.select(&mut selection)?;
+        let Selected { segments, logged, .. } = shard.select(&mut selection)?;
         let sources = segments.iter().map(|segment| Source::open(folder, segment));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let is_taken = |batch: &Batch| selection.takes_stored(batch);
@@ -185,7 +132,7 @@ impl Compaction {
             }
         }
         for (batch, place) in logged {
-            let (member, columns) = Member::in_log(folder, batch, place)?;
+            let (member, columns) = Member::in_log(shard, batch, place)?;
             widest = widest.max(columns);
             members.push(member);
         }
@@ -205,16 +152,16 @@ impl Compaction {
         // In a block, every row has the columns of the widest batch.
         let padded = batches.iter().zip(&weights).map(|(it, &own)| by_columns(it, widest).max(own));
         let units =
-            segment::units(&batches, &Vec::from_iter(padded), folder.around.config.block_rows);
+            segment::units(&batches, &Vec::from_iter(padded), folder.context.config.block_rows);
         let listing = Listing { span, batches };
         let contents =
             Contents { listing, weights, stored_order: units.concat(), trimmed: digests };
-        let (folder, loaded) = (folder.clone(), Mutex::default());
-        Ok(Self { folder, sources, contents, origins, trimmed, plan, units, loaded })
+        let (folder, wal, loaded) = (folder.clone(), shard.wal.clone(), Mutex::default());
+        Ok(Self { folder, wal, sources, contents, origins, trimmed, plan, units, loaded })
     }
 
     async fn make_unit(self: Arc<Self>, unit: usize) -> Result<(CodedUnit, UnitHash)> {
-        let host = self.folder.around.host.clone();
+        let host = self.folder.context.host.clone();
         let loader = self.clone();
         let inputs = host.io(move || loader.load(unit)).await?;
         let coder = self.clone();
@@ -234,7 +181,7 @@ impl Compaction {
             match self.origins[at as usize] {
                 Origin::Log(ref place) => {
                     place.forget_verdict();
-                    drop(self.folder.read_verified(self.batch(at), place));
+                    drop(self.wal.read_verified(self.batch(at), place));
                 }
                 // The next try verifies it again.
                 Origin::Segment { source, unit, .. } => {
@@ -254,10 +201,9 @@ impl Compaction {
         let mut needed: BTreeMap<(usize, usize), Loaded> = BTreeMap::new();
         let inputs = self.units[unit].iter().map(|&at| match self.origins[at as usize] {
             Origin::Emptied(ref copy) => Ok(Input::Copy(copy.clone())),
-            Origin::Log(ref place) => self
-                .folder
-                .read_committed(self.batch(at), place)
-                .map(|copy| Input::Copy(copy.bytes)),
+            Origin::Log(ref place) => {
+                self.wal.read_committed(self.batch(at), place).map(|copy| Input::Copy(copy.bytes))
+            }
             Origin::Segment { source, unit, place } => {
                 let loaded = match needed.entry((source, unit)) {
                     Entry::Occupied(known) => known.into_mut(),
@@ -354,7 +300,8 @@ impl Compaction {
             return Ok(());
         }
         if let Origin::Segment { source, .. } = self.origins[at as usize] {
-            self.folder.mark_index_corrupt(&self.sources[source].segment);
+            let segment = &self.sources[source].segment;
+            self.folder.report(&segment.path, |state| state.quarantine_for_good(segment));
         }
         Err(Error::corrupt("a batch has times or keys that are not listed for it"))
     }
@@ -364,7 +311,7 @@ impl Compaction {
     fn code(&self, unit: usize, inputs: &[Input]) -> Result<CodedUnit> {
         let batch_metadata = self.units[unit].iter().map(|&at| metadata_of(self.batch(at)));
         let batch_metadata: Vec<_> = batch_metadata.collect();
-        let StoreConfig { tile_rows, block_rows, blocks_at_once, .. } = self.folder.around.config;
+        let StoreConfig { tile_rows, block_rows, blocks_at_once, .. } = self.folder.context.config;
         let most_weight = block_rows.saturating_mul(blocks_at_once).max(LIGHT_WEIGHT);
         if let [Input::Copy(copy)] = inputs
             && self.contents.weights[self.units[unit][0] as usize] as usize > most_weight
@@ -387,18 +334,6 @@ fn wrong_rows() -> Error {
     Error::corrupt("a new unit does not have the rows that were saved")
 }
 
-/// The [weight](Contents::weights) of a batch in the log. Its texts must be decoded to be measured, since
-/// they may compress to almost nothing.
-fn weight_of(batch: &Batch, copy: &[u8], columns: usize) -> u32 {
-    let by_text = Reader::new(copy).text_bytes().unwrap_or(0) / NARROW_TEXT_BYTES;
-    let by_bytes = copy.len() / NARROW_BYTES as usize;
-    by_columns(batch, columns).max(by_text.max(by_bytes).try_into().unwrap_or(u32::MAX))
-}
-
-fn by_columns(batch: &Batch, columns: usize) -> u32 {
-    batch.rows.saturating_mul(columns.div_ceil(NARROW_COLUMNS).max(1) as u32)
-}
-
 /// How many columns the widest batch of a stored unit has.
 fn columns_of(source: &Arc<Source>, unit: &UnitReader) -> Result<usize> {
     if unit.is_block() {
@@ -407,132 +342,4 @@ fn columns_of(source: &Arc<Source>, unit: &UnitReader) -> Result<usize> {
     }
     let copies = source.copies(unit)?;
     Ok(copies.iter().filter_map(|copy| Reader::new(copy).column_count().ok()).max().unwrap_or(0))
-}
-
-/// A block, and for each input that lies in it, its place there and its position among the inputs.
-type BlockInputs<'a> = (&'a Arc<BlockReader>, Vec<(usize, usize)>);
-
-fn by_block(inputs: &[Input]) -> Vec<BlockInputs<'_>> {
-    let mut blocks: Vec<BlockInputs> = Vec::new();
-    for (at, input) in inputs.iter().enumerate() {
-        let Input::InBlock(block, place) = input else { continue };
-        match blocks.iter_mut().rfind(|(known, _)| Arc::ptr_eq(known, block)) {
-            Some((_, pairs)) => pairs.push((*place, at)),
-            None => blocks.push((block, vec![(*place, at)])),
-        }
-    }
-    blocks
-}
-
-fn decode(batch_metadata: &[BatchMetadata], inputs: &[Input]) -> Result<Batches> {
-    let mut batches = Batches::new(batch_metadata.to_vec())?;
-    let blocks = by_block(inputs);
-    let mut copies = Vec::new();
-    for (at, input) in inputs.iter().enumerate() {
-        if let Input::Copy(copy) = input {
-            copies.push((Reader::new(copy).column_count()?, at, copy));
-        }
-    }
-    // Batches from before an `ADD COLUMN` have fewer columns, and the widest must come first.
-    let widths = copies.iter().map(|it| it.0).chain(blocks.iter().map(|it| it.0.columns()));
-    for width in BTreeSet::from_iter(widths).into_iter().rev() {
-        for (_, at, copy) in copies.iter().filter(|it| it.0 == width) {
-            batches.fill_from_copy(*at, copy)?;
-        }
-        for (block, pairs) in blocks.iter().filter(|it| it.0.columns() == width) {
-            block.restore(pairs, &mut batches)?;
-        }
-    }
-    Ok(batches)
-}
-
-/// Each input as a copy. The batches of one block are decoded together, since they share its tiles.
-fn copies_of(batch_metadata: &[BatchMetadata], inputs: &[Input]) -> Result<Vec<Bytes>> {
-    let mut copies = Vec::from_iter(inputs.iter().map(|input| match input {
-        Input::Copy(copy) => copy.clone(),
-        Input::InBlock(..) => Bytes::new(),
-    }));
-    for (block, pairs) in by_block(inputs) {
-        let mut batches = Batches::new(pairs.iter().map(|&(_, at)| batch_metadata[at]).collect())?;
-        let places = pairs.iter().map(|&(place, _)| place);
-        block.restore(&Vec::from_iter(places.zip(0..)), &mut batches)?;
-        for (nth, &(_, at)) in pairs.iter().enumerate() {
-            copies[at] = copy_of(&batches, nth)?;
-        }
-    }
-    Ok(copies)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::ops::Range;
-
-    use arrow::array::{ArrayRef, Int64Array};
-    use tallyfold_codec::{Storage, Writer};
-
-    use super::*;
-
-    struct CountedBody {
-        body: Bytes,
-        read_bytes: Mutex<usize>,
-    }
-
-    impl Storage for CountedBody {
-        fn read(&self, range: Range<usize>) -> Option<Bytes> {
-            *self.read_bytes.lock() += range.len();
-            self.body.read(range)
-        }
-
-        fn report_damage(&self, is_essential: bool) -> Error {
-            self.body.report_damage(is_essential)
-        }
-    }
-
-    #[test]
-    fn batches_from_before_and_after_a_new_column_share_a_block() {
-        let batch_metadata = [BatchMetadata { rows: 3, times: None }; 3];
-        let ids: ArrayRef = Arc::new(Int64Array::from(vec![1, 2, 3]));
-        let nulls: ArrayRef = Arc::new(Int64Array::new_null(3));
-        let copy = |columns: &[&ArrayRef]| {
-            let mut out = Writer::new();
-            out.columns(3, &Vec::from_iter(columns.iter().copied().cloned())).unwrap();
-            Bytes::from(out.into_bytes())
-        };
-        let block_of = |inputs: &[Input]| {
-            let Block { head, body, .. } =
-                Block::write(&decode(&batch_metadata, inputs).unwrap(), 1000).unwrap();
-            BlockReader::untyped(&head, Arc::new(body)).unwrap()
-        };
-        let narrow = block_of(&[(); 3].map(|()| Input::Copy(copy(&[&ids]))));
-        let wide = copy(&[&ids, &ids]);
-        let mixed = block_of(&[
-            Input::InBlock(narrow, 1),
-            Input::Copy(copy(&[&ids])),
-            Input::Copy(wide.clone()),
-        ]);
-        let back =
-            copies_of(&batch_metadata, &[0, 1, 2].map(|at| Input::InBlock(mixed.clone(), at)));
-        let padded = copy(&[&ids, &nulls]);
-        assert_eq!(back.unwrap(), [padded.clone(), padded, wide]);
-    }
-
-    #[test]
-    fn a_block_is_decoded_once_when_its_batches_become_copies_again() {
-        let batch_metadata = [BatchMetadata { rows: 10, times: None }; 50];
-        let copies = Vec::from_iter((0..50i64).map(|batch| {
-            let values = (0..10).map(|row| (batch * 10 + row).pow(3));
-            let column: ArrayRef = Arc::new(Int64Array::from_iter_values(values));
-            let mut out = Writer::new();
-            out.columns(10, &[column]).unwrap();
-            Bytes::from(out.into_bytes())
-        }));
-        let mut inputs = Vec::from_iter(copies.iter().cloned().map(Input::Copy));
-        let Block { head, body, .. } =
-            Block::write(&decode(&batch_metadata, &inputs).unwrap(), 1000).unwrap();
-        let counted = Arc::new(CountedBody { body, read_bytes: Mutex::default() });
-        let block = BlockReader::untyped(&head, counted.clone()).unwrap();
-        (0..50).step_by(2).for_each(|at| inputs[at] = Input::InBlock(block.clone(), at));
-        assert_eq!(copies_of(&batch_metadata, &inputs).unwrap(), copies);
-        assert!(*counted.read_bytes.lock() <= counted.body.len());
-    }
 }

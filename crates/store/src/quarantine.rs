@@ -1,4 +1,4 @@
-//! Settles the doubts about a shard's files, which are those that its account has quarantined or
+//! Settles the doubts about a shard's files, which are those that its state has quarantined or
 //! damaged.
 //!
 //! | a file that | is |
@@ -9,8 +9,7 @@
 //! | is of the log, and has not been opened | kept until it opens, or an operator removes it |
 //! | may have rows that have been erased | kept, and used only on an operator's word |
 //!
-//! Repair from peers goes on meanwhile, and whichever is first wins. All that is here blocks, and its
-//! caller must hold the lock of [`Folder::span_in_compaction`].
+//! Repair from peers goes on meanwhile, and whichever is first wins.
 
 use std::{io::ErrorKind, sync::Arc, time::Duration};
 
@@ -20,78 +19,95 @@ use tokio::time::Instant;
 use crate::{
     folder::Folder,
     log::{LogCopy, Salvage},
-    segment::{OpenSegment, Segment},
+    parity,
+    segment::OpenSegment,
+    segment_handle::Segment,
+    segment_set::SegmentSet,
+    shard::LocalShard,
     shipping::Unpacker,
-    source::Source,
+    source::{Source, check_segment},
+    wal::Wal,
 };
 
 /// An operator makes a file of this name in a shard's folder to have its old files count again,
 /// removed rows and all.
 const READMIT: &str = "readmit";
 
-/// Keeps a disk that is damaged for good from being read all the time.
-#[derive(Default)]
-pub struct Pace {
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// The pause after a try is so many times as long as the try.
+const IDLE_FACTOR: u32 = 10;
+
+pub struct Quarantine {
+    shard: Arc<LocalShard>,
+    /// Keeps a disk that is damaged for good from being read all the time.
     next_try: Option<Instant>,
 }
 
-impl Pace {
-    const SHORTEST: Duration = Duration::from_secs(2);
-    const LONGEST: Duration = Duration::from_secs(60);
-    /// The pause after a try is so many times as long as the try.
-    const IDLE_FACTOR: u32 = 10;
+impl Quarantine {
+    pub fn new(shard: Arc<LocalShard>) -> Self {
+        Self { shard, next_try: None }
+    }
 
-    /// Reviews a shard's files, and tries them again if that is due.
-    pub async fn review(&mut self, folder: &Arc<Folder>) -> Result<()> {
-        let has_work = {
-            let shard_state = folder.shard_state.lock();
-            shard_state.has_doubts() || !shard_state.without_parity.is_empty()
-        };
-        if !has_work {
+    /// Lets go of the files that are no longer needed, and tries the others again if that is due.
+    pub async fn review(&mut self) -> Result<()> {
+        let LocalShard { folder, segments, .. } = &*self.shard;
+        if !segments.lacks_parity() && !folder.shard_state.lock().has_doubts() {
             return Ok(());
         }
         folder.may_need_maintenance.notify_one();
-        let _claim = folder.span_in_compaction.lock().await;
+        let _claim = segments.span_in_compaction.lock().await;
         let began = Instant::now();
         let is_due = self.next_try.is_none_or(|next| next <= began);
-        let job = folder.clone();
-        let reviewed = folder.around.host.io(move || job.review(is_due)).await;
+        let review = move |shard: &Arc<LocalShard>| {
+            let LocalShard { folder, wal, segments, .. } = &**shard;
+            Review { folder, wal, segments }.run(is_due)
+        };
+        let reviewed = self.shard.io(review).await;
         if is_due {
-            let pause = (began.elapsed() * Self::IDLE_FACTOR).clamp(Self::SHORTEST, Self::LONGEST);
+            let pause = (began.elapsed() * IDLE_FACTOR).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             self.next_try = Some(Instant::now() + pause);
         }
         reviewed
     }
 }
 
-impl Folder {
+/// One round through the files. It blocks.
+struct Review<'a> {
+    folder: &'a Arc<Folder>,
+    wal: &'a Wal,
+    segments: &'a SegmentSet,
+}
+
+impl Review<'_> {
     /// A file that fails does not keep the others from being tried.
-    fn review(self: &Arc<Self>, must_retry: bool) -> Result<()> {
+    fn run(&self, must_retry: bool) -> Result<()> {
         let mut outcome = Ok(());
-        let quarantine = self.shard_state.lock().quarantine.segments.clone();
+        let quarantine = self.folder.shard_state.lock().quarantine.segments.clone();
         for (path, _) in quarantine.iter().filter(|(_, it)| self.is_verified_held(it.span)) {
-            let mut shard_state = self.shard_state.lock();
+            let mut shard_state = self.folder.shard_state.lock();
             shard_state.quarantine.segments.remove(path);
             shard_state.trash.push(path.clone());
         }
-        let logs = Vec::from_iter(self.shard_state.lock().quarantine.logs.keys().cloned());
+        let logs = Vec::from_iter(self.folder.shard_state.lock().quarantine.logs.keys().cloned());
         for path in logs.iter().filter(|_| must_retry) {
             outcome = outcome.and(self.retry_log(path));
         }
         if must_retry {
-            let unmended = self.shard_state.lock().unmended();
+            let unmended = self.folder.shard_state.lock().unmended();
             for segment in unmended {
                 outcome = outcome.and(self.retry_damaged(&segment));
             }
-            outcome = outcome.and(self.retry_quarantined()).and(self.write_missing_parity());
+            outcome =
+                outcome.and(self.retry_quarantined()).and(self.segments.write_missing_parity());
         }
-        self.advanced.notify_waiters();
+        self.folder.advanced.notify_waiters();
         outcome
     }
 
     /// Whether all the batches of a span are held, in files that have been read just now.
-    fn is_verified_held(self: &Arc<Self>, span: Span) -> bool {
-        let shard_state = self.shard_state.lock();
+    fn is_verified_held(&self, span: Span) -> bool {
+        let shard_state = self.folder.shard_state.lock();
         if !shard_state.holds(span) {
             return false;
         }
@@ -99,53 +115,55 @@ impl Folder {
         let logged = shard_state.logged(span);
         drop(shard_state);
         let is_verified = |segment| {
-            let source = Source::open(self, segment)?;
+            let source = Source::open(self.folder, segment)?;
             (0..source.units()?.len()).try_for_each(|at| source.verify_rows(at, |_| true).map(drop))
         };
-        segments.iter().all(|segment| self.check_segment(segment) && is_verified(segment).is_ok())
-            && logged.iter().all(|(batch, place)| self.read_verified(batch, place).is_ok())
-            && self.shard_state.lock().holds(span)
+        segments
+            .iter()
+            .all(|segment| check_segment(self.folder, segment) && is_verified(segment).is_ok())
+            && logged.iter().all(|(batch, place)| self.wal.read_verified(batch, place).is_ok())
+            && self.folder.shard_state.lock().holds(span)
     }
 
     fn retry_damaged(&self, segment: &Arc<Segment>) -> Result<()> {
-        let mended = self.mend_from_parity(&segment.path);
+        let mended = parity::mend(&self.folder.context.host, &segment.path);
         if let Some((_, mut damaged)) =
-            segment.open(&self.around.host)?.and_then(|open| open.check())
+            segment.open(&self.folder.context.host)?.and_then(|open| open.check())
         {
             damaged.extend_from_slice(&segment.corrupt.lock());
-            self.shard_state.lock().take_back(segment, &damaged);
+            self.folder.shard_state.lock().take_back(segment, &damaged);
         }
         mended.map(|bad_pages| *segment.bad_pages.lock() = bad_pages)
     }
 
-    fn retry_quarantined(self: &Arc<Self>) -> Result<()> {
-        let host = &self.around.host;
-        let order = format!("{}/{READMIT}", self.path);
-        let is_ordered = self.shard_state.lock().is_fed && host.open(&order).is_ok();
+    fn retry_quarantined(&self) -> Result<()> {
+        let host = &self.folder.context.host;
+        let order = format!("{}/{READMIT}", self.folder.path);
+        let is_ordered = self.folder.shard_state.lock().is_fed && host.open(&order).is_ok();
         if is_ordered {
             tracing::warn!(
-                path = self.path,
+                path = self.folder.path,
                 "old files count again, with any rows that were removed"
             );
             // The mark must be up to date before it can vouch for them.
-            self.empty_trash()?;
+            self.segments.empty_trash()?;
             self.readmit_stale_copies()?;
         }
         let quarantine =
-            Vec::from_iter(self.shard_state.lock().quarantine.segments.keys().cloned());
+            Vec::from_iter(self.folder.shard_state.lock().quarantine.segments.keys().cloned());
         let tries = quarantine.iter().map(|path| self.retry_segment(path, is_ordered));
         Vec::from_iter(tries).into_iter().collect::<Result<()>>()?;
-        if is_ordered { self.delete(&order) } else { Ok(()) }
+        if is_ordered { self.folder.delete(&order) } else { Ok(()) }
     }
 
-    fn retry_segment(self: &Arc<Self>, path: &str, is_ordered: bool) -> Result<()> {
-        let host = &self.around.host;
+    fn retry_segment(&self, path: &str, is_ordered: bool) -> Result<()> {
+        let host = &self.folder.context.host;
         let is_gone = host.open(path).is_err_and(|error| error.kind() == ErrorKind::NotFound);
-        if let Some(quarantine) = self.shard_state.lock().quarantine.segments.get_mut(path) {
+        if let Some(quarantine) = self.folder.shard_state.lock().quarantine.segments.get_mut(path) {
             quarantine.is_gone = is_gone;
         }
-        let erasure = self.shard_state.lock().erasure();
-        let vouchers = self.vouchers(erasure.clean);
+        let erasure = self.folder.shard_state.lock().erasure();
+        let vouchers = self.segments.mark.vouchers(erasure.clean);
         let may_count = |open: &OpenSegment| is_ordered || vouchers.cover(&open.metadata);
         let check = |open: OpenSegment| Some((open.check()?, open.metadata));
         let mut checked = match OpenSegment::open(host, path)? {
@@ -154,73 +172,74 @@ impl Folder {
         };
         if checked.as_ref().is_none_or(|((is_damaged, _), _)| *is_damaged) {
             // What cannot be mended may still be read in part.
-            let _ = self.mend_from_parity(path);
+            let _ = parity::mend(&self.folder.context.host, path);
             checked = OpenSegment::open(host, path)?.filter(may_count).and_then(check);
         }
         let Some(((is_damaged, lost), metadata)) = checked else { return Ok(()) };
         let segment = Segment::new(path.into(), metadata);
-        let shard_state = self.shard_state.lock();
+        let shard_state = self.folder.shard_state.lock();
         let is_unfit = shard_state.is_straddled(segment.span())
             || shard_state.quarantine.segments.get(path).is_some_and(|it| it.has_wrong_index);
         drop(shard_state);
         if !is_damaged && !is_unfit {
             if is_ordered {
-                self.vouch_for(&segment.metadata)?;
+                self.segments.mark.vouch_for(&segment.metadata)?;
             }
             // It may be here because the sync of its name has failed.
-            self.sync_names()?;
+            self.folder.sync_names()?;
             tracing::info!(path, "a segment that was set aside is in use again");
-            self.put_to_use(segment, erasure.clean);
+            self.segments.put_to_use(segment, erasure.clean);
             return Ok(());
         }
-        let unpacker = Unpacker::new(self, &Arc::new(segment), &lost)?;
+        let unpacker = Unpacker::new(self.folder, &Arc::new(segment), &lost)?;
         for unit in 0.. {
             let Some(copies) = unpacker.lacking_in(unit)? else { break };
             let named = copies
                 .into_iter()
                 .map(|(it, copy)| LogCopy { name: (it.attempt, erasure.digest_of(&it).0), copy });
-            self.append(&Vec::from_iter(named))?;
+            self.wal.append(&Vec::from_iter(named))?;
         }
         Ok(())
     }
 
     fn readmit_stale_copies(&self) -> Result<()> {
-        let stale =
-            Vec::from_iter(self.shard_state.lock().stale_copies().map(|it| (it.0, it.1.clone())));
+        let stale = Vec::from_iter(
+            self.folder.shard_state.lock().stale_copies().map(|it| (it.0, it.1.clone())),
+        );
         for ((attempt, digest), place) in stale {
-            let awaited = self.shard_state.lock().awaited(attempt);
+            let awaited = self.folder.shard_state.lock().awaited(attempt);
             // An erasure changes only the first half of the digest that a copy is kept under.
             let name = awaited.filter(|name| name.1[8..] == digest[8..]);
             let renamed = name.zip(place.read()).map(|(name, copy)| LogCopy { name, copy });
-            self.append(renamed.as_slice())?;
+            self.wal.append(renamed.as_slice())?;
         }
         Ok(())
     }
 
     /// Takes in what can be read of a file of the log now, and lets it go if the rest is not needed.
     fn retry_log(&self, path: &str) -> Result<()> {
-        let Some(doubt) = self.shard_state.lock().quarantine.logs.get(path).cloned() else {
+        let Some(doubt) = self.folder.shard_state.lock().quarantine.logs.get(path).cloned() else {
             return Ok(());
         };
-        if doubt.is_unopened && !self.files()?.iter().any(|file| file == path) {
-            self.shard_state.lock().quarantine.logs.remove(path);
+        if doubt.is_unopened && !self.folder.files()?.iter().any(|file| file == path) {
+            self.folder.shard_state.lock().quarantine.logs.remove(path);
             return Ok(());
         }
         let (readable, mut failed): (Vec<_>, Vec<_>) =
             doubt.failed.iter().cloned().partition(|(_, place)| place.read().is_some());
         let salvage = if doubt.is_unopened {
-            let recovered = self.log.lock().recover(&self.around.host, path.into());
+            let recovered = self.wal.recover_file(path);
             let mut salvage = recovered.map_err(|error| error.at(path))?;
             failed.append(&mut salvage.damaged);
             salvage
+        } else if doubt.is_partly_unread {
+            self.wal.reread_file(path)?
         } else {
-            let file = self.log.lock().files.iter().find(|file| file.path == path).cloned();
-            let salvage = file.filter(|_| doubt.is_partly_unread).map(|file| Salvage::of(&file));
-            salvage.transpose()?.unwrap_or_default()
+            Salvage::default()
         };
         let is_refused = salvage.is_partly_unread || failed.iter().any(|it| it.1.may_be_sound());
 
-        let mut shard_state = self.shard_state.lock();
+        let mut shard_state = self.folder.shard_state.lock();
         let mut late = doubt.late;
         // These are tried only once for each failure, so they count however often they were given.
         readable.iter().for_each(|(name, _)| _ = late.remove(name));
@@ -234,7 +253,7 @@ impl Folder {
         }
         salvage.listings.into_iter().for_each(|listing| shard_state.learn(listing));
         // Unread bytes name no attempt whose fence could be awaited.
-        let earlier_incarnations_end = self.around.earlier_incarnations_end.get();
+        let earlier_incarnations_end = self.folder.context.earlier_incarnations_end.get();
         let knows_old_commits =
             earlier_incarnations_end.is_some_and(|&end| end <= shard_state.cursor());
         let is_needless = shard_state.is_whole()
@@ -257,18 +276,5 @@ impl Folder {
             }
         }
         Ok(())
-    }
-
-    fn write_missing_parity(&self) -> Result<()> {
-        loop {
-            let mut shard_state = self.shard_state.lock();
-            let Some(end) = shard_state.without_parity.pop_first() else { return Ok(()) };
-            let segment =
-                shard_state.segment_at(end).filter(|it| shard_state.is_sound(it)).cloned();
-            drop(shard_state);
-            if let Some(Segment { path, metadata, .. }) = segment.as_deref() {
-                self.write_parity(path, metadata, &*self.around.host.open(path)?)?;
-            }
-        }
     }
 }

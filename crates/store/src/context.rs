@@ -1,0 +1,58 @@
+//! What all shards of a store share.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock, atomic::AtomicU64},
+};
+
+use parking_lot::Mutex;
+use tallyfold_host::Host;
+use tallyfold_model::{Error, Shard, Snapshot, Table, TableId};
+use tokio::sync::Notify;
+
+use crate::config::StoreConfig;
+
+/// The newest declaration of a table, if the ledger has been heard and the table exists.
+pub type Tables = Box<dyn Fn(TableId) -> Option<Arc<Table>> + Send + Sync>;
+
+pub struct StoreContext {
+    pub host: Host,
+    pub config: StoreConfig,
+    /// See [`crate::Store::verify_by`].
+    pub tables: OnceLock<Tables>,
+    /// See [`crate::Store::end_earlier_incarnations`].
+    pub earlier_incarnations_end: OnceLock<Snapshot>,
+    /// Held while a large batch is decoded for its verification.
+    pub verifying: Mutex<()>,
+    /// The folders of removed shards that may still be on the disk.
+    pub undeleted: Mutex<BTreeMap<String, Shard>>,
+    pub damage_found: Notify,
+    pub uncommitted_copies_lost: AtomicU64,
+    /// One segment is written at a time, which bounds the memory and the cores that it takes.
+    pub compacting: tokio::sync::Mutex<()>,
+    /// The sizes of the segments that were made from the log alone, and of all others.
+    pub flushed_bytes: AtomicU64,
+    pub rewritten_bytes: AtomicU64,
+}
+
+impl StoreContext {
+    pub fn new(host: Host, config: StoreConfig) -> Self {
+        Self {
+            host,
+            config,
+            tables: Default::default(),
+            earlier_incarnations_end: Default::default(),
+            verifying: Default::default(),
+            undeleted: Default::default(),
+            damage_found: Default::default(),
+            uncommitted_copies_lost: Default::default(),
+            compacting: Default::default(),
+            flushed_bytes: Default::default(),
+            rewritten_bytes: Default::default(),
+        }
+    }
+}
+
+pub fn unheard() -> Error {
+    Error::unavailable("the ledger has yet to be heard")
+}

@@ -1,0 +1,110 @@
+//! What a node keeps in memory of one of its [segments](crate::segment).
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock, atomic::AtomicBool},
+};
+
+use parking_lot::Mutex;
+use tallyfold_host::{File, Host};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span};
+
+use crate::{
+    batch::Batch,
+    parity::Page,
+    segment::{Contents, OpenSegment, SUFFIX, SegmentMetadata},
+};
+
+/// What is known of a segment without reading it.
+pub struct Segment {
+    pub path: String,
+    pub metadata: SegmentMetadata,
+    /// The last count of its batches for which its list had to be read.
+    counted: Mutex<Option<(Snapshot, RetentionWatermark, u64)>>,
+    /// Its file, once it is about to be replaced, for the scans that began before.
+    kept_open: OnceLock<Arc<dyn File>>,
+    /// The units that have been [verified](crate::source) in this incarnation.
+    pub verified_units: Mutex<BTreeSet<usize>>,
+    /// Whether its key index has been compared with its seal in this incarnation.
+    pub is_key_index_hashed: AtomicBool,
+    /// The batches that were found to be wrong, although their checksums hold.
+    pub corrupt: Mutex<Vec<Batch>>,
+    /// The pages that its parity could not mend at the last try, until they are sought elsewhere.
+    pub bad_pages: Mutex<Vec<Page>>,
+}
+
+impl Segment {
+    pub fn new(path: String, metadata: SegmentMetadata) -> Self {
+        Self {
+            path,
+            metadata,
+            counted: Default::default(),
+            kept_open: Default::default(),
+            verified_units: Default::default(),
+            is_key_index_hashed: Default::default(),
+            corrupt: Default::default(),
+            bad_pages: Default::default(),
+        }
+    }
+
+    pub fn path(folder: &str, span: Span) -> String {
+        format!("{folder}/{}-{}{SUFFIX}", span.after, span.through)
+    }
+
+    /// The span that the name of a file says.
+    pub fn span_of(path: &str) -> Option<Span> {
+        let (after, through) = path.rsplit_once('/')?.1.strip_suffix(SUFFIX)?.split_once('-')?;
+        Some(Span {
+            after: Snapshot(after.parse().ok()?),
+            through: Snapshot(through.parse().ok()?),
+        })
+    }
+
+    pub fn span(&self) -> Span {
+        self.metadata.span
+    }
+
+    /// How many of its batches are committed by a snapshot and have not expired, if that is known
+    /// without reading its list.
+    pub fn known_count(&self, through: Snapshot, watermark: RetentionWatermark) -> Option<u64> {
+        let SegmentMetadata { last_snapshot, first_expiry, batches, .. } = self.metadata;
+        if last_snapshot <= through && watermark <= first_expiry {
+            return Some(batches);
+        }
+        let (counted_through, counted_watermark, count) = (*self.counted.lock())?;
+        (counted_through == through.min(last_snapshot) && counted_watermark == watermark)
+            .then_some(count)
+    }
+
+    /// Counts those batches in its list, and remembers the result.
+    pub fn count(
+        &self,
+        contents: &Contents,
+        through: Snapshot,
+        watermark: RetentionWatermark,
+    ) -> u64 {
+        let batches = contents.listing.batches.iter();
+        let counted =
+            batches.filter(|it| it.id.snapshot <= through && !watermark.is_above(it.times));
+        let count = counted.count() as u64;
+        *self.counted.lock() = Some((through.min(self.metadata.last_snapshot), watermark, count));
+        count
+    }
+
+    /// Lets those who hold this read it even after its file has been removed or replaced.
+    pub fn keep_open(&self, host: &Host) {
+        if let Ok(Some(open)) = self.open(host) {
+            self.kept_open.get_or_init(|| open.file().clone());
+        }
+    }
+
+    /// Its file, unless that is gone, has lost both metadata, or is another than it was.
+    pub fn open(&self, host: &Host) -> Result<Option<OpenSegment>> {
+        let is_ours =
+            |open: &OpenSegment| open.metadata.fingerprint() == self.metadata.fingerprint();
+        match (OpenSegment::open(host, &self.path)?.filter(is_ours), self.kept_open.get()) {
+            (None, Some(file)) => OpenSegment::of(file.clone(), &self.path),
+            (open, _) => Ok(open),
+        }
+    }
+}

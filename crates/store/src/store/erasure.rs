@@ -1,0 +1,71 @@
+//! How far a store has erased a shard, and its part in the erasures of other holders.
+
+use std::collections::BTreeMap;
+
+use tallyfold_model::{Attempt, KeySet, NodeId, Result, Shard, Snapshot};
+
+use super::Store;
+use crate::{
+    erasure::{Peers, TrimCheck, TrimVerdict},
+    erasure_progress::Erasure,
+    shard_state::ShardState,
+};
+
+impl Store {
+    /// How far a shard's rows have been erased here.
+    pub fn erasure(&self, shard: Shard) -> Erasure {
+        self.inspect(shard, ShardState::erasure).unwrap_or_default()
+    }
+
+    /// The last removal whose rows a shard's files may lack. This is known without hearing the ledger.
+    pub fn trimmed_through(&self, shard: Shard) -> Snapshot {
+        self.local(shard).map(|local| local.notice.erasing()).unwrap_or_default()
+    }
+
+    /// Takes in how far each of the ledger's timelines had come at the last removal that is to be
+    /// erased, before the order itself.
+    pub fn note_timeline_ids(&self, shard: Shard, timeline_ids: BTreeMap<u32, Snapshot>) {
+        self.make(shard).local.notice.note_ordered(timeline_ids);
+    }
+
+    /// How far each timeline had come, by a shard's files, at the last removal that it was told to
+    /// erase.
+    pub fn timeline_ids(&self, shard: Shard) -> BTreeMap<u32, Snapshot> {
+        self.local(shard).map(|local| local.notice.timeline_ids()).unwrap_or_default()
+    }
+
+    /// The snapshot through which no file of a shard has a removed row, its summaries included.
+    pub fn erased(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, ShardState::erased_on_disk).unwrap_or_default()
+    }
+
+    /// The `cluster_by` values that remain in the batches from before a removal, and perhaps some of
+    /// later batches. It fails unless the shard has erased that removal, and holds all those batches.
+    pub async fn remaining_keys(&self, shard: Shard, erased: Snapshot) -> Result<KeySet> {
+        self.local(shard)?.io(move |local| local.remaining_keys(erased)).await
+    }
+
+    /// Lets a shard's erasure end without waiting for some uncommitted copies. They are of
+    /// transactions that were open after it began, so none of their rows is among those that it takes.
+    pub fn excuse(&self, shard: Shard, is_staged: impl Fn(Attempt) -> bool) {
+        if let Ok(folder) = self.folder(shard) {
+            folder.shard_state.lock().erasure.excuse(is_staged);
+        }
+    }
+
+    /// Whether what is read from a shard now would suit a node whose own erasure has come so far.
+    pub fn suits(&self, shard: Shard, caller: Erasure) -> bool {
+        self.inspect(shard, |shard_state| shard_state.suits(caller)).unwrap_or_default()
+    }
+
+    /// Has each erasure checked by other holders from now on. Without any, the store is a sole replica.
+    pub fn agree_with(&self, peers: Box<dyn Peers>) {
+        self.peers.get_or_init(|| peers);
+    }
+
+    /// Takes one step in the check of another holder's erasure.
+    pub async fn check_trim(&self, peer: NodeId, check: TrimCheck) -> Result<TrimVerdict> {
+        let open = self.find(check.shard())?;
+        open.plans_for_peers.check(&open.local, peer, check).await
+    }
+}

@@ -1,0 +1,154 @@
+//! What a store holds of a shard, and the readers by which it is scanned.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyfold_model::{Attempt, Entry, Error, Result, RetentionWatermark, Shard, Snapshot, Span};
+
+use super::{Store, not_held};
+use crate::{
+    reader::ShardReader,
+    segment_handle::Segment,
+    shard::LocalShard,
+    shard_state::{ShardState, Status},
+};
+
+impl Store {
+    /// Waits until a shard holds every batch through a snapshot. `batches` is how many the asker's
+    /// ledger counts by then: a second lock on the door, should the feed ever drop an entry, and
+    /// the verification that the same batches have expired here as there.
+    pub async fn reader(
+        &self,
+        shard: Shard,
+        through: Snapshot,
+        batches: u64,
+    ) -> Result<ShardReader> {
+        let local = self.local(shard)?;
+        let folder = &local.folder;
+        loop {
+            let advanced = folder.advanced.notified();
+            if folder.removed.is_cancelled() {
+                return Err(not_held(shard));
+            }
+            let is_ready =
+                |shard_state: &ShardState| shard_state.is_fed && shard_state.followed() >= through;
+            let reader =
+                Some(folder.shard_state.lock()).filter(|it| is_ready(it)).map(|shard_state| {
+                    (ShardReader::new(&local, &shard_state, through), shard_state.count(through))
+                });
+            if let Some((reader, (counted, uncounted))) = reader {
+                if through < reader.erasing() {
+                    return Err(Error::unavailable(format!(
+                        "{shard} has erased rows of {through}"
+                    )));
+                }
+                let held =
+                    count_rest(&local, counted, uncounted, through, reader.watermark()).await?;
+                if held == batches {
+                    return Ok(reader);
+                }
+                // With more, the news of an expiry is on its way. With fewer, the asker's is.
+                if held < batches {
+                    return Err(Error::unavailable(format!(
+                        "{shard} has {held} batches at {through}, and the asker's ledger {batches}"
+                    )));
+                }
+            }
+            advanced.await;
+        }
+    }
+
+    /// How many batches are committed through a snapshot that is not past the shard's cursor.
+    pub async fn count(&self, shard: Shard, through: Snapshot) -> Result<u64> {
+        let local = self.local(shard)?;
+        let folder = &local.folder;
+        let ((counted, uncounted), watermark) = {
+            let shard_state = folder.shard_state.lock();
+            (shard_state.count(through), shard_state.watermark())
+        };
+        count_rest(&local, counted, uncounted, through, watermark).await
+    }
+
+    /// Reads a shard as far as it is [followed](Self::followed) now.
+    pub fn local_reader(&self, shard: Shard) -> Result<ShardReader> {
+        let local = self.local(shard)?;
+        let folder = &local.folder;
+        let shard_state = folder.shard_state.lock();
+        Ok(ShardReader::new(&local, &shard_state, shard_state.followed()))
+    }
+
+    /// The snapshot after which [`Self::follow`] must go on. It goes back if entries are lost.
+    pub fn cursor(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, ShardState::cursor).unwrap_or_default()
+    }
+
+    /// The newest snapshot through which every batch of a shard is held.
+    pub fn followed(&self, shard: Shard) -> Snapshot {
+        self.inspect(shard, ShardState::followed).unwrap_or_default()
+    }
+
+    /// How a shard stands, if it is here.
+    pub fn status(&self, shard: Shard) -> Option<Status> {
+        self.inspect(shard, ShardState::status)
+    }
+
+    /// The attempts of which there is a good copy here: all those in a span, and perhaps others. It
+    /// does not matter whether their entries are known. It fails while a file of the log is unopened.
+    pub async fn attempts(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
+        let Ok(local) = self.local(shard) else { return Ok(BTreeSet::new()) };
+        local.io(move |local| local.attempts(span)).await
+    }
+
+    /// The attempts of those batches in a span's segments of which an erasure has left no row.
+    pub async fn emptied(&self, shard: Shard, span: Span) -> Result<BTreeSet<Attempt>> {
+        let Ok(local) = self.local(shard) else { return Ok(BTreeSet::new()) };
+        local.io(move |local| local.segments.emptied(span)).await
+    }
+
+    /// The batches of a span that are known here, held or not, in no order and some twice.
+    pub async fn entries(&self, shard: Shard, span: Span) -> Result<Vec<Entry>> {
+        let Ok(local) = self.local(shard) else { return Ok(Vec::new()) };
+        local.io(move |local| local.entries(span)).await
+    }
+
+    /// The newest batches after a snapshot, about `limit` of them, and a span in which there are no others.
+    /// It reads the lists of the last segments, and no rows.
+    pub async fn tail(
+        &self,
+        shard: Shard,
+        after: Snapshot,
+        limit: usize,
+    ) -> Result<(Span, Vec<Entry>)> {
+        let mut span = self.folder(shard)?.shard_state.lock().last_stretch(after, limit);
+        if span.is_empty() {
+            return Ok((span, Vec::new()));
+        }
+        let mut entries = self.entries(shard, span).await?;
+        // A segment that was quarantined meanwhile has left a gap.
+        let now = self.folder(shard)?.shard_state.lock().last_stretch(after, limit);
+        if now != span {
+            return Err(Error::unavailable(format!("{shard} has changed while it was listed")));
+        }
+        entries.sort_by_key(|entry| entry.snapshot);
+        if let Some(older) = entries.iter().rev().nth(limit) {
+            let newest = entries.last().map_or(span.through, |last| last.snapshot);
+            span.after = older.snapshot.min(Snapshot(newest.0.saturating_sub(1)));
+        }
+        entries.retain(|entry| span.contains(entry.snapshot));
+        Ok((span, entries))
+    }
+}
+
+/// Adds to a count the batches of the segments whose lists must be read for it.
+async fn count_rest(
+    local: &Arc<LocalShard>,
+    counted: u64,
+    uncounted: Vec<Arc<Segment>>,
+    through: Snapshot,
+    watermark: RetentionWatermark,
+) -> Result<u64> {
+    if uncounted.is_empty() {
+        return Ok(counted);
+    }
+    let rest = local.io(move |local| local.segments.count_in(&uncounted, through, watermark));
+    Ok(counted.saturating_add(rest.await?))
+}
