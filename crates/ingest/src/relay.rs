@@ -24,6 +24,8 @@ const OTHERS_WAIT: Duration = Duration::from_secs(3);
 const LAYOUT_WAIT: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const LAST_PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The nearest gateway has already tried the other sites for seconds.
+const PROBE_TIMEOUT_IN_A_CUT: Duration = Duration::from_millis(250);
 
 /// A worker's way to the gateways. Cheap to clone.
 #[derive(Clone)]
@@ -84,20 +86,24 @@ impl Relay {
         }
     }
 
-    /// Returns once no gateway answers even a probe. It sends nothing in its first second.
+    /// Returns once no gateway answers even a probe, except to say that it is cut off itself. It sends
+    /// nothing in its first second.
     pub(crate) async fn cut_off(&self) {
-        let probe =
-            |gateway, timeout| self.net.call(gateway, &ProbeLedger, timeout).map(|it| it.is_ok());
+        let probe = |gateway, timeout| {
+            self.net.call(gateway, &ProbeLedger, timeout).map(|it| it.map(|it| it.is_isolated))
+        };
         loop {
             sleep(PROBE_EVERY).await;
             let gateways = self.gateways();
-            if let Some(&best) = gateways.first()
-                && probe(best, PROBE_EVERY).await
-            {
-                continue;
-            }
-            let probes = gateways.into_iter().map(|gateway| probe(gateway, LAST_PROBE_TIMEOUT));
-            if !FuturesUnordered::from_iter(probes).any(std::future::ready).await {
+            let Some(&best) = gateways.first() else { return };
+            let limit = match probe(best, PROBE_EVERY).await {
+                Ok(false) => continue,
+                Ok(true) => PROBE_TIMEOUT_IN_A_CUT,
+                Err(_) => LAST_PROBE_TIMEOUT,
+            };
+            let probes = gateways.into_iter().map(|gateway| probe(gateway, limit));
+            let is_of_use = |is_isolated| std::future::ready(is_isolated == Ok(false));
+            if !FuturesUnordered::from_iter(probes).any(is_of_use).await {
                 return;
             }
         }

@@ -31,6 +31,7 @@ use crate::{
     high_water_mark::{HighWaterMark, given_up},
     move_note::MoveNote,
     rules::LogPosition,
+    scheduling_lag::SchedulingLag,
 };
 
 const FOLDER: &str = "ledger";
@@ -171,6 +172,7 @@ pub(crate) struct Cluster {
     /// Without this node's own address.
     pub seeds: Vec<String>,
     pub high_water_mark: HighWaterMark,
+    pub scheduling_lag: SchedulingLag,
     pub has_rows: bool,
     /// See [`Join::has_moved`].
     has_moved: bool,
@@ -212,6 +214,7 @@ impl Cluster {
         let own = me.roles.keeps_ledger().then(|| (me.id, me.clone()));
         Ok(Arc::new(Self {
             high_water_mark: HighWaterMark::open(&host, net.clone(), part).await?,
+            scheduling_lag: SchedulingLag::start(&host),
             host,
             net,
             me,

@@ -217,6 +217,11 @@ impl Follower {
         self.0.cluster.id.get().map(|id| id.0)
     }
 
+    /// How late this node's timers have fired in the last few seconds.
+    pub fn scheduling_lag(&self) -> Duration {
+        self.0.cluster.scheduling_lag.get()
+    }
+
     /// Whether no replica has answered lately.
     pub fn is_adrift(&self) -> bool {
         self.0.known.lock().heard.is_none_or(|at| at.elapsed() > 2 * HOLD)

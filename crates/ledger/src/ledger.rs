@@ -82,6 +82,7 @@ impl Ledger {
         host.spawn(stay_a_member(node.clone()));
         if node.config.me.roles.gateway {
             host.spawn(consensus::stay_within_reach(node.clone()));
+            host.spawn(crate::isolation::watch(node.clone()));
         }
         Self(node)
     }
@@ -217,6 +218,11 @@ impl Ledger {
     /// A timeout that was meant for near nodes, with some round trips added if the voters are far from this one.
     pub fn stretched(&self, timeout: Duration) -> Duration {
         self.0.stretched(timeout)
+    }
+
+    /// How late this node's timers have fired in the last few seconds.
+    pub fn scheduling_lag(&self) -> Duration {
+        self.0.cluster.scheduling_lag.get()
     }
 
     /// How far this replica has come.

@@ -21,6 +21,7 @@ mod follower;
 mod group_commit;
 mod head;
 mod high_water_mark;
+mod isolation;
 mod ledger;
 mod lineage;
 mod move_note;
@@ -28,6 +29,7 @@ mod node;
 mod promotion;
 mod removals;
 mod retention;
+mod scheduling_lag;
 // These three are open only so that `migrate` can build a replica from an older one.
 #[doc(hidden)]
 pub mod rules;
@@ -50,6 +52,7 @@ pub use rules::{
     Offset, Offsets, Outcome, RemainingKeys, ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE,
     conflict, has_capacity_for, too_old,
 };
+pub use scheduling_lag::is_slow_beside;
 pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};
 pub use storage::IdentitySet;
 pub use tails::Tail;

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub peer_reports: PeerReports,
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
+    /// How many of a gateway's [probes](crate::isolation) in a row have reached no majority.
+    pub failed_probes: AtomicU32,
     /// That of the running incarnation, or of the next.
     pub lease: Mutex<Duration>,
     /// The lease that its links call for, if it does without that since it only follows.
@@ -88,6 +90,7 @@ impl Node {
             rivals: Rivals::default(),
             peer_reports: PeerReports::default(),
             sound_members: Mutex::default(),
+            failed_probes: AtomicU32::new(0),
             left_off: Mutex::default(),
             leader: watch::Sender::default(),
             applied: watch::Sender::default(),

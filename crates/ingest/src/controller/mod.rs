@@ -36,7 +36,7 @@ pub use self::{
 };
 use self::{
     plan::{Change, Facts, Standing, plan},
-    survey::{ProbeLedger, Survey},
+    survey::{LedgerReport, ProbeLedger, Survey},
 };
 use crate::Config;
 
@@ -64,7 +64,7 @@ impl PlacementController {
     /// Starts on a node that keeps the ledger.
     pub fn start(config: &Config, host: Host, net: Net, ledger: Ledger) -> Self {
         let probed = ledger.clone();
-        net.serve(move |_, ProbeLedger| std::future::ready(Ok(probed.is_caught_up())));
+        net.serve(move |_, ProbeLedger| std::future::ready(Ok(LedgerReport::of(&probed))));
         net.serve_with(ledger.clone(), |ledger, worker, restart::AnnounceStart| {
             restart::renew_epochs(ledger, worker)
         });

@@ -14,7 +14,7 @@ pub struct ClusterStatus {
     pub ledger_leader: Option<String>,
     /// Whether the ledger and every batch have all their copies, so that the next node may fail.
     pub healthy: bool,
-    /// Why the cluster is not healthy, and which silent members hold up erasures even though it is.
+    /// Why the cluster is not healthy, and which members are slow or hold up erasures even though it is.
     pub problems: Vec<String>,
     /// Every member.
     pub nodes: Vec<NodeStatus>,
@@ -131,6 +131,8 @@ impl ClusterStatus {
             |&node: &NodeId| !survey.layout.partitions.values().any(|it| it.is_held_by(node));
         let spares = "no erasure can be done until these silent nodes are started or retired:";
         problems.splice(0..0, naming(spares, silent.clone().filter(is_spare)));
+        problems
+            .extend(naming("work waits much longer for a core than elsewhere at", survey.slow()));
         // Any silent node may be the cause of a problem.
         if !healthy {
             problems.extend(naming("there is no answer from", silent));

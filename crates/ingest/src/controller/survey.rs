@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::Ledger;
+use tallyfold_ledger::{Ledger, is_slow_beside};
 use tallyfold_model::{Layout, Member, NodeId, PartitionId, Shard, Snapshot};
 use tallyfold_net::{Method, Net, Purpose, Request};
 
@@ -40,6 +40,7 @@ pub struct Report {
     pub files_quarantined: u64,
     /// Whether it has heard nothing of the ledger lately.
     pub is_adrift: bool,
+    pub scheduling_lag: Duration,
     /// How much space its disk has, if that is known.
     pub free_kib: Option<u64>,
     /// How much each partition asked about takes of it.
@@ -51,12 +52,30 @@ impl Request for Probe {
     const METHOD: Method = Method { id: 34, purpose: Purpose::Maintenance, cancellable: true };
 }
 
-/// Asks a node that keeps the ledger whether its replica has recovered since it started.
+/// Asks a node that keeps the ledger how its replica is.
 #[derive(Serialize, Deserialize)]
 pub struct ProbeLedger;
 
+/// What the [`Ledger`]'s methods of these names say.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LedgerReport {
+    pub is_caught_up: bool,
+    pub is_isolated: bool,
+    pub scheduling_lag: Duration,
+}
+
+impl LedgerReport {
+    pub fn of(ledger: &Ledger) -> Self {
+        Self {
+            is_caught_up: ledger.is_caught_up(),
+            is_isolated: ledger.is_isolated(),
+            scheduling_lag: ledger.scheduling_lag(),
+        }
+    }
+}
+
 impl Request for ProbeLedger {
-    type Reply = bool;
+    type Reply = LedgerReport;
     const METHOD: Method = Method { id: 35, purpose: Purpose::Maintenance, cancellable: true };
 }
 
@@ -78,6 +97,7 @@ pub struct Answer {
     pub files_quarantined: u64,
     pub is_ledger_behind: bool,
     pub is_adrift: bool,
+    pub scheduling_lag: Duration,
     pub free_kib: Option<u64>,
     pub used_kib: BTreeMap<PartitionId, u64>,
 }
@@ -153,6 +173,16 @@ impl Survey {
         self.answers.iter().filter(|(_, it)| it.is_disk_failing).map(|(&node, _)| node).collect()
     }
 
+    /// The nodes that are slow beside most others.
+    pub fn slow(&self) -> impl Iterator<Item = NodeId> {
+        let mut lags = Vec::from_iter(self.answers.values().map(|it| it.scheduling_lag));
+        lags.sort_unstable();
+        let usual = lags.get(lags.len() / 2).copied().unwrap_or_default();
+        let slow =
+            self.answers.iter().filter(move |(_, it)| is_slow_beside(it.scheduling_lag, usual));
+        slow.map(|(&node, _)| node)
+    }
+
     /// Whether two of a partition's replicas share a site, while another site has a worker for it.
     pub fn could_spread(&self, partition: PartitionId) -> bool {
         let replicas = &self.layout.partitions[&partition].replicas;
@@ -206,8 +236,8 @@ async fn ask(net: &Net, member: &Member, probe: Probe, limit: Duration) -> Optio
     let worker = OptionFuture::from(roles.worker.then(|| net.probe(id, &probe, limit)));
     let keeper =
         OptionFuture::from(roles.keeps_ledger().then(|| net.probe(id, &ProbeLedger, limit)));
-    let (report, has_recovered) = futures::future::join(worker, keeper).await;
-    let (report, has_recovered) = (report.transpose().ok()?, has_recovered.transpose().ok()?);
+    let (report, replica) = futures::future::join(worker, keeper).await;
+    let (report, replica) = (report.transpose().ok()?, replica.transpose().ok()?);
     let lacking = |at: usize| *report.as_ref()?.lacking.get(at)?;
     let used_kib = report.iter().flat_map(|report| report.used_kib.iter().copied());
     Some(Answer {
@@ -216,7 +246,10 @@ async fn ask(net: &Net, member: &Member, probe: Probe, limit: Duration) -> Optio
         is_disk_failing: report.as_ref().is_some_and(|report| report.is_disk_failing),
         files_quarantined: report.as_ref().map_or(0, |report| report.files_quarantined),
         is_adrift: report.as_ref().is_some_and(|report| report.is_adrift),
-        is_ledger_behind: has_recovered == Some(false),
+        is_ledger_behind: replica.is_some_and(|it| !it.is_caught_up),
+        scheduling_lag: replica
+            .map(|it| it.scheduling_lag)
+            .or(report.as_ref().map(|it| it.scheduling_lag))?,
         free_kib: report.as_ref().and_then(|report| report.free_kib),
         used_kib: probe.0.iter().map(|&(id, _)| id).zip(used_kib).collect(),
     })

@@ -127,10 +127,10 @@ impl LedgerClient {
         }
     }
 
-    /// Returns only on a worker that can reach no gateway, whose producers had better go to one.
+    /// Returns only on a node that is cut off from the ledger, whose producers had better go elsewhere.
     pub async fn cut_off(&self) -> Error {
         match self {
-            Self::Gateway { .. } => std::future::pending().await,
+            Self::Gateway { ledger, .. } => return ledger.isolated().await,
             Self::Worker(worker) => worker.relay.cut_off().await,
         }
         Error::unavailable("this worker can reach no gateway; send the batch to one")

@@ -164,6 +164,7 @@ impl Replica {
                     files_quarantined: shards.map(|it| self.store.files_quarantined(it)).sum(),
                     is_disk_failing: self.disk.is_failing(),
                     is_adrift: self.follower.is_adrift(),
+                    scheduling_lag: self.follower.scheduling_lag(),
                     free_kib: self.disk.free_bytes().map(|bytes| bytes >> 10),
                     used_kib: duties.iter().map(|&(id, _)| self.used_kib(id)).collect(),
                 });

@@ -1,6 +1,6 @@
 //! A leader that would serve badly hands over to another voter: when it is about to stop or has lost
-//! its vote, when its disk is much slower than that voter's, and when a gateway reaches that voter but
-//! not the leader.
+//! its vote, when its disk is much slower than that voter's or its machine than most voters', and when a
+//! gateway reaches that voter but not the leader.
 //!
 //! All of this is only advice. The successor wins an ordinary election, or does not.
 
@@ -20,6 +20,7 @@ use super::{Incarnation, Types, unavailable};
 use crate::{
     cluster::{Hello, message},
     node::Node,
+    scheduling_lag::is_slow_beside,
 };
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -50,6 +51,11 @@ message!(Stranded => (), 11, Maintenance);
 #[derive(Serialize, Deserialize)]
 struct Volunteer;
 message!(Volunteer => (), 12, Maintenance);
+
+/// From a leader whose timers are late to the voters, which answer with their own lag.
+#[derive(Serialize, Deserialize)]
+struct AskSchedulingLag;
+message!(AskSchedulingLag => Duration, 160, Maintenance);
 
 /// How strongly each voter seems a better leader than this one.
 #[derive(Default)]
@@ -109,10 +115,27 @@ pub(super) fn serve(node: &Arc<Node>) {
             None => Ok(()),
         }
     });
+    node.serve(|node, _, AskSchedulingLag| async move { Ok(node.cluster.scheduling_lag.get()) });
     node.serve(|node, voter, Volunteer| async move {
         node.rivals.0.lock().entry(voter).or_default().volunteered = Some(Instant::now());
         Ok(())
     });
+}
+
+/// The promptest of some voters, if this node is slow beside most of them. Where all are overloaded, an
+/// election would only add to that.
+pub(super) async fn much_prompter(node: &Node, voters: Vec<NodeId>) -> Option<NodeId> {
+    let own = &node.cluster.scheduling_lag;
+    if !own.may_be_slow() {
+        return None;
+    }
+    let ask = |&voter| async move {
+        let lag = node.cluster.call(voter, AskSchedulingLag, node.stretched(CALL_TIMEOUT)).await;
+        Some((lag.ok().filter(|&lag| is_slow_beside(own.get(), lag))?, voter))
+    };
+    let answers = join_all(Vec::from_iter(voters.iter().map(ask))).await;
+    let prompter = Vec::from_iter(answers.into_iter().flatten());
+    prompter.iter().min().filter(|_| 2 * prompter.len() > voters.len()).map(|&(_, voter)| voter)
 }
 
 /// Returns once another voter leads, or this one has given up waiting for that.

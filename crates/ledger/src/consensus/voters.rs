@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Incarnation, Types,
-    succession::{LEAST_REIGN, hand_over},
+    succession::{LEAST_REIGN, hand_over, much_prompter},
     unavailable,
 };
 use crate::{
@@ -53,17 +53,26 @@ pub(super) async fn tend(node: &Node, incarnation: &Incarnation) {
             if incarnation.service.try_read().is_err() {
                 serving_since = Instant::now();
             }
-            // The library lets a leader without a vote go on, but a returning voter does not heed it.
-            let is_voting = metrics.membership_config.voter_ids().any(|voter| voter == metrics.id);
-            let better =
-                successors(&metrics).find(|&voter| !is_voting || node.rivals.is_better(voter));
-            if let Some(better) = better.filter(|_| serving_since.elapsed() >= LEAST_REIGN) {
+            if serving_since.elapsed() >= LEAST_REIGN
+                && let Some(better) = better_leader(node, &metrics).await
+            {
                 node.rivals.forget();
                 let _ = hand_over(node, incarnation, better).await;
                 break;
             }
             sleep(LOOK_EVERY).await;
         }
+    }
+}
+
+/// A voter that should lead in place of this one.
+async fn better_leader(node: &Node, metrics: &RaftMetrics<Types>) -> Option<NodeId> {
+    // The library lets a leader without a vote go on, but a returning voter does not heed it.
+    let is_voting = metrics.membership_config.voter_ids().any(|voter| voter == metrics.id);
+    let successors = Vec::from_iter(successors(metrics));
+    match successors.iter().find(|&&voter| !is_voting || node.rivals.is_better(voter)) {
+        Some(&better) => Some(better),
+        None => much_prompter(node, successors).await,
     }
 }
 

@@ -6,8 +6,10 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use serde_json::json;
 use tallyfold_host::DiskImage;
-use tallyfold_model::NodeId;
+use tallyfold_ingest::Format;
+use tallyfold_model::{BatchId, Code, NodeId};
 use tallyfold_node::Config;
+use tallyfold_query::{OnUnreachable, QueryRequest};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -20,6 +22,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_site_that_returns_has_a_vote", || returned_site().boxed_local()),
     ("a_worker_takes_the_vote_of_the_third_voter", || third_voter().boxed_local()),
     ("promoted_workers_vote_after_a_power_loss", || power_loss().boxed_local()),
+    ("a_site_that_is_cut_off_sends_its_clients_away", || cut_off_site().boxed_local()),
     ("a_replaced_worker_ends_no_delete", || endless_deletes().boxed_local()),
     ("no_truncation_is_erased_without_a_replaced_worker", || truncation().boxed_local()),
 ];
@@ -52,7 +55,7 @@ async fn heal(cluster: &Cluster) -> Result<()> {
 
 /// Asks the first gateway, which never dies for good.
 async fn ask(cluster: &Cluster, sql: &str) -> Result<serde_json::Value> {
-    Ok(json!(cluster.put_at(0, tallyfold_query::QueryRequest::new(sql)).await?.rows))
+    Ok(json!(cluster.put_at(0, QueryRequest::new(sql)).await?.rows))
 }
 
 /// A healthy cluster, whose table `t` has twelve rows in all its partitions together.
@@ -117,6 +120,32 @@ async fn power_loss() -> Result<()> {
     heal(&cluster).await?;
     ensure!(voters(&cluster).len() == 6, "the voters are {:?}", voters(&cluster));
     expect_rows(&cluster, 12).await
+}
+
+/// The first site has the leader, which one of its voters then goes on hearing.
+async fn cut_off_site() -> Result<()> {
+    for site in 0..2 {
+        let cluster = start(&NINE).await?;
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            (0..9).map(NodeId).partition(|it| it.0 % 3 == site);
+        inside
+            .iter()
+            .for_each(|&one| outside.iter().for_each(|&other| cluster.wires.cut(one, other)));
+        sleep(Duration::from_secs(8)).await;
+        let count = QueryRequest::new("SELECT count(*) FROM t");
+        let query = cluster
+            .put_at(site as usize, QueryRequest { on_unreachable: OnUnreachable::Refuse, ..count });
+        let batch = BatchId { producer: "q".into(), seq: 0 };
+        let save = cluster.intake(site as usize).save("t", batch, Format::Csv, "v\n1".into());
+        let both = timeout(Duration::from_secs(1), futures::future::join(query, save));
+        let (answer, receipt) = both.await.context("it holds its clients")?;
+        for refusal in [answer.err(), receipt.err()] {
+            ensure!(refusal.as_ref().is_some_and(|it| it.code == Code::Unavailable), "{refusal:?}");
+        }
+        cluster.wires.heal();
+        expect_rows(&cluster, 12).await?;
+    }
+    Ok(())
 }
 
 fn has_secret(cluster: &Cluster, node: usize) -> bool {

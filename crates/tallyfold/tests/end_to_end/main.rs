@@ -24,5 +24,6 @@ mod scopes;
 mod sealing;
 mod security;
 mod shell;
+mod slow_nodes;
 mod upgrade;
 mod verify;

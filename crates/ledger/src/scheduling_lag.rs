@@ -1,0 +1,81 @@
+//! How late a node's timers fire, which is how long any message waits there before it is handled.
+//!
+//! A throttled container or a busy hypervisor leaves a node alive but slow. Its peers' reply times would
+//! show that too, but could not tell it from distance. This figure needs no message.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tallyfold_host::Host;
+use tokio::time::{Instant, sleep_until};
+
+/// The pauses between samples, which fall in step with no period of throttling.
+const PAUSES_MS: [u64; 5] = [151, 167, 181, 193, 211];
+/// About three seconds' worth.
+const SAMPLES: usize = 17;
+/// A shorter lag is not worth an election or an operator's attention.
+const LEAST_SLOW: Duration = Duration::from_millis(10);
+/// A slow node lags at least so many times as much as most others.
+const SLOW_TIMES: u32 = 4;
+
+/// The latest samples of one node. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct SchedulingLag(Arc<Mutex<VecDeque<Duration>>>);
+
+impl SchedulingLag {
+    /// Takes samples for as long as the host runs.
+    pub fn start(host: &Host) -> Self {
+        let lag = Self(Arc::new(Mutex::new([Duration::ZERO; SAMPLES].into())));
+        host.spawn(lag.clone().keep_sampling());
+        lag
+    }
+
+    async fn keep_sampling(self) {
+        for pause_ms in PAUSES_MS.into_iter().cycle() {
+            let due = Instant::now() + Duration::from_millis(pause_ms);
+            sleep_until(due).await;
+            let mut samples = self.0.lock();
+            samples.pop_front();
+            samples.push_back(due.elapsed());
+        }
+    }
+
+    /// The median, so that a single freeze counts for nothing.
+    pub fn get(&self) -> Duration {
+        let mut samples = Vec::from(self.0.lock().clone());
+        *samples.select_nth_unstable(SAMPLES / 2).1
+    }
+
+    /// Whether this node would be slow beside others that do not lag at all.
+    pub fn may_be_slow(&self) -> bool {
+        is_slow_beside(self.get(), Duration::ZERO)
+    }
+}
+
+/// Whether a node with the scheduling lag `own` is slow beside one with the `other`.
+pub fn is_slow_beside(own: Duration, other: Duration) -> bool {
+    own >= LEAST_SLOW.max(other * SLOW_TIMES)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_host::MemoryMachine;
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn steady_throttling_is_slow_and_one_freeze_is_not() {
+        let lag = SchedulingLag::start(&Host::new(MemoryMachine::new(0)));
+        sleep(Duration::from_secs(1)).await;
+        advance(Duration::from_secs(60)).await;
+        sleep(Duration::from_millis(1)).await;
+        assert!(!lag.may_be_slow());
+        for _ in 0..80 {
+            advance(Duration::from_millis(50)).await;
+        }
+        assert!(lag.may_be_slow(), "{:?}", lag.get());
+        sleep(Duration::from_secs(2)).await;
+        assert!(!lag.may_be_slow());
+    }
+}
