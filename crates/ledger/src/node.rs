@@ -17,7 +17,7 @@ use tokio::sync::{SetOnce, watch};
 use crate::{
     Config, LedgerHead, Outdated, Storage,
     cluster::{Cluster, Message},
-    consensus::{Incarnation, LogId, PeerReports, Rivals, lease},
+    consensus::{Incarnation, LogEntry, LogId, PeerReports, Rivals, lease},
     feed::Bells,
     rules::{Finding, State},
     storage::{Salvage, View},
@@ -55,6 +55,8 @@ pub(crate) struct Node {
     pub has_just_founded: AtomicBool,
     /// Where the log ended in the last incarnation, if that had forgotten nothing.
     pub left_off: Mutex<Option<LogId>>,
+    /// A change of voters that the next incarnation appends by an operator's word, and the entry before it.
+    pub forced_entry: Mutex<Option<(Option<LogId>, LogEntry)>>,
     /// Why this replica follows no leader.
     dissent: SetOnce<Error>,
     /// Why the running incarnation must end.
@@ -92,6 +94,7 @@ impl Node {
             sound_members: Mutex::default(),
             failed_probes: AtomicU32::new(0),
             left_off: Mutex::default(),
+            forced_entry: Mutex::default(),
             leader: watch::Sender::default(),
             applied: watch::Sender::default(),
             current: Mutex::new(Err(Error::unavailable("the ledger has not started on this node"))),

@@ -175,7 +175,7 @@ async fn wait_for_the_operator(world: &World, gateways: [u32; 2], absent: &[Node
     Ok(())
 }
 
-async fn accept_loss(world: &World, gateway: u32) -> Result<()> {
+pub async fn accept_loss(world: &World, gateway: u32) -> Result<()> {
     let node = world.node(NodeId(gateway)).context("the gateway has stopped")?;
     Ok(node.ledger()?.accept_loss().await?)
 }

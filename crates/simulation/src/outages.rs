@@ -2,9 +2,10 @@
 //!
 //! Each takes longer than a storm does, or strikes all voters at once.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use tallyfold_host::MemoryMachine;
 use tallyfold_model::NodeId;
 use tallyfold_net::Weather;
@@ -13,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::{
     audit::{self, eventually},
-    forgetting::in_site,
+    forgetting::{accept_loss, in_site},
     scene,
     world::{REPLACE_AFTER, SITES, World},
 };
@@ -151,10 +152,24 @@ async fn lose_voter_after_site(world: &World) -> Result<()> {
 async fn lose_site_after_site(world: &World) -> Result<()> {
     let site = world.draw(SITES.into()) as u32;
     in_site(world, site).into_iter().for_each(|node| world.network.pause(node));
-    let has_kept_a_vote = voters_without(world, site).await?.len() == 4;
+    let voters = voters_without(world, site).await?;
     sleep(Duration::from_millis(world.draw(3000))).await;
     tracing::info!("site {site} thaws, and the next dies");
     in_site(world, site + 1).into_iter().for_each(|it| world.crash(it, MemoryMachine::power_loss));
     in_site(world, site).into_iter().for_each(|node| world.network.resume(node));
-    if has_kept_a_vote { expect_ledger(world, site + 2).await } else { Ok(()) }
+    let spared = (site + 2) % SITES;
+    match (voters.len(), voters.iter().filter(|voter| voter.0 % SITES == spared).count()) {
+        (2, _) => {
+            // The command may take longer than one try is given, and a later one then has nothing to do.
+            let operator = eventually(|| accept_loss(world, spared)).then(|_| pending());
+            tokio::select! {
+                biased;
+                serves = expect_ledger(world, spared) => serves,
+                never = operator => never,
+            }
+        }
+        // Two of three voters have died.
+        (_, 1) => Ok(()),
+        _ => expect_ledger(world, spared).await,
+    }
 }

@@ -194,7 +194,10 @@ async fn one_incarnation(
     folder: &str,
     replica: Arc<Replica>,
 ) -> Result<Infallible> {
-    let (view, salvage) = read_disk(node, folder, replica.clone()).await?;
+    let forced_entry = node.forced_entry.lock().take();
+    let (view, mut salvage) = read_disk(node, folder, replica.clone()).await?;
+    let has_new_partner =
+        forced_entry.is_some_and(|(last, entry)| salvage.append_after(last, entry));
     if view.is_none() && salvage.true_end().is_none() && node.cluster.seeds.is_empty() {
         tracing::error!(
             "{folder} is missing or empty: put it back, or give this node seeds that have it"
@@ -225,7 +228,8 @@ async fn one_incarnation(
     let (peers, config) =
         (Peers::new(node.clone(), log.clone()), raft_config(&node.config, lease)?);
     let raft = Raft::build(node.config.me.id, config, peers, log.clone(), machine).await;
-    let is_unbroken = node.left_off.lock().is_some_and(|end| log.last() >= Some(end));
+    let is_unbroken =
+        !has_new_partner && node.left_off.lock().is_some_and(|end| log.last() >= Some(end));
     let incarnation = Arc::new(Incarnation {
         raft: raft.map_err(unavailable)?,
         log,
@@ -240,7 +244,7 @@ async fn one_incarnation(
         service: RwLock::default(),
         is_unbroken,
         prospect: AsyncMutex::default(),
-        may_go_on: AtomicBool::new(false),
+        may_go_on: AtomicBool::new(has_new_partner),
         refused: Mutex::default(),
         incarnation_numbers,
         observed,

@@ -245,7 +245,9 @@ impl Node {
     /// See [`crate::Ledger::why_waiting`].
     pub fn why_waiting(&self) -> Option<Error> {
         let awaited = self.awaited().members;
-        (!awaited.is_empty()).then(|| why_held(None, &awaited))
+        (!awaited.is_empty())
+            .then(|| why_held(None, &awaited))
+            .or_else(|| self.why_partner_is_needed())
     }
 
     /// What an inquiry has missed, until this replica has it after all or its loss is accepted.
@@ -275,14 +277,13 @@ impl Node {
             return Ok(());
         }
         let missing = self.missing();
-        if missing.is_some() || self.why_waiting().is_some() && !self.has_a_leader() {
+        let is_awaiting_members = !self.awaited().members.is_empty() && !self.has_a_leader();
+        if !self.has_a_leader() && self.replace_partner().await? {
+            return self.await_a_leader().await;
+        }
+        if missing.is_some() || is_awaiting_members {
             self.tell_replicas(News::GoOn).await;
-            let elected = async {
-                while !self.has_a_leader() {
-                    sleep(PAUSE).await;
-                }
-            };
-            timeout(PATIENCE, elected).await.map_err(|_| unavailable("there is no leader"))?;
+            self.await_a_leader().await?;
             // Whatever an observer may have shown since then, the operator has yet to hear of it.
             if missing.is_none() {
                 return Ok(());
@@ -292,6 +293,15 @@ impl Node {
                            away: start them, on empty folders if theirs are lost";
         let leader = self.known_leader().map_err(|_| unavailable(no_majority))?;
         self.cluster.call(leader, AcceptLoss(missing), APPEAL_TIMEOUT).await
+    }
+
+    async fn await_a_leader(&self) -> Result<()> {
+        let elected = async {
+            while !self.has_a_leader() {
+                sleep(PAUSE).await;
+            }
+        };
+        timeout(PATIENCE, elected).await.map_err(|_| unavailable("there is no leader"))
     }
 
     fn tell_replicas(&self, news: News) -> impl Future<Output = ()> + use<> {
@@ -456,7 +466,7 @@ impl Inquiry {
 ///
 /// The voters may have forgotten earlier leaps. It passes those by the number of losses, which the observers
 /// know and the one in hand raises. The wall clock only orders leaps between which no loss was accepted.
-fn leap(term: u64, losses: u32, wall_micros: i64) -> u64 {
+pub(super) fn leap(term: u64, losses: u32, wall_micros: i64) -> u64 {
     let seconds = (wall_micros / 1_000_000).clamp(0, u32::MAX.into()) as u64;
     let rank = u64::from(losses.min(127)) << u32::BITS | seconds;
     let elections = term % (1 << ELECTION_BITS);

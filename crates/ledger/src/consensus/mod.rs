@@ -7,6 +7,7 @@
 //! `incarnation_number` tells a replica from its twin; `inquiry` has voters that restart together
 //! ask whether the ledger has forgotten anything, and `attendance` says whose answers they need;
 //! and `sole_voter` guards a node whose disk may be from before there were others.
+//! With `partner`, an operator has one of two voters go on without the other.
 
 mod attendance;
 mod damage;
@@ -16,6 +17,7 @@ mod incarnation_number;
 mod inquiry;
 pub(crate) mod lease;
 mod machine;
+mod partner;
 mod peers;
 mod returning;
 mod runtime;

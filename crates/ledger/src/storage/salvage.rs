@@ -120,6 +120,16 @@ impl Salvage {
         Self::of(vec![Run { previous: None, entries }], None, None)
     }
 
+    /// Adds an entry and takes its ballot, and says so, if the log still ends in `last`.
+    pub(crate) fn append_after(&mut self, last: Option<LogId>, entry: LogEntry) -> bool {
+        let fits = self.entries.last() == last;
+        if fits {
+            self.ballot = self.ballot.max(Some(entry.log_id.leader_id));
+            self.entries.kept.push_back(entry);
+        }
+        fits
+    }
+
     /// The last entry of the first hole, if entries that had been synced are certainly gone. A torn
     /// tail does not count.
     pub fn missing(&self) -> Option<LogId> {

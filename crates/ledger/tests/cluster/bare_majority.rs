@@ -68,3 +68,35 @@ async fn no_operator_lets_half_of_the_voters_go_on() {
     assert!(refusal.message.contains("on empty folders"), "{refusal}");
     never(cluster.ledger(0).newest()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_operator_has_one_of_two_voters_go_on_with_the_third_node() {
+    // Either may lead, and the one that goes may wake with entries that were never committed.
+    for (stays, goes, all_restart) in [(0, 1, false), (1, 0, false), (0, 1, true), (1, 0, true)] {
+        let mut cluster = Cluster::new(4, 3, 3, |it| it.replace_voter_after = ms(3000)).await;
+        cluster.network.isolate(NodeId(2));
+        until(|| cluster.ledger(stays).voters() == ids([0, 1])).await;
+        cluster.save(stays, 0..5).await;
+        let cut_off = Writer::open(cluster.ledger(goes)).await;
+        cluster.network.isolate(NodeId(goes));
+        never(cut_off.save(100)).await;
+        soon(cluster.ledger(stays).accept_loss()).await.expect_err("it is alone");
+
+        cluster.network.heal();
+        cluster.network.isolate(NodeId(goes));
+        for node in [stays, 2].into_iter().filter(|_| all_restart) {
+            cluster.restart(node).await;
+        }
+        never(cluster.ledger(stays).newest()).await;
+        let why = cluster.ledger(stays).why_waiting().unwrap();
+        assert!(why.message.contains(&format!("waits for n{goes}")), "{why}");
+        soon(cluster.ledger(stays).accept_loss()).await.unwrap();
+        cluster.save(2, 5..10).await;
+        never(cut_off.ledger.newest()).await;
+
+        cluster.network.heal();
+        until(|| cluster.ledger(goes).voters() == ids([0, 1, 2])).await;
+        cluster.check(0..3).await;
+        assert!(!cluster.ledger(goes).catalog().has_accepted_loss());
+    }
+}
