@@ -1,11 +1,15 @@
 //! The benchmark at its least. Its verdict on speed is not looked at, only that on the answers.
 
-use std::process::Command;
+use std::{
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use serde_json::{Value, json};
+use tallyfold_workload::cluster::free_ports;
 use tempfile::TempDir;
 
-use crate::harness::{BINARY, text};
+use crate::harness::{BINARY, Cluster, text};
 
 #[test]
 fn a_short_benchmark_checks_every_kind_of_answer_and_cleans_up() {
@@ -51,6 +55,60 @@ fn dashboards_in_a_loop_get_fresh_and_right_answers_over_both_protocols() {
         assert!(kinds.values().any(|kind| kind["recomputed"] != 0), "{printed}");
         let latencies = report["phases"][0]["latency"].as_object().unwrap();
         assert!(latencies.values().all(|latency| latency["failed"] == 0), "{printed}");
+    }
+}
+
+/// Two seconds of a light load, after an hour of history.
+fn brief(folder: &Path, arguments: &[&str]) -> Command {
+    let mut bench = Command::new(BINARY);
+    bench.args(["bench", "--seed=1", "--history-hours=1", "--seconds=2", "--warm-up-seconds=0"]);
+    bench.args(["--queries-per-s=5", "--lookups-per-s=10", "--timeout-ms=60000"]);
+    bench.args(arguments).current_dir(folder);
+    bench
+}
+
+/// The report of a run that must recompute every answer, and find all right.
+fn checked_report(mut bench: Command) -> Value {
+    let output = bench.arg("--json=report").output().unwrap();
+    assert!(output.status.success(), "{}{}", text(&output.stdout), text(&output.stderr));
+    let report = std::fs::read(bench.get_current_dir().unwrap().join("report")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    let kinds = report["check"]["kinds"].as_object().unwrap();
+    assert!(kinds.values().all(|kind| kind["recomputed"] == kind["answers"]));
+    assert_eq!(kinds["Q9"]["answers"], 20);
+    report
+}
+
+#[test]
+fn a_topic_of_replayed_values_gets_right_answers() {
+    let folder = TempDir::new().unwrap();
+    let values = "meter_id,kwh\n1,0.03\n1,-0.68\n2,115.232\n2,0\n2,-36.48\n";
+    std::fs::write(folder.path().join("values.csv"), values).unwrap();
+    let mut bench = brief(folder.path(), &["--variant=kafka", "--values=values.csv"]);
+    bench.args(["--phases=everything", "--nodes=3", "--dir=cluster"]);
+    let report = checked_report(bench);
+    let history = &report["history"];
+    let rows_a_batch = history["rows"].as_f64().unwrap() / history["batches"].as_f64().unwrap();
+    assert!((1_940.0..1_980.0).contains(&rows_a_batch), "{history}");
+}
+
+#[test]
+fn two_processes_share_a_regional_load_while_producers_catch_up() {
+    let cluster = Cluster::start(3);
+    let address = format!("127.0.0.1:{}", free_ports(1).unwrap());
+    let process = |role: &[&str]| {
+        let mut bench = brief(cluster.local.dir(), role);
+        bench.args(["--scale=regional", "--collectors=20", "--readings-per-s=6000"]);
+        bench.args(["--phases=catch-up", "--cluster=."]);
+        bench
+    };
+    let mut second = process(&["--join", &address]).stderr(Stdio::null()).spawn().unwrap();
+    let report = checked_report(process(&["--listen", &address, "--processes=2"]));
+    assert!(second.wait().unwrap().success());
+
+    let latency = &report["phases"][0]["latency"];
+    for (request, due) in [("write", 80), ("catch-up", 2)] {
+        assert_eq!([&latency[request]["due"], &latency[request]["failed"]], [due, 0], "{latency}");
     }
 }
 

@@ -3,15 +3,17 @@
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
 use serde::Serialize;
+use serde_json::json;
 use tallyfold_client::{Client, Credentials, Gateways};
 
 use super::dashboard::Protocol;
 use super::groups::Trial;
 use super::query::Mix;
 use crate::cluster::Spec;
-use crate::meters::{Scale, Size, Variant};
+use crate::meters::{Fleet, Recording, Scale, Size, Variant};
 
 /// Runs the Brightwater benchmark, and checks its answers.
 #[derive(Clone, Debug, clap::Args, Serialize)]
@@ -22,6 +24,10 @@ pub struct Args {
     /// How the meters behave
     #[arg(long, default_value = "plain")]
     pub variant: Variant,
+    /// Replay real readings: a CSV file with the columns meter_id and kwh, each meter's in the order of time
+    #[arg(long, value_name = "FILE")]
+    #[arg(conflicts_with_all = ["faults", "differential", "groups", "greedy", "web_log", "crowds"])]
+    pub values: Option<PathBuf>,
     /// Decides the data and the queries [default: a new one each time]
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
@@ -39,10 +45,10 @@ pub struct Args {
     pub json: Option<PathBuf>,
 
     /// Instead of the scale's, with readings and feeders in proportion
-    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(2..=20_000))]
+    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(2..=5_000_000))]
     pub collectors: Option<u32>,
     /// Meters of each collector, instead of the scale's
-    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(100..=2_000))]
+    #[arg(long, help_heading = LOAD, value_parser = value_parser!(u32).range(50..=2_000))]
     pub meters_each: Option<u32>,
     /// Instead of the scale's
     #[arg(long, help_heading = LOAD)]
@@ -50,6 +56,9 @@ pub struct Args {
     /// Instead of the scale's
     #[arg(long, help_heading = LOAD)]
     pub queries_per_s: Option<NonZeroU32>,
+    /// Queries for one meter, instead of the scale's
+    #[arg(long, help_heading = LOAD)]
+    pub lookups_per_s: Option<u32>,
     /// Instead of 1% of the queries, or one a minute at the full scale on one machine
     #[arg(long, help_heading = LOAD)]
     pub ad_hoc_per_minute: Option<u32>,
@@ -100,11 +109,11 @@ pub struct Args {
     #[arg(long, help_heading = CLUSTER)]
     pub secure: bool,
     /// Start none, but use the one that `cluster up` runs in this folder
-    #[arg(long, help_heading = CLUSTER, value_name = "DIR", conflicts_with_all = STARTING)]
+    #[arg(long, help_heading = CLUSTER, value_name = "DIR", group = "running", conflicts_with_all = STARTING)]
     pub cluster: Option<PathBuf>,
     /// Start none, but use these gateways of a cluster on other machines
     #[arg(long, help_heading = CLUSTER, value_name = "URL", value_delimiter = ',')]
-    #[arg(requires = "node_urls", conflicts_with = "cluster", conflicts_with_all = STARTING)]
+    #[arg(requires = "node_urls", group = "running", conflicts_with_all = STARTING)]
     pub gateways: Vec<String>,
     /// The HTTP address of each node of that cluster, gateways included, for its counters
     #[arg(long, help_heading = CLUSTER, value_name = "URL", value_delimiter = ',')]
@@ -117,6 +126,11 @@ pub struct Args {
     /// The table to create
     #[arg(long, help_heading = CLUSTER, default_value = "readings")]
     pub table: String,
+
+    /// The options of a run that several processes share.
+    #[command(flatten, next_help_heading = TEAM)]
+    #[serde(skip)]
+    pub team: super::team::Args,
 
     /// The options of the deep scale.
     #[command(flatten, next_help_heading = DEEP)]
@@ -163,6 +177,7 @@ pub struct Args {
 
 const LOAD: &str = "Another load";
 const CLUSTER: &str = "The cluster";
+const TEAM: &str = "Clients on several machines";
 const DEEP: &str = "The deep scale and the web log";
 const GROUPS: &str = "Many groups";
 const GREEDY: &str = "Greedy statements";
@@ -185,6 +200,8 @@ pub enum Phase {
     Everything,
     /// Everything, and in the middle third 48-hour-old readings at twice the usual rate
     Backfill,
+    /// Everything, while a tenth of the producers send 48 hours at once, at twelve times the usual rate
+    CatchUp,
     /// As many dashboard queries as the cluster answers, at rest
     PeakQueries,
     /// The same while readings arrive
@@ -207,14 +224,52 @@ impl Args {
         let size = self.collectors.map_or(size, |collectors| size.with_collectors(collectors));
         let size = Size { meters_each: self.meters_each.unwrap_or(size.meters_each), ..size };
         let per_s = |rate: Option<NonZeroU32>| rate.map(|rate| f64::from(rate.get()));
-        let batches_per_s = per_s(self.readings_per_s).map(|n| n / f64::from(size.meters_each));
+        let batches_per_s = per_s(self.readings_per_s).map(|n| n / size.readings_a_batch());
         Size {
             nodes: self.nodes.unwrap_or(size.nodes),
             history_hours: self.history_hours.unwrap_or(size.history_hours),
             batches_per_s: batches_per_s.unwrap_or(size.batches_per_s),
             queries_per_s: per_s(self.queries_per_s).unwrap_or(size.queries_per_s),
+            lookups_per_s: self.lookups_per_s.map_or(size.lookups_per_s, f64::from),
             ..size
         }
+    }
+
+    /// The fleet whose history ends at `present_s`, unless the options do not fit together.
+    pub(super) fn fleet(&self, present_s: i64) -> Result<Fleet> {
+        let size = self.size();
+        let meters = u64::from(size.collectors) * u64::from(size.meters_each);
+        let most = (size.ids.1 - size.ids.0 + 1).min(u32::MAX.into());
+        ensure!(meters <= most, "this scale has ids for {most} meters, and not for {meters}");
+        let stores_readings = size.rounds_a_batch > 1;
+        ensure!(
+            stores_readings || !self.phases.contains(&Phase::CatchUp),
+            "the phase `catch-up` is for the scales regional and national"
+        );
+        if self.variant == Variant::Kafka {
+            let fits = !stores_readings && self.scale != Scale::Deep;
+            ensure!(fits, "the variant `kafka` is for the scales tiny, small and full");
+            ensure!(
+                self.hot_spot_moves.is_none(),
+                "the hot spot cannot move in the variant `kafka`"
+            );
+        }
+        let recording = self.values.as_deref().map(Recording::read).transpose()?;
+        Ok(Fleet::new(size, self.variant, self.seed, present_s).replaying(recording))
+    }
+
+    /// What all processes that share a run must have in common.
+    pub(super) fn shared_options(&self) -> String {
+        let Self { variant, phases, warm_up_seconds, clients, hot_spot_moves, table, .. } = self;
+        let values_bytes = self.values.as_ref().and_then(|path| Some(path.metadata().ok()?.len()));
+        let options = json!({
+            "size": self.size(), "variant": variant, "values_bytes": values_bytes, "table": table,
+            "phases": phases, "seconds": self.measured_s(), "warm_up_seconds": warm_up_seconds,
+            "clients": clients, "hot_spot_moves": hot_spot_moves, "ad_hoc_per_s": self.ad_hoc_per_s(),
+            "replaced_percent": self.replaced_percent, "no_cache": self.no_cache,
+            "ignore_hints": self.ignore_hints,
+        });
+        options.to_string()
     }
 
     /// How long each phase under load is measured: by default, two reports of each collector.
@@ -226,13 +281,16 @@ impl Args {
     pub(super) fn cluster_spec(&self, usual_nodes: usize) -> std::io::Result<Spec> {
         let name = format!("tallyfold-bench-{}", std::process::id());
         let settings = self.set.iter().map(|setting| format!("--set={setting}"));
+        let Size { sites, gateways_a_site, .. } = self.scale.size();
+        let gateways = format!("--gateways={}", sites * gateways_a_site);
+        let options = settings.chain((gateways_a_site > 1).then_some(gateways));
         Ok(Spec {
             binary: self.binary.clone().map_or_else(std::env::current_exe, Ok)?,
             dir: self.dir.clone().unwrap_or_else(|| std::env::temp_dir().join(name)),
             nodes: self.nodes.unwrap_or(usual_nodes),
-            sites: 3,
+            sites,
             base_port: self.base_port,
-            options: self.secure.then(|| "--secure".into()).into_iter().chain(settings).collect(),
+            options: self.secure.then(|| "--secure".into()).into_iter().chain(options).collect(),
         })
     }
 
@@ -254,8 +312,13 @@ impl Args {
     /// Whether the load is the one that the benchmark defines.
     pub(super) fn is_standard_load(&self) -> bool {
         let rates = [self.readings_per_s, self.queries_per_s, self.hot_spot_moves];
-        let counts =
-            [self.collectors, self.meters_each, self.ad_hoc_per_minute, self.history_hours];
-        rates == [None; 3] && counts == [None; 4] && self.replaced_percent.is_none()
+        let counts = [
+            self.collectors,
+            self.meters_each,
+            self.ad_hoc_per_minute,
+            self.lookups_per_s,
+            self.history_hours,
+        ];
+        rates == [None; 3] && counts == [None; 5] && self.replaced_percent.is_none()
     }
 }

@@ -4,17 +4,19 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use tokio::time::Instant;
 
 use super::query::Kind;
 
 /// The kinds of request that are timed apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Request {
     Write,
     Backfill,
+    CatchUp,
     Replace,
     Query(Kind),
 }
@@ -31,27 +33,36 @@ impl fmt::Display for Request {
         match self {
             Self::Write => f.write_str("write"),
             Self::Backfill => f.write_str("backfill"),
+            Self::CatchUp => f.write_str("catch-up"),
             Self::Replace => f.write_str("replace"),
             Self::Query(kind) => write!(f, "{kind:?}"),
         }
     }
 }
 
-impl Serialize for Request {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
-    }
-}
-
-/// One request.
-#[derive(Debug)]
-pub struct Timing {
+/// One request. Between processes, its times are [`Duration`]s since the start of a phase.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Timing<Time = Instant> {
     pub request: Request,
-    pub due: Instant,
-    pub ended: Instant,
+    pub due: Time,
+    pub ended: Time,
     /// The readings saved, which for a query are none; or why it failed.
     pub outcome: Result<u64, String>,
     pub retries: u32,
+}
+
+impl Timing {
+    pub fn since(self, start: Instant) -> Timing<Duration> {
+        let Self { request, due, ended, outcome, retries } = self;
+        Timing { request, due: due - start, ended: ended - start, outcome, retries }
+    }
+}
+
+impl Timing<Duration> {
+    pub fn after(self, start: Instant) -> Timing {
+        let Self { request, due, ended, outcome, retries } = self;
+        Timing { request, due: start + due, ended: start + ended, outcome, retries }
+    }
 }
 
 /// The requests of one kind that were due in some period. A failure counts for as long as it took.
@@ -68,8 +79,15 @@ pub struct Latency {
 }
 
 /// The latency of each kind of request.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Latencies(pub BTreeMap<Request, Latency>);
+
+impl Serialize for Latencies {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer
+            .collect_map(self.0.iter().map(|(request, latency)| (request.to_string(), latency)))
+    }
+}
 
 impl Latencies {
     pub fn of<'a>(timings: impl IntoIterator<Item = &'a Timing>) -> Self {
@@ -121,8 +139,6 @@ impl Latency {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

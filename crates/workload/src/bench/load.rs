@@ -33,9 +33,11 @@ const ANSWERS_A_SAMPLE: usize = 32;
 pub enum Source {
     Collectors,
     Backfill,
+    CatchUp,
     Corrections,
     Dashboards,
     Analysts,
+    Lookups,
 }
 
 /// When they fall due.
@@ -154,10 +156,12 @@ impl Driver {
         let query = match source {
             Source::Dashboards => Some(self.mix.lock().dashboard(&self.feed.schedule(), now_s())),
             Source::Analysts => Some(self.mix.lock().ad_hoc()),
-            Source::Collectors | Source::Backfill | Source::Corrections => None,
+            Source::Lookups => Some(self.mix.lock().lookup(self.feed.fleet())),
+            Source::Collectors | Source::Backfill | Source::CatchUp | Source::Corrections => None,
         };
         let write = match source {
             Source::Backfill => Request::Backfill,
+            Source::CatchUp => Request::CatchUp,
             Source::Corrections => Request::Replace,
             _ => Request::Write,
         };
@@ -176,6 +180,9 @@ impl Driver {
     async fn write(&self, request: Request, due: Instant) -> Timing {
         let delivery = match request {
             Request::Backfill => self.feed.schedule().backfill(now_s()),
+            Request::CatchUp => {
+                self.feed.schedule().catch_up(now_s()).expect("its stream ends in time")
+            }
             Request::Replace => self.feed.schedule().correction().expect("enough were saved first"),
             _ => self.feed.schedule().live(now_s()),
         };

@@ -4,6 +4,7 @@
 //! `phases`. In each, a `load` of writes and queries (`query`) falls due on a fixed schedule, while
 //! bytes (`usage`, `sockets`) and `latency` are measured. All that the cluster says goes into a
 //! `record`, and only when the clocks have stopped is that held to the promises (`check`).
+//! A `team` of processes may share the load.
 //!
 //! The `deep` scale and the trials with many `groups` ask other queries, and run in their own way.
 
@@ -22,6 +23,7 @@ mod report;
 #[cfg(target_os = "linux")]
 mod sockets;
 mod target;
+mod team;
 mod usage;
 
 use std::sync::Arc;
@@ -33,11 +35,15 @@ use serde_json::{Value, json};
 use tallyfold_client::Listed;
 
 pub use self::args::{Args, Phase};
+use self::check::Findings;
 use self::load::Driver;
 use self::phases::Run;
 use self::query::Mix;
+use self::record::Record;
 use self::report::{History, Report};
 use self::target::Target;
+use self::team::Team;
+use self::usage::Probe;
 use crate::meters::{Feed, Fleet, Scale, Schedule, Size, now_s};
 use crate::{faults, greedy};
 
@@ -85,37 +91,54 @@ async fn run_chosen(args: Args) -> Result<()> {
     if let Some(names) = &args.crowds {
         return deep::crowds(&args, names, save).await;
     }
+    let mut team = Team::form(&args.team).await?;
     if args.scale == Scale::Deep {
+        ensure!(team.share.count == 1, "the deep scale runs in one process");
         return deep::meters(&args, save).await;
     }
 
-    let report = benchmark(&args).await?;
-    print!("{report}");
-    let mut json = json!(report);
-    json["verdict"] = json!(report.verdict());
-    save(json)?;
+    let report = benchmark(&args, &mut team).await?;
+    if team.is_first() {
+        print!("{report}");
+        let mut json = json!(report);
+        json["verdict"] = json!(report.verdict());
+        save(json)?;
+    }
     ensure!(report.check.broken.is_empty(), "the cluster broke a promise");
     Ok(())
 }
 
-async fn benchmark(args: &Args) -> Result<Report> {
-    let target = Target::open(args)?;
-    let size = Size { nodes: target.node_count, ..args.size() };
-    let fleet = Arc::new(Fleet::new(size, args.variant, args.seed, now_s()));
-    let schedule = Schedule::new(fleet.clone(), args.seed, args.hot_spot_moves);
+async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
+    team.agree(args.shared_options()).await?;
+    let (seed, present_s) = team.gather((args.seed, now_s())).await?[0];
+    let args = &Args { seed, ..args.clone() };
+    let fleet = Arc::new(args.fleet(present_s)?);
+    ensure!(team.share.count <= fleet.producers(), "there are more processes than producers");
+    let own_seed = seed.wrapping_add(team.share.index.into());
+
+    let mut target = Target::open(args)?;
+    if !team.is_first() {
+        target.probe = Probe::new(&[], None);
+    }
+    let size = Size { nodes: target.node_count, ..fleet.size() };
+    let schedule =
+        Schedule::new(fleet.clone(), own_seed, args.hot_spot_moves).for_share(team.share);
     let feed = Feed::new(schedule, args.load_gateways(target.gateways.clone()), &args.table);
     let driver = Arc::new(Driver {
         feed: feed.clone(),
-        mix: Mix::new(args.seed).into(),
+        mix: Mix::new(own_seed).into(),
         record: Default::default(),
         addresses: target.addresses(args.protocol)?,
         cache: !args.no_cache,
         timeout: Duration::from_millis(args.timeout_ms.into()),
     });
-    let mut run = Run::new(args, &target, driver.clone());
 
     eprintln!("history, seed {}", args.seed);
-    feed.create_table(None).await?;
+    if team.is_first() {
+        feed.create_table(None).await?;
+    }
+    team.gather(()).await?;
+    let mut run = Run::new(args, &target, team, driver.clone());
     let began = Instant::now();
     run.load_history().await?;
     let history = History::of(&driver.record.lock().batches, began.elapsed());
@@ -131,8 +154,9 @@ async fn benchmark(args: &Args) -> Result<Report> {
     let storage = target.storage(&feed.gateways().any().status().await?);
     // The check wants the cores and the memory that the cluster has.
     drop(target);
+    let history = History::of_all(team.gather(history).await?);
     let (record, began) = (std::mem::take(&mut *driver.record.lock()), Instant::now());
-    let check = tokio::task::spawn_blocking(move || check::check(&fleet, &record, &listed)).await?;
+    let check = check_together(team, fleet, record, listed).await?;
 
     Ok(Report {
         options: args.clone(),
@@ -145,6 +169,21 @@ async fn benchmark(args: &Args) -> Result<Report> {
         check_seconds: began.elapsed().as_secs_f64(),
         notes,
     })
+}
+
+/// Has each process check its own answers, against the batches of all.
+async fn check_together(
+    team: &mut Team,
+    fleet: Arc<Fleet>,
+    mut record: Record,
+    listed: Vec<Listed>,
+) -> Result<Findings> {
+    record.batches = team.gather(record.batches).await?.into_iter().flatten().collect();
+    let own = tokio::task::spawn_blocking(move || check::check(&fleet, &record, &listed)).await?;
+    // Findings have a flattened field, which only a self-describing format can carry.
+    let all = team.gather(serde_json::to_string(&own)?).await?;
+    let merged = Findings { batches: own.batches, ..Findings::default() };
+    all.iter().try_fold(merged, |merged, json| Ok(merged.merge(serde_json::from_str(json)?)))
 }
 
 /// The batches of the newest snapshot.

@@ -11,8 +11,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::latency::{Latencies, Request, Timing};
 use super::load::{Driver, Pace, Source, query_request};
 use super::query::{Mix, Query};
-use super::report::{ColdQuery, Measured};
+use super::report::{ColdQuery, Measured, ReadingCost};
 use super::target::Target;
+use super::team::Team;
 use super::{Args, Phase};
 use crate::meters::{HOUR_S, Scale, now_s};
 
@@ -25,10 +26,14 @@ const SETTLING_S: u32 = 300;
 /// Idling and each step towards a peak are steady, and need no longer than this.
 const BRIEF_S: u64 = 5;
 
+/// Producers that catch up send so many times the readings that the whole fleet usually does.
+const CATCH_UP_RATE: f64 = 12.0;
+
 /// A run in progress.
 pub struct Run<'a> {
     args: &'a Args,
     target: &'a Target,
+    team: &'a mut Team,
     driver: Arc<Driver>,
     has_rollup: bool,
     pub first_askings: Vec<ColdQuery>,
@@ -38,7 +43,12 @@ pub struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    pub fn new(args: &'a Args, target: &'a Target, driver: Arc<Driver>) -> Self {
+    pub fn new(
+        args: &'a Args,
+        target: &'a Target,
+        team: &'a mut Team,
+        driver: Arc<Driver>,
+    ) -> Self {
         let mut notes = Vec::new();
         if !args.is_standard_load() || args.scale == Scale::Full {
             notes.push(format!("Ad hoc queries (Q5) a minute: {:.0}.", args.ad_hoc_per_s() * 60.0));
@@ -49,18 +59,31 @@ impl<'a> Run<'a> {
         if args.ignore_hints {
             notes.push("Producers sent to the gateways in turn, and not to their homes.".into());
         }
+        if let Some(path) = &args.values {
+            notes.push(format!("The readings were replayed from {}.", path.display()));
+        }
+        if matches!(args.scale, Scale::Regional | Scale::National) {
+            notes.push("The table had no key and no corrections, and the sites no regions.".into());
+        }
+        if team.share.count > 1 {
+            notes.push(format!("{} processes shared the load.", team.share.count));
+        }
         let (first_askings, measured) = Default::default();
-        Self { args, target, driver, has_rollup: false, first_askings, measured, notes }
+        Self { args, target, team, driver, has_rollup: false, first_askings, measured, notes }
     }
 
     pub async fn phase(&mut self, phase: Phase) -> Result<()> {
         self.set_rollup(phase != Phase::Ingest).await?;
-        let size = self.args.size();
-        let readings = (Source::Collectors, Pace::PerSecond(size.batches_per_s));
+        let size = self.driver.feed.fleet().size();
+        let batches_per_s = self.driver.feed.schedule().batches_per_s();
+        let own_pace = |all_per_s| Pace::PerSecond(all_per_s / f64::from(self.team.share.count));
+        let readings = (Source::Collectors, Pace::PerSecond(batches_per_s));
         let dashboards_per_s = size.queries_per_s * (1.0 - Mix::AD_HOC_SHARE);
-        let dashboards = (Source::Dashboards, Pace::PerSecond(dashboards_per_s));
-        let analysts = (Source::Analysts, Pace::PerSecond(self.args.ad_hoc_per_s()));
-        let backfill = (Source::Backfill, Pace::PerSecond(2.0 * size.batches_per_s));
+        let dashboards = (Source::Dashboards, own_pace(dashboards_per_s));
+        let analysts = (Source::Analysts, own_pace(self.args.ad_hoc_per_s()));
+        let lookups = (Source::Lookups, own_pace(size.lookups_per_s));
+        let everything = [readings, dashboards, analysts, lookups].into_iter();
+        let backfill = (Source::Backfill, Pace::PerSecond(2.0 * batches_per_s));
 
         let streams = match phase {
             Phase::First => return self.ask_each_once().await,
@@ -76,11 +99,13 @@ impl<'a> Run<'a> {
                 return Ok(());
             }
             Phase::Ingest | Phase::Rollup => vec![readings],
-            Phase::Everything => {
-                let corrections = self.prepare_corrections().await?;
-                [readings, dashboards, analysts].into_iter().chain(corrections).collect()
+            Phase::Everything => everything.chain(self.prepare_corrections().await?).collect(),
+            Phase::Backfill => everything.chain([backfill]).collect(),
+            Phase::CatchUp => {
+                let rounds_per_s = CATCH_UP_RATE * batches_per_s * f64::from(size.rounds_a_batch);
+                let per_s = rounds_per_s / f64::from(self.driver.feed.schedule().rounds_behind());
+                everything.chain([(Source::CatchUp, Pace::PerSecond(per_s))]).collect()
             }
-            Phase::Backfill => vec![readings, dashboards, analysts, backfill],
         };
         let (warm_up_s, seconds) = (self.args.warm_up_seconds, self.args.measured_s());
         let measured = self.measure(phase, &streams, warm_up_s, seconds).await?;
@@ -89,11 +114,11 @@ impl<'a> Run<'a> {
     }
 
     /// Brings the history up to the present, and says whether there was any to send.
-    pub async fn load_history(&self) -> Result<bool> {
+    pub async fn load_history(&mut self) -> Result<bool> {
         let history = self.driver.feed.load_history().await?;
+        let is_news = self.team.gather(!history.is_empty()).await?.contains(&true);
         let mut record = self.driver.record.lock();
         history.iter().flat_map(|sent| &sent.outcome).for_each(|r| record.acknowledged(r));
-        let is_news = !history.is_empty();
         record.batches.extend(history);
         Ok(is_news)
     }
@@ -105,7 +130,7 @@ impl<'a> Run<'a> {
             return Ok(None);
         };
         self.notes.push(format!("{percent}% of the batches were replaced after {hours} hours."));
-        let per_s = self.args.size().batches_per_s * f64::from(percent) / 100.0;
+        let per_s = self.driver.feed.schedule().batches_per_s() * f64::from(percent) / 100.0;
         let count = (per_s * (self.args.warm_up_seconds + self.args.measured_s()) as f64).ceil();
         let feed = self.driver.feed.clone();
         let time_s = now_s() - i64::from(hours) * HOUR_S;
@@ -122,6 +147,7 @@ impl<'a> Run<'a> {
 
     async fn set_rollup(&mut self, wanted: bool) -> Result<()> {
         match (std::mem::replace(&mut self.has_rollup, wanted), wanted) {
+            _ if !self.team.is_first() => return Ok(()),
             (false, true) => self.driver.feed.create_rollup().await?,
             (true, false) => self.driver.feed.drop_rollup().await?,
             _ => return Ok(()),
@@ -132,6 +158,9 @@ impl<'a> Run<'a> {
     /// Waits for two seconds on end in which no rows or partials move and the nodes hardly work.
     async fn settle(&mut self) -> Result<()> {
         const QUIET_CORES: f64 = 0.05;
+        if !self.team.is_first() {
+            return Ok(());
+        }
         let mut quiet_s = 0;
         for _ in 0..SETTLING_S {
             let ((), usage) = self.target.probe.during(sleep(Duration::from_secs(1))).await?;
@@ -150,6 +179,14 @@ impl<'a> Run<'a> {
 
     /// The first askings. They forbid caches, or Q3 would be answered from what Q1 and Q2 left.
     async fn ask_each_once(&mut self) -> Result<()> {
+        if !self.team.is_first() {
+            // The first process asks alone, but the history needs every producer.
+            for _ in Query::first_askings() {
+                self.team.gather(()).await?;
+                self.load_history().await?;
+            }
+            return Ok(());
+        }
         // Opening a connection is no part of a query's cost, so each gateway first asks every
         // partition something that has no group or measure in common with what follows.
         let feed = self.driver.feed.clone();
@@ -163,6 +200,7 @@ impl<'a> Run<'a> {
         let ((), idle) = probe.during(sleep(Duration::from_secs(self.brief_s()))).await?;
 
         for query in Query::first_askings() {
+            self.team.gather(()).await?;
             // If the hour turned just now, its readings have yet to arrive.
             if self.load_history().await? {
                 self.settle().await?;
@@ -199,7 +237,8 @@ impl<'a> Run<'a> {
         let doubling = Vec::from_iter((0..=11).map(|step| 1 << step));
         let are_given = !self.args.clients.is_empty();
         for &clients in if are_given { &self.args.clients } else { &doubling } {
-            let streams = [beside, &[(source, Pace::Clients(clients))]].concat();
+            let own_clients = self.team.share.of(clients as u32).len();
+            let streams = [beside, &[(source, Pace::Clients(own_clients))]].concat();
             let measured = self.measure(phase, &streams, 1, self.brief_s()).await?;
             let measured = Measured { clients: Some(clients), ..measured };
             let per_s = measured.peak_per_s();
@@ -216,26 +255,35 @@ impl<'a> Run<'a> {
 
     /// Runs the streams through a warm-up and then, without a break, through the measured period.
     async fn measure(
-        &self,
+        &mut self,
         phase: Phase,
         streams: &[(Source, Pace)],
         warm_up_s: u64,
         seconds: u64,
     ) -> Result<Measured> {
+        self.team.gather(()).await?;
         let (begun, length) = (Instant::now(), Duration::from_secs(seconds));
         let start = begun + Duration::from_secs(warm_up_s);
         let period = start..start + length;
         let mut running = JoinSet::new();
         for &(source, pace) in streams {
-            let burst = start + length / 3..period.end - length / 3;
-            let during = if source == Source::Backfill { burst } else { begun..period.end };
+            let during = match (source, pace) {
+                (Source::Backfill, _) => start + length / 3..period.end - length / 3,
+                (Source::CatchUp, Pace::PerSecond(rate)) => {
+                    let behind = f64::from(self.driver.feed.schedule().producers_behind());
+                    start..period.end.min(start + Duration::from_secs_f64(behind / rate))
+                }
+                _ => begun..period.end,
+            };
             running.spawn(self.driver.clone().run(source, pace, during));
         }
 
         sleep_until(start).await;
         let began_unix_s = chrono::Utc::now().timestamp_millis() as f64 / 1e3;
         let ((), usage) = self.target.probe.during(sleep_until(period.end)).await?;
-        let timings: Vec<Timing> = running.join_all().await.into_iter().flatten().collect();
+        let own = running.join_all().await.into_iter().flatten();
+        let all = self.team.gather(Vec::from_iter(own.map(|timing| timing.since(begun)))).await?;
+        let timings: Vec<Timing> = all.into_iter().flatten().map(|it| it.after(begun)).collect();
 
         let (mut readings, mut queries) = (0, 0);
         for timing in timings.iter().filter(|timing| period.contains(&timing.ended)) {
@@ -243,12 +291,16 @@ impl<'a> Run<'a> {
             readings += rows;
             queries += u64::from(matches!(timing.request, Request::Query(_)));
         }
+        let readings_per_s = readings as f64 / seconds as f64;
+        let midway_s = began_unix_s as i64 + seconds as i64 / 2;
+        let entropy_bytes = self.driver.feed.fleet().entropy_bytes(midway_s);
         Ok(Measured {
             phase,
             clients: None,
             began_unix_s,
-            readings_per_s: readings as f64 / seconds as f64,
+            readings_per_s,
             queries_per_s: queries as f64 / seconds as f64,
+            a_reading: ReadingCost::of(&usage, readings_per_s, entropy_bytes),
             usage,
             latency: Latencies::of(timings.iter().filter(|timing| period.contains(&timing.due))),
             timeline: Latencies::timeline(&timings, &period),

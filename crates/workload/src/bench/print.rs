@@ -25,6 +25,7 @@ impl Display for Report {
         self.first_askings(f)?;
         self.traffic(f)?;
         self.nodes(f)?;
+        self.reading_costs(f)?;
         self.latency(f)?;
         self.answers(f)?;
 
@@ -52,12 +53,10 @@ impl Display for Report {
 
 impl Report {
     fn first_askings(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let rows = self.first_askings.iter().map(|querying| {
-            let figures =
-                [querying.bytes, querying.query_payload_bytes, querying.most_received_bytes];
-            let time =
-                querying.failure.as_ref().map_or(millis(querying.elapsed_ms), |_| "failed".into());
-            [&[format!("{:?}", querying.kind)][..], &figures.map(bytes), &[time]].concat()
+        let rows = self.first_askings.iter().map(|cold| {
+            let figures = [cold.bytes, cold.query_payload_bytes, cold.most_received_bytes];
+            let time = cold.failure.as_ref().map_or(millis(cold.elapsed_ms), |_| "failed".into());
+            [&[format!("{:?}", cold.kind)][..], &figures.map(bytes), &[time]].concat()
         });
         table(f, &["First asking", "bytes, less idle", "payload", "most to one node", "ms"], rows)
     }
@@ -103,6 +102,20 @@ impl Report {
         });
         let heads = ["Carried", "readings/s", "queries/s", "cores", "most cores", "most sent/s"];
         table(f, &[&heads[..], &["most received/s", "memory", "most memory"]].concat(), rows)
+    }
+
+    fn reading_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let rows = self.phases.iter().filter_map(|measured| {
+            let cost = measured.a_reading.as_ref()?;
+            let over_floor = cost.floor_bytes.map(|floor| cost.bytes / floor);
+            let [all, copy, cpu] = [cost.bytes, cost.copy_bytes, cost.cpu_us].map(Some);
+            let figures = [all, cost.floor_bytes, over_floor, copy, cost.entropy_bytes, cpu];
+            let figures = figures.map(|it| it.map_or("unknown".into(), |it| format!("{it:.2}")));
+            Some([&[name(measured)][..], &figures].concat())
+        });
+        let heads =
+            ["For a reading", "all bytes", "floor", "all/floor", "one copy", "entropy", "CPU µs"];
+        table(f, &heads, rows)
     }
 
     fn latency(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -4,15 +4,16 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use serde::Serialize;
+use rand_distr::Zipf;
+use serde::{Deserialize, Serialize};
 
-use crate::meters::{Schedule, TARIFFS, district_name};
+use crate::meters::{Fleet, HOUR_S, Schedule, TARIFFS, district_name, shuffled};
 
 /// How many meters Q6 lists.
 pub const TOP: usize = 100;
 
 /// The kinds of query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     /// Stats by hour for one district.
     Q1,
@@ -32,6 +33,8 @@ pub enum Kind {
     Q7,
     /// Exact distinct meters by district.
     Q8,
+    /// A lookup: count and sum by hour for one meter, over all its history.
+    Q9,
     /// Stats by tariff. This kind and those below are asked only at the deep scale.
     StatsByTariff,
     /// Count and sum by tariff.
@@ -71,7 +74,7 @@ pub enum Measure {
 impl Kind {
     pub fn keys(self) -> &'static [Key] {
         match self {
-            Self::Q1 | Self::Q1h | Self::OneMeter => &[Key::Hour],
+            Self::Q1 | Self::Q1h | Self::Q9 | Self::OneMeter => &[Key::Hour],
             Self::Q2 | Self::Q5 | Self::Q8 => &[Key::District],
             Self::Q3 | Self::Q4 => &[Key::District, Key::Hour],
             Self::Q6 => &[Key::Meter],
@@ -88,20 +91,26 @@ impl Kind {
             Self::Q4 => &[Count, Sum, Mean, Variance],
             Self::Q6 => &[Sum],
             Self::Q8 => &[Meters],
-            Self::SumsByTariff | Self::SumsByMinute | Self::OneMeter => &[Count, Sum],
+            Self::Q9 | Self::SumsByTariff | Self::SumsByMinute | Self::OneMeter => &[Count, Sum],
             _ => {
                 &[Count, Sum, Mean, Variance, AboutMeters, AboutPercentile(50), AboutPercentile(99)]
             }
         }
     }
 
-    /// Whole hours in the window, the live one included.
-    pub fn hours(self) -> i64 {
+    /// Whole hours in the window, the live one included, if it has a window.
+    pub fn hours(self) -> Option<i64> {
         match self {
-            Self::Q2 => 1,
-            Self::Q5 => 6,
-            _ => 24,
+            Self::Q2 => Some(1),
+            Self::Q5 => Some(6),
+            Self::Q9 => None,
+            _ => Some(24),
         }
+    }
+
+    /// When its window begins, if it is asked in this hour since 1970.
+    pub fn window_start_s(self, live_hour: i64) -> i64 {
+        self.hours().map_or(0, |hours| (live_hour + 1 - hours) * HOUR_S)
     }
 }
 
@@ -123,7 +132,7 @@ pub struct Meter {
     /// Its number in the fleet.
     pub number: u32,
     /// Its id in the table.
-    pub id: u32,
+    pub id: u64,
 }
 
 impl Query {
@@ -144,8 +153,9 @@ impl Query {
 
     /// The query as an analyst would write it, with no thought for where the rows lie.
     pub fn sql(&self, table: &str) -> String {
+        let Some(hours) = self.kind.hours() else { return self.sql_where(table, Vec::new()) };
         let mut start = "date_trunc('hour', now())".to_owned();
-        if let before @ 1.. = self.kind.hours() - 1 {
+        if let before @ 1.. = hours - 1 {
             start += &format!(" - INTERVAL '{before} hours'");
         }
         self.sql_since(table, &start)
@@ -153,21 +163,25 @@ impl Query {
 
     /// The same query over another window, whose start is given in SQL.
     pub fn sql_since(&self, table: &str, start: &str) -> String {
+        self.sql_where(table, vec![format!("ts >= {start}")])
+    }
+
+    fn sql_where(&self, table: &str, mut conditions: Vec<String>) -> String {
         let keys = self.kind.keys().iter().map(|key| key.sql().to_owned());
         let columns = keys.chain(self.kind.measures().iter().map(|measure| measure.sql()));
         let columns = columns.collect::<Vec<_>>().join(", ");
 
-        let mut filter = format!("ts >= {start}");
         if let Some(meter) = self.meter {
-            filter += &format!(" AND meter_id = {}", meter.id);
+            conditions.push(format!("meter_id = {}", meter.id));
         }
         if let Some(district) = self.district {
-            filter += &format!(" AND district = '{}'", district_name(district));
+            conditions.push(format!("district = '{}'", district_name(district)));
         }
         if let Some((tariff, wh)) = self.tariff_above_wh {
             let tariff = TARIFFS[usize::from(tariff)];
-            filter += &format!(" AND tariff = '{tariff}' AND kwh > {}", kwh(wh.into()));
+            conditions.push(format!("tariff = '{tariff}' AND kwh > {}", kwh(wh.into())));
         }
+        let filter = conditions.join(" AND ");
 
         let groups = if self.kind.keys().len() == 1 { "1" } else { "1, 2" };
         let top = format!("total DESC LIMIT {TOP}");
@@ -177,8 +191,9 @@ impl Query {
 }
 
 /// Wh as a decimal with three places.
-pub fn kwh(wh: u64) -> String {
-    format!("{}.{:03}", wh / 1_000, wh % 1_000)
+pub fn kwh(wh: i64) -> String {
+    let sign = if wh < 0 { "-" } else { "" };
+    format!("{sign}{}.{:03}", wh.abs() / 1_000, wh.abs() % 1_000)
 }
 
 impl Key {
@@ -247,6 +262,20 @@ impl Mix {
             }
             kind => Query::unfiltered(kind),
         }
+    }
+
+    /// Half of the lookups are for any meter, and half for one that Zipf's law draws.
+    pub fn lookup(&mut self, fleet: &Fleet) -> Query {
+        let meters = fleet.size().meters();
+        let number = if self.random.random() {
+            self.random.random_range(0..meters)
+        } else {
+            let zipf = Zipf::new(f64::from(meters), 1.0).expect("a fleet has meters");
+            let rank = (self.random.sample(zipf) as u32).min(meters) - 1;
+            shuffled(rank.into(), meters.into(), 0) as u32
+        };
+        let meter = Some(Meter { number, id: fleet.meter_id(number) });
+        Query { meter, ..Query::unfiltered(Kind::Q9) }
     }
 
     pub fn ad_hoc(&mut self) -> Query {

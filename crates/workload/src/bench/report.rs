@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::check::Findings;
 use super::latency::Latencies;
@@ -27,7 +27,7 @@ pub struct Report {
 }
 
 /// The loading of the history.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct History {
     pub batches: usize,
     pub rows: u64,
@@ -38,6 +38,15 @@ impl History {
     pub fn of(batches: &[Sent], took: Duration) -> Self {
         let rows = batches.iter().map(|sent| sent.rows).sum();
         Self { batches: batches.len(), rows, seconds: took.as_secs_f64() }
+    }
+
+    /// The whole, of which several processes have each loaded a share at the same time.
+    pub fn of_all(shares: Vec<Self>) -> Self {
+        Self {
+            batches: shares.iter().map(|share| share.batches).sum(),
+            rows: shares.iter().map(|share| share.rows).sum(),
+            seconds: shares.iter().map(|share| share.seconds).fold(0.0, f64::max),
+        }
     }
 }
 
@@ -70,6 +79,8 @@ pub struct Measured {
     /// What was carried, which may be less than was due.
     pub readings_per_s: f64,
     pub queries_per_s: f64,
+    /// If any readings were saved.
+    pub a_reading: Option<ReadingCost>,
     pub usage: Usage,
     pub latency: Latencies,
     /// For each second from `began_unix_s`.
@@ -80,6 +91,37 @@ impl Measured {
     /// The rate that a peak phase is after.
     pub fn peak_per_s(&self) -> f64 {
         if self.phase == Phase::PeakIngest { self.readings_per_s } else { self.queries_per_s }
+    }
+}
+
+/// All that a phase used, divided by the readings that it saved.
+#[derive(Debug, Serialize)]
+pub struct ReadingCost {
+    /// All bytes between nodes.
+    pub bytes: f64,
+    /// The payload of one copy.
+    pub copy_bytes: f64,
+    /// The least that a copy could take at that hour, if it is known.
+    pub entropy_bytes: Option<f64>,
+    /// The least that all bytes could be: each copy at the entropy, and nothing else.
+    pub floor_bytes: Option<f64>,
+    /// Of all nodes together.
+    pub cpu_us: f64,
+}
+
+impl ReadingCost {
+    /// A batch arrives at one of its three replicas, and must cross the network to the others.
+    const COPIES: f64 = 2.0;
+
+    pub fn of(usage: &Usage, readings_per_s: f64, entropy_bytes: Option<f64>) -> Option<Self> {
+        let copied_per_s = usage.payload_bytes_per_s.get("copy").copied().unwrap_or(0.0);
+        (readings_per_s > 0.0).then(|| Self {
+            bytes: usage.bytes_per_s / readings_per_s,
+            copy_bytes: copied_per_s / Self::COPIES / readings_per_s,
+            entropy_bytes,
+            floor_bytes: entropy_bytes.map(|bytes| Self::COPIES * bytes),
+            cpu_us: usage.cores.total / readings_per_s * 1e6,
+        })
     }
 }
 

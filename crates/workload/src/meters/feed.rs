@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 use tallyfold_client::{Failure, Gateways, QueryRequest, Receipt, arrow_stream};
 use tokio::time::Instant;
 
@@ -19,7 +20,7 @@ pub const IN_FLIGHT: usize = 256;
 const UNHURRIED: Duration = Duration::from_secs(30);
 
 /// What became of a batch.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Sent {
     /// The batch.
     pub batch: Batch,
@@ -29,7 +30,8 @@ pub struct Sent {
     pub rows: u64,
     /// Its acknowledgement, or why the producer gave up.
     pub outcome: Result<Receipt, Failure>,
-    /// When that came.
+    /// When that came. Only the process that sent it knows.
+    #[serde(skip, default = "Instant::now")]
     pub ended: Instant,
     /// How many attempts failed before it.
     pub retries: u32,
@@ -56,6 +58,11 @@ impl Feed {
     /// Where the next batch comes from.
     pub fn schedule(&self) -> MutexGuard<'_, Schedule> {
         self.schedule.lock()
+    }
+
+    /// Whose batches they are.
+    pub fn fleet(&self) -> &Fleet {
+        &self.fleet
     }
 
     /// Where the batches go.
@@ -150,7 +157,7 @@ impl Feed {
         let body = arrow_stream(&table).expect("memory takes every write");
         let rows = table.num_rows() as u64;
         drop(table);
-        let producer = batch.producer();
+        let producer = batch.producer_name();
         let put = async || {
             let table = &self.table;
             let seq = batch.seq.into();

@@ -5,17 +5,25 @@
 //! - [`Schedule`] says which batch comes next, and which are late or sent twice.
 //! - [`Feed`] sends them to a cluster, as a careful producer would.
 
+mod batch;
 mod body;
 mod feed;
 mod fleet;
 mod scale;
 mod schedule;
+mod shuffle;
+mod topic;
+mod values;
 
+pub use batch::{Batch, Reading, Rounds};
 pub use body::record_batch;
 pub use feed::{Feed, IN_FLIGHT, Sent};
-pub use fleet::{Batch, DISTRICTS, Fleet, Reading, TARIFFS, district_name};
+pub use fleet::{DISTRICTS, Fleet, TARIFFS, district_name};
 pub use scale::{Districts, REPORT_EVERY_S, Scale, Size, Variant};
-pub use schedule::{Delivery, Schedule};
+pub use schedule::{Delivery, Schedule, Share};
+pub(crate) use shuffle::shuffled;
+pub use topic::Topic;
+pub use values::Recording;
 
 /// Times here are whole seconds since 1970.
 pub const HOUR_S: i64 = 3_600;

@@ -1,12 +1,18 @@
-//! Which batch comes next. Collectors take turns; 5% of batches are late, and 1% are sent twice.
+//! Which batch comes next. Producers take turns; 5% of batches are late, and 1% are sent twice.
 
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
 
-use super::{Batch, DISTRICTS, Fleet, HISTORY_STEP_S, HOUR_S, Variant};
+use super::{Batch, DISTRICTS, Fleet, HISTORY_STEP_S, HOUR_S, Rounds, Variant};
+
+/// After an outage, one producer in so many has readings to make up.
+const PRODUCERS_AN_OUTAGE: u32 = 10;
+const OUTAGE_S: u32 = 48 * HOUR_S as u32;
 
 /// A batch, and how it is to be sent.
 #[derive(Clone, Copy, Debug)]
@@ -15,21 +21,42 @@ pub struct Delivery {
     pub batch: Batch,
     /// Whether to send it again once it is acknowledged.
     pub twice: bool,
-    /// The seq of the same collector's batch whose place it takes.
+    /// The seq of the same producer's batch whose place it takes.
     pub replaces: Option<u32>,
+}
+
+/// One of several equal parts of a load.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Share {
+    /// Which part, from 0.
+    pub index: u32,
+    /// How many parts there are.
+    pub count: u32,
+}
+
+impl Share {
+    /// This part of `0..all`.
+    pub fn of(self, all: u32) -> Range<u32> {
+        let start = |index| (u64::from(all) * u64::from(index) / u64::from(self.count)) as u32;
+        start(self.index)..start(self.index + 1)
+    }
 }
 
 /// Hands out batches, each with an identity of its own.
 #[derive(Debug)]
 pub struct Schedule {
     fleet: Arc<Fleet>,
+    /// Those whose batches it hands out.
+    producers: Range<u32>,
     random: Xoshiro256PlusPlus,
     hot_spot_moves_s: Option<NonZeroU32>,
-    next_seqs: Vec<u32>,
-    /// The first half-hour of the history that has not been handed out.
+    /// For each producer, how many batches and how many rounds it has been given.
+    handed_out: Vec<(u32, u32)>,
+    /// The first time of the history that has not been handed out.
     next_history_s: i64,
     next_live: u32,
     next_backfill: u32,
+    caught_up: u32,
     /// The batches that are yet to be replaced.
     mistakes: Vec<Batch>,
 }
@@ -41,14 +68,27 @@ impl Schedule {
         let last_s = fleet.present_s() / HISTORY_STEP_S * HISTORY_STEP_S;
         Self {
             random: Xoshiro256PlusPlus::seed_from_u64(!seed),
+            producers: 0..fleet.producers(),
             hot_spot_moves_s,
-            next_seqs: vec![0; size.collectors as usize],
+            handed_out: vec![(0, 0); fleet.producers() as usize],
             next_history_s: last_s + HISTORY_STEP_S - i64::from(size.history_hours) * HOUR_S,
             next_live: 0,
             next_backfill: 0,
+            caught_up: 0,
             mistakes: Vec::new(),
             fleet,
         }
+    }
+
+    /// The same for only a share of the producers.
+    pub fn for_share(self, share: Share) -> Self {
+        Self { producers: share.of(self.fleet.producers()), ..self }
+    }
+
+    /// How many live batches its producers send in a second.
+    pub fn batches_per_s(&self) -> f64 {
+        let part = self.producers.len() as f64 / f64::from(self.fleet.producers());
+        self.fleet.size().batches_per_s * part
     }
 
     /// The fleet whose batches these are.
@@ -58,48 +98,69 @@ impl Schedule {
 
     /// What is left of the history up to `now_s`, in the order in which it arrives.
     pub fn history(&mut self, now_s: i64) -> Vec<Delivery> {
-        let most_rounds = if self.fleet.variant() == Variant::Scattered { 1 } else { 12 };
+        let is_bundled = !matches!(self.fleet.variant(), Variant::Scattered | Variant::Kafka);
+        let most_rounds = if is_bundled { 12 } else { 1 };
+        let step_s = HISTORY_STEP_S / i64::from(self.batches_a_round());
         let mut arrivals = Vec::new();
         while self.next_history_s <= now_s {
             let first_s = self.next_history_s;
-            let rounds = most_rounds.min((now_s - first_s) / HISTORY_STEP_S + 1);
-            for collector in 0..self.fleet.size().collectors {
-                let district = self.fleet.district(collector);
-                let delivery = self.deliver(collector, district, first_s, rounds as u8);
+            let count = most_rounds.min((now_s - first_s) / step_s + 1);
+            let rounds = Rounds { first_s, count: count as u16, step_ms: step_s as u32 * 1_000 };
+            for producer in self.producers.clone() {
+                let delivery = self.deliver(producer, self.fleet.present_s(), rounds);
                 arrivals.push((first_s + self.lateness_s(), delivery));
             }
-            self.next_history_s += rounds * HISTORY_STEP_S;
+            self.next_history_s += count * step_s;
         }
         arrivals.sort_by_key(|&(arrival_s, _)| arrival_s);
         arrivals.into_iter().map(|(_, delivery)| delivery).collect()
     }
 
-    /// The next collector's report.
+    /// The next producer's report.
     pub fn live(&mut self, now_s: i64) -> Delivery {
-        let collector = take_turn(&mut self.next_live, &self.fleet);
+        let producer = take_turn(&mut self.next_live, &self.producers);
         let time_s = now_s - self.lateness_s();
-        self.deliver(collector, self.district(collector, now_s), time_s, 1)
+        self.deliver(producer, now_s, self.report_at(time_s))
     }
 
-    /// The next collector's report of 48 hours ago.
+    /// The next producer's report of 48 hours ago.
     pub fn backfill(&mut self, now_s: i64) -> Delivery {
-        let collector = take_turn(&mut self.next_backfill, &self.fleet);
-        self.deliver(collector, self.district(collector, now_s), now_s - 48 * HOUR_S, 1)
+        let producer = take_turn(&mut self.next_backfill, &self.producers);
+        self.deliver(producer, now_s, self.report_at(now_s - 48 * HOUR_S))
     }
 
-    /// Any collector's report of an earlier time, which [`Self::correction`] will replace.
+    /// How many producers have yet to [catch up](Self::catch_up).
+    pub fn producers_behind(&self) -> u32 {
+        (self.producers.len() as u32).div_ceil(PRODUCERS_AN_OUTAGE) - self.caught_up
+    }
+
+    /// How many rounds each of them has to send.
+    pub fn rounds_behind(&self) -> u16 {
+        (OUTAGE_S / self.fleet.size().read_every_s) as u16
+    }
+
+    /// All that the next of those producers has read during its outage, in one batch.
+    pub fn catch_up(&mut self, now_s: i64) -> Option<Delivery> {
+        (self.producers_behind() > 0).then(|| {
+            let producer = self.producers.start + self.caught_up * PRODUCERS_AN_OUTAGE;
+            self.caught_up += 1;
+            self.deliver(producer, now_s, self.rounds_until(now_s, self.rounds_behind()))
+        })
+    }
+
+    /// Any producer's report of an earlier time, which [`Self::correction`] will replace.
     pub fn mistake(&mut self, time_s: i64) -> Delivery {
-        let collector = self.random.random_range(0..self.fleet.size().collectors);
-        let delivery = self.deliver(collector, self.district(collector, time_s), time_s, 1);
+        let producer = self.random.random_range(self.producers.clone());
+        let delivery = self.deliver(producer, time_s, self.report_at(time_s));
         self.mistakes.push(delivery.batch);
         delivery
     }
 
     /// The replacement of a mistake. It is a second later, and so has other rows.
     pub fn correction(&mut self) -> Option<Delivery> {
-        let Batch { collector, seq, district, first_s, rounds } = self.mistakes.pop()?;
-        let delivery = self.deliver(collector, district, first_s + 1, rounds);
-        Some(Delivery { replaces: Some(seq), ..delivery })
+        let Batch { producer, seq, rounds, .. } = self.mistakes.pop()?;
+        let later = Rounds { first_s: rounds.first_s + 1, ..rounds };
+        Some(Delivery { replaces: Some(seq), ..self.deliver(producer, rounds.first_s, later) })
     }
 
     /// The district that a collector reports for, wherever the hot spot has got to.
@@ -123,16 +184,35 @@ impl Schedule {
         }
     }
 
-    fn deliver(&mut self, collector: u32, district: u8, first_s: i64, rounds: u8) -> Delivery {
-        let next_seq = &mut self.next_seqs[collector as usize];
-        let batch = Batch { collector, seq: *next_seq, district, first_s, rounds };
-        *next_seq += 1;
+    fn batches_a_round(&self) -> u32 {
+        self.fleet.topic().map_or(1, |topic| topic.batches_a_round)
+    }
+
+    fn report_at(&self, time_s: i64) -> Rounds {
+        self.rounds_until(time_s, self.fleet.size().rounds_a_batch)
+    }
+
+    /// A single round is read as it is sent. Meters that store their readings take them by the clock.
+    fn rounds_until(&self, time_s: i64, count: u16) -> Rounds {
+        let every_s = self.fleet.size().read_every_s;
+        let stored_from_s =
+            (time_s / i64::from(every_s) + 1 - i64::from(count)) * i64::from(every_s);
+        let first_s = if count == 1 { time_s } else { stored_from_s };
+        Rounds { first_s, count, step_ms: every_s * 1_000 / self.batches_a_round() }
+    }
+
+    /// The hot spot is taken to be where it was at `sent_s`.
+    fn deliver(&mut self, producer: u32, sent_s: i64, rounds: Rounds) -> Delivery {
+        let district = self.fleet.topic().is_none().then(|| self.district(producer, sent_s));
+        let (seq, rounds_before) = self.handed_out[producer as usize];
+        self.handed_out[producer as usize] = (seq + 1, rounds_before + u32::from(rounds.count));
+        let batch = Batch { producer, seq, rounds_before, district, rounds };
         Delivery { batch, twice: self.random.random_bool(0.01), replaces: None }
     }
 }
 
-fn take_turn(next: &mut u32, fleet: &Fleet) -> u32 {
-    std::mem::replace(next, (*next + 1) % fleet.size().collectors)
+fn take_turn(next: &mut u32, producers: &Range<u32>) -> u32 {
+    producers.start + std::mem::replace(next, (*next + 1) % producers.len() as u32)
 }
 
 #[cfg(test)]
@@ -155,7 +235,7 @@ mod tests {
             let mut schedule = schedule(variant, 0);
             let history = schedule.history(NOW_S);
             let rounds = history.iter().flat_map(|Delivery { batch, .. }| {
-                batch.times_s().map(|time_s| (time_s, batch.collector))
+                batch.rounds.times_s().map(|time_s| (time_s, batch.producer))
             });
             let rounds: BTreeSet<_> = rounds.collect();
             assert_eq!((history.len(), rounds.len()), (batches, 9_600));
@@ -169,10 +249,12 @@ mod tests {
     fn some_live_batches_are_late_or_doubled_and_none_shares_an_identity() {
         let mut schedule = schedule(Variant::Plain, 0);
         let live: Vec<_> = (0..10_000).map(|_| schedule.live(NOW_S)).collect();
-        assert!((420..580).contains(&live.iter().filter(|d| d.batch.first_s < NOW_S).count()));
+        assert!(
+            (420..580).contains(&live.iter().filter(|d| d.batch.rounds.first_s < NOW_S).count())
+        );
         assert!((70..130).contains(&live.iter().filter(|d| d.twice).count()));
         let identities: BTreeSet<_> =
-            live.iter().map(|d| (d.batch.collector, d.batch.seq)).collect();
+            live.iter().map(|d| (d.batch.producer, d.batch.seq)).collect();
         assert_eq!(identities.len(), live.len());
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use chrono::DateTime;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tallyfold_client::Column;
 
@@ -18,7 +18,7 @@ const RANK_ERROR: f64 = 0.01;
 const CONFIDENCE: f64 = 0.99;
 
 /// How some answers compared.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub recomputed: u64,
     pub wrong: u64,
@@ -30,7 +30,7 @@ pub struct Tally {
 }
 
 /// How some estimates compared.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Estimates {
     pub values: u64,
     pub out_of_bound: u64,
@@ -175,7 +175,7 @@ fn parse_key(keys: &[Key], values: &[Value]) -> Option<GroupKey> {
     for ((parsed, key), value) in parsed.iter_mut().zip(keys).zip(values) {
         *parsed = match key {
             Key::District => value.as_str()?.strip_prefix('d')?.parse().ok()?,
-            Key::Meter | Key::Feeder => value.as_u64()?.try_into().ok()?,
+            Key::Meter | Key::Feeder => value.as_u64()?,
             Key::Tariff => tariff_rank(value.as_str().filter(|name| TARIFFS.contains(name))?),
             Key::Minute => parse_bucket(value, 60)?,
             Key::Hour => parse_bucket(value, HOUR_S)?,
@@ -186,15 +186,13 @@ fn parse_key(keys: &[Key], values: &[Value]) -> Option<GroupKey> {
 }
 
 /// How many buckets of time lie between 1970 and a timestamp, if that is a whole number.
-fn parse_bucket(value: &Value, bucket_s: i64) -> Option<u32> {
+fn parse_bucket(value: &Value, bucket_s: i64) -> Option<u64> {
     let micros = DateTime::parse_from_rfc3339(value.as_str()?).ok()?.timestamp_micros();
     let bucket_micros = bucket_s * 1_000_000;
-    (micros % bucket_micros == 0).then_some((micros / bucket_micros) as u32)
+    (micros % bucket_micros == 0).then_some((micros / bucket_micros) as u64)
 }
 
-fn parse_wh(value: &Value) -> Option<u64> {
+fn parse_wh(value: &Value) -> Option<i64> {
     let (whole, thousandths) = value.as_str()?.split_once('.').filter(|(_, t)| t.len() == 3)?;
-    Some(
-        u64::from(whole.parse::<u32>().ok()?) * 1_000 + u64::from(thousandths.parse::<u16>().ok()?),
-    )
+    [whole, thousandths].concat().parse::<i32>().ok().map(i64::from)
 }

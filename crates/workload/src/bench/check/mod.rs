@@ -15,7 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rayon::prelude::*;
-use serde::Serialize;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tallyfold_client::{Listed, Receipt};
 
 pub use self::compare::{Tally, compare};
@@ -38,7 +39,7 @@ const LEAST_ANSWERS_A_SWEEP: usize = 200;
 const EXAMPLES: usize = 10;
 
 /// What the check found.
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     pub batches: usize,
     pub kinds: BTreeMap<Kind, Checked>,
@@ -46,8 +47,24 @@ pub struct Findings {
     pub broken: Vec<String>,
 }
 
+impl Findings {
+    /// Adds what another process found in its own answers, and in the same batches.
+    pub fn merge(mut self, other: Self) -> Self {
+        for (kind, Checked { answers, tally }) in other.kinds {
+            let own = self.kinds.remove(&kind).unwrap_or_default();
+            self.kinds.insert(
+                kind,
+                Checked { answers: own.answers + answers, tally: own.tally.merge(tally) },
+            );
+        }
+        let news = Vec::from_iter(other.broken.into_iter().filter(|it| !self.broken.contains(it)));
+        self.broken.extend(news);
+        self
+    }
+}
+
 /// The check of one kind's answers. All are checked for staleness; `tally` covers the recomputed.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Checked {
     pub answers: u64,
     #[serde(flatten)]
@@ -92,16 +109,16 @@ fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Ve
     }
 
     let replacements = record.batches.iter().filter_map(|sent| {
-        let listed = unclaimed.get(&(sent.batch.producer(), sent.batch.seq.into()))?;
-        Some(((sent.batch.collector, sent.replaces?), listed.snapshot))
+        let listed = unclaimed.get(&(sent.batch.producer_name(), sent.batch.seq.into()))?;
+        Some(((sent.batch.producer, sent.replaces?), listed.snapshot))
     });
     let replaced_at = BTreeMap::from_iter(replacements);
 
     let mut log = Vec::with_capacity(listed.len());
     for sent in &record.batches {
-        let (producer, seq) = (sent.batch.producer(), u64::from(sent.batch.seq));
+        let (producer, seq) = (sent.batch.producer_name(), u64::from(sent.batch.seq));
         let entry = unclaimed.remove(&(producer.clone(), seq));
-        let replaced = replaced_at.get(&(sent.batch.collector, sent.batch.seq));
+        let replaced = replaced_at.get(&(sent.batch.producer, sent.batch.seq));
         let held_from =
             |first| Held { batch: sent.batch, snapshots: first..*replaced.unwrap_or(&u64::MAX) };
         let Ok(receipt) = sent.outcome else {
@@ -144,15 +161,15 @@ fn check_answers(fleet: &Fleet, log: &[Held], answers: &[&Kept]) -> Tally {
     for (index, Kept { query, during_s, .. }) in answers.iter().enumerate() {
         let (from_s, to_s) = (during_s.start() - CLOCK_SKEW_S, during_s.end() + CLOCK_SKEW_S);
         for live_hour in from_s / HOUR_S..=to_s / HOUR_S {
-            queries.entry((*query, live_hour)).or_default().push(index);
+            queries.entry((*query, query.kind.window_start_s(live_hour))).or_default().push(index);
         }
     }
 
+    let replaced = Vec::from_iter(log.iter().filter(|held| held.snapshots.end < u64::MAX));
     let mut sweeps = Vec::new();
-    for (&(query, live_hour), indices) in &mut queries {
-        let from_s = (live_hour + 1 - query.kind.hours()) * HOUR_S;
-        let replaced = log.iter().filter(|held| held.snapshots.end < u64::MAX);
-        let in_window = replaced.filter(|held| held.batch.times_s().any(|time| time >= from_s));
+    for (&(query, from_s), indices) in &mut queries {
+        let in_window =
+            replaced.iter().filter(|held| held.batch.rounds.times_s().any(|time| time >= from_s));
         let ends = BTreeSet::from_iter(in_window.map(|held| held.snapshots.end));
         let next_end = |&index: &usize| ends.range(answers[index].snapshot + 1..).next();
         indices.sort_by_key(|&index| answers[index].snapshot);
@@ -161,9 +178,23 @@ fn check_answers(fleet: &Fleet, log: &[Held], answers: &[&Kept]) -> Tally {
         sweeps.extend(runs.flat_map(|run| run.chunks(share)).map(|run| (query, from_s, run)));
     }
 
+    // There are very many lookups, so each sweeps only the batches of its meter's producers.
+    let mut by_producer = FxHashMap::<u32, Vec<&Held>>::default();
+    if answers.iter().any(|answer| answer.query.meter.is_some()) {
+        log.iter().for_each(|held| by_producer.entry(held.batch.producer).or_default().push(held));
+    }
+    let batches_for = |query: Query| {
+        let Some(meter) = query.meter else { return Vec::from_iter(log) };
+        let producers = fleet.producers_of(meter.number);
+        let own = producers.iter().flat_map(|producer| by_producer.get(producer)).flatten();
+        let mut own = Vec::from_iter(own.copied());
+        own.sort_by_key(|held| held.snapshots.start);
+        own
+    };
+
     let sweep = |(query, from_s, indices): (Query, i64, &[usize])| {
         let mut truth = Recomputation::new(fleet, query, from_s);
-        let mut log = log.iter().peekable();
+        let mut log = batches_for(query).into_iter().peekable();
         let check = |&index: &usize| {
             let answer: &Kept = answers[index];
             while let Some(held) = log.next_if(|held| held.snapshots.start <= answer.snapshot) {

@@ -7,24 +7,27 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::bench::query::{Key, Measure, Query};
-use crate::meters::{Batch, DAY_S, Fleet, HOUR_S, TARIFFS, Variant};
+use crate::meters::{Batch, DAY_S, Fleet, HOUR_S, TARIFFS};
 
 /// A group's values of the query's keys, padded with zero, in the order that SQL gives them:
 /// minutes, hours and days count from 1970, and a tariff is its [`tariff_rank`].
-pub type GroupKey = [u32; 2];
+pub type GroupKey = [u64; 2];
 
 /// A query's groups over the batches added so far.
 pub struct Recomputation<'a> {
     fleet: &'a Fleet,
     query: Query,
     from_s: i64,
+    /// The only producers whose rows can match, if the query is for one meter.
+    producers: Option<Vec<u32>>,
     pub groups: FxHashMap<GroupKey, Group>,
 }
 
 impl<'a> Recomputation<'a> {
     /// The window begins at `from_s`.
     pub fn new(fleet: &'a Fleet, query: Query, from_s: i64) -> Self {
-        Self { fleet, query, from_s, groups: FxHashMap::default() }
+        let producers = query.meter.map(|meter| fleet.producers_of(meter.number));
+        Self { fleet, query, from_s, producers, groups: FxHashMap::default() }
     }
 
     /// The groups over all of `batches`, worked out on every core.
@@ -49,15 +52,13 @@ impl<'a> Recomputation<'a> {
 
     /// Whether a batch may have rows that pass the filter.
     fn may_match(&self, batch: &Batch) -> bool {
-        let meters_roam = self.fleet.variant() == Variant::Roaming;
-        let home = self.query.meter.map(|meter| meter.number / self.fleet.size().meters_each);
-        batch.times_s().any(|time_s| time_s >= self.from_s)
-            && self.query.district.is_none_or(|district| district == batch.district)
-            && home.is_none_or(|collector| collector == batch.collector || meters_roam)
+        batch.rounds.times_s().any(|time_s| time_s >= self.from_s)
+            && self.query.district.zip(batch.district).is_none_or(|(wanted, own)| wanted == own)
+            && self.producers.as_ref().is_none_or(|producers| producers.contains(&batch.producer))
     }
 
     pub fn add(&mut self, batch: &Batch) {
-        let Query { kind, tariff_above_wh, meter, .. } = self.query;
+        let Query { kind, district, tariff_above_wh, meter } = self.query;
         if !self.may_match(batch) {
             return;
         }
@@ -65,47 +66,48 @@ impl<'a> Recomputation<'a> {
         let counts_meters = |measure| matches!(measure, &Measure::Meters | &Measure::AboutMeters);
         let wants_spread = kind.measures().iter().any(counts_meters);
 
-        for time_s in batch.times_s().filter(|&time_s| time_s >= self.from_s) {
-            self.fleet.read(batch, time_s, |row| {
-                if tariff_above_wh.is_some_and(|(tariff, wh)| row.tariff != tariff || row.wh <= wh)
-                    || meter.is_some_and(|meter| meter.number != row.meter)
-                {
-                    return;
-                }
-                let mut group_key = GroupKey::default();
-                for (value, key) in group_key.iter_mut().zip(kind.keys()) {
-                    *value = match key {
-                        Key::District => batch.district.into(),
-                        Key::Tariff => tariff_ranks[usize::from(row.tariff)],
-                        Key::Minute => (time_s / 60) as u32,
-                        Key::Day => (time_s / DAY_S) as u32,
-                        Key::Hour => (time_s / HOUR_S) as u32,
-                        Key::Meter => self.fleet.meter_id(row.meter),
-                        Key::Feeder => row.feeder,
-                    };
-                }
-                let group = self.groups.entry(group_key).or_default();
-                group.count += 1;
-                group.sum_wh += u64::from(row.wh);
-                group.squares += u128::from(row.wh).pow(2);
-                if wants_spread {
-                    group.spread.get_or_insert_default().add(row.meter, row.wh);
-                }
-            });
-        }
+        self.fleet.read_since(batch, self.from_s, |row| {
+            if tariff_above_wh
+                .is_some_and(|(tariff, wh)| row.tariff != tariff || row.wh <= wh.into())
+                || district.is_some_and(|district| district != row.district)
+                || meter.is_some_and(|meter| meter.number != row.meter)
+            {
+                return;
+            }
+            let time_s = row.time_ms / 1_000;
+            let mut group_key = GroupKey::default();
+            for (value, key) in group_key.iter_mut().zip(kind.keys()) {
+                *value = match key {
+                    Key::District => row.district.into(),
+                    Key::Tariff => tariff_ranks[usize::from(row.tariff)],
+                    Key::Minute => (time_s / 60) as u64,
+                    Key::Day => (time_s / DAY_S) as u64,
+                    Key::Hour => (time_s / HOUR_S) as u64,
+                    Key::Meter => self.fleet.meter_id(row.meter),
+                    Key::Feeder => row.feeder.into(),
+                };
+            }
+            let group = self.groups.entry(group_key).or_default();
+            group.count += 1;
+            group.sum_wh += i64::from(row.wh);
+            group.squares += u128::from(row.wh.unsigned_abs()).pow(2);
+            if wants_spread {
+                group.spread.get_or_insert_default().add(row.meter, row.wh);
+            }
+        });
     }
 }
 
 /// How many tariffs sort before this one.
-pub fn tariff_rank(name: &str) -> u32 {
-    TARIFFS.iter().filter(|&&other| other < name).count() as u32
+pub fn tariff_rank(name: &str) -> u64 {
+    TARIFFS.iter().filter(|&&other| other < name).count() as u64
 }
 
 /// The rows of one group. It is never empty.
 #[derive(Default)]
 pub struct Group {
     pub count: u64,
-    pub sum_wh: u64,
+    pub sum_wh: i64,
     squares: u128,
     spread: Option<Box<Spread>>,
 }
@@ -122,12 +124,13 @@ impl Group {
 
     /// In kWh.
     pub fn mean(&self) -> Option<f64> {
-        rounded_once(self.sum_wh.into(), u128::from(self.count) * 1_000)
+        let size = rounded_once(self.sum_wh.unsigned_abs().into(), u128::from(self.count) * 1_000);
+        size.map(|size| size.copysign(self.sum_wh as f64))
     }
 
     /// Of a sample, in kWh². A single row has none.
     pub fn variance(&self) -> Option<f64> {
-        let (count, sum) = (u128::from(self.count), u128::from(self.sum_wh));
+        let (count, sum) = (u128::from(self.count), u128::from(self.sum_wh.unsigned_abs()));
         rounded_once(count * self.squares - sum * sum, count * (count - 1) * 1_000_000)
     }
 
@@ -136,10 +139,12 @@ impl Group {
     }
 
     /// How many readings are less than `wh`.
-    pub fn below(&self, wh: u64) -> u64 {
-        let Spread { counts, uncounted, .. } = self.spread();
-        let counted: u32 = counts[..counts.len().min(wh as usize)].iter().sum();
-        u64::from(counted) + uncounted.iter().filter(|&&other| u64::from(other) < wh).count() as u64
+    pub fn below(&self, wh: i64) -> u64 {
+        let Spread { counts, uncounted, outliers, .. } = self.spread();
+        let counted: u32 = counts[..counts.len().min(wh.max(0) as usize)].iter().sum();
+        let listed = uncounted.iter().filter(|&&other| i64::from(other) < wh).count() as u64;
+        let outlying = outliers.iter().filter(|&(&other, _)| i64::from(other) < wh);
+        u64::from(counted) + listed + outlying.map(|(_, count)| count).sum::<u64>()
     }
 
     fn spread(&self) -> &Spread {
@@ -159,10 +164,12 @@ struct Spread {
     /// A bit for each meter, 64 to a word. A collector's meters are neighbours, so words are full.
     meters: FxHashMap<u32, u64>,
     meter_count: u64,
-    /// How often each number of Wh was read.
+    /// How often each number of Wh was read, from 0 to 65,535.
     counts: Vec<u32>,
+    /// The same for all other numbers.
+    outliers: FxHashMap<i32, u64>,
     /// The latest readings, which for a small group are all: they take less space than counts.
-    uncounted: Vec<u16>,
+    uncounted: Vec<i32>,
 }
 
 impl Spread {
@@ -174,17 +181,25 @@ impl Spread {
         }
         self.counts.resize(self.counts.len().max(other.counts.len()), 0);
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
+        other
+            .outliers
+            .into_iter()
+            .for_each(|(wh, more)| *self.outliers.entry(wh).or_default() += more);
         self.uncounted.extend(other.uncounted);
     }
 
-    fn add(&mut self, meter: u32, wh: u16) {
+    fn add(&mut self, meter: u32, wh: i32) {
         let (word, bit) = (self.meters.entry(meter / 64).or_default(), 1 << (meter % 64));
         self.meter_count += u64::from(*word & bit == 0);
         *word |= bit;
 
         self.uncounted.push(wh);
         if self.uncounted.len() >= 1_024 {
-            for wh in self.uncounted.drain(..).map(usize::from) {
+            for wh in self.uncounted.drain(..) {
+                let Ok(wh) = u16::try_from(wh).map(usize::from) else {
+                    *self.outliers.entry(wh).or_default() += 1;
+                    continue;
+                };
                 self.counts.resize(self.counts.len().max(wh + 1), 0);
                 self.counts[wh] += 1;
             }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::{Value, json};
 
 use super::*;
-use crate::bench::query::kwh;
-use crate::meters::{Reading, Scale, Sent, Variant, district_name};
+use crate::bench::query::{Meter, kwh};
+use crate::meters::{Reading, Recording, Rounds, Scale, Sent, Variant, district_name};
 
 const NOW_S: i64 = 1_800_000_000 + 600;
 
@@ -20,13 +20,16 @@ struct Run {
 
 impl Run {
     fn new() -> Self {
-        let fleet = Fleet::new(Scale::Tiny.size(), Variant::Plain, 1, NOW_S);
+        Self::of(Fleet::new(Scale::Tiny.size(), Variant::Plain, 1, NOW_S))
+    }
+
+    fn of(fleet: Fleet) -> Self {
         let (mut record, mut listed, mut all) = (Record::default(), Vec::new(), Vec::new());
         for collector in 1..=40 {
             let (snapshot, district) = (u64::from(collector), fleet.district(collector));
-            let batch = Batch { collector, seq: 0, district, first_s: NOW_S, rounds: 1 };
+            let batch = Batch::first_of(collector, district, NOW_S);
             let before = all.len();
-            fleet.read(&batch, NOW_S, |reading| all.push((snapshot, district, reading)));
+            fleet.read(&batch, |reading| all.push((snapshot, district, reading)));
             let rows = (all.len() - before) as u64;
             let outcome = Ok(Receipt { snapshot, rows, duplicate: false });
             let ended = tokio::time::Instant::now();
@@ -40,7 +43,7 @@ impl Run {
                 again: None,
             });
             listed.push(Listed {
-                producer: batch.producer(),
+                producer: batch.producer_name(),
                 seq: 0,
                 rows,
                 snapshot,
@@ -57,10 +60,10 @@ impl Run {
             groups.entry(*district).or_default().push(*row);
         }
         let rows = groups.into_iter().map(|(district, rows)| {
-            let mut whs: Vec<_> = rows.iter().map(|row| u64::from(row.wh)).collect();
+            let mut whs: Vec<_> = rows.iter().map(|row| i64::from(row.wh)).collect();
             whs.sort();
-            let (n, sum) = (whs.len() as u64, whs.iter().sum::<u64>());
-            let spread = n * whs.iter().map(|wh| wh * wh).sum::<u64>() - sum * sum;
+            let (n, sum) = (whs.len() as i64, whs.iter().sum::<i64>());
+            let spread = n * whs.iter().map(|wh| wh * wh).sum::<i64>() - sum * sum;
             let mean = sum as f64 / (n * 1_000) as f64;
             let variance = spread as f64 / (n * (n - 1) * 1_000_000) as f64;
             let meters = BTreeSet::from_iter(rows.iter().map(|row| row.meter)).len();
@@ -128,11 +131,12 @@ fn a_replaced_batch_must_leave_the_answers_and_the_list() {
     let mut run = Run::new();
     run.hear(&run.honest_answer(40), NOW_S, 40);
     let old = &run.record.batches[0];
-    let batch = Batch { seq: 1, first_s: NOW_S + 1, ..old.batch };
+    let batch =
+        Batch { seq: 1, rounds: Rounds { first_s: NOW_S + 1, ..old.batch.rounds }, ..old.batch };
     let outcome = Ok(Receipt { snapshot: 41, rows: old.rows, duplicate: false });
     let sent = Sent { batch, replaces: Some(0), outcome, again: None, ..*old };
     run.record.batches.push(sent);
-    run.fleet.read(&batch, batch.first_s, |row| run.rows.push((41, batch.district, row)));
+    run.fleet.read(&batch, |row| run.rows.push((41, row.district, row)));
     run.listed.push(Listed { seq: 1, snapshot: 41, ..run.listed[0].clone() });
     assert!(run.broken().contains("but the list has Some"));
 
@@ -143,6 +147,67 @@ fn a_replaced_batch_must_leave_the_answers_and_the_list() {
     assert_eq!(run.broken(), "");
     run.hear(&with_both, NOW_S, 41);
     assert!(run.broken().contains("1 of 3 are wrong"));
+}
+
+#[test]
+fn real_readings_may_be_negative_or_large() {
+    let recording = Recording::parse("meter_id,kwh\n1,-0.004\n1,-70\n1,0.25\n1,66\n").unwrap();
+    let size = Scale::Tiny.size();
+    let mut run = Run::of(Fleet::new(size, Variant::Plain, 1, NOW_S).replaying(Some(recording)));
+    let mut truth = Recomputation::new(&run.fleet, Query::unfiltered(Kind::Q1), 0);
+    run.record.batches.iter().for_each(|sent| truth.add(&sent.batch));
+    let group = truth.groups.values().next().unwrap();
+    for wh in [-70_000, -4, -3, 251, 66_000, 66_001] {
+        let below = run.rows.iter().filter(|(.., row)| row.wh < wh).count();
+        assert_eq!(group.below(wh.into()), below as u64);
+    }
+
+    let mut answer = run.honest_answer(4);
+    run.hear(&answer, NOW_S, 4);
+    assert_eq!(run.broken(), "");
+    answer["rows"][0][6] = json!("-70.000");
+    run.hear(&answer, NOW_S, 4);
+    assert!(run.broken().contains("quantiles miss"));
+}
+
+#[test]
+fn a_lookup_must_count_its_meter_at_both_of_its_collectors() {
+    let size = Scale::Tiny.size().with_collectors(41);
+    let mut run = Run::of(Fleet::new(size, Variant::Roaming, 1, NOW_S));
+    let has_moved =
+        |(collector, _, row): &&(u64, u8, Reading)| *collector != u64::from(row.meter / 200);
+    let (.., new) = *run.rows.iter().find(has_moved).unwrap();
+
+    // Its first collector reports from before the move, and long before any other query's window.
+    let batch = Batch { seq: 1, ..Batch::first_of(new.meter / 200, 0, NOW_S - 99 * HOUR_S) };
+    let mut rows = Vec::new();
+    run.fleet.read(&batch, |row| rows.push(row));
+    let old = *rows.iter().find(|row| row.meter == new.meter).unwrap();
+    let (snapshot, rows) = (41, rows.len() as u64);
+    let outcome = Ok(Receipt { snapshot, rows, duplicate: false });
+    run.record.batches.push(Sent { batch, rows, outcome, again: None, ..run.record.batches[0] });
+    run.listed.push(Listed {
+        producer: batch.producer_name(),
+        seq: 1,
+        rows,
+        snapshot,
+        partition: 0,
+    });
+
+    let meter = Some(Meter { number: new.meter, id: run.fleet.meter_id(new.meter) });
+    let query = Query { meter, ..Query::unfiltered(Kind::Q9) };
+    let hour = |row: &Reading| {
+        let start = chrono::DateTime::from_timestamp(row.time_ms / 1_000 / HOUR_S * HOUR_S, 0);
+        json!([start.unwrap().to_rfc3339(), 1, kwh(row.wh.into())])
+    };
+    let mut answer = run.honest_answer(snapshot);
+    answer["columns"].as_array_mut().unwrap().truncate(3);
+    for (rows, is_right) in [(&[old, new][..], true), (&[old], false)] {
+        answer["rows"] = rows.iter().map(hour).collect();
+        let kept = Kept::new(query, NOW_S..=NOW_S, answer.to_string().as_bytes());
+        run.record.answered(kept.unwrap(), snapshot);
+        assert_eq!(run.broken().is_empty(), is_right, "{}", run.broken());
+    }
 }
 
 #[test]
@@ -199,7 +264,7 @@ fn a_lost_batch_and_a_retry_counted_twice_are_caught() {
 #[test]
 fn a_recomputation_on_all_cores_equals_one_in_a_single_sweep() {
     let fleet = Fleet::new(Scale::Tiny.size(), Variant::Plain, 1, NOW_S);
-    let batch = |seq| Batch { collector: seq % 7, seq, district: 0, first_s: NOW_S, rounds: 1 };
+    let batch = |seq| Batch { seq, ..Batch::first_of(seq % 7, 0, NOW_S) };
     let batches: Vec<_> = (0..500).map(batch).collect();
     let query = Query::unfiltered(Kind::StatsByTariff);
     let mut swept = Recomputation::new(&fleet, query, 0);

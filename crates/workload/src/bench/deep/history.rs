@@ -54,7 +54,7 @@ impl History {
         let size = args.size();
         let end_s = now_s() / HOUR_S * HOUR_S;
         let start_s = end_s - i64::from(size.history_hours) * HOUR_S;
-        let fleet = Arc::new(Fleet::new(size, args.variant, args.seed, end_s));
+        let fleet = Arc::new(args.fleet(end_s)?);
         let schedule = Schedule::new(fleet.clone(), args.seed, None);
         let feed = Feed::new(schedule, args.load_gateways(rig.gateways()?), &args.table);
 
@@ -103,15 +103,17 @@ impl History {
             let data_now_s = start_s + turn * i64::from(REPORT_EVERY_S) / collectors;
             let delivery = feed.schedule().live(data_now_s);
             // A batch that is later than the retention would be refused.
-            kept_s.is_none_or(|s| delivery.batch.first_s >= data_now_s - s).then_some(delivery)
+            kept_s
+                .is_none_or(|s| delivery.batch.rounds.first_s >= data_now_s - s)
+                .then_some(delivery)
         });
 
         let mut rows = 0;
         let mut sending = std::pin::pin!(feed.send_all(stream::iter(deliveries)));
         while let Some(sent) = sending.next().await {
-            let Batch { collector, seq, .. } = sent.batch;
+            let Batch { producer, seq, .. } = sent.batch;
             rows += sent.rows;
-            self.record(sent).with_context(|| format!("batch {seq} of collector {collector}"))?;
+            self.record(sent).with_context(|| format!("batch {seq} of collector {producer}"))?;
         }
         self.hours = hours;
         Ok(rows)
@@ -126,7 +128,7 @@ impl History {
             ensure!(is_known, "it got {receipt:?}, and {again:?} when it was sent again");
         }
         self.snapshot = self.snapshot.max(receipt.snapshot);
-        *self.rows_by_hour.entry(sent.batch.first_s / HOUR_S).or_default() += sent.rows;
+        *self.rows_by_hour.entry(sent.batch.rounds.first_s / HOUR_S).or_default() += sent.rows;
         self.batches.push(sent.batch);
         Ok(())
     }
@@ -154,14 +156,19 @@ impl History {
         Windowed { query, from_s: from_s.max(self.over_all(query).from_s) }
     }
 
+    /// A query over the window that its kind has in the benchmark.
+    pub fn over_own_window(&self, query: Query) -> Windowed {
+        query.kind.hours().map_or(self.over_all(query), |hours| self.over_last(hours, query))
+    }
+
     /// How many rows a query's window has, whether or not they pass its filter.
-    pub fn rows_in(&self, query_request: Windowed) -> u64 {
-        self.rows_by_hour.range(query_request.from_s / HOUR_S..).map(|(_, rows)| rows).sum()
+    pub fn rows_in(&self, asked: Windowed) -> u64 {
+        self.rows_by_hour.range(asked.from_s / HOUR_S..).map(|(_, rows)| rows).sum()
     }
 
     /// The batches of a query's window, in the order in which they were saved.
-    pub fn batches_in(&self, query_request: Windowed) -> impl Iterator<Item = &Batch> {
-        self.batches.iter().filter(move |batch| batch.first_s >= query_request.from_s)
+    pub fn batches_in(&self, asked: Windowed) -> impl Iterator<Item = &Batch> {
+        self.batches.iter().filter(move |batch| batch.rounds.first_s >= asked.from_s)
     }
 
     pub fn sql(&self, Windowed { query, from_s }: Windowed) -> String {

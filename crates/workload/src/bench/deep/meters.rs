@@ -153,8 +153,7 @@ async fn measure_dashboards(rig: &Rig, history: &mut History, figures: &mut Figu
     let mut count = 0;
     for (kind, share) in Mix::DASHBOARD_SHARES {
         let district = (kind == Kind::Q1).then_some(0);
-        let query_request =
-            history.over_last(kind.hours(), Query { district, ..Query::unfiltered(kind) });
+        let query_request = history.over_own_window(Query { district, ..Query::unfiltered(kind) });
         let mut ask_everywhere = async |times: usize| {
             for gateway in gateways.iter().cycle().take(times * gateways.len()) {
                 answers.push(query_request, history.ask(gateway, query_request, true).await?);

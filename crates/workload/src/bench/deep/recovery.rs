@@ -97,7 +97,7 @@ pub async fn refill_worker(
 }
 
 fn q3(history: &History) -> Windowed {
-    history.over_last(Kind::Q3.hours(), Query::unfiltered(Kind::Q3))
+    history.over_own_window(Query::unfiltered(Kind::Q3))
 }
 
 fn last_with_role(rig: &Rig, role: &str) -> Result<Node> {
