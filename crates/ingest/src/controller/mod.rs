@@ -147,6 +147,12 @@ impl PlacementController {
         status.problems.extend(failed);
         status.clock_gap_s =
             Some(self.ledger.clock_gap_micros() / 1_000_000).filter(|it| it.abs() > 60);
+        if let Some(late_s @ 1..) = status.clock_gap_s {
+            status.problems.push(format!(
+                "retention is {late_s} s behind the voters' clocks: if those are right, run \
+                 `tallyfold cluster set-time`"
+            ));
+        }
         last.insert((begun, status)).1.clone()
     }
 

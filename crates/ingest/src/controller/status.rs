@@ -15,6 +15,7 @@ pub struct ClusterStatus {
     /// Whether the ledger and every batch have all their copies, so that the next node may fail.
     pub healthy: bool,
     /// Why the cluster is not healthy, and which members are slow or hold up erasures even though it is.
+    /// Retention that is late is named too.
     pub problems: Vec<String>,
     /// Every member.
     pub nodes: Vec<NodeStatus>,

@@ -16,6 +16,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How often a retirement says what it waits for.
 const TELL_EVERY: Duration = Duration::from_secs(10);
+/// How far a founding voter's clock may be behind the operator's.
+const MOST_CLOCK_LAG_S: i64 = 60;
 
 /// Asks `/healthz` or `/readyz`.
 pub async fn identity(client: &Client, path: &str) -> Result<Identity> {
@@ -35,8 +37,10 @@ pub async fn init(addresses: &[String], credentials: &Credentials) -> Result<()>
 /// Creates a cluster of these nodes. False if they have one already.
 pub async fn found(nodes: &[Client]) -> Result<bool> {
     let ask = async |node: &Client| {
+        let asked_ms = chrono::Utc::now().timestamp_millis();
         let identity = identity(node, "/healthz").await;
-        anyhow::Ok(identity.with_context(|| format!("asking {} who it is", node.url()))?.member)
+        let identity = identity.with_context(|| format!("asking {} who it is", node.url()))?;
+        check_clock(&identity, asked_ms).map(|()| identity.member)
     };
     let founders: Vec<Member> = stream::iter(nodes).map(ask).buffered(64).try_collect().await?;
     let voter = founders.iter().position(|founder| founder.roles.ledger);
@@ -46,6 +50,19 @@ pub async fn found(nodes: &[Client]) -> Result<bool> {
         outcome => outcome.map(|_| true),
     };
     persist(&nodes[voter..=voter], init).await.context("creating the cluster")
+}
+
+/// The ledger's time begins at that of the voters' clocks, and never follows them forwards. So
+/// retention would stay late by as much as they are slow now, which only another clock can show.
+fn check_clock(Identity { member, clock_ms, .. }: &Identity, asked_ms: i64) -> Result<()> {
+    let behind_s = asked_ms.saturating_sub(*clock_ms) / 1000;
+    ensure!(
+        !member.roles.ledger || behind_s <= MOST_CLOCK_LAG_S,
+        "the clock of {} is {behind_s} s behind this machine's, and retention would be late by as \
+         much: put right whichever is wrong, and run this again",
+        member.id
+    );
+    Ok(())
 }
 
 /// Returns once the node has handed over all that it held, and is no longer a member.

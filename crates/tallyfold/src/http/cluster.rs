@@ -21,11 +21,14 @@ const READY_WITHIN: Duration = Duration::from_secs(1);
 pub struct Identity {
     pub pid: u32,
     pub member: Member,
+    /// What its machine's clock shows, in milliseconds since 1970.
+    pub clock_ms: i64,
 }
 
 /// Succeeds whenever the process is serving.
 pub async fn health(State(app): Shared) -> Json<Identity> {
-    Json(Identity { pid: std::process::id(), member: app.node.me().clone() })
+    let clock_ms = chrono::Utc::now().timestamp_millis();
+    Json(Identity { pid: std::process::id(), member: app.node.me().clone(), clock_ms })
 }
 
 /// Succeeds only if the node has its place in a cluster, so that it is worth sending requests to.
