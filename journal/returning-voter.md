@@ -38,7 +38,7 @@ number of changes. We had believed that the library saw to this, and [it did not
   Replicas without a seat are now left out unless the others do not suffice, so such a leader counts as silent and is shut out. It also hands over within 3 s; the library would let it lead on.
 - **A sole voter has no witness** (by reading, then a test). Restored to when it was alone, it believed its own disk at once and answered without what the grown cluster had saved. It now asks its seeds, hears out all who answer,
   and waits if one of them holds an entry of its own writing that it lacks. That makes a wiped disk safe. An old disk is still believed if nobody answers, and the model shows that loss. To wait for the seeds
-  would close the hole, but would stop for good a cluster that has shrunk to one and still lists them. It [now waits](bugs/ledger/sole-voter-backup-serves-alone.md) for all but those that have left.
+  would close the hole, but would stop for good a cluster that has shrunk to one and still lists them. It [now waits](bugs/ledger/sole-voter-backup-serves-alone.md) for all but those that have left, and [listens for the others](bugs/ledger/sole-voter-with-its-old-seeds.md).
 
 ## The model
 
