@@ -5,8 +5,8 @@
 //! | voters | at most in one site | survives |
 //! | --- | --- | --- |
 //! | 6 or 5 | 2 | any two voters, or a site |
-//! | 4, and one that is dead | 2 | one more voter; or another site, once the dead one has returned |
 //! | 3 | 1 | a site |
+//! | 4, and one that is dead | 2 | one more voter; or another site, once the dead one has returned |
 //! | 6, 5, 4 and one that is dead, or 3 | all | a minority of the voters |
 //! | 2 or 1 | all | only restarts |
 //!
@@ -50,8 +50,8 @@ struct Shape {
 const SHAPES: [Shape; 10] = [
     Shape { living: 6, dead: 0, most_in_a_site: VOTERS_PER_SITE },
     Shape { living: 5, dead: 0, most_in_a_site: VOTERS_PER_SITE },
-    Shape { living: 4, dead: 1, most_in_a_site: VOTERS_PER_SITE },
     Shape { living: 3, dead: 0, most_in_a_site: 1 },
+    Shape { living: 4, dead: 1, most_in_a_site: VOTERS_PER_SITE },
     Shape { living: 6, dead: 0, most_in_a_site: usize::MAX },
     Shape { living: 5, dead: 0, most_in_a_site: usize::MAX },
     Shape { living: 4, dead: 1, most_in_a_site: usize::MAX },

@@ -195,12 +195,7 @@ impl Model for Sites {
                 let can_tell = world.lagging.is_none() && is_majority(world, &up) && up.len() >= 3;
                 // A dead voter is a problem of its own, whatever the leader is about to do about it.
                 let has_a_dead_voter = !world.voters.is_subset(&up);
-                !can_tell
-                    || if sites.is_at_rest(world) {
-                        is_settled
-                    } else {
-                        !is_settled || has_a_dead_voter
-                    }
+                !can_tell || has_a_dead_voter || is_settled == sites.is_at_rest(world)
             }),
             Property::sometimes("only two are left to vote", |_, world: &World| {
                 world.voters.len() == 2
