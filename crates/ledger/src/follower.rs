@@ -30,7 +30,7 @@ use crate::{
     lineage::Lineage,
     rules::{Finding, TimelineHistory},
     sealing::Archive,
-    tails::{Compare, MANIFEST_WAIT, Tail},
+    tails::{COMPARISON_TIMEOUT, Compare, Tail},
 };
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -201,15 +201,10 @@ impl Follower {
         self.0.known.lock().timeline_ids.leading_to(removal)
     }
 
-    /// How far the ledger surely has the same removals from a table as one whose
+    /// How far the ledger surely has the same history as one whose
     /// [timelines](Self::timeline_ids_leading_to) had come so far.
-    pub fn shared_with(&self, table: TableId, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
-        let Known { timeline_ids, removals, .. } = &*self.0.known.lock();
-        let listed = removals.get(&table).into_iter().flat_map(|removals| {
-            let deleted = removals.deletions.iter().map(|it| it.snapshot);
-            deleted.chain([removals.erased, removals.erasing])
-        });
-        timeline_ids.shared_with(reached, listed)
+    pub fn shared_with(&self, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
+        self.0.known.lock().timeline_ids.shared_with(reached)
     }
 
     /// The number that tells this cluster from others, once this node belongs to one.
@@ -426,7 +421,7 @@ impl Follower {
 
     async fn compare_tails(&self, source: NodeId, newest: Snapshot, slack: Duration) -> Result<()> {
         let Inner { cluster, known, .. } = &*self.0;
-        let limit = MANIFEST_WAIT + REPLY_TIMEOUT + slack;
+        let limit = COMPARISON_TIMEOUT + REPLY_TIMEOUT + slack;
         let compare = |tail: Tail| async move {
             (tail.shard, cluster.call(source, Compare { tail, newest }, limit).await)
         };

@@ -1,34 +1,30 @@
 //! Which history a worker's rows are of, where its [high-water mark](crate::high_water_mark) does
 //! not say.
 //!
-//! A worker is beyond its high-water mark after the upgrade, after a power loss, and if the file is
+//! A worker is beyond its high-water mark after a migration, after a power loss, and if the file is
 //! lost. So before it takes its first page it shows the ledger the *tail* of each such shard: its
 //! newest batches. Two histories that have parted never meet again, so a tail that the ledger lists
 //! too vouches for all before it.
 //!
-//! Sealed batches are compared with the fingerprints in their timelines. An epoch from before those were
-//! kept needs its manifest, or a holder's list with the same digest. The worker waits until one is found, or
-//! every holder has said that it has no manifest.
+//! Sealed batches are compared with the fingerprints in their timelines.
 
 #[cfg(test)]
 mod tests;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Entry, NodeId, Result, Shard, Snapshot, Span, Table, TableId, ViewId};
 
 use crate::{
-    Epoch,
     cluster::message,
     node::Node,
     rules::State,
     storage::{EpochTimeline, View, fingerprint},
 };
 
-/// How long a holder has to give the manifest of an epoch that has no fingerprints.
-pub(crate) const MANIFEST_WAIT: Duration = Duration::from_secs(5);
+/// How long a replica may take to read what it compares a tail with.
+pub(crate) const COMPARISON_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The newest stretch of a shard on a worker's disk.
 #[derive(Clone, Serialize, Deserialize)]
@@ -72,7 +68,9 @@ async fn differs(node: &Arc<Node>, worker: NodeId, compare: &Compare) -> Result<
     let is_sealed = open != known && !entries.iter().any(is_open);
     drop(view);
 
-    if is_sealed && sealed_part_differs(node, worker, compare).await? {
+    let (reader, tail, newest) = (node.clone(), compare.tail.clone(), compare.newest);
+    let read = move || reader.read_view(newest, |view| sealed_part_differs(view, &tail));
+    if is_sealed && node.host.io(read).await? {
         return Ok(true);
     }
     let listed = list(node, shard, open).await?;
@@ -98,57 +96,23 @@ fn was_never_a_table(state: &State, TableId(id): TableId) -> bool {
         || state.catalog.plain_views.values().any(|view| view.id == ViewId(id))
 }
 
-/// It fails, and the worker asks again, while a silent holder may have a manifest that would tell.
-async fn sealed_part_differs(node: &Arc<Node>, worker: NodeId, compare: &Compare) -> Result<bool> {
-    let Tail { shard, span, .. } = compare.tail;
-    let (reader, tail, newest) = (node.clone(), compare.tail.clone(), compare.newest);
-    let read = move || reader.read_view(newest, |it| Ok((it.clone(), by_timelines(it, &tail)?)));
-    let (view, Verdict::FitsBut(in_doubt)) = node.host.io(read).await? else { return Ok(true) };
-    let fetch = |&epoch| node.entries_unless_lost(&view, shard, epoch, MANIFEST_WAIT);
-    let mut outcome = Ok(false);
-    for (epoch, listed) in in_doubt.iter().zip(join_all(in_doubt.iter().map(fetch)).await) {
-        let after = span.after.max(epoch.span.after);
-        let part = Span { after, through: span.through.min(epoch.span.through) };
-        match listed {
-            Ok(Some(listed)) if contradicts(node, compare, part, &listed)? => return Ok(true),
-            Ok(Some(_)) => {}
-            // Only workers that are fed can bring a lost manifest back.
-            Ok(None) => tracing::warn!(%worker, %shard, "batches are compared without a manifest"),
-            Err(error) => outcome = Err(error),
-        }
-    }
-    outcome.inspect_err(|error| tracing::warn!(%worker, %shard, %error, "a worker must wait"))
-}
-
-/// What the timelines say of a tail.
-enum Verdict {
-    Differs,
-    /// These epochs have no fingerprints, so only their manifests can make sure.
-    FitsBut(Vec<Epoch>),
-}
-
-fn by_timelines(view: &View, tail: &Tail) -> Result<Verdict> {
+fn sealed_part_differs(view: &View, tail: &Tail) -> Result<bool> {
     let (state, shard) = (&view.head.state, tail.shard);
     let is_sealed = |it: &&Entry| it.snapshot <= state.seals(shard).sealed;
     let counted = tail.entries.iter().filter(is_sealed).filter(|it| state.counts(shard, it));
     let mut unmatched = Vec::from_iter(counted);
-    let mut in_doubt = Vec::new();
     for epoch in view.with_manifests(shard, view.sealed_epochs(shard, tail.span)) {
         let epoch = epoch?;
         let timeline = view.timeline(shard, &epoch)?;
-        unmatched.retain(|entry| !timeline.may_have(entry));
+        unmatched.retain(|entry| !timeline.has(entry));
         if state.table(shard.table).is_some_and(|table| lacks_any(tail, table, &timeline)) {
-            return Ok(Verdict::Differs);
-        }
-        if timeline.fingerprints.is_empty() && view.count_in(shard, &epoch, tail.span)?.batches > 0
-        {
-            in_doubt.push(epoch);
+            return Ok(true);
         }
     }
-    Ok(if unmatched.is_empty() { Verdict::FitsBut(in_doubt) } else { Verdict::Differs })
+    Ok(!unmatched.is_empty())
 }
 
-/// Whether a tail lacks a batch that has a fingerprint, and has surely neither expired nor been given up.
+/// Whether a tail lacks a batch that has surely neither expired nor been given up.
 fn lacks_any(tail: &Tail, table: &Table, timeline: &EpochTimeline) -> bool {
     let name = |entry: &Entry| (entry.snapshot, fingerprint(entry));
     let listed = BTreeSet::from_iter(tail.entries.iter().map(name));

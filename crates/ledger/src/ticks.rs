@@ -535,7 +535,7 @@ fn preamble(node: &Node, incarnation: &Incarnation) -> Vec<Command> {
     node.state(|state| {
         let timeline_id = (!state.timeline_ids.is_in(incarnation.timeline_id))
             .then_some(Command::TimelineId(incarnation.timeline_id));
-        timeline_id.into_iter().chain((!state.is_upgraded).then_some(Command::Upgrade)).collect()
+        timeline_id.into_iter().collect()
     })
 }
 

@@ -98,16 +98,6 @@ impl Table {
         self.history.alterations.iter().any(|it| it.former_retention != self.spec.retention)
     }
 
-    /// The snapshot of each `RENAME TO`, which is an alteration that has changed nothing else, newest first.
-    pub fn renames(&self) -> impl Iterator<Item = Snapshot> {
-        let mut after = (self.spec.columns.len(), self.spec.retention);
-        let renames = self.history.alterations.iter().rev().filter(move |it| {
-            let before = (it.former_width, it.former_retention);
-            std::mem::replace(&mut after, before) == before && it.former_names.is_empty()
-        });
-        renames.map(|it| it.snapshot)
-    }
-
     /// How many columns it was created with. Every stored batch has at least those.
     pub fn original_width(&self) -> usize {
         self.history.alterations.first().map_or(self.spec.columns.len(), |it| it.former_width)

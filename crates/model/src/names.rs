@@ -4,11 +4,11 @@
 //! present one. That is right for a name that stood for the same then, and harmless for one that stood
 //! for nothing, so renamed data keeps its past. Any other name must be refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Snapshot, TableId};
+use crate::{Catalog, Snapshot};
 
 /// So many names are remembered after they have gone out of use.
 const MOST_UNUSED: usize = 1024;
@@ -33,36 +33,12 @@ struct Tenure {
 }
 
 impl NameHistory {
-    /// What can be told of a catalog that has given out so many ids while no history was kept. A name
-    /// counts as having passed when its holder got it, unless no other can have had it.
-    pub fn reconstructed(catalog: &Catalog, ids: u32) -> Self {
-        let present = holders(catalog);
-        let mut known = BTreeSet::from_iter(present.values().copied());
-        let mut dropped_names = BTreeSet::new();
-        for table in catalog.tables.values() {
-            if !table.is_visible() {
-                let views = table.dropped_views().unwrap_or_default();
-                known.extend(views.iter().map(|view| view.id.0).chain([table.id.0]));
-                dropped_names
-                    .extend(views.iter().map(|view| &*view.name).chain([&*table.spec.name]));
-            }
-            if table.renames().next().is_some() {
-                known.remove(&table.id.0);
-            }
-        }
-        let unknown = Vec::from_iter((0..ids).filter(|id| !known.contains(id)));
-
-        let tenure = |(name, holder): (&str, u32)| {
-            // Ids are given out in order, and a view has its name from the start.
-            let (passed, later_ids) = match catalog.tables.range(TableId(holder)..).next() {
-                Some((id, table)) if id.0 == holder => (table.renames().next()?, ids),
-                next => (next.map_or(catalog.version, |(_, table)| table.created), holder),
-            };
-            let has_rival = unknown.iter().any(|&id| id != holder && id < later_ids);
-            let tenure = Tenure { holder, passed, released: passed };
-            (has_rival || dropped_names.contains(name)).then(|| (name.into(), tenure))
-        };
-        Self { tenures: present.into_iter().filter_map(tenure).collect(), ..Self::default() }
+    /// Notes that a name may have passed to a table or a view at a snapshot of which no history was kept.
+    pub fn note_passed(&mut self, name: &str, holder: u32, passed: Snapshot) {
+        let tenure =
+            self.tenures.entry(name.into()).or_insert(Tenure { holder, passed, released: passed });
+        tenure.passed = tenure.passed.max(passed);
+        tenure.released = tenure.released.max(passed);
     }
 
     /// Whether a name that is in use may have stood for something else at a snapshot, or since.

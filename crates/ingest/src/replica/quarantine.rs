@@ -138,7 +138,7 @@ impl Sweep<'_> {
                 let bytes = copies.iter().map(|(_, copy)| copy.bytes.len() as u64).sum();
 
                 // Later snapshots have been given out again, to other removals.
-                let shared = replica.follower.shared_with(shard.table, &page.timeline_ids);
+                let shared = replica.follower.shared_with(&page.timeline_ids);
                 let clean = page.clean.min(shared);
                 copies.retain(|(batch, _)| erasure.for_batch(batch.snapshot).clean <= clean);
                 // After an erasure that the ledger has forgotten, only whole batches are the right

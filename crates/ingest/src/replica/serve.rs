@@ -67,7 +67,6 @@ impl Replica {
         let rest = Span { after: span.after.max(followed), ..span };
         let attempts = store.attempts(shard, rest).await?;
         let entries = if wants_entries { store.entries(shard, span).await? } else { Vec::new() };
-        let entries = entries.into_iter().map(|entry| (entry, true)).collect();
         let files_quarantined = store.files_quarantined(shard);
         let quarantined = self.list_quarantined(shard, span, wants_entries).await?;
         Ok(Inventory { followed, manifested, attempts, entries, files_quarantined, quarantined })

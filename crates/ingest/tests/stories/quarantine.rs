@@ -214,7 +214,7 @@ async fn forget_unfinished_erasure(cluster: &mut Cluster, remembered: Snapshot) 
     go_back(cluster, voters).await
 }
 
-/// Takes away what format 3 did not write.
+/// Takes away the files that say in which timelines erasures were ordered, as a migrated store may lack them.
 fn forget_notices(disk: &mut DiskImage) {
     disk.files.retain(|path, _| !path.contains("/erasing-"));
 }

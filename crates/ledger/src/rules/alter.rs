@@ -32,7 +32,7 @@ impl State {
         let mut table = self.require_unaltered(id, alterations, &spec.name)?.clone();
         let former_views = Vec::from_iter(self.catalog.views_of(id).cloned());
         let former = former_views.iter().map(|view| (&view.name, &view.select));
-        let plain = self.catalog.plain_views_naming(&table.spec.name).filter(|_| self.is_upgraded);
+        let plain = self.catalog.plain_views_naming(&table.spec.name);
         let former = former.chain(plain.map(|(name, view)| (name, &view.select)));
         if !former.eq(views.iter().map(|(name, select, _)| (name, select))) {
             return Err(conflict(format!("changed the views of {:?}", table.spec.name)));
@@ -61,7 +61,7 @@ impl State {
             if renames_columns {
                 // A rollup is matched to queries by the names of its columns, so it begins again.
                 self.drop_view(at, view.id);
-                self.create_view(at, name, id, select, false)?;
+                self.create_view(at, name, id, select)?;
             } else {
                 let view = View { select, ..View::clone(view) };
                 self.catalog_mut(at).views.insert(view.id, Arc::new(view));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, PartitionId, Result, RetentionWatermark, Shard, Snapshot,
-    Span, Table, TableId, TimeSpan, Tombstone, ZoneMap,
+    Attempt, BatchId, Digest, Entry, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+    TimeSpan, Tombstone, ZoneMap,
 };
 
 use super::{
@@ -228,8 +228,7 @@ impl State {
         }
         // The watermark may have stopped between two steps, in front of a TTL bucket that was split
         // off.
-        let least = if self.is_upgraded { table.watermark } else { RetentionWatermark::NONE };
-        status.enrol(table.last_watermark_of(&entry).max(least), &entry);
+        status.enrol(table.last_watermark_of(&entry).max(table.watermark), &entry);
         let expired = status.ages.expired;
         let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
         Record { entry: entry.without_keys(), batches, rows }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{
-    Catalog, Code, Error, History, NameHistory, PlainView, Result, RetentionWatermark, Snapshot,
-    Table, TableId, TableSpec, View, ViewId,
+    Catalog, Code, Error, History, PlainView, Result, RetentionWatermark, Snapshot, Table, TableId,
+    TableSpec, View, ViewId,
 };
 
 use super::{State, transaction::conflict};
@@ -54,13 +54,10 @@ impl State {
         at: Snapshot,
         spec: TableSpec,
         limit: RetentionWatermark,
-        if_not_exists: bool,
     ) -> Result<()> {
-        if let Some(id) = self.id_for(&spec.name, if_not_exists)?.map(TableId) {
-            let table =
-                Table { watermark: self.first_watermark(limit), limit, ..Table::new(id, at, spec) };
-            self.catalog_mut(at).tables.insert(id, Arc::new(table));
-        }
+        let id = TableId(self.id_for(&spec.name)?);
+        let table = Table { limit, ..Table::new(id, at, spec) };
+        self.catalog_mut(at).tables.insert(id, Arc::new(table));
         Ok(())
     }
 
@@ -86,12 +83,10 @@ impl State {
         name: String,
         table: TableId,
         select: String,
-        if_not_exists: bool,
     ) -> Result<()> {
         self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
-        if let Some(id) = self.id_for(&name, if_not_exists)?.map(ViewId) {
-            self.catalog_mut(at).views.insert(id, Arc::new(View { id, name, table, select }));
-        }
+        let id = ViewId(self.id_for(&name)?);
+        self.catalog_mut(at).views.insert(id, Arc::new(View { id, name, table, select }));
         Ok(())
     }
 
@@ -105,9 +100,8 @@ impl State {
         name: String,
         select: String,
     ) -> Result<()> {
-        if let Some(id) = self.id_for(&name, false)?.map(ViewId) {
-            self.catalog_mut(at).plain_views.insert(name, Arc::new(PlainView { id, select }));
-        }
+        let id = ViewId(self.id_for(&name)?);
+        self.catalog_mut(at).plain_views.insert(name, Arc::new(PlainView { id, select }));
         Ok(())
     }
 
@@ -117,14 +111,11 @@ impl State {
         unused.flat_map(|id| [id, id.tombstones()])
     }
 
-    /// A new id for the name, or none if the name is taken and that is no error.
-    fn id_for(&mut self, name: &str, if_not_exists: bool) -> Result<Option<u32>> {
-        if !self.catalog.has_name(name) {
-            Ok(Some(self.next_id()))
-        } else if if_not_exists {
-            Ok(None)
-        } else {
-            Err(Error::new(Code::AlreadyExists, format!("{name:?} already exists")))
+    /// A new id for a name, which must be free.
+    fn id_for(&mut self, name: &str) -> Result<u32> {
+        match self.catalog.has_name(name) {
+            true => Err(Error::new(Code::AlreadyExists, format!("{name:?} already exists"))),
+            false => Ok(self.next_id()),
         }
     }
 
@@ -133,31 +124,20 @@ impl State {
         self.names_made - 1
     }
 
-    /// From here on the history of names is kept.
-    pub(super) fn upgrade(&mut self, at: Snapshot) {
-        if !std::mem::replace(&mut self.is_upgraded, true) {
-            let names = NameHistory::reconstructed(&self.catalog, self.names_made);
-            if names != NameHistory::default() {
-                self.catalog_mut(at).names = names.into();
-            }
-        }
-    }
-
     /// Records what a transaction has made of the catalog, if it has changed it.
     pub(super) fn note_ddl(&mut self, at: Snapshot, before: &Arc<Catalog>) {
         if Arc::ptr_eq(before, &self.catalog) {
             return;
         }
-        // Replicas replay an old log from different checkpoints, so its names would differ among them.
-        let names = self.is_upgraded.then(|| before.names.after(before, &self.catalog, at));
+        let names = before.names.after(before, &self.catalog, at);
         let catalog = self.catalog_mut(at);
         catalog.last_ddl = at;
-        catalog.names = names.unwrap_or_default().into();
+        catalog.names = names.into();
     }
 
     /// Fails if the catalog is too large, unless it was no smaller before.
     pub(super) fn require_space(&self, before: &Arc<Catalog>) -> Result<()> {
-        if !self.is_upgraded || Arc::ptr_eq(before, &self.catalog) {
+        if Arc::ptr_eq(before, &self.catalog) {
             return Ok(());
         }
         let bytes = declared_bytes(&self.catalog);

@@ -172,9 +172,7 @@ impl State {
     pub fn raised_limit(&self, table: &Table, now: i64) -> Option<RetentionWatermark> {
         let mut limit = RetentionWatermark::at(now, table.spec.retention?);
         while limit > table.limit {
-            // Format 3 did not wait for TTL buckets of tombstones.
-            let tombstones =
-                self.statuses(table.id.tombstones()).ok()?.filter(|_| self.is_upgraded);
+            let tombstones = self.statuses(table.id.tombstones()).ok()?;
             let statuses = self.statuses(table.id).ok()?.chain(tombstones);
             let below = statuses.flat_map(|status| status.ages.ttl_buckets.range(..limit));
             let cut = below.filter(|(_, ttl_bucket)| limit.0 <= ttl_bucket.newest_time);
@@ -193,9 +191,18 @@ impl State {
         let table = self.catalog.tables.get(&id).filter(|it| it.history.last_altered() < at);
         let Some(table) = table else { return };
         let Some(limit) = self.raised_limit(table, now) else { return };
-        let watermark =
-            if self.is_upgraded { self.watermark_past_batches(table, limit) } else { limit };
-        let table = Arc::new(Table { watermark, limit, ..Table::clone(table) });
+        self.expire_below(at, id, self.watermark_past_batches(table, limit), limit);
+    }
+
+    /// Gives a table, which must exist, a limit and a watermark that cut none of its TTL buckets.
+    pub fn expire_below(
+        &mut self,
+        at: Snapshot,
+        id: TableId,
+        watermark: RetentionWatermark,
+        limit: RetentionWatermark,
+    ) {
+        let table = Arc::new(Table { watermark, limit, ..Table::clone(&self.catalog.tables[&id]) });
         self.catalog_mut(at).tables.insert(id, table);
         let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
         for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
@@ -291,11 +298,6 @@ impl State {
         table.limit = table.limit.max(watermark);
         self.catalog_mut(at).tables.insert(table.id, Arc::new(table));
         Ok(())
-    }
-
-    /// The watermark of a new table. In format 3 a table's watermark was also its limit.
-    pub(super) fn first_watermark(&self, limit: RetentionWatermark) -> RetentionWatermark {
-        if self.is_upgraded { RetentionWatermark::NONE } else { limit }
     }
 
     /// The watermark of a table; none if it has been dropped.

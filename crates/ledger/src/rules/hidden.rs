@@ -32,7 +32,7 @@ impl State {
         let views = self.catalog.views_of(id).cloned().collect();
         let now_micros = self.start_of_grace(now_micros);
         let last_number = self.catalog.tables.values().map(|it| it.history.drop_number).max();
-        let drop_number = last_number.filter(|_| self.is_upgraded).map_or(0, |last| last + 1);
+        let drop_number = last_number.map_or(0, |last| last + 1);
         let catalog = self.catalog_mut(at);
         catalog.views.retain(|_, view| view.table != id);
         catalog.tables.entry(id).and_modify(|table| {
@@ -90,12 +90,10 @@ impl State {
         spec: TableSpec,
         limit: RetentionWatermark,
     ) -> Result<()> {
-        let watermark = self.first_watermark(limit);
         let Some(table) = self.catalog_mut(at).tables.get_mut(&id).map(Arc::make_mut) else {
             return Err(conflict(format!("purged the uncommitted table {:?}", spec.name)));
         };
         table.spec = spec;
-        table.watermark = watermark;
         table.limit = limit;
         self.reveal(at, id);
         Ok(())

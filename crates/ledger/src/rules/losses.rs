@@ -85,7 +85,7 @@ impl State {
     /// The snapshot of a table's last loss. The sender of a commit must have seen it.
     pub(super) fn last_loss(&self, table: TableId) -> Snapshot {
         let last = self.table(table).and_then(|table| table.losses.last());
-        last.filter(|_| self.is_upgraded).map_or(Snapshot::EMPTY, |loss| loss.snapshot)
+        last.map_or(Snapshot::EMPTY, |loss| loss.snapshot)
     }
 
     /// As much as a sender need claim to have checked, if it has looked an identity up in this state.

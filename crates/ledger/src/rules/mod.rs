@@ -39,7 +39,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Attempt, Catalog, Code, Error, Layout, Loss, Member, NodeId, PartitionId, Removals, Result,
-    RetentionWatermark, Shard, Snapshot, TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
+    Shard, Snapshot, TableId, TableSpec, Token, TokenHash, WriterId,
 };
 
 pub use alter::AlterTable;
@@ -63,10 +63,10 @@ pub use offsets::{Advance, Offset, Offsets, UPGRADE_NOTE};
 pub use removals::Retraction;
 pub use removals::{ErasureStep, has_capacity_for};
 pub use staged::Staged;
-pub(crate) use staged::taken;
+pub use staged::taken;
 pub(crate) use timeline_ids::forgotten;
 pub use timeline_ids::{Appeal, Finding, LogPosition, TimelineHistory, TimelineId};
-pub use transaction::{CountedRows, Step, Transaction, conflict};
+pub use transaction::{CountedRows, FIRST_PENDING_ID, Step, Transaction, conflict};
 pub(crate) use voter_set::{Health, are_settled, choose_voters, workers_to_promote};
 
 use crate::IdentitySet;
@@ -77,10 +77,6 @@ const REMEMBERED_CHANGES: usize = 1024;
 /// What the log is made of. It stores these by position, so a new variant goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// This is only read, from logs that were written before there were epochs.
-    Commit(Commit),
-    /// This is only read, from logs that were written before a fence could spare attempts.
-    FenceBelow(Attempt),
     FenceWriter(WriterId),
     Found(Arc<Layout>),
     /// Says that this time has come, for a table's retention.
@@ -124,23 +120,18 @@ pub enum Command {
         retraction: Retraction,
     },
     Erase(TableId, ErasureStep),
-    /// Ends the rules of format 3. Replicas replay the log from different checkpoints, so a command
-    /// of that format must keep its old effect wherever it comes before this one.
-    Upgrade,
     Anchor(Anchor),
     /// Comes before the first commands of a leader.
     TimelineId(TimelineId),
     Appeal(Appeal),
-    /// A `FenceBelow` that spares the attempts with these serials.
+    /// Fences a writer's attempts below this one, but for those with these serials.
     FenceAround(Attempt, BTreeSet<u64>),
     Reseal(Resealing),
     /// See [`State::kept_taken`].
     KeepTaken(TableId, IdentitySet),
-    /// This is only read, from logs that were written before a loss could be split.
-    Split(Split),
     /// Ends its entry if a token has been revoked since this snapshot: the later commands get no answers.
     UnlessRevokedSince(Snapshot),
-    /// A `Split`, with which some of the table's losses get other TTL buckets too.
+    /// A split, with which some of the table's losses get other TTL buckets too.
     SplitWithLosses(Split, LossTtlBuckets),
     /// Gives a member the role `ledger`.
     Promote(NodeId),
@@ -149,17 +140,11 @@ pub enum Command {
 
 /// A command that would do harm if it took effect twice.
 ///
-/// The log stores these by position, so a new variant goes last. The first four are only read, from
-/// logs that were written before there were transactions. So are `OpenWriter`, `GiveUp`, `ReserveTable` and `Move`.
+/// The log stores these by position, so a new variant goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    CreateTable { spec: TableSpec, watermark: RetentionWatermark, if_not_exists: bool },
-    DropTable(TableId),
-    CreateView { name: String, table: TableId, select: String, if_not_exists: bool },
-    DropView(ViewId),
     AddToken(TokenHash, Token),
     RevokeToken(String),
-    OpenWriter(NodeId),
     Join(Member),
     Retire(NodeId),
     Remove(NodeId),
@@ -167,16 +152,13 @@ pub enum Change {
     Replace { partition: PartitionId, epoch: Snapshot, from: Option<NodeId>, to: Option<NodeId> },
     Release { partition: PartitionId, epoch: Snapshot, node: NodeId },
     Transact { steps: Vec<Step>, staged: Staged, now_micros: Option<i64> },
-    GiveUp { table: TableId, known: usize, losses: Vec<Loss> },
-    ReserveTable { spec: TableSpec, now_micros: i64 },
     CorrectTime { correction_micros: i64 },
     RetireIfSpare(NodeId),
-    Move { node: NodeId, peer: String },
     ReplaceWriter { node: NodeId, seen: Option<WriterId> },
-    // A `GiveUp`, whose sender has found no new tombstone of those batches through `checked`.
+    // Gives batches up. The sender has found no new tombstone of those batches through `checked`.
     CheckedGiveUp { table: TableId, known: usize, losses: Vec<Loss>, checked: Snapshot },
     ReserveTableWithin { spec: TableSpec, now_micros: i64, catalog_bytes: u64 },
-    // A `Move`, whose sender has found the node gone from its address in the layout of `seen`.
+    // Gives a node another address. The sender has found the node gone from its address in the layout of `seen`.
     CheckedMove { node: NodeId, peer: String, seen: Snapshot },
 }
 
@@ -229,8 +211,6 @@ pub struct State {
     /// The identities in each restored table of batches that had lost rows before the backup. Such
     /// an identity is not free once its batch is given up.
     pub kept_taken: BTreeMap<TableId, Arc<IdentitySet>>,
-    /// Whether [`Command::Upgrade`] has been applied.
-    pub is_upgraded: bool,
     /// When a token was last revoked since then.
     pub last_revocation: Snapshot,
     /// Present from the first anchor on.
@@ -318,7 +298,6 @@ impl State {
                     self.give_up_forgotten(at);
                 }
             }
-            Command::Commit(commit) => return self.commit(at, commit, Snapshot::EMPTY, records),
             Command::CheckedCommit { commit, checked } => {
                 return self.commit(at, commit, checked, records);
             }
@@ -345,9 +324,6 @@ impl State {
             Command::Claim { table, stream, seq, rows } => {
                 return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
             }
-            Command::FenceBelow(attempt) => {
-                Arc::make_mut(&mut self.fences).raise(at, attempt, BTreeSet::new())
-            }
             Command::FenceAround(attempt, spared) => {
                 Arc::make_mut(&mut self.fences).raise(at, attempt, spared)
             }
@@ -355,12 +331,10 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
             }
             Command::Expire(table, now) => self.expire(at, table, now),
-            Command::Split(split) => self.split(at, split, LossTtlBuckets::new()),
             Command::SplitWithLosses(split, losses) => self.split(at, split, losses),
             Command::Purge(table, now) => self.purge(at, table, now),
             Command::Anchor(anchor) => self.anchor(at, anchor),
             Command::Promote(node) => self.promote(at, node),
-            Command::Upgrade => self.upgrade(at),
             Command::Found(layout) => self.found(at, Arc::unwrap_or_clone(layout)),
         }
         Ok(Ok(Done::Changed(at)))
@@ -383,7 +357,7 @@ impl State {
             )));
         }
         let is_admitted = match &change {
-            Change::Transact { staged, .. } if self.is_upgraded => {
+            Change::Transact { staged, .. } => {
                 // The horizon only rises, so a repetition gets this answer too.
                 if self.has_sealed_since(staged, basis) {
                     return Ok(Ok(Done::CheckAgain));
@@ -406,21 +380,13 @@ impl State {
 
     fn change(&mut self, at: Snapshot, change: Change, records: &mut impl Records) -> Result<Done> {
         match change {
-            Change::CreateTable { spec, watermark, if_not_exists } => {
-                self.create_table(at, spec, watermark, if_not_exists)?
-            }
-            Change::DropTable(table) => self.drop_table(at, table),
-            Change::CreateView { name, table, select, if_not_exists } => {
-                self.create_view(at, name, table, select, if_not_exists)?;
-            }
-            Change::DropView(view) => self.drop_view(at, view),
             Change::AddToken(hash, token) => self.add_token(hash, token)?,
             Change::RevokeToken(name) => self.revoke_token(at, &name)?,
             // It may be from a request that was given up, or from the node's last incarnation.
             Change::ReplaceWriter { node, seen } if self.fences.writer_of(node) > seen => {
                 return Ok(Done::CheckAgain);
             }
-            Change::OpenWriter(node) | Change::ReplaceWriter { node, .. } => {
+            Change::ReplaceWriter { node, .. } => {
                 return Ok(Done::Writer(Arc::make_mut(&mut self.fences).open(at, node)));
             }
             Change::Join(member) => self.join(at, member)?,
@@ -429,7 +395,6 @@ impl State {
                 self.require_successors(node)?;
                 self.retire(at, node)?
             }
-            Change::Move { node, peer } => self.move_member(at, node, peer),
             Change::CheckedMove { node, peer, seen } => {
                 self.require_unmoved(node, &peer, seen)?;
                 self.move_member(at, node, peer)
@@ -447,17 +412,13 @@ impl State {
             Change::Transact { steps, staged, now_micros } => {
                 self.transact(at, &steps, staged, now_micros, records)?;
             }
-            Change::ReserveTable { spec, now_micros } => {
-                return self.reserve_within(at, spec, now_micros, u64::MAX).map(Done::Reserved);
-            }
             Change::ReserveTableWithin { spec, now_micros, catalog_bytes } => {
                 return self
                     .reserve_within(at, spec, now_micros, catalog_bytes)
                     .map(Done::Reserved);
             }
             Change::CorrectTime { correction_micros } => self.correct_time(at, correction_micros),
-            Change::GiveUp { table, known, losses }
-            | Change::CheckedGiveUp { table, known, losses, .. } => {
+            Change::CheckedGiveUp { table, known, losses, .. } => {
                 self.give_up(at, table, known, losses)?
             }
         }

@@ -3,7 +3,7 @@
 //! No record of a batch changes. A table's tombstones are a second sequence of records beside its
 //! batches, under [an id of their own](TableId::tombstones), and readers take the one off the other.
 //! So tombstones are counted, expired and looked up by the code that does so for batches. They are
-//! never sealed, since a removal must outlast every worker's disk; only format 3 has sealed some.
+//! never sealed, since a removal must outlast every worker's disk.
 
 use std::sync::Arc;
 
@@ -100,7 +100,7 @@ impl State {
 
     /// Whether a table's erasures must also take its `cluster_by` values out of the ledger.
     pub fn erases_keys(&self, table: TableId) -> bool {
-        self.is_upgraded && self.table(table).is_some_and(|it| it.spec.cluster_by.is_some())
+        self.table(table).is_some_and(|it| it.spec.cluster_by.is_some())
     }
 
     /// The sender learns the outcome by looking the batch up again.
@@ -245,7 +245,7 @@ impl State {
 
     /// Notes the truncations through a snapshot, before their deletions are forgotten.
     fn remember_truncations(&mut self, table: TableId, through: Snapshot) {
-        let Some(removals) = self.removals.get(&table).filter(|_| self.is_upgraded) else { return };
+        let Some(removals) = self.removals.get(&table) else { return };
         let ending = removals.deletions_in(Span::through(through));
         for truncation in ending.filter(|deletion| deletion.predicate.is_none()) {
             let known = Arc::make_mut(self.truncations.entry(table).or_default());

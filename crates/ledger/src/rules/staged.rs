@@ -69,7 +69,7 @@ impl State {
     }
 }
 
-pub(crate) fn taken(batch: &BatchId) -> Error {
+pub fn taken(batch: &BatchId) -> Error {
     unusable(&format!("another batch may have been saved as {batch}"))
 }
 

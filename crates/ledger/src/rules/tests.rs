@@ -59,9 +59,8 @@ impl Story {
     fn new() -> Self {
         let mut story = Self::default();
         story.apply(Command::Found(founding_layout(&members(9, 3)).unwrap().into())).unwrap();
-        story.state.is_upgraded = true;
         story.change(create()).unwrap();
-        story.change(Change::OpenWriter(NodeId(0))).unwrap();
+        story.change(Change::ReplaceWriter { node: NodeId(0), seen: Some(WriterId(1)) }).unwrap();
         story
     }
 
@@ -79,7 +78,7 @@ impl Story {
     }
 
     fn commit(&mut self, seq: u64, serial: u64, digest: u8) -> Outcome {
-        match self.apply(Command::Commit(commit(seq, serial, digest))) {
+        match self.apply(unchecked(commit(seq, serial, digest))) {
             Ok(Done::Commit(outcome)) => outcome,
             other => panic!("{other:?}"),
         }
@@ -96,6 +95,10 @@ fn commit(seq: u64, serial: u64, digest: u8) -> Commit {
         rows: 1,
         zone_map: ZoneMap::default(),
     }
+}
+
+fn unchecked(commit: Commit) -> Command {
+    Command::CheckedCommit { commit, checked: Snapshot::EMPTY }
 }
 
 fn attempt(writer: u64, serial: u64) -> Attempt {
@@ -162,14 +165,14 @@ fn a_spared_attempt_may_commit_until_a_fence_no_longer_spares_it() {
 #[test]
 fn fences_only_rise_and_say_nothing_of_later_writers() {
     let mut story = Story::new();
-    story.apply(Command::FenceBelow(attempt(1, 5))).unwrap();
-    story.apply(Command::FenceBelow(attempt(1, 2))).unwrap();
+    story.apply(Command::FenceAround(attempt(1, 5), BTreeSet::new())).unwrap();
+    story.apply(Command::FenceAround(attempt(1, 2), BTreeSet::new())).unwrap();
     assert_eq!(story.commit(1, 4, 0), Outcome::Fenced);
     let covered = |story: &Story| {
         [attempt(1, 4), attempt(1, 5), attempt(2, 0)].map(|a| story.state.fences.covers(a))
     };
     assert_eq!(covered(&story), [true, false, false]);
-    let open = story.command(Change::OpenWriter(NodeId(0)));
+    let open = story.command(Change::ReplaceWriter { node: NodeId(0), seen: Some(WriterId(1)) });
     assert_eq!(
         [story.apply(open.clone()), story.apply(open)],
         [const { Ok(Done::Writer(WriterId(2))) }; 2]
@@ -180,16 +183,16 @@ fn fences_only_rise_and_say_nothing_of_later_writers() {
 #[test]
 fn a_late_drop_spares_a_newer_table_and_a_late_create_revives_nothing() {
     let mut story = Story::new();
-    story.change(Change::DropTable(TableId(0))).unwrap();
+    story.change(transact(&[Step::DropTable { id: TableId(0), name: "t".into() }])).unwrap();
     let second = story.command(create());
     let answer = story.apply(second.clone());
-    story.change(Change::DropTable(TableId(0))).unwrap();
+    story.change(transact(&[Step::DropTable { id: TableId(0), name: "t".into() }])).unwrap_err();
     assert_eq!(story.state.catalog.table("t").unwrap().id, TableId(1));
 
-    story.change(Change::DropTable(TableId(1))).unwrap();
+    story.change(transact(&[Step::DropTable { id: TableId(1), name: "t".into() }])).unwrap();
     assert_eq!(story.apply(second.clone()), answer);
     for _ in 0..REMEMBERED_CHANGES {
-        story.change(Change::DropView(ViewId(9))).unwrap();
+        story.change(transact(&[])).unwrap();
     }
     assert_eq!(story.apply(second).unwrap_err().code, Code::Unavailable);
     assert!(story.state.catalog.tables.is_empty());
@@ -359,7 +362,6 @@ fn a_transaction_takes_no_identity_that_has_a_record() {
 fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
     const DAY: i64 = TimeSpan::MICROS_PER_DAY;
     let mut story = Story::new();
-    story.state.is_upgraded = false;
     let retention = Some(std::time::Duration::from_secs(30 * 86_400));
     let grace = std::time::Duration::from_secs(60);
     let steps = vec![
@@ -368,12 +370,14 @@ fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
     ];
     let old = Change::Transact { steps, staged: Staged::default(), now_micros: Some(100 * DAY) };
     story.change(old).unwrap();
+    // In format 3 a table's watermark was its limit.
+    let limit = story.state.catalog.tables[&TableId(1)].limit;
+    story.state.expire_below(story.at, TableId(1), limit, limit);
     let mut batch = commit(1, 0, 7);
     batch.shard.table = TableId(1);
     batch.zone_map.times = Some(TimeSpan { first: 100 * DAY, last: 100 * DAY });
-    story.apply(Command::Commit(batch)).unwrap();
+    story.apply(unchecked(batch)).unwrap();
 
-    story.apply(Command::Upgrade).unwrap();
     let wrong = 500 * DAY;
     let first = Anchor {
         basis: None,
@@ -385,64 +389,6 @@ fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
     story.apply(Command::Anchor(first)).unwrap();
     assert_eq!(story.state.clock.as_ref().unwrap().gap_micros(), 400 * DAY);
     assert!(!story.state.catalog.tables[&TableId(0)].is_due_for_purge(wrong + DAY - 1));
-}
-
-#[test]
-fn a_name_that_may_have_passed_before_an_upgrade_is_not_taken_for_a_fresh_one() {
-    let rename = |id, name| {
-        let (id, spec) = (TableId(id), spec(name));
-        Step::AlterTable(AlterTable { id, alterations: 0, spec, views: Vec::new() })
-    };
-    let view = |name: &str| Step::CreatePlainView {
-        name: name.into(),
-        select: String::new(),
-        or_replace: true,
-    };
-    let table = |name| Step::CreateTable(spec(name));
-    let passed_after = |steps: &[Step]| {
-        let mut story = Story::new();
-        story.state.is_upgraded = false;
-        story.change(transact(&[view("first"), view("v"), table("next"), table("other")])).unwrap();
-        let before = story.at;
-        story.change(transact(steps)).unwrap();
-        let after = story.at;
-        story.apply(Command::Upgrade).unwrap();
-        let names = &story.state.catalog.names;
-        let all = ["t", "first", "v", "next", "other", "fresh"];
-        assert!(!all.iter().any(|name| names.has_passed_since(name, after)));
-        Vec::from_iter(all.into_iter().filter(|name| names.has_passed_since(name, before)))
-    };
-    assert!(passed_after(&[rename(0, "fresh")]).is_empty());
-    assert!(passed_after(&[rename(0, "fresh"), rename(3, "t")]).contains(&"t"));
-    assert_eq!(passed_after(&[drop_table(TableId(0)), rename(3, "t")]), ["t"]);
-    assert_eq!(passed_after(&[view("v")]), ["v"]);
-}
-
-/// Open: journal/bugs/txn/combined-rename-before-the-upgrade.md.
-#[test]
-#[should_panic(expected = "has passed unnoticed")]
-fn a_name_that_passed_along_with_a_new_column_before_an_upgrade_is_noticed() {
-    let widen = |id, name| {
-        let mut spec = spec(name);
-        spec.columns.push(Column {
-            name: "added".into(),
-            column_type: ColumnType::Int,
-            nullable: true,
-        });
-        Step::AlterTable(AlterTable { id: TableId(id), alterations: 0, spec, views: Vec::new() })
-    };
-    let history = |names: [&str; 2]| {
-        let mut story = Story::new();
-        story.state.is_upgraded = false;
-        story.change(transact(&names.map(|name| Step::CreateTable(spec(name))))).unwrap();
-        let before = story.at;
-        story.change(transact(&[widen(1, "old"), widen(2, "prices")])).unwrap();
-        story.apply(Command::Upgrade).unwrap();
-        (story.state.catalog, before)
-    };
-    let (renamed, before) = history(["prices", "next"]);
-    assert_eq!(renamed, history(["old", "prices"]).0, "the renames have left a trace");
-    assert!(renamed.names.has_passed_since("prices", before), "the name has passed unnoticed");
 }
 
 #[test]
@@ -462,7 +408,11 @@ fn the_catalog_grows_only_as_far_as_it_can_be_sent() {
 #[test]
 fn a_transaction_that_never_commits_leaves_its_table_for_a_day() {
     let mut story = Story::new();
-    let reserved = story.change(Change::ReserveTable { spec: spec("u"), now_micros: 0 });
+    let reserved = story.change(Change::ReserveTableWithin {
+        spec: spec("u"),
+        now_micros: 0,
+        catalog_bytes: u64::MAX,
+    });
     let Ok(Done::Reserved(id)) = reserved else { panic!("{reserved:?}") };
     for (now, is_kept) in [(TimeSpan::MICROS_PER_DAY - 1, true), (TimeSpan::MICROS_PER_DAY, false)]
     {
@@ -483,13 +433,18 @@ fn no_ttl_bucket_begins_below_the_watermark_and_no_split_takes_what_is_not_there
     let times = Some(TimeSpan { first: 0, last: 9_000_000 });
     let commit = Commit { zone_map: ZoneMap { times, ..ZoneMap::default() }, ..commit(1, 1, 1) };
     let shard = commit.shard;
-    story.apply(Command::Commit(commit)).unwrap();
+    story.apply(unchecked(commit)).unwrap();
     let status = story.state.status(shard).unwrap().clone();
     assert_eq!(status.ttl_bucket_around(RetentionWatermark(9_000_000)), watermark);
 
     let forgotten = TtlBuckets::from([(watermark, Tally::of_batch(story.at, 2, 9_000_000))]);
     let shards = vec![(shard, forgotten, TtlBuckets::new())];
-    story.apply(Command::Split(Split { table: shard.table, basis: story.at, shards })).unwrap();
+    story
+        .apply(Command::SplitWithLosses(
+            Split { table: shard.table, basis: story.at, shards },
+            LossTtlBuckets::new(),
+        ))
+        .unwrap();
     assert_eq!(story.state.status(shard), Some(&status));
 }
 
@@ -501,7 +456,7 @@ fn a_ttl_bucket_ends_with_the_narrower_one_that_begins_in_it() {
         let table = story.state.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
         Arc::make_mut(table).spec.retention = retention.map(std::time::Duration::from_secs);
         let zone_map = ZoneMap { times: Some(TimeSpan { first: 0, last }), ..ZoneMap::default() };
-        story.apply(Command::Commit(Commit { zone_map, ..commit(seq, seq, 1) })).unwrap();
+        story.apply(unchecked(Commit { zone_map, ..commit(seq, seq, 1) })).unwrap();
     }
     let status = story.state.status(commit(1, 1, 1).shard).unwrap();
     assert_eq!(status.ttl_bucket_around(RetentionWatermark(60_000_000)), RetentionWatermark(0));
@@ -519,7 +474,6 @@ fn two_histories_that_have_erased_different_rows_leave_the_same_ledger() {
         (TableId(0), |story: &Story| postcard::to_stdvec(&(&story.state, &story.records)).unwrap());
     let mut histories = ["v < 0", "v = 12345"].map(|condition| {
         let mut story = Story::new();
-        story.state.is_upgraded = false;
         story.commit(1, 0, 7);
         let predicate =
             Some(Predicate { fragment: condition.into(), zone_map: ZoneMap::EVERYTHING });

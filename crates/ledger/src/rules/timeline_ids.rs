@@ -122,6 +122,8 @@ impl TimelineHistory {
         earlier
             .map(|(&timeline_id, &end)| (timeline_id, end))
             .chain([(self.newest.timeline_id, self.newest.snapshot)])
+            // Every history has had timeline zero, so to have passed through that shows nothing.
+            .filter(|&(timeline_id, _)| timeline_id != TimelineId::default())
     }
 
     /// The number of the timeline that ends soonest of those which reach a snapshot.
@@ -134,44 +136,33 @@ impl TimelineHistory {
     }
 
     /// How far each timeline had come when a removal was made. A ledger may forget the last ones
-    /// altogether. Every history has had timeline zero, so to have passed through that shows
-    /// nothing.
+    /// altogether.
     pub fn leading_to(&self, removal: Snapshot) -> BTreeMap<u32, Snapshot> {
-        let earlier = self
-            .ends()
-            .filter(|&(timeline_id, end)| timeline_id != TimelineId::default() && end < removal);
-        earlier
-            .map(|(timeline_id, end)| (timeline_id.0, end))
-            .chain([(self.reaching(removal), removal)])
-            .collect()
+        let earlier = self.ends().filter(|&(_, end)| end < removal);
+        earlier.map(|(id, end)| (id.0, end)).chain([(self.reaching(removal), removal)]).collect()
     }
 
-    /// How far this history, which lists these removals, is surely the same as one whose timelines
-    /// have reached these snapshots. Whoever knows no timeline has had only erasures from before
-    /// the upgrade.
-    pub fn shared_with(
-        &self,
-        reached: &BTreeMap<u32, Snapshot>,
-        listed: impl Iterator<Item = Snapshot>,
-    ) -> Snapshot {
-        // The last entries before the first timeline may be new ones, so only a removal shows how
-        // far it goes.
-        let old = listed.filter(|&it| self.is_before_all(it)).max().unwrap_or_default();
-        if reached.is_empty() {
-            return old;
-        }
-        // If the other had drawn a timeline by then, they parted before the upgrade, and nothing
-        // shows when.
-        let has_parted = reached
-            .iter()
-            .any(|(&timeline_id, &end)| timeline_id != TimelineId::default().0 && end <= old);
-        let old = if has_parted { Snapshot::EMPTY } else { old };
-        let ends = self.ends().map(|(timeline_id, end)| {
-            (timeline_id, if timeline_id == TimelineId::default() { old } else { end })
-        });
-        let shared =
-            ends.filter_map(|(timeline_id, end)| Some(end.min(*reached.get(&timeline_id.0)?)));
+    /// How far this history is surely the same as one whose timelines have reached these snapshots.
+    pub fn shared_with(&self, reached: &BTreeMap<u32, Snapshot>) -> Snapshot {
+        let shared = self.ends().filter_map(|(id, end)| Some(end.min(*reached.get(&id.0)?)));
         shared.max().unwrap_or_default()
+    }
+
+    /// For a migration at a snapshot: gives an id to the time before any leader drew one, and says where
+    /// that time ends. Histories that went on to draw the same first id get the same one, and no others do.
+    pub fn name_first(&mut self, at: Snapshot, random: u64) -> Snapshot {
+        let first_drawn = self.ends().min_by_key(|&(_, end)| end);
+        let ended = Arc::make_mut(&mut self.ended);
+        let end = *ended.entry(TimelineId::default()).or_insert(at);
+        match first_drawn {
+            Some((TimelineId(first), _)) => {
+                _ = ended.insert(TimelineId::drawn((!first).into()), end)
+            }
+            None => {
+                (self.newest.timeline_id, self.newest.snapshot) = (TimelineId::drawn(random), end)
+            }
+        }
+        end
     }
 
     /// Whether a snapshot is from before any timeline was drawn.
@@ -187,7 +178,7 @@ impl TimelineHistory {
     /// Notes that the entry `at` has a command, which may begin a timeline.
     pub(super) fn extend(&mut self, at: Snapshot, begins: Option<TimelineId>) {
         if let Some(timeline_id) = begins.filter(|&timeline_id| !self.is_in(timeline_id)) {
-            // Nothing has noted the commands from before the upgrade.
+            // A checkpoint of format 3 does not say which entry last had commands.
             let is_first = self.is_in(TimelineId::default());
             let end =
                 if is_first { Snapshot(at.0.saturating_sub(1)) } else { self.newest.snapshot };
@@ -218,39 +209,31 @@ impl TimelineHistory {
 mod tests {
     use super::*;
 
-    fn upgraded(at: u64, timeline_id: u64) -> TimelineHistory {
-        let mut timeline_ids = TimelineHistory::default();
-        timeline_ids.extend(Snapshot(at), Some(TimelineId::drawn(timeline_id)));
-        timeline_ids
+    /// A history of format 3 that is migrated at snapshot 200, after its leaders have drawn these ids.
+    fn migrated(drawn: &[u64], random: u64) -> TimelineHistory {
+        let mut history = TimelineHistory::default();
+        for (at, &id) in (150..).zip(drawn) {
+            history.extend(Snapshot(at), Some(TimelineId::drawn(id)));
+        }
+        history.name_first(Snapshot(200), random);
+        history
     }
 
-    /// How far a ledger that lists one removal trusts a store which another has told to erase one.
-    fn shared(ledger: &TimelineHistory, listed: u64, former: &TimelineHistory, erased: u64) -> u64 {
-        let reached = former.leading_to(Snapshot(erased));
-        ledger.shared_with(&reached, [Snapshot(listed)].into_iter()).0
-    }
-
-    #[test]
-    fn a_ledger_that_goes_back_to_before_the_upgrade_shares_the_erasures_of_that_time() {
-        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 50), 50);
-    }
-
-    #[test]
-    fn it_shares_no_removal_that_it_has_forgotten() {
-        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 101), 50);
-        assert_eq!(shared(&upgraded(104, 2), 90, &upgraded(60, 1), 60), 0);
+    /// How far a ledger trusts a store that another has told to erase the removal at snapshot 50.
+    fn shared(ledger: &TimelineHistory, former: &TimelineHistory) -> u64 {
+        ledger.shared_with(&former.leading_to(Snapshot(50))).0
     }
 
     #[test]
-    fn a_later_erasure_does_not_vouch_for_one_from_before_the_upgrade() {
-        assert_eq!(shared(&upgraded(104, 2), 50, &upgraded(200, 1), 300), 0);
+    fn a_ledger_shares_the_erasures_of_format_3_with_its_own_history() {
+        assert_eq!(shared(&migrated(&[], 1), &migrated(&[], 1)), 50);
+        assert_eq!(shared(&migrated(&[7], 1), &migrated(&[7, 8], 2)), 50);
     }
 
-    /// Open: journal/bugs/store/parted-before-the-upgrade.md. The histories have parted at 40.
     #[test]
-    #[should_panic(expected = "never had")]
-    fn a_history_that_parted_before_the_upgrade_shares_no_later_removal() {
-        let shared = shared(&upgraded(104, 2), 50, &upgraded(200, 1), 120);
-        assert!(shared < 50, "a store is trusted with a removal that it never had");
+    fn a_history_that_may_have_parted_before_the_upgrade_shares_none() {
+        assert_eq!(shared(&migrated(&[], 1), &migrated(&[], 2)), 0);
+        assert_eq!(shared(&migrated(&[], 1), &migrated(&[7], 2)), 0);
+        assert_eq!(shared(&migrated(&[8], 1), &migrated(&[7], 2)), 0);
     }
 }

@@ -44,9 +44,7 @@ impl State {
         let unknown = || Error::new(Code::BadRequest, format!("there is no token {name:?}"));
         let hash = *found.ok_or_else(unknown)?.0;
         Arc::make_mut(&mut self.tokens).remove(&hash);
-        if self.is_upgraded {
-            self.last_revocation = at;
-        }
+        self.last_revocation = at;
         Ok(())
     }
 }

@@ -27,7 +27,7 @@ use tallyfold_model::{
 use super::{Advance, AlterTable, Dependencies, Records, Staged, State};
 
 /// Far above any id that the ledger gives, and low enough to make a positive PostgreSQL oid.
-const FIRST_PENDING_ID: u32 = 1 << 29;
+pub const FIRST_PENDING_ID: u32 = 1 << 29;
 /// Each statement of a transaction replays the steps before it.
 const MOST_STEPS: usize = 1024;
 /// A transaction is part of one log entry, and the batches behind it wait while that is replicated.
@@ -367,12 +367,8 @@ impl Transaction {
         if let Some([_, result]) = applied.as_ref().filter(|[it, _]| Arc::ptr_eq(it, &committed)) {
             return Ok(result.clone());
         }
-        let mut draft = State {
-            catalog: committed.clone(),
-            names_made: FIRST_PENDING_ID,
-            is_upgraded: true,
-            ..State::default()
-        };
+        let mut draft =
+            State { catalog: committed.clone(), names_made: FIRST_PENDING_ID, ..State::default() };
         draft.take_steps(committed.version, &self.steps, &BTreeMap::new(), None)?;
         *applied = Some([committed, draft.catalog.clone()]);
         Ok(draft.catalog)
@@ -402,7 +398,7 @@ impl State {
         Ok(())
     }
 
-    fn take_steps(
+    pub fn take_steps(
         &mut self,
         at: Snapshot,
         steps: &[Step],
@@ -419,7 +415,7 @@ impl State {
         };
         let before = self.catalog.clone();
         for step in steps.iter().cloned() {
-            if let Some((id, name)) = step.target().filter(|_| self.is_upgraded) {
+            if let Some((id, name)) = step.target() {
                 self.require_named(TableId(resolve(id.0)), name)?;
             }
             match step {
@@ -434,7 +430,7 @@ impl State {
                             self.next_id();
                             self.create_reserved(at, id, spec, limit)?;
                         }
-                        None => self.create_table(at, spec, limit, false)?,
+                        None => self.create_table(at, spec, limit)?,
                     }
                 }
                 Step::DropTable { id, name } => {
@@ -476,7 +472,7 @@ impl State {
                     let table =
                         self.require_unaltered(TableId(resolve(table.0)), alterations, &name)?.id;
                     self.require_free(&name)?;
-                    self.create_view(at, name, table, select, false)?;
+                    self.create_view(at, name, table, select)?;
                 }
                 Step::Delete { id, name, predicate } => {
                     let id = self.require_visible(TableId(resolve(id.0)), &name)?.id;
@@ -570,12 +566,16 @@ impl State {
 
     /// Whether a table has gained or lost rows since a snapshot, or has been dropped.
     fn has_changed(&self, id: TableId, since: Snapshot) -> bool {
+        self.was_written_since(id, since)
+            || self.statuses(id).is_ok_and(|mut all| all.any(|it| it.ages.last_expiry > since))
+    }
+
+    /// The same, leaving the rows aside that have expired.
+    pub fn was_written_since(&self, id: TableId, since: Snapshot) -> bool {
         let hidden = self.catalog.tables.get(&id).and_then(|table| table.history.hidden.as_ref());
         hidden.is_some_and(|hidden| hidden.since > since)
             || self.last_removal(id) > since
-            || self.statuses(id).map_or(true, |mut all| {
-                all.any(|it| it.changed > since || self.is_upgraded && it.ages.last_expiry > since)
-            })
+            || self.statuses(id).map_or(true, |mut all| all.any(|it| it.changed > since))
     }
 
     fn require_visible(&self, id: TableId, name: &str) -> Result<&Table> {

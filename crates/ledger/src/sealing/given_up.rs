@@ -45,7 +45,7 @@ impl Node {
     /// that it is a duplicate either.
     pub async fn after_loss(&self, commit: &Commit) -> Result<AfterLoss> {
         let (table, batch) = (commit.shard.table, &commit.batch);
-        if !self.has_losses(table) {
+        if !self.has_losses(table) && !self.is_orphaned(table, batch)? {
             return Ok(AfterLoss::New);
         }
         let lost = self.find_given_up(table, batch).await?;
@@ -58,6 +58,13 @@ impl Node {
             return verdict.ok_or_else(|| stays_taken(batch));
         }
         self.read_view(self.furthest(), |view| view.after_loss(commit, lost.as_ref()))
+    }
+
+    /// Whether an identity that no batch has was that of a sealed one, whose seq a migration could not find.
+    fn is_orphaned(&self, table: TableId, batch: &BatchId) -> Result<bool> {
+        let is_kept =
+            self.state(|it| it.kept_taken.get(&table).is_some_and(|kept| kept.has(batch)));
+        Ok(is_kept && !self.view()?.identities(table).look_up(batch)?.is_empty())
     }
 
     fn has_losses(&self, table: TableId) -> bool {

@@ -2,17 +2,13 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream, stream::FuturesUnordered};
-use tallyfold_model::{
-    BatchId, Entry, NodeId, PartitionId, Result, Shard, Snapshot, Span, TableId,
-};
-use tokio::time::{Instant, sleep};
+use futures::{StreamExt, stream};
+use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tokio::time::sleep;
 
 use super::{
-    AfterLoss, TakeInventory,
-    losses::may_have_copies,
-    manifest,
-    messages::{Found, ManifestId, ReadManifest, Search, is_awaited},
+    AfterLoss, manifest,
+    messages::{Found, ManifestId, ReadManifest, Search},
 };
 use crate::{
     Clause, Commit, Epoch, Outcome,
@@ -228,56 +224,6 @@ impl Node {
             }
         }
         verdict
-    }
-
-    /// A sealed epoch's entries, or none if no holder can verify them. It fails while a holder that
-    /// may have the manifest is silent.
-    pub async fn entries_unless_lost(
-        &self,
-        view: &View,
-        shard: Shard,
-        epoch: Epoch,
-        limit: Duration,
-    ) -> Result<Option<Vec<Entry>>> {
-        if let Some(resealing) = view.resealing(shard, epoch.span.through)? {
-            return manifest::verify(&resealing.epoch, &resealing.manifest).map(Some);
-        }
-        let layout = &view.head.state.layout;
-        let read =
-            |holder| async move { (holder, self.entries_at(holder, shard, epoch, limit).await) };
-        let mut replies =
-            FuturesUnordered::from_iter(self.cluster.holders(layout, shard).into_iter().map(read));
-        let mut verdict = Ok(None);
-        while let Some((holder, reply)) = replies.next().await {
-            match reply {
-                Ok(Some(_)) => return reply,
-                Err(error) if is_awaited(layout, holder) => {
-                    verdict = Err(may_have_copies(holder, &error));
-                }
-                Ok(None) | Err(_) => {}
-            }
-        }
-        verdict
-    }
-
-    /// An epoch's entries, if a holder's manifest or else its own list has the epoch's digest. It fails
-    /// only if the holder is silent about the manifest, since a list may never be readable.
-    async fn entries_at(
-        &self,
-        holder: NodeId,
-        shard: Shard,
-        epoch: Epoch,
-        limit: Duration,
-    ) -> Result<Option<Vec<Entry>>> {
-        let began = Instant::now();
-        let read = self.cluster.call(holder, ReadManifest(shard, (&epoch).into()), limit);
-        if let Some(bytes) = read.await? {
-            return Ok(self.host.compute(move || manifest::verify(&epoch, &bytes)).await.ok());
-        }
-        let take = TakeInventory(shard, epoch.span, true);
-        let taken = self.cluster.net.call(holder, &take, limit.saturating_sub(began.elapsed()));
-        let Ok(inventory) = taken.await else { return Ok(None) };
-        Ok(self.host.compute(move || inventory.verified(&epoch)).await)
     }
 
     /// See [`crate::Ledger::entries`].

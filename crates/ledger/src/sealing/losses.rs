@@ -46,25 +46,12 @@ pub struct Inventory {
     pub manifested: Snapshot,
     /// If it has not followed the whole span, the attempts of which it has a good copy. Some may lie outside.
     pub attempts: BTreeSet<Attempt>,
-    /// If they were asked for, the batches that it knows of, held or not. Each comes with whether its
-    /// seq is known, which stores of format 3 did not keep.
-    pub entries: Vec<(Entry, bool)>,
+    /// If they were asked for, the batches that it knows of, held or not.
+    pub entries: Vec<Entry>,
     /// How many of the shard's files it keeps although it cannot use them.
     pub files_quarantined: u64,
     /// What it has apart from all that, in stores that it quarantined when a loss was accepted.
     pub quarantined: Quarantined,
-}
-
-impl Inventory {
-    /// The entries of an epoch, if it lists them all as they were when the epoch got its digest.
-    pub(super) fn verified(&self, epoch: &Epoch) -> Option<Vec<Entry>> {
-        let mut listed = Vec::from_iter(self.entries.iter().filter(|(entry, _)| {
-            epoch.span.contains(entry.snapshot) && !epoch.watermark.is_above(entry.zone_map.times)
-        }));
-        listed.sort_by_key(|(entry, has_seq)| (entry.snapshot, entry.attempt, !has_seq));
-        listed.dedup_by_key(|(entry, _)| (entry.snapshot, entry.attempt));
-        manifest::with_digest(listed.iter().map(|(entry, _)| entry.clone()).collect(), epoch.digest)
-    }
 }
 
 /// What some stores that were quarantined have of a shard in a span. The ledger may have forgotten
@@ -124,12 +111,6 @@ impl Inventories {
         self.heard.iter().any(|it| it.quarantined.attempts.contains(&entry.attempt))
     }
 
-    /// The entries of an epoch, if some holder's list [verifies](Inventory::verified) them by
-    /// itself.
-    pub fn verified(&self, epoch: &Epoch) -> Option<Vec<Entry>> {
-        self.heard.iter().find_map(|it| it.verified(epoch))
-    }
-
     /// Each batch that their stores which were quarantined know of, in order.
     pub fn quarantined_entries(&self) -> Vec<Entry> {
         let all = self.heard.iter().flat_map(|it| &it.quarantined.entries);
@@ -151,11 +132,10 @@ impl Inventories {
         self.silence.clone()
     }
 
-    /// Each batch that any of them knows of, in order, and with its seq if any knows that.
-    pub fn entries(&self) -> Vec<(Entry, bool)> {
-        let mut all = Vec::from_iter(self.heard.iter().flat_map(|it| &it.entries));
-        all.sort_by_key(|(_, has_seq)| *has_seq);
-        let by_position = all.into_iter().map(|it| ((it.0.snapshot, it.0.attempt), it.clone()));
+    /// Each batch that any of them knows of and that passes a test, in order.
+    pub fn entries(&self, passes: impl Fn(&Entry) -> bool) -> Vec<Entry> {
+        let all = self.heard.iter().flat_map(|it| &it.entries).filter(|entry| passes(entry));
+        let by_position = all.map(|it| ((it.snapshot, it.attempt), it.clone()));
         BTreeMap::from_iter(by_position).into_values().collect()
     }
 }
@@ -416,16 +396,13 @@ impl Lost {
         marks: &[Mark],
         heard: &Inventories,
     ) -> Option<Snapshot> {
-        let mut known = heard.entries();
-        known.retain(|(entry, _)| table.counts(self.loss.partition, entry));
-        let held = known.iter().filter(|(entry, _)| heard.hold(entry));
-        let held = BTreeSet::from_iter(held.map(|(entry, _)| entry.snapshot));
-        for (entry, has_seq) in known {
+        let known = heard.entries(|entry| table.counts(self.loss.partition, entry));
+        let held = known.iter().filter(|entry| heard.hold(entry));
+        let held = BTreeSet::from_iter(held.map(|entry| entry.snapshot));
+        for entry in known {
             if held.contains(&entry.snapshot) && !heard.hold(&entry) {
                 self.add(table, &entry, true);
-                if has_seq {
-                    self.name(entry);
-                }
+                self.name(entry);
             }
         }
         let followed = heard.followed();

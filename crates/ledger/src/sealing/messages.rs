@@ -79,11 +79,6 @@ pub(super) fn may_have_quarantined(layout: &Layout, table: &Table) -> Vec<NodeId
     layout.workers().filter(|_| table.last_accepted_loss().is_some()).collect()
 }
 
-/// Whether a holder that is silent may yet bring a manifest. One that is retiring may be gone for good.
-pub(super) fn is_awaited(layout: &Layout, holder: NodeId) -> bool {
-    layout.members.get(&holder).is_some_and(|member| !member.retiring)
-}
-
 impl Cluster {
     /// The holders of a shard, best first: those who answer, and of them the nearest.
     pub(super) fn holders(&self, layout: &Layout, shard: Shard) -> Vec<NodeId> {

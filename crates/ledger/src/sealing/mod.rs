@@ -16,7 +16,6 @@
 
 mod archive;
 mod given_up;
-mod guess;
 mod lookup;
 mod losses;
 pub mod manifest;

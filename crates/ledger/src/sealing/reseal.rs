@@ -5,8 +5,8 @@
 //! timeline that still counts, they become its new manifest. That may lack expired and given-up
 //! batches, so the ledger records a new digest, and keeps the manifest for the holders to fetch.
 //!
-//! A list may be of a history that the ledger has forgotten. If neither fingerprints nor the first digest
-//! rule that out, it is used only once every holder has said that it lacks the manifest.
+//! A list may be of a history that the ledger has forgotten. The fingerprints in the timeline
+//! rule such batches out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,16 +16,15 @@ use tallyfold_model::{Digest, Entry, NodeId, PartitionId, Result, Shard, Snapsho
 
 use super::{
     Inventory,
-    guess::{self, Guess},
     losses::{Inventories, Listing},
     manifest,
-    messages::{ReadManifest, ReadManifestFile, TIMEOUT, is_awaited, may_have_quarantined},
+    messages::{ReadManifestFile, TIMEOUT, may_have_quarantined},
 };
 use crate::{
     Epoch,
     node::Node,
-    rules::{Command, Resealing, Seals},
-    storage::{EpochTimeline, Mark, frame},
+    rules::{Command, Resealing},
+    storage::{Mark, frame},
 };
 
 impl Node {
@@ -45,8 +44,6 @@ impl Node {
         let heard =
             Inventories::of(&holders, |it| take_inventory(it, Span::default(), false)).await;
         let mut rest = Span { after: heard.manifested(), through: sealed };
-        let have_all_answered =
-            holders.iter().all(|it| heard.holders.contains(it) || !is_awaited(&layout, *it));
         // A silent one would be waited for at every epoch.
         let holders = heard.holders;
         let workers = table.map_or(Vec::new(), |table| may_have_quarantined(&layout, &table));
@@ -55,7 +52,6 @@ impl Node {
         // Those that have answered hold the shard or may have quarantined it, and so may have
         // manifests.
         let keepers = Vec::from_iter(BTreeSet::from_iter(holders.iter().chain(&workers).copied()));
-        let mut guess = None;
         while !rest.is_empty() {
             let (view, span, epoch) = self.read_view(sealed, |it| it.next_stretch(shard, rest))?;
             rest.after = span.through;
@@ -71,33 +67,13 @@ impl Node {
                 continue;
             }
             let mut entries = self.outvote_damage(shard, &epoch, &holders).await;
-            if entries.is_none() && !shard.table.is_of_tombstones() {
+            if entries.is_none() {
                 let heard = Inventories::of(&holders, |it| take_inventory(it, span, true)).await;
-                let known = heard.entries();
-                let lacks_seqs = known.iter().any(|(_, has_seq)| !has_seq);
-                let named = known.into_iter().filter(|(_, has_seq)| *has_seq);
-                let mut listed = Vec::from_iter(named.map(|(entry, _)| entry));
-                listed.retain(|entry| table.counts(shard.partition, entry));
                 let timeline = view.timeline(shard, &epoch)?;
-                listed.retain(|entry| timeline.fingerprints.is_empty() || timeline.may_have(entry));
-                let EpochTimeline { marks, fingerprints, .. } = timeline;
-                entries = are_all(&listed, &marks, table, shard.partition, span).then_some(listed);
-                if fingerprints.is_empty() {
-                    if !(have_all_answered && found.is_ok()) {
-                        entries = entries.and_then(|it| manifest::with_digest(it, epoch.digest));
-                    }
-                    entries = heard.verified(&epoch).or(entries);
-                }
-                let Seals { sealed, closed_batches, .. } = view.head.state.seals(shard);
-                if entries.is_none() && lacks_seqs && closed_batches <= guess::MOST_BATCHES {
-                    if guess.is_none() {
-                        let list = |it| take_inventory(it, Span::through(sealed), true);
-                        let listed = Inventories::of(&holders, list).await.entries();
-                        let view = view.clone();
-                        guess = Some(self.host.io(move || Guess::of(&view, shard, listed)).await?);
-                    }
-                    entries = guess.as_ref().and_then(|guess| guess.verified(&epoch, &marks));
-                }
+                let listed = heard
+                    .entries(|entry| table.counts(shard.partition, entry) && timeline.has(entry));
+                entries = are_all(&listed, &timeline.marks, table, shard.partition, span)
+                    .then_some(listed);
                 // What was quarantined may have forgotten batches, so only the digest can vouch for
                 // it.
                 if entries.is_none() {
@@ -116,36 +92,6 @@ impl Node {
             }
         }
         Ok(())
-    }
-
-    /// Has the ledger keep the manifests of the tombstones that format 3 has sealed, since no store
-    /// lists those. It fails unless the ledger then has them all.
-    pub(super) async fn keep_sealed_tombstones(&self) -> Result<()> {
-        let view = self.view()?;
-        let state = &view.head.state;
-        let shards = state.layout.partitions.keys().flat_map(|&it| state.seals_in(it));
-        let shards = Vec::from_iter(shards.filter(|(shard, _)| shard.table.is_of_tombstones()));
-        let mut outcome = Ok(());
-        for (shard, seals) in shards {
-            let epochs =
-                view.with_manifests(shard, view.epochs(shard, Span::through(seals.sealed)));
-            for epoch in epochs.collect::<Result<Vec<_>>>()? {
-                if view.resealing(shard, epoch.span.through)?.is_some() {
-                    continue;
-                }
-                let holders = self.cluster.holders(&state.layout, shard);
-                let read = ReadManifest(shard, (&epoch).into());
-                match self.cluster.fetch_manifest(holders, read, epoch).await {
-                    Ok((manifest, _)) => {
-                        self.submit(vec![Command::Reseal(Resealing { shard, epoch, manifest })])
-                            .await?;
-                        tracing::info!(%shard, span = %epoch.span, "the ledger keeps these retractions");
-                    }
-                    Err(error) => outcome = Err(error),
-                }
-            }
-        }
-        outcome
     }
 
     /// An epoch's entries, if the bits that most of the holders' files agree on have its digest.

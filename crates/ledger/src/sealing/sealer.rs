@@ -67,22 +67,7 @@ pub(crate) fn start(node: &Arc<Node>) {
         let read = node.host.io(move || view.resealing(shard, through)).await;
         Ok(node.suspect_index(read)?.map(|it| (it.epoch, it.manifest)))
     });
-    node.host.spawn(keep_sealed_tombstones(node.clone()));
     node.host.spawn(Sealer { node: node.clone(), silent_since: Mutex::default() }.run());
-}
-
-/// Ends once this node has led, and has seen to that.
-async fn keep_sealed_tombstones(node: Arc<Node>) {
-    loop {
-        sleep(TIMEOUT).await;
-        let leads = *node.leader.borrow() == Some(node.config.me.id);
-        if leads
-            && node.state(|state| state.is_upgraded)
-            && node.keep_sealed_tombstones().await.is_ok()
-        {
-            return;
-        }
-    }
 }
 
 struct Sealer {

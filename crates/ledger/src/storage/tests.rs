@@ -59,11 +59,16 @@ fn entries_after_a_spoilt_frame_are_not_joined_to_those_it_overwrote() {
 }
 
 #[test]
-fn a_later_format_is_refused_and_not_taken_for_damage() {
-    let (length, body) = (1_u32.to_le_bytes(), [5]);
-    let sums = [crc32c::crc32c(&length), crc32c::crc32c(&body)].map(u32::to_le_bytes);
-    let bytes = [&length[..], &sums.concat(), &body].concat();
-    assert_eq!(frame::unseal::<()>(&bytes, Salt::default()).unwrap_err().code, Code::Unsupported);
+fn another_format_is_refused_and_not_taken_for_damage() {
+    for format in [4, u8::MAX] {
+        let (length, body) = (1_u32.to_le_bytes(), [format]);
+        let sums = [crc32c::crc32c(&length), crc32c::crc32c(&body)].map(u32::to_le_bytes);
+        let bytes = [&length[..], &sums.concat(), &body].concat();
+        assert_eq!(
+            frame::unseal::<()>(&bytes, Salt::default()).unwrap_err().code,
+            Code::Unsupported
+        );
+    }
 }
 
 #[test]

@@ -23,7 +23,6 @@ pub struct Mark {
     pub snapshot: Snapshot,
     pub rows: u32,
     /// The highest watermark under which it has not expired, whatever retention its table is given.
-    /// Format 3 kept only the watermark of its TTL bucket.
     pub outlasts: RetentionWatermark,
 }
 
@@ -47,10 +46,8 @@ pub fn fingerprint(entry: &Entry) -> Fingerprint {
 #[derive(Debug, PartialEq, Eq)]
 pub struct EpochTimeline {
     pub marks: Vec<Mark>,
-    /// One for each mark, or none if the epoch was closed before they were kept.
+    /// One for each mark.
     pub fingerprints: Vec<Fingerprint>,
-    /// Whether format 3 has written it.
-    pub is_rounded: bool,
 }
 
 impl EpochTimeline {
@@ -64,8 +61,6 @@ impl EpochTimeline {
         out.ints(&Vec::from_iter(steps));
         out.ints(&Vec::from_iter(marks.iter().map(|mark| i64::from(mark.rows))));
         out.ints(&Vec::from_iter(marks.iter().map(|mark| mark.outlasts.0)));
-        // Format 3 ended here.
-        out.u8(0);
         out.raw(fingerprints.as_flattened());
         out.into_bytes().into()
     }
@@ -81,19 +76,14 @@ impl EpochTimeline {
             snapshot.0 = snapshot.0.wrapping_add(steps[at] as u64);
             Mark { snapshot, rows: rows[at] as u32, outlasts: RetentionWatermark(watermarks[at]) }
         });
-        let rest = input.raw(input.remaining())?;
-        let fingerprints = rest.get(1..).unwrap_or_default().as_chunks().0.to_vec();
-        Ok(Self { marks: marks.collect(), fingerprints, is_rounded: rest.is_empty() })
+        let fingerprints = input.raw(count * size_of::<Fingerprint>())?.as_chunks().0.to_vec();
+        Ok(Self { marks: marks.collect(), fingerprints })
     }
 
-    /// Whether a batch may be one of these. Only a fingerprint makes that sure.
-    pub fn may_have(&self, entry: &Entry) -> bool {
+    /// Whether a batch is one of these.
+    pub fn has(&self, entry: &Entry) -> bool {
         let first = self.marks.partition_point(|mark| mark.snapshot < entry.snapshot);
         let end = self.marks.partition_point(|mark| mark.snapshot <= entry.snapshot);
-        // An erasure under format 3 may have left a list with fewer rows than were saved.
-        (first..end).any(|at| {
-            entry.rows <= self.marks[at].rows
-                && self.fingerprints.get(at).is_none_or(|&it| it == fingerprint(entry))
-        })
+        self.fingerprints[first..end].contains(&fingerprint(entry))
     }
 }

@@ -39,8 +39,8 @@ impl View {
                     narrow.entry(ttl_bucket_of(outlasts)).or_default().add(one);
                     marks.extend((!cut.is_empty()).then_some(mark));
                 };
-                let is_exact = self.visit_marks(table, shard, &watermarks, add)?;
-                if !is_exact || total(&wide) != total(&narrow) {
+                self.visit_marks(table, shard, &watermarks, add)?;
+                if total(&wide) != total(&narrow) {
                     return Ok(None);
                 }
                 // A loss must expire with its batches.
@@ -56,24 +56,20 @@ impl View {
         Ok((!split.shards.is_empty()).then_some(Command::SplitWithLosses(split, losses)))
     }
 
-    /// Visits a shard's batches that outlast one of some watermarks, and says whether it has known
-    /// the second of each.
+    /// Visits a shard's batches that outlast one of some watermarks.
     fn visit_marks(
         &self,
         table: &Table,
         shard: Shard,
         watermarks: &RangeInclusive<RetentionWatermark>,
         mut visit: impl FnMut(Mark),
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let is_within = |mark: &Mark| watermarks.contains(&mark.outlasts);
         let all = Span::through(self.head.snapshot());
         for epoch in self.epochs(shard, all) {
             let epoch = epoch?;
             if *watermarks.start() <= epoch.last_expiry && epoch.first_expiry <= *watermarks.end() {
                 let timeline = self.timeline(shard, &epoch)?;
-                if timeline.is_rounded && timeline.marks.iter().any(is_within) {
-                    return Ok(false);
-                }
                 timeline.marks.into_iter().filter(is_within).for_each(&mut visit);
             }
         }
@@ -85,7 +81,7 @@ impl View {
                 visit(mark);
             }
         }
-        Ok(true)
+        Ok(())
     }
 }
 

@@ -1,6 +1,4 @@
-//! Tails in an epoch that was closed before timelines had fingerprints.
-
-use std::future::ready;
+//! Tails in a sealed epoch, and the lists from which its manifest is made again.
 
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_model::*;
@@ -9,7 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::{
-    Commit, Config, Cursor, Follower, Inventory, Ledger, Step, Storage, TakeInventory,
+    Commit, Config, Cursor, Follower, Inventory, Ledger, Step, Storage,
     rules::Command,
     sealing::{closing, verify},
 };
@@ -32,7 +30,7 @@ struct Story {
 }
 
 fn inventory(entries: &[Entry]) -> Inventory {
-    let entries = entries.iter().map(|entry| (entry.clone(), true)).collect();
+    let entries = entries.to_vec();
     Inventory { entries, ..Inventory::default() }
 }
 
@@ -81,9 +79,7 @@ impl Story {
         let all = Span::through(ledger.newest().await.unwrap());
         let view = ledger.0.view().unwrap();
         let records = Vec::from_iter(view.live_records(shard, all).map(Result::unwrap));
-        let mut closing = closing(&view.head.state, shard, Snapshot::EMPTY, &records).unwrap();
-        let marks = EpochTimeline::decode(&closing.epoch, &closing.timeline).unwrap().marks;
-        closing.timeline = EpochTimeline::encode(&marks, &[], Snapshot::EMPTY);
+        let closing = closing(&view.head.state, shard, Snapshot::EMPTY, &records).unwrap();
         let through = closing.epoch.span.through;
         ledger.0.submit(vec![Command::Close(closing)]).await.unwrap();
         workers[2].1.next(&Cursor::new()).await.unwrap();
@@ -103,10 +99,6 @@ impl Story {
         self.workers[2].0.fail_reads(Some("manifests/"));
     }
 
-    fn let_n2_list(&self, entries: Vec<Entry>) {
-        self.workers[1].2.serve(move |_, _: TakeInventory| ready(Ok(inventory(&entries))));
-    }
-
     /// Whether n1 is fed, or nothing if it waits.
     async fn is_fed(&self) -> Option<bool> {
         let follower = &self.workers[0].1;
@@ -116,37 +108,8 @@ impl Story {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_worker_waits_for_a_silent_holder_and_is_then_judged_by_its_manifest() {
-    for is_sound in [true, false] {
-        let mut story = Story::new().await;
-        if !is_sound {
-            story.forget_last_batch();
-        }
-        story.network.isolate(NodeId(3));
-        assert_eq!(story.is_fed().await, None);
-        story.network.heal();
-        assert_eq!(story.is_fed().await, Some(is_sound));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_worker_waits_for_no_holder_that_it_can_do_without() {
-    let story = Story::new().await;
-    story.network.isolate(NodeId(2));
-    assert_eq!(story.is_fed().await, Some(true), "another has the manifest");
-
-    let story = Story::new().await;
-    story.lose_manifest();
-    assert_eq!(story.is_fed().await, Some(true), "all say that they have none");
-
-    let story = Story::new().await;
-    story.network.isolate(NodeId(3));
-    story.ledger.retire(NodeId(3)).await.unwrap();
-    assert_eq!(story.is_fed().await, Some(true), "it is retiring");
-}
-
-#[tokio::test(start_paused = true)]
-async fn while_a_holder_is_silent_a_manifest_is_made_only_from_a_list_with_the_first_digest() {
+async fn while_a_holder_is_silent_a_manifest_is_made_only_from_a_list_that_has_no_forgotten_batch()
+{
     for is_sound in [true, false] {
         let mut story = Story::new().await;
         let Tail { shard, .. } = story.tail;
@@ -168,39 +131,7 @@ async fn while_a_holder_is_silent_a_manifest_is_made_only_from_a_list_with_the_f
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_list_with_the_digest_of_the_epoch_stands_in_for_its_manifest() {
-    for (is_sound, is_n3_silent) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut story = Story::new().await;
-        if !is_sound {
-            story.forget_last_batch();
-        }
-        story.lose_manifest();
-        if is_n3_silent {
-            story.network.isolate(NodeId(3));
-        }
-        story.let_n2_list([&story.saved[2..], &story.saved].concat());
-        assert_eq!(story.is_fed().await, Some(is_sound));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_list_that_is_partial_wrong_or_slow_holds_no_sound_worker_back() {
-    for fault in ["partial", "wrong", "slow"] {
-        let story = Story::new().await;
-        story.lose_manifest();
-        let mut listed = story.saved.clone();
-        listed[0].digest.0[0] ^= 1;
-        match fault {
-            "partial" => story.let_n2_list(story.saved[1..].to_vec()),
-            "wrong" => story.let_n2_list(listed),
-            _ => story.workers[1].2.serve(|_, _: TakeInventory| std::future::pending()),
-        }
-        assert_eq!(story.is_fed().await, Some(true), "{fault}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_list_with_the_first_digest_goes_before_one_with_a_forgotten_batch() {
+async fn a_sound_list_goes_before_one_with_a_forgotten_batch() {
     for forgetful in [1, 2, 3].map(NodeId) {
         let story = Story::new().await;
         story.lose_manifest();
@@ -218,12 +149,15 @@ async fn a_list_with_the_first_digest_goes_before_one_with_a_forgotten_batch() {
     }
 }
 
-/// Shows an open bug: journal/bugs/ledger/forgotten-before-fingerprints.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "forgotten batch")]
-async fn a_tail_is_found_out_though_every_manifest_is_lost() {
-    let mut story = Story::new().await;
-    story.forget_last_batch();
-    story.lose_manifest();
-    assert_ne!(story.is_fed().await, Some(true), "a forgotten batch passes for the new one");
+async fn a_tail_is_judged_though_every_manifest_is_lost_and_a_holder_is_silent() {
+    for is_sound in [true, false] {
+        let mut story = Story::new().await;
+        if !is_sound {
+            story.forget_last_batch();
+        }
+        story.lose_manifest();
+        story.network.isolate(NodeId(3));
+        assert_eq!(story.is_fed().await, Some(is_sound));
+    }
 }

@@ -393,7 +393,7 @@ async fn manifests_that_cannot_be_read_make_no_batch_lost_that_a_store_holds() {
     assert!(ledger.find(story.shard.table, &story.saved[0].batch).await.is_err());
     let holds_all_but_one = async |_, _, _| {
         let attempts = story.saved[1..].iter().map(|entry| entry.attempt).collect();
-        let entries = story.saved.iter().map(|entry| (entry.clone(), true)).collect();
+        let entries = story.saved.to_vec();
         Ok(Inventory { attempts, entries, ..Inventory::default() })
     };
     let table = ledger.catalog().tables[&story.shard.table].clone();
@@ -439,7 +439,7 @@ async fn one_round_makes_all_lost_manifests_again_though_whole_ones_lie_between(
     }
     let holds_all = async |_, span: Span, _| {
         let within = story.saved.iter().filter(|entry| span.contains(entry.snapshot));
-        let entries = within.map(|entry| (entry.clone(), true)).collect();
+        let entries = within.cloned().collect();
         Ok(Inventory { entries, ..Inventory::default() })
     };
     story.cluster.ledger(0).reseal(story.shard, holds_all).await.unwrap();
@@ -534,7 +534,7 @@ async fn no_manifest_is_made_from_a_list_with_a_forgotten_batch() {
     for list in [listed, story.saved.clone()] {
         let holds_all = async |_, span: Span, _| {
             let within = list.iter().filter(|entry| span.contains(entry.snapshot));
-            let entries = within.map(|entry| (entry.clone(), true)).collect();
+            let entries = within.cloned().collect();
             Ok(Inventory { entries, ..Inventory::default() })
         };
         ledger.reseal(story.shard, holds_all).await.unwrap();

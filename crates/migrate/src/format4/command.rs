@@ -23,6 +23,11 @@ use super::{
     entry::{Commit, Entry},
 };
 
+/// It has no effect, but its entry still counts as one with commands, as nodes may have seen it.
+pub const NOTHING: rules::Command = rules::Command::UnlessRevokedSince(EVERYTHING);
+/// A sender that claims to have seen everything passes each check of what it has seen.
+pub const EVERYTHING: Snapshot = Snapshot(u64::MAX);
+
 #[derive(Deserialize)]
 pub enum Command {
     Commit(Commit),
@@ -55,9 +60,9 @@ pub enum Command {
 
 #[derive(Deserialize)]
 pub enum Change {
-    CreateTable { spec: TableSpec, watermark: RetentionWatermark, if_not_exists: bool },
+    CreateTable { spec: TableSpec, watermark: RetentionWatermark, _if_not_exists: bool },
     DropTable(TableId),
-    CreateView { name: String, table: TableId, select: String, if_not_exists: bool },
+    CreateView { name: String, table: TableId, select: String, _if_not_exists: bool },
     DropView(ViewId),
     AddToken(TokenHash, Token),
     RevokeToken(String),
@@ -124,7 +129,7 @@ impl From<Command> for rules::Command {
                 Self::Replace { commit: commit.into(), checked, retraction: retraction.into() }
             }
             Command::Erase(table, step) => Self::Erase(table, step),
-            Command::Upgrade => Self::Upgrade,
+            Command::Upgrade => NOTHING,
             Command::Anchor(anchor) => Self::Anchor(anchor),
             Command::TimelineId(id) => Self::TimelineId(id),
             Command::Appeal(appeal) => Self::Appeal(appeal),
@@ -139,17 +144,22 @@ impl From<Command> for rules::Command {
 
 impl From<Change> for rules::Change {
     fn from(old: Change) -> Self {
-        // A sender that claims to have seen everything passes each check of what it has seen.
-        const EVERYTHING: Snapshot = Snapshot(u64::MAX);
+        // Release 0.1 had no transactions. The rules of format 3 go by no name in a drop.
+        let only = |step, now_micros| Self::Transact {
+            steps: vec![step],
+            staged: Default::default(),
+            now_micros,
+        };
         match old {
-            Change::CreateTable { spec, watermark, if_not_exists } => {
-                Self::CreateTable { spec, watermark, if_not_exists }
+            Change::CreateTable { spec, watermark, .. } => {
+                let now_micros = spec.retention.map(|retention| watermark.due(retention));
+                only(Step::CreateTable(spec), now_micros)
             }
-            Change::DropTable(table) => Self::DropTable(table),
-            Change::CreateView { name, table, select, if_not_exists } => {
-                Self::CreateView { name, table, select, if_not_exists }
+            Change::DropTable(id) => only(Step::DropTable { id, name: String::new() }, None),
+            Change::CreateView { name, table, select, .. } => {
+                only(Step::CreateView { name, table, alterations: 0, select }, None)
             }
-            Change::DropView(view) => Self::DropView(view),
+            Change::DropView(id) => only(Step::DropView { id, name: String::new() }, None),
             Change::AddToken(hash, token) => Self::AddToken(hash, token),
             Change::RevokeToken(name) => Self::RevokeToken(name),
             Change::OpenWriter(node) => {

@@ -21,7 +21,7 @@ use tallyfold_model::TableId;
 
 pub use self::{
     catalog::{Catalog, Table},
-    command::Command,
+    command::{Command, EVERYTHING, NOTHING},
     entry::Entry,
     state::State,
     timeline::Timeline,

@@ -74,7 +74,6 @@ impl From<State> for rules::State {
             removals: old.removals,
             truncations: old.truncations,
             kept_taken: old.kept_taken,
-            is_upgraded: old.is_upgraded,
             last_revocation: old.last_revocation,
             clock: old.clock,
             timeline_ids: old.timeline_ids,

@@ -12,7 +12,7 @@ use tallyfold_ledger::{
 use tallyfold_model::{KeySet, Result, Snapshot, Span};
 
 use super::{old_replica::OldReplica, tombstones::SealedTombstones};
-use crate::{Migration, format2, format4};
+use crate::{Migration, format2, format3, format4, progress::Obstacle};
 
 /// So many pairs go into the index in one write.
 const PAGE_PAIRS: usize = 8192;
@@ -23,11 +23,21 @@ impl Migration {
         mut old: OldReplica,
         replica: Arc<Replica>,
     ) -> Result<View> {
-        let tail = std::mem::take(&mut old.tail);
+        let (tail, is_upgraded) = (std::mem::take(&mut old.tail), old.checkpoint.state.is_upgraded);
         let (mut view, mut tombstones) =
             self.on_disk(move |it| it.convert_checkpoint(old, &replica)).await?;
         self.unseal_tombstones(&mut view, &mut tombstones).await?;
-        let mut view = self.host.io(move || replay(view, tail, tombstones)).await?;
+        let (mut view, changed) =
+            self.host.io(move || replay(view, is_upgraded, tail, tombstones)).await?;
+        for at in changed {
+            let lost = format!(
+                "this release refuses the transaction of snapshot {at}, which would be undone"
+            );
+            while !self.progress.may_pass(Obstacle::Doubt(lost.clone())).await {}
+        }
+        let (at, state) = (view.head.snapshot(), &mut view.head.state);
+        let end_of_format_3 = state.timeline_ids.name_first(at, self.host.random());
+        format3::names::reconstruct(state, end_of_format_3);
         self.restate_epochs(&mut view).await?;
         // Old manifests have passed through the index, and they may spell out erased values.
         self.host.io(move || view.index.purge().map(|()| view)).await
@@ -66,38 +76,48 @@ pub fn write(view: &View, pairs: Vec<Pair>) -> Result<()> {
     view.index.write(pairs.into_iter().map(|(key, value)| (key, Some(value))).collect())
 }
 
-fn replay(mut view: View, tail: Vec<LogEntry>, mut tombstones: SealedTombstones) -> Result<View> {
-    let checkpoint = view.head.state.clone();
+/// Gives the view after all of the log, and the snapshots of the commands that could not be given the
+/// outcome that they had. `is_upgraded` says whether the rules of format 3 had ended by the checkpoint.
+fn replay(
+    mut view: View,
+    mut is_upgraded: bool,
+    tail: Vec<LogEntry>,
+    mut tombstones: SealedTombstones,
+) -> Result<(View, Vec<Snapshot>)> {
+    let upgraded_checkpoint = is_upgraded.then(|| view.head.state.clone());
+    let mut changed = Vec::new();
     for mut entry in tail {
         if let EntryPayload::Normal(commands) = &mut entry.payload {
             let old: Vec<format4::Command> = frame::value(&commands.0)?;
-            // The entry must count as one that has commands, since nodes may have seen it as such.
-            let nothing = || rules::Command::UnlessRevokedSince(Snapshot(u64::MAX));
-            let new =
-                old.into_iter().map(|it| if tombstones.ends(&it) { nothing() } else { it.into() });
-            *commands = Commands::of(&Vec::from_iter(new));
+            is_upgraded |= old.iter().any(|command| matches!(command, format4::Command::Upgrade));
+            let convert = |it| if tombstones.ends(&it) { format4::NOTHING } else { it.into() };
+            let mut new = Vec::from_iter(old.into_iter().map(convert));
+            if !is_upgraded {
+                for command in new.drain(..) {
+                    let is_same = format3::rules::apply(&mut view, entry.log_id, command)?;
+                    changed.extend((!is_same).then_some(Snapshot(entry.log_id.index)));
+                }
+            }
+            *commands = Commands::of(&new);
         }
         view = view.apply(vec![entry])?.0;
     }
-    if let Some(log_id) = view.head.applied.filter(|_| !view.head.state.is_upgraded) {
-        let payload = EntryPayload::Normal(Commands::of(&[rules::Command::Upgrade]));
-        view = view.apply(vec![LogEntry { log_id, payload }])?.0;
-    }
-    forget_erased_keys(&mut view.head, &checkpoint);
-    Ok(view)
+    forget_erased_keys(&mut view.head, upgraded_checkpoint.as_ref());
+    Ok((view, changed))
 }
 
 /// Earlier releases did not find out which `cluster_by` values an erasure had left. They kept hashes
 /// of them all, and format 3 even the values. Where any may be left, all go until the next erasure.
-fn forget_erased_keys(head: &mut Head, checkpoint: &rules::State) {
+fn forget_erased_keys(head: &mut Head, upgraded_checkpoint: Option<&rules::State>) {
     let (at, state) = (head.snapshot(), &mut head.state);
     for (table, removals) in state.removals.clone() {
         if !state.erases_keys(table) {
             continue;
         }
         let were_hashed = removals.erased == Snapshot::EMPTY
-            || checkpoint.is_upgraded
-                && checkpoint.removals(table).is_some_and(|then| then.erased == removals.erased);
+            || upgraded_checkpoint
+                .and_then(|it| it.removals(table))
+                .is_some_and(|then| then.erased == removals.erased);
         // Nothing says which values came only after a removal that awaits its erasure.
         let may_stay = were_hashed && state.last_removal(table) <= removals.erased;
         let statuses = state.shards.get_mut(&table).filter(|_| !may_stay);

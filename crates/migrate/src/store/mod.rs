@@ -31,6 +31,9 @@ use crate::{
 
 /// It begins like the name of the store itself, so that a node quarantines the two together.
 const OLD_ROOT: &str = "shards-migrating";
+/// An empty file in a store that has been migrated. Without it, an old segment that is put back in the
+/// place of the only new one would pass for a whole old store.
+const MIGRATED: &str = "migrated";
 /// The beginnings of the names of what has been worked out from rows, and is made again.
 const CACHES: [&str; 2] = ["directories", "delta-bases"];
 const PAGE_ENTRIES: usize = 8192;
@@ -108,6 +111,9 @@ pub fn move_old_store(host: &Host) -> Result<bool> {
     if names.iter().any(|name| name == OLD_ROOT) {
         return Ok(true);
     }
+    if host.list(FORMER_ROOT)?.iter().any(|name| name == MIGRATED) {
+        return Ok(false);
+    }
     let files = |folder: String| {
         let files = host.list(&format!("{FORMER_ROOT}/{folder}")).unwrap_or_default();
         let has_rows = |file: &String| file.ends_with(".log") || file.ends_with(".segment");
@@ -153,7 +159,11 @@ impl Migration {
                 .map_err(|error| error.at(shard))?;
         }
         let disk = host.clone();
-        self.host.io(move || folder::remove(&disk, OLD_ROOT)).await
+        let finish = move || {
+            disk.replace(&format!("{FORMER_ROOT}/{MIGRATED}"), &[])?;
+            folder::remove(&disk, OLD_ROOT)
+        };
+        self.host.io(finish).await
     }
 
     async fn facts(&self, shard: Shard) -> Facts {

@@ -26,4 +26,5 @@ mod security;
 mod shell;
 mod slow_nodes;
 mod upgrade;
+mod upgrade_mishaps;
 mod verify;

@@ -1,28 +1,26 @@
-"""P7, P44, X7: a manifest of format 3 that was gone before the upgrade is made again, though its seqs came in no order.
+"""P3, P7, P44: a manifest of format 3 was gone before the upgrade, and its seqs came in no order.
 
-CONTROL=1 removes the manifests only once the upgraded node has written its segment anew.
+The migration stops. Once an operator has it go on, all batches are listed, and no retry counts twice.
+CONTROL=1 removes no manifest.
 """
-import pathlib
+
 import shutil
 
+from _ledger import CONTROL, count, listing, put
+from _upgrade import stop_on
 from lab import Cluster, case, demand, until
-from _ledger import CONTROL, listing, put_back, stop
-
-FOLDER = pathlib.Path(__file__).parents[4] / "crates/tallyfold/tests/end_to_end/golden-3/shuffled"
-SEGMENT = "shards/0-0-1/0-13.segment"
 
 
 @case
-def _():
+def _() -> None:
     with Cluster(1, epoch_batches=2) as c:
-        c.kill("n0")
-        put_back(c, "n0", FOLDER)
-        if CONTROL:
-            c.start("n0")
-            assert until(lambda: (c.data("n0") / SEGMENT).read_bytes() != (FOLDER / SEGMENT).read_bytes(), 90)
-            stop(c, "n0")
-        shutil.rmtree(c.data("n0") / "manifests/0-0")
+        stop_on(c, "golden-3/shuffled")
+        if not CONTROL:
+            shutil.rmtree(c.data("n0") / "manifests/0-0")
         c.start("n0")
-        is_healthy, rows, listed = c.healthy(25), c.rows("SELECT count(*) FROM t"), listing(c, "t")
-        assert rows == [[15]], rows
-        demand(is_healthy and len(listed or []) == 8, f"all rows are served, healthy is {is_healthy}, and the listing is {listed}")
+        if until(lambda: "a new identity" in str(count(c, "t")), 10):
+            c.call("POST", "/v1/cluster/accept-loss")
+        is_healthy, listed = c.healthy(25), listing(c, "t")
+        demand(is_healthy and len(listed or []) == 8, f"healthy is {is_healthy}, and the listing is {listed}")
+        retries = [put(c, "t", f"p/{seq}", "v\n1\n")[0] for seq in (1 << 40, 7, 3, 1 << 50, 5, 4, 9, 8)]
+        demand(count(c, "t") == 15, f"retries got {retries}, and the 15 rows are now {count(c, 't')}")

@@ -65,7 +65,7 @@ with Cluster(1, epoch_batches=1) as c:
     shutil.copytree(other, c.data("n0") / "shards")
     keep(c.data("n0"), "forgotten")
 
-# Two histories have the rows 1 to 4. `abandoned-ledger` has erased 1, and `data` has erased 2 and later 3.
+# Two histories have the rows 1 to 4. `abandoned-ledger` has erased 1, and `data` has only erased a later row.
 with Cluster(1, erase_within_ms=600) as c:
     c.sql("CREATE TABLE t (v INT)")
     c.sql("CREATE TABLE untouched (v INT)")
@@ -76,8 +76,9 @@ with Cluster(1, erase_within_ms=600) as c:
     c.cli("down")
     keep(c.data("n0") / "ledger", "parted/abandoned-ledger")
     go_back(c, start)
-    erase(c, "v = 2")
-    erase(c, "v = 3")
+    for seq in range(2, 12):
+        c.save("t", "p", seq, "v\n5\n")
+    erase(c, "v = 5")
     c.cli("down")
     keep(c.data("n0"), "parted/data")
 

@@ -1,4 +1,7 @@
-//! The checkpoint of commit 516628f. All else that its ledger stored is read as format 4.
+//! The checkpoint of commit 516628f, and the rules of its ledger. All else that it stored is read as format 4.
+
+pub mod names;
+pub mod rules;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -6,7 +9,7 @@ use std::{
 };
 
 use serde::Deserialize;
-use tallyfold_ledger::rules::{self, Answer, Homes, Offsets, Stamps, TableSeals};
+use tallyfold_ledger::rules::{Answer, Homes, Offsets, Stamps, TableSeals};
 use tallyfold_model::{
     self as model, Alteration, Hidden, Layout, NodeId, PartitionId, PlainView, Predicate,
     RetentionWatermark, Snapshot, Span, TableId, TableSpec, Token, TokenHash, View, ViewId,
@@ -101,8 +104,12 @@ impl From<State> for format4::State {
             catalog: catalog.into(),
             layout: old.layout,
             stamps: old.stamps,
-            fences: rules::Fences::plain(old.fences.version, old.fences.newest, old.fences.open)
-                .into(),
+            fences: tallyfold_ledger::Fences::plain(
+                old.fences.version,
+                old.fences.newest,
+                old.fences.open,
+            )
+            .into(),
             tokens: old.tokens,
             shards: old.shards,
             homes: old.homes,

@@ -1,0 +1,108 @@
+//! Replays a command of format 2 or 3 with the outcome that it had then.
+//!
+//! Format 4 has made some rules stricter. What the older rules accepted was confirmed to a client, so each
+//! command is first amended until today's rules refuse it only where the older ones did.
+
+use openraft::EntryPayload;
+use tallyfold_ledger::{
+    rules::{Change, Command, FIRST_PENDING_ID, Staged, State, Step, taken},
+    storage::{Commands, LogEntry, LogId, View},
+};
+use tallyfold_model::{Code, Result, Snapshot, TableId};
+
+use crate::format4::EVERYTHING;
+
+/// Applies a command, and says whether it has had its old outcome. A transaction has not if it saved a
+/// batch under a taken identity, or made the catalog larger than any may be today.
+pub fn apply(view: &mut View, log_id: LogId, mut command: Command) -> Result<bool> {
+    let state = &view.head.state;
+    let mut new_refusals = Vec::new();
+    match &mut command {
+        // A commit did not have to know of its table's last loss.
+        Command::CheckedCommit { commit, checked }
+        | Command::CommitWith { commit, checked, .. }
+        | Command::Replace { commit, checked, .. }
+            if state.horizon(commit.shard.table) <= *checked =>
+        {
+            *checked = EVERYTHING;
+        }
+        Command::Once { basis, change: Change::Transact { steps, staged, now_micros }, .. }
+            if state.forgotten <= *basis =>
+        {
+            // The identities of a transaction's batches were not checked.
+            *basis = EVERYTHING;
+            new_refusals.extend(staged.commits.iter().map(|commit| taken(&commit.batch)));
+            amend_steps(state, Snapshot(log_id.index), steps, staged, *now_micros);
+        }
+        &mut Command::Expire(table, now) => {
+            expire(&mut view.head.state, Snapshot(log_id.index), table, now);
+            view.head.applied = Some(log_id);
+            return Ok(true);
+        }
+        _ => {}
+    }
+    let payload = EntryPayload::Normal(Commands::of(&[command]));
+    let answers;
+    (*view, answers, _) = view.apply(vec![LogEntry { log_id, payload }])?;
+
+    // Revocations were not noted, and a new table's watermark was its limit.
+    let state = &mut view.head.state;
+    state.last_revocation = Snapshot::EMPTY;
+    for table in state.catalog.clone().tables.values().filter(|it| it.watermark < it.limit) {
+        state.expire_below(Snapshot(log_id.index), table.id, table.limit, table.limit);
+    }
+    let mut refusals = answers.into_iter().flatten().filter_map(Result::err);
+    Ok(!refusals.any(|error| error.code == Code::TooLarge || new_refusals.contains(&error)))
+}
+
+/// The watermark rose with the limit, and neither waited for the TTL buckets of tombstones.
+fn expire(state: &mut State, at: Snapshot, id: TableId, now: i64) {
+    let shards = state.shards.get(&id).map(|batches| (id, batches.clone())).into_iter().collect();
+    let without_tombstones = State { catalog: state.catalog.clone(), shards, ..State::default() };
+    let table = state.catalog.tables.get(&id).filter(|table| table.history.last_altered() < at);
+    if let Some(limit) = table.and_then(|table| without_tombstones.raised_limit(table, now)) {
+        state.expire_below(at, id, limit, limit);
+    }
+}
+
+fn amend_steps(
+    before: &State,
+    at: Snapshot,
+    steps: &mut [Step],
+    staged: &Staged,
+    now: Option<i64>,
+) {
+    for nth in 0..steps.len() {
+        let mut draft = before.clone();
+        if draft.take_steps(at, &steps[..nth], &staged.reserved, now).is_err() {
+            return;
+        }
+        let table = |id: TableId| {
+            let created =
+                id.0.checked_sub(FIRST_PENDING_ID).map(|nth| TableId(before.names_made + nth));
+            draft.catalog.tables.get(&staged.reserved.get(&id).copied().or(created).unwrap_or(id))
+        };
+        match &mut steps[nth] {
+            // A table did not have to have kept its name.
+            Step::DropTable { id, name }
+            | Step::SoftDropTable { id, name, .. }
+            | Step::Insert { id, name } => {
+                table(*id).inspect(|table| name.clone_from(&table.spec.name));
+            }
+            // Plain views were neither compared nor rewritten.
+            Step::AlterTable(alter) => {
+                let naming = table(alter.id)
+                    .into_iter()
+                    .flat_map(|it| draft.catalog.plain_views_naming(&it.spec.name));
+                alter.views.extend(
+                    naming.map(|(name, it)| (name.clone(), it.select.clone(), it.select.clone())),
+                );
+            }
+            // An expiry did not count as a change.
+            Step::Unchanged { id, since, .. } if !draft.was_written_since(*id, *since) => {
+                *since = EVERYTHING
+            }
+            _ => {}
+        }
+    }
+}
