@@ -287,7 +287,7 @@ pub async fn replace_table(ledger: &Ledger, spec: TableSpec) {
 }
 
 /// In these stories, every deletion is of the negative numbers.
-fn negatives() -> PredicateCompiler {
+pub fn negatives() -> PredicateCompiler {
     let test = Expression::new(vec![0], |columns, _| {
         let values = columns[0].as_primitive::<Int64Type>();
         Ok(Arc::new(BooleanArray::from_unary(values, |value| value < 0)))

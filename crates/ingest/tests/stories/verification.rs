@@ -9,6 +9,7 @@ use arrow::{
 };
 use tallyfold_codec::Writer;
 use tallyfold_host::{Disk, Host, MemoryMachine};
+use tallyfold_ingest::CopyDecoder;
 use tallyfold_ledger::{ErasureStep, Step};
 use tallyfold_model::{KeySet, NodeId, Placement, Predicate, Shard, Span, TableSpec, ZoneMap};
 use tallyfold_net::Purpose;
@@ -254,4 +255,17 @@ async fn replicas_agree_on_many_trimmed_batches_in_fewer_bytes_than_their_digest
     assert!((1..4000).contains(&agreed_bytes), "{agreed_bytes} bytes");
     seconds(140).await;
     assert_eq!(cluster.sent_bytes(Purpose::Repair), agreed_bytes);
+}
+
+/// A backup reads one holder's own disk through this decoder, and turns to the next holder if it fails.
+#[tokio::test(start_paused = true)]
+async fn a_backup_takes_a_trimmed_copy_only_if_it_has_the_agreed_digest() {
+    let Erased { cluster, shard, right, .. } = Erased::of(&[vec![0, 1, -1, -2]]).await;
+    let ledger = cluster.ledger(0);
+    let (_, entry) = ledger.find(shard.table, &batch(0)).await.unwrap().unwrap();
+    let table = ledger.catalog().table("t").unwrap().clone();
+    let removals = ledger.removals(shard.table).state().unwrap();
+    let decoder = CopyDecoder::new(table, removals, ledger.applied(), &negatives());
+    assert_eq!(decoder.rows(&entry, &right).unwrap().num_rows(), 2);
+    assert!(wrong_copies(&right).iter().all(|wrong| decoder.rows(&entry, wrong).is_err()));
 }

@@ -38,6 +38,7 @@ mod crowds;
 mod darkness;
 mod dead_nodes;
 mod dialect;
+mod erased_keys;
 mod erasure;
 mod frozen;
 mod given_up;
@@ -94,6 +95,7 @@ fn main() {
         ("tiles", tiles::STORIES),
         ("joins", joins::STORIES),
         ("transactions", transactions::STORIES),
+        ("erased_keys", erased_keys::STORIES),
         ("removals", removals::STORIES),
         ("catalog", catalog::STORIES),
         ("caveats", caveats::STORIES),

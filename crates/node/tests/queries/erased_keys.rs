@@ -1,0 +1,96 @@
+//! The ledger forgets a `cluster_by` value whose last row is erased, and no answer suffers from that.
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
+use serde_json::json;
+use tallyfold_model::{ClusterKey, KeySet};
+use tokio::time::{Duration, sleep};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("no_disk_keeps_a_hash_of_an_erased_value", || hashes().boxed_local()),
+    ("a_cached_result_does_not_outlast_its_forgotten_value", || cached().boxed_local()),
+];
+
+const SETUP: Setup = Setup {
+    name: "erased_keys",
+    nodes: 3,
+    sites: 3,
+    tune: |it| {
+        it.store.segment_batches = 3;
+        it.ledger.epoch_batches = 2;
+        it.ingest.erase_within = Duration::from_secs(3);
+    },
+};
+
+const SECRET: &str = "Zq7-private-Xk2";
+/// The upper half of its XXH3, as zone maps once had it.
+const HASH: [u8; 4] = 0x8e95_273d_u32.to_le_bytes();
+/// The hash by which a producer's home names it, as a varint.
+const HASH_IN_A_HOME: [u8; 5] = [0xfe, 0xae, 0xc6, 0xd4, 0x0e];
+
+/// A table in which sealed batches and open ones have the secret, alone and beside another value.
+async fn with_secret() -> Result<Cluster> {
+    let cluster = Cluster::start(&SETUP).await;
+    cluster.ask("CREATE TABLE t (id INT, name TEXT) WITH (cluster_by = 'name')", None).await?;
+    let batches = [format!("1,{SECRET}"), format!("1,{SECRET}\n2,public"), "2,public".into()];
+    for (seq, rows) in (0..11).zip(batches.iter().cycle()) {
+        cluster.save("t", "p", seq, &format!("id,name\n{rows}")).await?;
+    }
+    sleep(Duration::from_secs(10)).await;
+    Ok(cluster)
+}
+
+/// The `WHERE` does not name the value, so only the rows can show that it is gone.
+async fn erase_secret(cluster: &Cluster) -> Result<()> {
+    cluster.ask("DELETE FROM t WHERE id = 1", None).await?;
+    for _ in 0..100 {
+        sleep(Duration::from_secs(1)).await;
+        if cluster.ask("SELECT done FROM system.erasures", None).await?.rows == [[json!(true)]] {
+            return Ok(());
+        }
+    }
+    bail!("the erasure does not end")
+}
+
+async fn hashes() -> Result<()> {
+    let cluster = with_secret().await?;
+    let files_with = |trace: &[u8]| {
+        let files = cluster.machines.iter().flat_map(|machine| machine.image().files);
+        let found = files.filter(|(_, bytes)| bytes.windows(trace.len()).any(|it| it == trace));
+        Vec::from_iter(found.map(|(path, _)| path))
+    };
+    ensure!(!files_with(&HASH_IN_A_HOME).is_empty(), "the search finds nothing even before");
+    erase_secret(&cluster).await?;
+    for trace in [SECRET.as_bytes(), &HASH, &HASH_IN_A_HOME] {
+        ensure!(files_with(trace).is_empty(), "{trace:x?} is in {:?}", files_with(trace));
+    }
+
+    let table = cluster.ledger.catalog().table("t")?.id;
+    let shards = cluster.ledger.shards(table, cluster.ledger.applied())?;
+    let keys = &shards.first().context("there is no shard")?.zone_map.keys;
+    ensure!(*keys == KeySet::Only([ClusterKey::Text("public".into())].into()), "{keys:?}");
+    Ok(())
+}
+
+async fn cached() -> Result<()> {
+    let cluster = with_secret().await?;
+    let expect = async |name: &str, count: u64| {
+        let rows =
+            cluster.ask(&format!("SELECT count(*) FROM t WHERE name = '{name}'"), None).await?.rows;
+        ensure!(rows == [[json!(count)]], "{name} has {rows:?} rows, not {count}");
+        Ok(())
+    };
+    for _until_it_is_cached in 0..4 {
+        expect(SECRET, 8).await?;
+    }
+    erase_secret(&cluster).await?;
+    expect(SECRET, 0).await?;
+    expect("public", 7).await?;
+    cluster.save("t", "p", 99, &format!("id,name\n1,{SECRET}")).await?;
+    expect(SECRET, 1).await
+}
