@@ -22,6 +22,7 @@ The ledger forgets a removal only when every worker has that mark, and from then
 A folder whose mark is below what the ledger has forgotten cannot be mended, and fetches its old batches again.
 
 The price is that a trimmed batch no longer hashes to its digest, and that one absent member keeps the ledger from forgetting. The others go on erasing.
+The first of those led to voting among the replicas, until each trimmed batch got [a digest of its own](trimmed-digests.md).
 
 ## Rounds
 
@@ -34,7 +35,7 @@ misses it waits for the next. That is three rounds a day by default. A round beg
 - **The bases of deltas**, which are dictionaries of a producer's series. They are forgotten, and so are the chains that could bring them back.
 - **Key dictionaries.** A key that is listed and has no rows is harmless to answers, so they keep it until the erasure, and then read the touched slots again.
 - **The ledger's own log**, which has each `DELETE`. It is purged and rewritten, and `done` waits for that too.
-- **The ledger's records**, which had each batch's `cluster_by` values. They now have [only hashes](bugs/store/erasure-keeps-cluster-key.md).
+- **The ledger's records**, which had each batch's `cluster_by` values. They then had [only hashes](bugs/store/erasure-keeps-cluster-key.md), and now have [nothing of them](bugs/store/erased-key-keeps-its-hash.md).
 - Spill files go with their query.
 
 ## What went wrong

@@ -1,6 +1,18 @@
 # store/trimmed-batch-unproven
 
-**Open, and no fix is possible.** What is left of [wrong-value-before-audit](wrong-value-before-audit.md). It takes a wrong value under a true checksum, in a batch that has lost rows to an erasure and that no hash speaks for, while no holder of the right copy is within reach.
+**Showed.** A `DELETE` took one row of each batch, and was erased. On one of three replicas a value was then changed in a way that CRC-32C cannot see, and one bit was flipped in the spare head of the same unit. The cluster became `healthy`, and that replica answered with the wrong value, although both others were up.
+
+**Cause.** A trimmed batch no longer matches the ledger's digest. Only the hash of its unit spoke for it, and the flipped bit excused that hash. The segment was written anew, and the new hash vouched for the wrong value. Only a later vote among the replicas could find it.
+
+**Fix.** Two replicas agree on the digest of what remains of each batch before either deletes a row, and that digest stays with the batch for good. It is verified wherever a whole batch is, so the voting is gone. [Trimmed digests](../../trimmed-digests.md) has the design, the options and the costs. Batches that an earlier release has trimmed get their digests from the migration, which compares the holders once.
+
+**Test.** The case `store/trimmed-batch-unproven`. In the store's suite, `agreement` and `erasure::a_wrong_value_in_a_trimmed_batch_is_found_beside_other_damage_to_its_unit`. The former expected failure is now the third round of `erasure::a_wrong_value_in_a_trimmed_copy_in_the_log_is_in_no_scan`. In the stories of ingest, `verification`.
+
+The first version of the case flipped a bit a fifth of the way into a segment of 600,000 rows and changed a value at four fifths. It held on the faulty release, probably because the two lay in different units.
+
+## The earlier verdict: "no fix is possible"
+
+It was right about batches that were already trimmed, whose proof is gone. It was wrong about damaged units, since it took for granted that a trimmed batch has no digest.
 
 **Showed.** A trimmed copy with wrong values was put into a store's log without a hash, as 516628f wrote them, and the next scan gave them.
 
@@ -23,5 +35,3 @@ An independent check attacked these fixes. It found [a false correction](overtak
 The same holds if every holder has the wrong value. It also holds for a damaged unit, whose hash could only be checked with the bytes that are lost: to refuse its other tiles would lose sound rows wherever no peer has them. Once it has been written anew, its audit compares them with the other holders'.
 
 A backup that was taken meanwhile has the wrong value, and later ones to the same place may keep its file. A backup to an empty place reads all anew.
-
-**Test.** `erasure::a_wrong_value_in_a_trimmed_copy_that_format_3_kept_without_a_hash_is_in_no_scan` in the store's suite, which is expected to fail, is the first cluster. `proofs::such_a_batch_is_answered_if_no_other_holder_is_within_reach`, in the stories of ingest, is the second.
