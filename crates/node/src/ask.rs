@@ -11,7 +11,7 @@ use tallyfold_host::{Reservation, aside};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, CachedRows, EncodedRows, QueryRequest, Stats};
 use tallyfold_sql::{
-    LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
+    Clock, LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
     with_statement_time,
 };
 use tokio::time::{Instant, timeout_at};
@@ -176,8 +176,8 @@ impl Front {
                 }
             };
             let catalog = request.catalog(self.catalog().await?)?;
-            let now_micros = self.host.wall_clock_micros();
-            Ok(match self.sandboxed.plan(&sql, &catalog, now_micros, request.cache).await? {
+            let clock = Clock::new(self.host.wall_clock_micros(), request.zone);
+            Ok(match self.sandboxed.plan(&sql, &catalog, clock, request.cache).await? {
                 Planned::Query(query) => query.columns,
                 Planned::Explain(..) => vec![OutputColumn::of_explain()],
                 Planned::Change(_) => Vec::new(),
@@ -286,9 +286,8 @@ impl Front {
             rights: request.rights.listed(),
             table_bytes,
         };
-        self.sandboxed
-            .plan_system(&request.sql, &catalog, &system, request.now_micros(now_micros))
-            .await
+        let clock = Clock::new(request.now_micros(now_micros), request.zone);
+        self.sandboxed.plan_system(&request.sql, &catalog, &system, clock).await
     }
 }
 

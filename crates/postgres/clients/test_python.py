@@ -48,8 +48,11 @@ class Psycopg(unittest.TestCase):
         values = datetime(2018, 11, 15), datetime(2018, 11, 15, tzinfo=timezone.utc)
         for mark in "%t", "%b":
             self.assertEqual(one(self.db, sql.format(mark), values), (datetime(2018, 11, 14, 23, tzinfo=timezone.utc), datetime(2018, 11, 15, 1)))
+        self.db.execute("SET TIME ZONE 'Europe/Zurich'")
+        for binary in False, True:
+            row = self.db.execute("SELECT %b::timestamptz, %b", values, binary=binary).fetchone()
+            self.assertEqual([it.isoformat() for it in row], ["2018-11-15T00:00:00+01:00", "2018-11-15T01:00:00+01:00"])
         self.db.execute("SET TIME ZONE 'Etc/UTC'")
-        self.assertRaises(errors.FeatureNotSupported, self.db.execute, "SET TIME ZONE 'Europe/Zurich'")
 
     def test_errors_have_their_states_and_places(self):
         for sql, error in [("SELEC", errors.SyntaxError), ("SELECT count(*) FROM nope", errors.UndefinedTable),

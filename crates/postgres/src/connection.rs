@@ -6,9 +6,10 @@ use futures::FutureExt;
 use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend,
     response::{EmptyQueryResponse, ReadyForQuery},
+    startup::ParameterStatus,
 };
 use tallyfold_host::aside;
-use tallyfold_model::Error;
+use tallyfold_model::{Error, time::SessionZone};
 use tallyfold_sql::{LONG_TEXT_BYTES, mentions};
 use tokio_util::sync::CancellationToken;
 
@@ -18,6 +19,7 @@ use crate::{
     report::{Report, Result, Severity},
     rows::Formats,
     session::Session,
+    settings::TIME_ZONE,
 };
 
 /// A portal or a cursor that is half read keeps its query's place and memory.
@@ -26,6 +28,8 @@ const IDLE_WITH_PORTAL: Duration = Duration::from_secs(300);
 pub struct Connection {
     pub link: Link,
     pub session: Session,
+    /// The zone that the client has last been told of. Drivers show binary instants in it.
+    reported_zone: SessionZone,
 }
 
 enum Ending {
@@ -41,7 +45,7 @@ pub fn is_heavy(sql: &str) -> bool {
 
 impl Connection {
     pub fn new(link: Link, session: Session) -> Self {
-        Self { link, session }
+        Self { link, reported_zone: session.settings.zone(), session }
     }
 
     pub async fn run(mut self, closing: &CancellationToken) {
@@ -145,6 +149,11 @@ impl Connection {
     }
 
     async fn ready(&mut self) -> Result<()> {
+        let zone = self.session.settings.zone();
+        if std::mem::replace(&mut self.reported_zone, zone) != zone {
+            let status = ParameterStatus::new(TIME_ZONE.into(), zone.to_string());
+            self.link.send(Backend::ParameterStatus(status)).await?;
+        }
         let status = self.session.status();
         self.link.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?;
         self.link.flush().await

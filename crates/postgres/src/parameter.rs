@@ -184,7 +184,8 @@ fn read(oid: u32, mut bytes: &[u8]) -> Option<String> {
             TimeSpan::MICROS_PER_DAY => "24:00:00".into(),
             _ => return None,
         },
-        Type::TIMESTAMP | Type::TIMESTAMPTZ => time(rest.try_get_i64().ok()?)?.to_string(),
+        Type::TIMESTAMP => time(rest.try_get_i64().ok()?)?.to_string(),
+        Type::TIMESTAMPTZ => format!("{}+00", time(rest.try_get_i64().ok()?)?),
         Type::INTERVAL => {
             let (micros, days) = (rest.try_get_i64().ok()?, rest.try_get_i32().ok()?);
             format!("{} months {days} days {micros} microseconds", rest.try_get_i32().ok()?)

@@ -15,6 +15,7 @@ use pgwire::messages::{
     extendedquery::PortalSuspended,
     response::CommandComplete,
 };
+use tallyfold_model::time::SessionZone;
 use tallyfold_node::Bearer;
 use tallyfold_query::{CachedRows, EncodedRows};
 use tallyfold_sql::{OutputColumn, postgres_type};
@@ -75,6 +76,8 @@ pub struct Rows {
     /// Goes before the first row, so that a client which stops early has it too.
     notice: Option<Report>,
     tag: Tag,
+    /// The zone in which instants are written as text.
+    zone: SessionZone,
 }
 
 /// What the client is told that the statement was.
@@ -94,6 +97,7 @@ impl Rows {
             piece_sent: 0,
             notice: None,
             tag: Tag::Counted("SELECT"),
+            zone: SessionZone::UTC,
         }
     }
 
@@ -130,6 +134,10 @@ impl Rows {
         Self { tag: Tag::Counted(verb), ..self }
     }
 
+    pub fn in_zone(self, zone: SessionZone) -> Self {
+        Self { zone, ..self }
+    }
+
     pub fn with(self, notice: Option<Report>) -> Self {
         Self { notice, ..self }
     }
@@ -157,9 +165,11 @@ impl Rows {
             let sql_types = self.columns.iter().map(|column| column.sql_type.clone());
             let forms = Vec::from_iter(sql_types.zip(are_binary));
             // The same text may have other types under another catalog.
-            let format = format!("postgres {forms:?}").into();
-            let encode =
-                move |rows: &RecordBatch| value::rows(rows, &forms, MESSAGE_TYPE_BYTE_DATA_ROW);
+            let format = format!("postgres {forms:?} {}", self.zone).into();
+            let zone = self.zone.rules();
+            let encode = move |rows: &RecordBatch| {
+                value::rows(rows, &forms, &zone, MESSAGE_TYPE_BYTE_DATA_ROW)
+            };
             self.pieces = tallyfold_node::encoded(batches, cached, format, encode);
         }
         let mut sent = 0;

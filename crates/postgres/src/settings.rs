@@ -6,7 +6,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use pgwire::messages::startup::ParameterStatus;
-use tallyfold_model::Snapshot;
+use tallyfold_model::{
+    Snapshot,
+    time::{SECOND, SessionZone, parse_clock},
+};
 use tallyfold_query::{OnUnreachable, QueryRequest};
 
 use crate::{
@@ -15,6 +18,7 @@ use crate::{
 };
 
 const MOST_VALUE_BYTES: usize = 1024;
+pub const TIME_ZONE: &str = "TimeZone";
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 
 /// Those that keep what they are set to, with their defaults.
@@ -33,6 +37,7 @@ const FREE: &[(&str, &str)] = &[
     (IDLE_TIMEOUT, "0"),
     ("lock_timeout", "0"),
     ("jit", "off"),
+    (TIME_ZONE, "UTC"),
 ];
 
 /// Those that stay as they are. The first [`REPORTED`] are told to every client as it logs in.
@@ -42,7 +47,6 @@ const FIXED: &[(&str, &str)] = &[
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
     ("IntervalStyle", "postgres"),
-    ("TimeZone", "UTC"),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
     ("is_superuser", "off"),
@@ -53,15 +57,13 @@ const FIXED: &[(&str, &str)] = &[
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
 ];
-const REPORTED: usize = 9;
+const REPORTED: usize = 8;
 
 /// The settings of one transaction, each with the one that the next transaction takes it from.
 const TRANSACTION_MODES: [(&str, &str); 2] = [
     ("transaction_read_only", "default_transaction_read_only"),
     ("transaction_isolation", "default_transaction_isolation"),
 ];
-
-const NAMES_OF_UTC: [&str; 8] = ["utc", "etc/utc", "gmt", "etc/gmt", "local", "0", "+00", "+00:00"];
 
 type Values = BTreeMap<&'static str, String>;
 
@@ -95,9 +97,9 @@ impl Settings {
     }
 
     pub fn reported(&self) -> impl Iterator<Item = ParameterStatus> + use<> {
-        FIXED[..REPORTED]
-            .iter()
-            .map(|&(name, value)| ParameterStatus::new(name.into(), value.into()))
+        let fixed = FIXED[..REPORTED].iter().map(|&(name, value)| (name, value.into()));
+        let all = fixed.chain([(TIME_ZONE, self.values[TIME_ZONE].clone())]);
+        all.map(|(name, value)| ParameterStatus::new(name.into(), value))
     }
 
     pub fn all(&self) -> Vec<(String, String)> {
@@ -123,11 +125,14 @@ impl Settings {
     pub fn set(&mut self, words: &[&str]) -> Result<()> {
         let Assignment { is_local, name, value } = Assignment::parse(words)?;
         let name = self.name(&[name])?;
-        let value = if value == ["default"] { self.initial[name].clone() } else { value.concat() };
+        let value = match (name, value) {
+            (_, ["default"]) | (TIME_ZONE, ["local"]) => self.initial[name].clone(),
+            (TIME_ZONE, words) => zone_named(words)?.to_string(),
+            (_, words) => words.concat(),
+        };
         if !FREE.iter().any(|free| free.0 == name) {
             let own = &self.values[name];
-            let advice = if name == "TimeZone" { "; use AT TIME ZONE in the query" } else { "" };
-            let refusal = || Report::error("0A000", format!("{name} is always {own} here{advice}"));
+            let refusal = || Report::error("0A000", format!("{name} is always {own} here"));
             let is_same = *own == value || means_the_same(name, own, &value);
             return is_same.then_some(()).ok_or_else(refusal);
         }
@@ -169,6 +174,10 @@ impl Settings {
 
     pub fn show(&self, words: &[&str]) -> Result<(&'static str, String)> {
         self.name(words).map(|name| (name, self.values[name].clone()))
+    }
+
+    pub fn zone(&self) -> SessionZone {
+        zone_in(&self.values)
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -258,7 +267,6 @@ fn means_the_same(name: &str, own: &str, value: &str) -> bool {
     let items = Vec::from_iter(value.split(',').map(|item| item.trim().trim_matches(['"', '\''])));
     let all_among = |known: &[&str]| items.iter().all(|item| known.contains(item));
     match name {
-        "TimeZone" => all_among(&NAMES_OF_UTC),
         // PostgreSQL converts nothing for a client in `SQL_ASCII` either.
         "client_encoding" => all_among(&["utf8", "utf-8", "utf_8", "unicode", "sql_ascii"]),
         // The order matters only to forms of a date that are refused anyway.
@@ -300,7 +308,28 @@ fn request(values: &Values, sql: &str) -> Result<QueryRequest> {
         timeout,
         cache,
         is_read_only,
+        zone: zone_in(values),
         ..QueryRequest::new(sql)
+    })
+}
+
+fn zone_in(values: &Values) -> SessionZone {
+    SessionZone::parse(&values[TIME_ZONE]).expect("it was checked when it was set")
+}
+
+/// The zone that follows `SET TIME ZONE`.
+fn zone_named(words: &[&str]) -> Result<SessionZone> {
+    let zone = match words {
+        ["interval", offset] | ["interval", offset, "hour", "to", "minute"] => {
+            let sign = if offset.starts_with('-') { -1 } else { 1 };
+            let micros = parse_clock(offset.strip_prefix(['-', '+']).unwrap_or(offset));
+            micros.and_then(|micros| SessionZone::fixed((sign * micros / SECOND).try_into().ok()?))
+        }
+        [_] | ["+" | "-", _] => SessionZone::parse(&words.concat()),
+        _ => None,
+    };
+    zone.ok_or_else(|| {
+        Report::error("22023", format!("there is no time zone \"{}\"", words.join(" ")))
     })
 }
 

@@ -6,7 +6,7 @@ use arrow::{
     error::ArrowError,
 };
 use bytes::BufMut;
-use tallyfold_model::{Code, Error, Result, TimeSpan};
+use tallyfold_model::{Code, Error, Result, TimeSpan, time::Zone};
 use tallyfold_query::EncodedRows;
 use tallyfold_sql::{client_text, postgres_type};
 
@@ -25,11 +25,12 @@ pub fn unwritable(why: ArrowError) -> Error {
 pub fn rows(
     batch: &RecordBatch,
     forms: &[(DataType, bool)],
+    zone: &Zone,
     message_type: u8,
 ) -> Result<EncodedRows> {
     let encode = |(column, (sql_type, is_binary)): (_, &(_, bool))| match is_binary {
         true => binary(column, sql_type),
-        false => text(column, sql_type),
+        false => text(column, sql_type, zone),
     };
     let columns: Result<Vec<_>, _> = batch.columns().iter().zip(forms).map(encode).collect();
     let columns = columns.map_err(unwritable)?;
@@ -61,8 +62,8 @@ fn each<B: AsRef<[u8]>>(
     (0..column.len()).map(|row| column.is_valid(row).then(|| write(row)).transpose()).collect()
 }
 
-fn text(column: &ArrayRef, sql_type: &DataType) -> Result<BinaryArray, ArrowError> {
-    Ok(client_text(column, sql_type)?.into())
+fn text(column: &ArrayRef, sql_type: &DataType, zone: &Zone) -> Result<BinaryArray, ArrowError> {
+    Ok(client_text(column, sql_type, zone)?.into())
 }
 
 fn binary(column: &ArrayRef, sql_type: &DataType) -> Result<BinaryArray, ArrowError> {
@@ -126,7 +127,7 @@ fn binary(column: &ArrayRef, sql_type: &DataType) -> Result<BinaryArray, ArrowEr
                 Ok(out)
             })
         }
-        _ => text(column, sql_type),
+        _ => text(column, sql_type, &Zone::UTC),
     }
 }
 

@@ -17,7 +17,7 @@ use datafusion::{
 use tallyfold_model::{Catalog, Code, Error, Table, TableSpec, View};
 
 use crate::{
-    Statement,
+    Clock, Statement,
     ddl::{self, checked_name, relation_name},
     error::{bad_sql, carry, unsupported},
     plain_view,
@@ -29,11 +29,7 @@ use crate::{
 const WHAT_CAN_BE_DONE: &str =
     "ALTER TABLE can ADD COLUMN, RENAME COLUMN, RENAME TO, and SET (retention = '...')";
 
-pub(crate) fn plan(
-    alter: &ast::AlterTable,
-    catalog: &Catalog,
-    now_micros: i64,
-) -> Result<Statement> {
+pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> Result<Statement> {
     if alter.location.is_some() || alter.on_cluster.is_some() || alter.table_type.is_some() {
         return Err(unsupported(WHAT_CAN_BE_DONE));
     }
@@ -53,7 +49,7 @@ pub(crate) fn plan(
         Ok((view.name.clone(), view.select.clone(), rewritten(view, table, &altered)?))
     };
     let mut views = catalog.views_of(table.id).map(rewrite).collect::<Result<Vec<_>>>()?;
-    views.extend(plain_view::following(catalog, table, &altered, &views, now_micros)?);
+    views.extend(plain_view::following(catalog, table, &altered, &views, clock)?);
     Ok(Statement::AlterTable {
         id: table.id,
         alterations: table.history.alterations.len(),

@@ -18,7 +18,7 @@ use datafusion::{
 };
 use tallyfold_model::{Catalog, TableId};
 
-use crate::{names::Names, table_of};
+use crate::{Clock, names::Names, table_of};
 
 /// The names that the columns of some tables had at an earlier snapshot, in their order.
 pub type FormerColumns = BTreeMap<TableId, Vec<String>>;
@@ -28,7 +28,7 @@ pub(crate) fn is_bound_anew(
     query: Box<ast::Query>,
     catalog: &Catalog,
     former: &FormerColumns,
-    now_micros: i64,
+    clock: Clock,
 ) -> Result<bool> {
     let mut earlier = catalog.clone();
     for (id, table) in &mut earlier.tables {
@@ -37,10 +37,10 @@ pub(crate) fn is_bound_anew(
         columns.truncate(names.len());
         columns.iter_mut().zip(names).for_each(|(column, name)| column.name.clone_from(name));
     }
-    let mut names = Names::new(&earlier, None, Some(now_micros));
+    let mut names = Names::new(&earlier, None, Some(clock));
     names.catalog_of_views = Some(catalog);
     let Ok(then) = names.plan(query.clone()) else { return Ok(false) };
-    let now = Names::new(catalog, None, Some(now_micros)).plan(query)?;
+    let now = Names::new(catalog, None, Some(clock)).plan(query)?;
     Ok(uses(&then, former)? != uses(&now, former)?)
 }
 

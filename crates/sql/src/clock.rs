@@ -19,7 +19,8 @@ use datafusion::{
     },
     logical_expr::{EmptyRelation, Expr, ExprSchemable, LogicalPlan, Projection, ident},
 };
-use tallyfold_model::Result;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Result, time::SessionZone};
 
 use crate::{
     Weight,
@@ -43,6 +44,36 @@ static SCHEMA: LazyLock<SchemaRef> =
 static COLUMNS: LazyLock<DFSchemaRef> =
     LazyLock::new(|| Arc::new(DFSchema::try_from(SCHEMA.clone()).expect("it has one column")));
 
+/// When a statement is asked, and in which zone.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Clock {
+    /// What `now()` stands for.
+    pub(crate) now_micros: i64,
+    pub(crate) zone: SessionZone,
+    /// The zone of a constant instant that has no offset. It is UTC within a view, which must mean
+    /// the same instant to all its readers.
+    pub(crate) zone_of_constants: SessionZone,
+}
+
+impl Clock {
+    /// So many microseconds after the start of 1970, in a session with this zone.
+    pub fn new(now_micros: i64, zone: SessionZone) -> Self {
+        Self { now_micros, zone, zone_of_constants: zone }
+    }
+
+    /// The clock by which the query of a view is read. A materialized view is the same in every session.
+    pub(crate) fn within_view(self, is_materialized: bool) -> Self {
+        let zone = if is_materialized { SessionZone::UTC } else { self.zone };
+        Self { zone, zone_of_constants: SessionZone::UTC, ..self }
+    }
+}
+
+impl From<i64> for Clock {
+    fn from(now_micros: i64) -> Self {
+        Self::new(now_micros, SessionZone::UTC)
+    }
+}
+
 /// All the ways in which a statement reads the clock.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Readings(Vec<Expr>);
@@ -57,11 +88,17 @@ pub(crate) struct Validity {
 
 impl Readings {
     /// Those of a plan that is not yet typed, and of other expressions that went into making it.
-    pub(crate) fn of(plan: &LogicalPlan, others: &[Expr]) -> datafusion::error::Result<Self> {
+    pub(crate) fn of(
+        plan: &LogicalPlan,
+        others: &[Expr],
+        clock: Option<Clock>,
+    ) -> datafusion::error::Result<Self> {
         let mut readings = Self::default();
-        plan.apply_with_subqueries(|step| step.apply_expressions(|expr| readings.search(expr)))?;
+        plan.apply_with_subqueries(|step| {
+            step.apply_expressions(|expr| readings.search(expr, clock))
+        })?;
         for expr in others {
-            readings.search(expr)?;
+            readings.search(expr, clock)?;
         }
         Ok(readings)
     }
@@ -77,12 +114,16 @@ impl Readings {
     }
 
     /// Adds the largest readings within an expression. A bare call of the clock is always one.
-    fn search(&mut self, expr: &Expr) -> datafusion::error::Result<TreeNodeRecursion> {
+    fn search(
+        &mut self,
+        expr: &Expr,
+        clock: Option<Clock>,
+    ) -> datafusion::error::Result<TreeNodeRecursion> {
         expr.apply(|node| {
             if !node.exists(|inner| Ok(is_clock(inner)))? {
                 return Ok(TreeNodeRecursion::Jump);
             }
-            match as_reading(node) {
+            match as_reading(node, clock) {
                 Some(reading) => self.add(reading),
                 None if is_clock(node) => self.add(ident("now")),
                 None => return Ok(TreeNodeRecursion::Continue),
@@ -133,7 +174,7 @@ fn is_clock(node: &Expr) -> bool {
 }
 
 /// The expression typed over the column `now`, if it is nothing but arithmetic on the time.
-fn as_reading(expr: &Expr) -> Option<Expr> {
+fn as_reading(expr: &Expr, clock: Option<Clock>) -> Option<Expr> {
     let is_arithmetic = |node: &Expr| match node {
         Expr::ScalarFunction(call) => ARITHMETIC.split(' ').any(|name| name == call.name()),
         other => {
@@ -155,7 +196,7 @@ fn as_reading(expr: &Expr) -> Option<Expr> {
     let row = EmptyRelation { produce_one_row: true, schema: COLUMNS.clone() };
     let row = Arc::new(LogicalPlan::EmptyRelation(row));
     let select = Projection::try_new(vec![over_column.data().ok()?.alias("reading")], row).ok()?;
-    let typed = typing::typed(LogicalPlan::Projection(select), None).ok()?;
+    let typed = typing::typed(LogicalPlan::Projection(select), clock).ok()?;
     let reading = typed.expressions().pop()?.unalias();
     // A constant text takes the type of whatever it meets, and a computed one does not.
     let is_computed_text =

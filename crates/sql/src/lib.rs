@@ -85,6 +85,7 @@ pub use absence::Absence;
 pub use accuracy::{Accuracy, Caveat};
 pub use aggregate::statistic_of;
 pub use bindings::FormerColumns;
+pub use clock::Clock;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use delete::Delete;
 pub use error::error_of;

@@ -21,8 +21,8 @@ use datafusion::{
     execution::SessionStateDefaults,
     functions_aggregate::{array_agg, grouping, string_agg},
     logical_expr::{
-        AggregateUDF, Expr, GetFieldAccess, HigherOrderUDF, LogicalPlan, ScalarUDF, TableScan,
-        TableSource, WindowUDF,
+        AggregateUDF, Expr, GetFieldAccess, HigherOrderUDF, LogicalPlan, ScalarUDF, SubqueryAlias,
+        TableScan, TableSource, WindowUDF,
         planner::{
             ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr,
             RelationPlanner, TypePlanner,
@@ -33,10 +33,10 @@ use datafusion::{
         sqlparser::ast,
     },
 };
-use tallyfold_model::{Catalog, Code, Error, Table};
+use tallyfold_model::{Catalog, Code, Error, Table, time::SessionZone};
 
 use crate::{
-    InputSize, aggregate,
+    Clock, InputSize, aggregate,
     error::{bad_sql, carry, suggestion, unsupported},
     insert::with_uncommitted,
     relations::OpaqueRelations,
@@ -46,7 +46,7 @@ use crate::{
     syntax,
     system::{self, System},
     types,
-    typing::Typer,
+    typing::{Typer, VIEW_MARKS},
 };
 
 /// DataFusion's functions whose meaning is PostgreSQL's, or harmless beside it.
@@ -136,7 +136,7 @@ pub(crate) struct Names<'a> {
     pub(crate) catalog: &'a Catalog,
     /// Given only to a query about the system.
     pub(crate) system: Option<&'a System>,
-    pub(crate) now_micros: Option<i64>,
+    pub(crate) clock: Option<Clock>,
     /// The arguments of the functions in `FROM`. They are evaluated at once, so the plan lacks them.
     pub(crate) evaluated: RefCell<Vec<Expr>>,
     /// The names of the tables and views that have been looked up.
@@ -152,12 +152,12 @@ impl<'a> Names<'a> {
     pub(crate) fn new(
         catalog: &'a Catalog,
         system: Option<&'a System>,
-        now_micros: Option<i64>,
+        clock: Option<Clock>,
     ) -> Self {
         Self {
             catalog,
             system,
-            now_micros,
+            clock,
             evaluated: RefCell::default(),
             relations: RefCell::default(),
             catalog_of_views: None,
@@ -188,9 +188,26 @@ impl<'a> Names<'a> {
 
     pub(crate) fn view(&self, select: &str) -> Result<Arc<dyn TableSource>> {
         match (self.plan(syntax::parse_query(select)?), self.catalog_of_views) {
-            (Err(_), Some(catalog)) => Names::new(catalog, None, self.now_micros).view(select),
+            (Err(_), Some(catalog)) => Names::new(catalog, None, self.clock).view(select),
             (plan, _) => Ok(Arc::new(Expanded(plan?))),
         }
+    }
+
+    /// Outside UTC, puts a step around a view by which typing knows where [its clock](Clock::within_view) holds.
+    fn marked_as_view(
+        &self,
+        view: Arc<dyn TableSource>,
+        is_materialized: bool,
+    ) -> Result<Arc<dyn TableSource>> {
+        let is_in_zone = self.clock.is_some_and(|clock| clock.zone != SessionZone::UTC);
+        let Some(plan) = view.get_logical_plan().filter(|_| is_in_zone) else { return Ok(view) };
+        if !is_materialized {
+            // The view's readings of the time would be typed by the wrong clock, so the time itself is one.
+            self.evaluated.borrow_mut().push(scalar::call("now", Vec::new()));
+        }
+        let mark = TableReference::bare(VIEW_MARKS[usize::from(is_materialized)]);
+        let marked = SubqueryAlias::try_new(Arc::new(plan.into_owned()), mark)?;
+        Ok(Arc::new(Expanded(LogicalPlan::SubqueryAlias(marked))))
     }
 
     #[recursive::recursive]
@@ -245,10 +262,10 @@ impl ContextProvider for Names<'_> {
             };
         }
         if let (true, Some(view)) = (is_ours, self.catalog.view(name.table())) {
-            return self.view(&view.select);
+            return self.marked_as_view(self.view(&view.select)?, true);
         }
         if let (true, Some(view)) = (is_ours, self.catalog.plain_views.get(name.table())) {
-            return self.plain_view(name.table(), &view.select);
+            return self.marked_as_view(self.plain_view(name.table(), &view.select)?, false);
         }
         let tables = self.catalog.visible_tables().map(|table| table.spec.name.as_str());
         let known = tables.chain(self.catalog.views.values().map(|view| view.name.as_str()));
@@ -264,7 +281,7 @@ impl ContextProvider for Names<'_> {
     ) -> Result<Arc<dyn TableSource>> {
         if name == "generate_series" {
             self.evaluated.borrow_mut().extend(arguments.iter().cloned());
-            let typer = Typer { schema: &DFSchema::empty(), now_micros: self.now_micros };
+            let typer = Typer { schema: &DFSchema::empty(), clock: self.clock };
             return Ok(Arc::new(Expanded(series(arguments, &typer)?)));
         }
         Err(unsupported(format!("\"{name}\" cannot stand in FROM: only tables and views can")))

@@ -76,7 +76,7 @@ fn learn_from(
     let is_typed = EXAMPLES.into_iter().any(|example| {
         let _ends_the_trial = EndOfTrial;
         TRIAL.set(Some(Trial { example, conversions: Vec::new() }));
-        let is_typed = typing::typed(plan.clone(), names.now_micros).is_ok();
+        let is_typed = typing::typed(plan.clone(), names.clock).is_ok();
         for (at, to) in TRIAL.take().into_iter().flat_map(|trial| trial.conversions) {
             match to {
                 DataType::Utf8 => as_texts.push(at),

@@ -17,12 +17,12 @@ use datafusion::{
 use tallyfold_model::{Catalog, Code, Error, PlainView, Table, TableSpec, ViewId};
 
 use crate::{
-    Statement,
+    Clock, Statement,
     alter::{as_before, cannot_follow, full_name, reading_from},
     ddl::relation_name,
     error::{bad_sql, carry, unsupported},
     names::Names,
-    planner::typed,
+    planner::{check_view_in_zone, typed},
     syntax::{self, name_of, shown_name, visit_sources},
     text::STATEMENT_TIME,
     types::canonical,
@@ -33,7 +33,7 @@ use crate::{
 pub(crate) fn create(
     create: &ast::CreateView,
     catalog: &Catalog,
-    now_micros: i64,
+    clock: Clock,
 ) -> Result<Statement> {
     if create.temporary || create.or_alter || create.options != ast::CreateTableOptions::None {
         return Err(unsupported(
@@ -52,9 +52,10 @@ pub(crate) fn create(
     if let Some(replaced) = with_view.plain_views.get_mut(&name).filter(|_| create.or_replace) {
         *replaced = Arc::new(PlainView { id: ViewId(0), select: select.clone() });
     }
-    let names = Names::new(&with_view, None, Some(now_micros));
-    let plan = typing::typed(names.plan(syntax::parse_query(&select)?)?, Some(now_micros))?;
+    let names = Names::new(&with_view, None, Some(clock));
+    let plan = typing::typed(names.plan(syntax::parse_query(&select)?)?, Some(clock))?;
     let fields = plan.schema().fields();
+    check_view_in_zone(&select, catalog, clock, false)?;
 
     if create.columns.len() > fields.len() {
         return Err(bad_sql(format!("\"{name}\" names more columns than its query has")));
@@ -75,7 +76,7 @@ pub(crate) fn create(
     if create.or_replace {
         let types = fields.iter().map(|field| canonical(field.data_type()));
         let columns = Vec::from_iter(columns.into_iter().zip(types));
-        check_replacement(&name, &select, &columns, catalog, now_micros)?;
+        check_replacement(&name, &select, &columns, catalog, clock)?;
     }
     Ok(Statement::CreatePlainView {
         name,
@@ -92,12 +93,11 @@ fn check_replacement(
     select: &str,
     columns: &[(String, DataType)],
     catalog: &Catalog,
-    now_micros: i64,
+    clock: Clock,
 ) -> Result<()> {
     let Some(former) = catalog.plain_views.get(name) else { return Ok(()) };
     // A view that cannot be read has no meaning to keep.
-    let former =
-        syntax::parse_query(&former.select).and_then(|it| typed(it, catalog, Some(now_micros)));
+    let former = syntax::parse_query(&former.select).and_then(|it| typed(it, catalog, Some(clock)));
     let Ok(former) = former else { return Ok(()) };
     let column =
         |field: &FieldRef| (shown_name(field.name()).to_owned(), canonical(field.data_type()));
@@ -111,7 +111,7 @@ fn check_replacement(
         let words = words_of(select)?;
         let takes_all = words.contains("natural") || select.replace("(*)", "").contains('*');
         let is_unseen = |(column, _): &(String, _)| !takes_all && !words.contains(column);
-        let has_plan = |catalog| metadata(select, catalog, now_micros).is_some();
+        let has_plan = |catalog| metadata(select, catalog, clock).is_some();
         if !added.is_some_and(|added| added.iter().all(is_unseen))
             || !has_plan(&after) && has_plan(catalog)
         {
@@ -161,11 +161,11 @@ pub(crate) fn following(
     former: &Table,
     altered: &Table,
     materialized: &[(String, String, String)],
-    now_micros: i64,
+    clock: Clock,
 ) -> Result<Vec<(String, String, String)>> {
     let mut texts = Vec::new();
     for (name, view) in catalog.plain_views_naming(&former.spec.name) {
-        let select = rewritten(&view.select, catalog, former, altered, now_micros);
+        let select = rewritten(&view.select, catalog, former, altered, clock);
         texts.push((name.clone(), view.select.clone(), select.ok_or_else(|| cannot_follow(name))?));
     }
     let mut after = with_table(catalog, altered.clone());
@@ -178,9 +178,7 @@ pub(crate) fn following(
             .and_modify(|view| Arc::make_mut(view).select = select.clone());
     }
     for (name, was, is) in texts.iter().filter(|(_, was, is)| was != is) {
-        if metadata(was, catalog, now_micros).is_some()
-            && metadata(is, &after, now_micros).is_none()
-        {
+        if metadata(was, catalog, clock).is_some() && metadata(is, &after, clock).is_none() {
             return Err(cannot_follow(name));
         }
     }
@@ -193,7 +191,7 @@ fn rewritten(
     catalog: &Catalog,
     former: &Table,
     altered: &Table,
-    now_micros: i64,
+    clock: Clock,
 ) -> Option<String> {
     let name = &former.spec.name;
     if !reads(select, name) {
@@ -206,8 +204,8 @@ fn rewritten(
     // A new column may show in a `*`, or take a name that stood for a column of an outer query.
     // Of a view that has no plan just now, that cannot be ruled out.
     let is_planned_alike = || {
-        let before = metadata(select, catalog, now_micros);
-        before.is_some() && before == metadata(select, &with_columns, now_micros)
+        let before = metadata(select, catalog, clock);
+        before.is_some() && before == metadata(select, &with_columns, clock)
     };
     // A plan has only names, so it does not show that one has passed to another column.
     let may_be_read = |name: &String| {
@@ -232,8 +230,8 @@ fn with_table(catalog: &Catalog, table: Table) -> Catalog {
 }
 
 /// A query's plan as text, in which each column has its table. `None` if it has no plan.
-fn metadata(select: &str, catalog: &Catalog, now_micros: i64) -> Option<String> {
-    let names = Names::new(catalog, None, Some(now_micros));
+fn metadata(select: &str, catalog: &Catalog, clock: Clock) -> Option<String> {
+    let names = Names::new(catalog, None, Some(clock));
     let plan = names.plan(syntax::parse_query(select).ok()?).ok()?;
     Some(plan.display_indent().to_string())
 }

@@ -13,12 +13,12 @@ use datafusion::{
     sql::sqlparser::ast,
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View};
+use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View, time::SessionZone};
 use tallyfold_sandbox::Pool;
 
 use crate::{
-    Delete, FormerColumns, Fragment, Insert, Program, Query, SideStore, Subject, System, alter,
-    bindings,
+    Clock, Delete, FormerColumns, Fragment, Insert, Program, Query, SideStore, Subject, System,
+    alter, bindings,
     clock::Readings,
     ddl, delete,
     error::unsupported,
@@ -170,10 +170,11 @@ impl Planner {
         &self.sides
     }
 
-    /// Plans one statement. `now()` is `now_micros` after the start of 1970.
-    pub fn plan(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<Statement> {
+    /// Plans one statement. A number of microseconds stands for that time in a session in UTC.
+    pub fn plan(&self, sql: &str, catalog: &Catalog, clock: impl Into<Clock>) -> Result<Statement> {
+        let clock = clock.into();
         guarded(sql, || match syntax::parse(sql) {
-            Ok(statement) => self.statement(statement, catalog, now_micros),
+            Ok(statement) => self.statement(statement, catalog, clock),
             Err(error) => {
                 let name = syntax::parse_undrop(sql).ok_or(error)??;
                 Ok(Statement::UndropTable(ddl::relation_name(&name)?))
@@ -193,10 +194,10 @@ impl Planner {
         &self,
         select: Box<ast::Query>,
         catalog: &Catalog,
-        now_micros: i64,
+        clock: Clock,
     ) -> datafusion::error::Result<Query> {
         syntax::check_units(&select)?;
-        self.query(select, &Names::new(catalog, None, Some(now_micros)))
+        self.query(select, &Names::new(catalog, None, Some(clock)))
     }
 
     /// Whether a statement is for [`Self::plan`] or for [`Self::plan_system`].
@@ -210,9 +211,10 @@ impl Planner {
         sql: &str,
         catalog: &Catalog,
         system: &System,
-        now_micros: i64,
+        clock: impl Into<Clock>,
     ) -> Result<Query> {
-        let names = Names::new(catalog, Some(system), Some(now_micros));
+        let clock = clock.into();
+        let names = Names::new(catalog, Some(system), Some(clock));
         guarded(sql, || {
             let query = self.query(syntax::parse_query(sql)?, &names)?;
             match query.fragments.is_empty() {
@@ -227,12 +229,13 @@ impl Planner {
         &self,
         sql: &str,
         catalog: &Catalog,
-        now_micros: i64,
+        clock: impl Into<Clock>,
     ) -> Result<Vec<Option<DataType>>> {
+        let clock = clock.into();
         let mut types = vec![None; parameter_count(sql)?];
         // Whatever is wrong with the statement will be said when it is planned with values.
         for system in [None, Some(&System::default())] {
-            let names = Names::new(catalog, system, Some(now_micros));
+            let names = Names::new(catalog, system, Some(clock));
             let infer = || {
                 let statement = syntax::parse(sql)?;
                 let is_stored = matches!(statement, ast::Statement::Insert(_));
@@ -257,7 +260,7 @@ impl Planner {
         sql: &str,
         catalog: &Catalog,
         former: &FormerColumns,
-        now_micros: i64,
+        clock: Clock,
     ) -> Result<bool> {
         guarded(sql, || {
             let statement = match syntax::parse(sql)? {
@@ -265,14 +268,20 @@ impl Planner {
                 other => other,
             };
             let ast::Statement::Query(query) = statement else { return Ok(false) };
-            bindings::is_bound_anew(query, catalog, former, now_micros)
+            bindings::is_bound_anew(query, catalog, former, clock)
         })
     }
 
     /// A query as one plan over whole tables, typed but not cut, for an independent check to run.
     /// [`crate::table_of`] and [`crate::statistic_of`] say what its scans and aggregates stand for.
-    pub fn whole_plan(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<LogicalPlan> {
-        guarded(sql, || typed(syntax::parse_query(sql)?, catalog, Some(now_micros)))
+    pub fn whole_plan(
+        &self,
+        sql: &str,
+        catalog: &Catalog,
+        clock: impl Into<Clock>,
+    ) -> Result<LogicalPlan> {
+        let clock = clock.into();
+        guarded(sql, || typed(syntax::parse_query(sql)?, catalog, Some(clock)))
     }
 
     /// What each partition keeps ready for a view.
@@ -296,8 +305,8 @@ impl Planner {
 
     fn query(&self, select: Box<ast::Query>, names: &Names) -> datafusion::error::Result<Query> {
         let plan = names.plan(select)?;
-        let readings = Readings::of(&plan, &names.evaluated.take())?;
-        let (typed, sql_types) = typing::typed_with_kinds(plan, names.now_micros)?;
+        let readings = Readings::of(&plan, &names.evaluated.take(), names.clock)?;
+        let (typed, sql_types) = typing::typed_with_kinds(plan, names.clock)?;
         let mut query = Query::new(typed, readings, self.session().map_err(crate::error::carry)?)?;
         for (column, sql_type) in query.columns.iter_mut().zip(sql_types) {
             if holds(&sql_type, is_wall_clock) {
@@ -324,10 +333,10 @@ impl Planner {
         &self,
         statement: ast::Statement,
         catalog: &Catalog,
-        now_micros: i64,
+        clock: Clock,
     ) -> datafusion::error::Result<Statement> {
         use ast::ObjectType::{MaterializedView, Table, View};
-        let query = |query| self.select(query, catalog, now_micros);
+        let query = |query| self.select(query, catalog, clock);
         Ok(match statement {
             ast::Statement::Query(select) => Statement::Query(query(select)?),
             ast::Statement::Explain { analyze, statement, options, format, .. } => {
@@ -345,7 +354,7 @@ impl Planner {
                 if_not_exists: create.if_not_exists,
             },
             ast::Statement::CreateView(create) if !create.materialized => {
-                plain_view::create(&create, catalog, now_micros)?
+                plain_view::create(&create, catalog, clock)?
             }
             ast::Statement::CreateView(create) => {
                 if create.or_replace
@@ -371,13 +380,14 @@ impl Planner {
                         "a materialized view must read a table, not another view",
                     ));
                 }
+                check_view_in_zone(&select, catalog, clock, true)?;
                 let table = ddl::view_fragment(typed(query, catalog, None)?)?.table;
                 let alterations = catalog.tables[&table].history.alterations.len();
                 let if_not_exists = create.if_not_exists;
                 Statement::CreateView { name, table, alterations, select, if_not_exists }
             }
-            ast::Statement::AlterTable(alter) => alter::plan(&alter, catalog, now_micros)?,
-            ast::Statement::Insert(insert) => insert::plan(self, insert, catalog, now_micros)?,
+            ast::Statement::AlterTable(alter) => alter::plan(&alter, catalog, clock)?,
+            ast::Statement::Insert(insert) => insert::plan(self, insert, catalog, clock)?,
             ast::Statement::Drop {
                 object_type: kind @ (Table | View | MaterializedView),
                 if_exists,
@@ -424,9 +434,27 @@ impl Planner {
 pub(crate) fn typed(
     query: Box<ast::Query>,
     catalog: &Catalog,
-    now_micros: Option<i64>,
+    clock: Option<Clock>,
 ) -> datafusion::error::Result<LogicalPlan> {
-    typing::typed(Names::new(catalog, None, now_micros).plan(query)?, now_micros)
+    typing::typed(Names::new(catalog, None, clock).plan(query)?, clock)
+}
+
+/// Refuses a view that would mean something else once it is stored, since its zone is not stored with it.
+pub(crate) fn check_view_in_zone(
+    select: &str,
+    catalog: &Catalog,
+    clock: Clock,
+    is_materialized: bool,
+) -> datafusion::error::Result<()> {
+    let plan = |clock| typed(syntax::parse_query(select)?, catalog, Some(clock));
+    if clock.zone == SessionZone::UTC || plan(clock)? == plan(clock.within_view(is_materialized))? {
+        return Ok(());
+    }
+    let advice = match is_materialized {
+        true => format!("write AT TIME ZONE '{}'", clock.zone.in_expressions()),
+        false => "give each constant instant its offset or zone".into(),
+    };
+    Err(unsupported(format!("a view does not keep the session's time zone; {advice}")))
 }
 
 /// Runs `plan` on a stack that is deep enough for any statement within the limits, and says where

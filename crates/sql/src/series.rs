@@ -12,13 +12,14 @@ use datafusion::{
     error::Result,
     logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, ident},
 };
+use tallyfold_model::time::Zone;
 
 use crate::{
     error::{bad_sql, unsupported},
     names::in_memory,
     scalar,
     types::{INTERVAL, TIMESTAMP, common, digits, wall_clock, with_timestamps},
-    typing::{Typer, are_wall_clock},
+    typing::{Typer, are_wall_clock, relabel},
 };
 
 /// The rows of `generate_series(first, last [, step])`, of integers or of timestamps.
@@ -67,16 +68,22 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
             TimestampMicrosecond(Some(first), _),
             TimestampMicrosecond(Some(last), _),
             IntervalMonthDayNano(Some(step)),
-        ] => steps(first, last, |micros| scalar::shift(micros, step, 1).ok()),
+        ] => {
+            let zone = if of == TIMESTAMP { typer.session_zone().rules() } else { Zone::UTC };
+            steps(first, last, |micros| scalar::shift_in_zone(micros, step, 1, &zone).ok())
+        }
         _ => Err(bad_sql("\"generate_series\" takes three constants: first, last and step")),
     };
     let values: ArrayRef = Arc::new(Int64Array::from(values?));
     let values = cast(&values, &with_timestamps(&of, &TIMESTAMP))?;
     let rows = in_memory(RecordBatch::try_from_iter([("value", values)])?)?;
-    let column = scalar::cast(ident("value"), &shown)?.alias("generate_series");
+    let column = match of.is_temporal() {
+        true => relabel(ident("value"), &shown)?,
+        false => scalar::cast(ident("value"), &shown)?,
+    };
     // Two scans of one name count as equal whatever their rows, and only one of them may be run.
     let name = TableReference::bare(format!("series {constants:?}"));
-    LogicalPlanBuilder::scan(name, rows, None)?.project([column])?.build()
+    LogicalPlanBuilder::scan(name, rows, None)?.project([column.alias("generate_series")])?.build()
 }
 
 fn steps(first: i64, last: i64, next: impl Fn(i64) -> Option<i64>) -> Result<Vec<i64>> {

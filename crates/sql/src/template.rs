@@ -21,10 +21,10 @@ use datafusion::{
     logical_expr::Expr,
     sql::sqlparser::ast::{self, Visitor, VisitorMut},
 };
-use tallyfold_model::{Catalog, Table};
+use tallyfold_model::{Catalog, Table, time::SessionZone};
 
 use crate::{
-    Planner, Query,
+    Clock, Planner, Query,
     clock::Validity,
     error::carry,
     planner::guarded,
@@ -44,6 +44,7 @@ pub(crate) struct Templates(VecDeque<Template>);
 
 struct Template {
     statement: Box<ast::Query>,
+    zone: SessionZone,
     query: Query,
     validity: Validity,
 }
@@ -55,7 +56,7 @@ impl Templates {
         planner: &Planner,
         sql: &str,
         catalog: &Catalog,
-        now_micros: i64,
+        clock: Clock,
     ) -> Option<Query> {
         if sql.len() > LONGEST_STATEMENT_BYTES {
             return None;
@@ -63,13 +64,13 @@ impl Templates {
         let planning = || {
             let mut statement = syntax::parse_query(sql)?;
             let conditions = take_conditions(&mut statement, catalog);
-            let mut query = self.template(planner, statement, catalog, now_micros)?;
+            let mut query = self.template(planner, statement, catalog, clock)?;
             // Where a join runs depends on its inputs' conditions.
             if !query.joins.inputs.is_empty() {
                 return Ok(None);
             }
             for (at, condition) in conditions.into_iter().enumerate() {
-                let planned = planner.select(Box::new(condition), catalog, now_micros)?;
+                let planned = planner.select(Box::new(condition), catalog, clock)?;
                 if query.fill_condition(&placeholder(at), planned).is_none() {
                     return Ok(None);
                 }
@@ -84,15 +85,15 @@ impl Templates {
         planner: &Planner,
         statement: Box<ast::Query>,
         catalog: &Catalog,
-        now_micros: i64,
+        clock: Clock,
     ) -> Result<Query> {
-        let known = self.0.iter().position(|template| template.statement == statement);
+        let known = self.0.iter().position(|it| it.zone == clock.zone && it.statement == statement);
         let template = match known.and_then(|at| self.0.remove(at)) {
-            Some(template) if template.validity.includes(now_micros) => template,
+            Some(template) if template.validity.includes(clock.now_micros) => template,
             _ => {
-                let query = planner.select(statement.clone(), catalog, now_micros)?;
-                let validity = query.readings.validity(now_micros).map_err(carry)?;
-                Template { statement, query, validity }
+                let query = planner.select(statement.clone(), catalog, clock)?;
+                let validity = query.readings.validity(clock.now_micros).map_err(carry)?;
+                Template { statement, zone: clock.zone, query, validity }
             }
         };
         self.0.truncate(MOST_TEMPLATES - 1);

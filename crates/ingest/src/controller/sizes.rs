@@ -35,8 +35,10 @@ pub async fn of_tables(
     catalog: &Catalog,
 ) -> Result<BTreeMap<TableId, u64>> {
     let (layout, snapshot, limit) = (ledger.layout(), ledger.applied(), ledger.stretched(TIMEOUT));
-    let workers = layout.members.values().filter(|member| member.roles.worker);
-    let calls = Vec::from_iter(workers.map(|worker| net.probe(worker.id, &ProbeSizes, limit)));
+    let mut calls = Vec::new();
+    for worker in layout.members.values().filter(|member| member.roles.worker) {
+        calls.push(net.probe(worker.id, &ProbeSizes, limit));
+    }
     let mut largest = BTreeMap::<Shard, u64>::new();
     for (shard, bytes) in join_all(calls).await.into_iter().flatten().flatten() {
         let known = largest.entry(shard).or_default();

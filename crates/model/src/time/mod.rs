@@ -3,6 +3,7 @@
 //! A timestamp is a count of microseconds since 1970, and a date a count of days.
 
 mod parse;
+mod session;
 mod zone;
 
 use std::ops::Range;
@@ -12,6 +13,7 @@ pub use parse::{
     Source, Written, digits, fraction, parse_clock, parse_date, parse_instant, parse_instant_in,
     parse_time, parse_wall_clock,
 };
+pub use session::{SessionZone, offset_text};
 pub use zone::Zone;
 
 /// The microseconds in a second.

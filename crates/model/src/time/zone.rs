@@ -52,17 +52,21 @@ impl Zone {
     /// An abbreviation, a name in the database, or an offset as POSIX writes it. In that form
     /// the sign is the opposite of ISO 8601's: `+02` and `UTC+2` are west of Greenwich.
     pub fn named(name: &str) -> Option<Self> {
-        let is_listed = |names: &str| names.split(' ').any(|it| it.eq_ignore_ascii_case(name));
-        if let Some((_, hours)) = ABBREVIATIONS.into_iter().find(|(names, _)| is_listed(names)) {
+        if let Some(hours) = abbreviation(name) {
             return Self::fixed(hours * 3600);
         }
-        Self::in_database(name).or_else(|| {
+        Self::in_database(name.strip_prefix(':').unwrap_or(name)).or_else(|| {
             let offset = name.trim_start_matches(|letter: char| letter.is_ascii_alphabetic());
             Self::fixed(-offset_seconds(offset)?)
         })
     }
 
-    /// The same after a time, where an offset may follow only a zone's name: `PM+01` is none.
+    /// A name in the database, with a colon before it if it would be taken for an abbreviation.
+    pub(super) fn unambiguous(name: &str) -> String {
+        format!("{}{name}", if abbreviation(name).is_some() { ":" } else { "" })
+    }
+
+    /// As [`Self::named`] after a time, where an offset may follow only a zone's name: `PM+01` is none.
     pub(super) fn named_after_time(name: &str) -> Option<Self> {
         Self::named(name.trim_end_matches(|sign: char| !sign.is_ascii_alphabetic()))?;
         Self::named(name)
@@ -130,6 +134,11 @@ impl Zone {
 fn with_the_same_rules(time: i64) -> Option<Timestamp> {
     let near = if timestamp(time)? < CYCLE { time } else { CYCLE + time % CYCLE };
     Timestamp::from_second(near.div_euclid(SECOND)).ok()
+}
+
+fn abbreviation(name: &str) -> Option<i32> {
+    let is_listed = |names: &str| names.split(' ').any(|it| it.eq_ignore_ascii_case(name));
+    ABBREVIATIONS.into_iter().find(|(names, _)| is_listed(names)).map(|(_, hours)| hours)
 }
 
 fn micros(offset: Offset) -> i64 {

@@ -15,7 +15,7 @@ use pgwire::messages::{
     copy::{CopyDone, CopyInResponse, CopyOutResponse},
 };
 use tallyfold_host::aside;
-use tallyfold_model::{Code, Column, Error};
+use tallyfold_model::{Code, Column, Error, time::SessionZone};
 use tallyfold_query::Answer;
 use tallyfold_sql::{CopyFormat, CopyOptions};
 
@@ -43,9 +43,10 @@ pub async fn begin_in(
     link: &mut Link,
     options: CopyOptions,
     columns: Vec<Column>,
+    zone: SessionZone,
 ) -> Result<RowReader> {
     let (format, count, formats) = formats(&options, columns.len());
-    let reader = RowReader::new(options, columns)?;
+    let reader = RowReader::new(options, columns)?.in_zone(zone.rules());
     link.send(Backend::CopyInResponse(CopyInResponse::new(format, count, formats))).await?;
     link.flush().await.map(|()| reader)
 }
@@ -82,10 +83,11 @@ pub async fn send(
     cancel: &Cancel,
     answer: Answer,
     options: CopyOptions,
+    zone: SessionZone,
 ) -> Result<usize> {
     let (format, count, formats) = formats(&options, answer.columns.len());
-    let writer = RowWriter::new(options.clone(), &answer.columns)?;
-    let cache_key = format!("copy {options:?} {:?}", writer.forms).into();
+    let writer = RowWriter::new(options.clone(), &answer.columns, zone.rules())?;
+    let cache_key = format!("copy {options:?} {:?} {zone}", writer.forms).into();
     link.send(Backend::CopyOutResponse(CopyOutResponse::new(format, count, formats))).await?;
     link.send_encoded(&writer.header_line()?).await?;
 

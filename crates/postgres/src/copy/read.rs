@@ -15,7 +15,10 @@ use arrow::{
     },
 };
 use bytes::{Buf, BytesMut};
-use tallyfold_model::{Code, Column, ColumnType, Error, Result};
+use tallyfold_model::{
+    Code, Column, ColumnType, Error, Result,
+    time::{Zone, parse_instant_in},
+};
 use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions};
 
 use super::{
@@ -45,6 +48,8 @@ pub struct RowReader {
     enough_bytes: usize,
     stage: Stage,
     rows_read: usize,
+    /// The zone of a time that names none.
+    zone: Zone,
 }
 
 #[derive(PartialEq)]
@@ -68,7 +73,12 @@ impl RowReader {
             enough_bytes: PIECE_BYTES,
             stage: if has_header { Stage::Header } else { Stage::Rows },
             rows_read: 0,
+            zone: Zone::UTC,
         })
+    }
+
+    pub(super) fn in_zone(self, zone: Zone) -> Self {
+        Self { zone, ..self }
     }
 
     /// Rows after the end mark are an error, where PostgreSQL would drop them in silence.
@@ -195,7 +205,9 @@ impl RowReader {
                 ColumnType::Text if value.contains(&0) => {
                     return Err(malformed("a zero byte is not UTF-8 that a text may hold"));
                 }
-                ColumnType::Timestamp if is_written && let Some(time) = as_in_sql(value) => {
+                ColumnType::Timestamp
+                    if is_written && let Some(time) = as_in_sql(value, &self.zone) =>
+                {
                     builder.append_value(time);
                 }
                 _ => builder.append_value(value),
@@ -271,8 +283,8 @@ impl Cells<'_> {
 }
 
 /// A timestamp in any form that SQL takes, in one that a batch does.
-fn as_in_sql(written: &[u8]) -> Option<String> {
-    let micros = tallyfold_model::time::parse_instant(str::from_utf8(written).ok()?.trim_ascii())?;
+fn as_in_sql(written: &[u8], zone: &Zone) -> Option<String> {
+    let micros = parse_instant_in(str::from_utf8(written).ok()?.trim_ascii(), zone)?;
     Some(chrono::DateTime::from_timestamp_micros(micros)?.to_rfc3339())
 }
 

@@ -8,7 +8,7 @@ use arrow::{
 };
 use bytes::BufMut;
 use pgwire::messages::copy::MESSAGE_TYPE_BYTE_COPY_DATA;
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Code, Error, Result, time::Zone};
 use tallyfold_query::EncodedRows;
 use tallyfold_sql::{CopyFormat, CopyHeader, CopyOptions, OutputColumn, client_text};
 
@@ -25,10 +25,11 @@ pub struct RowWriter {
     /// As [`value::rows`] takes them.
     pub forms: Arc<[(DataType, bool)]>,
     is_always_quoted: Arc<[bool]>,
+    zone: Zone,
 }
 
 impl RowWriter {
-    pub fn new(options: CopyOptions, columns: &[OutputColumn]) -> Result<Self> {
+    pub fn new(options: CopyOptions, columns: &[OutputColumn], zone: Zone) -> Result<Self> {
         let names = Vec::from_iter(columns.iter().map(|column| column.name.as_str()));
         let is_always_quoted = options.force_quote.among(&names)?.into();
         let is_binary = options.format == CopyFormat::Binary;
@@ -38,6 +39,7 @@ impl RowWriter {
             forms,
             names: names.into_iter().map(Into::into).collect(),
             is_always_quoted,
+            zone,
         })
     }
 
@@ -71,10 +73,10 @@ impl RowWriter {
     pub fn rows(&self, batch: &RecordBatch) -> Result<EncodedRows> {
         if self.options.format == CopyFormat::Binary {
             // A row is laid out as in the extended protocol.
-            return value::rows(batch, &self.forms, MESSAGE_TYPE_BYTE_COPY_DATA);
+            return value::rows(batch, &self.forms, &self.zone, MESSAGE_TYPE_BYTE_COPY_DATA);
         }
         let text = |(column, (sql_type, _)): (_, &(_, _))| {
-            client_text(column, sql_type).map_err(value::unwritable)
+            client_text(column, sql_type, &self.zone).map_err(value::unwritable)
         };
         let columns: Vec<StringArray> =
             batch.columns().iter().zip(&*self.forms).map(text).collect::<Result<_>>()?;

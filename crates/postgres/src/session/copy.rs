@@ -33,7 +33,8 @@ impl Session {
         let request = self.request(link, sql).await?;
         let front = &self.door.front;
         let table = self.cancel.or(link, front.table_to_write(table, &request)).await??;
-        let reader = copy::begin_in(link, options, listed_columns(&table, columns)?).await?;
+        let reader =
+            copy::begin_in(link, options, listed_columns(&table, columns)?, request.zone).await?;
         self.transaction.statements_run += 1;
 
         let mut failure = None;
@@ -58,6 +59,6 @@ impl Session {
         if let Some(notice) = notice {
             link.send(notice.into()).await?;
         }
-        copy::send(link, &self.cancel, answer, options).await
+        copy::send(link, &self.cancel, answer, options, self.settings.zone()).await
     }
 }

@@ -128,7 +128,8 @@ impl Session {
     /// `words` are those that follow `FETCH`. No row is taken until the result is sent.
     pub(super) fn fetch(&self, words: &[&str]) -> Result<Rows> {
         let (cursor, count) = self.cursor_and_count(words)?;
-        let rows = Rows::of(cursor.columns.clone(), cursor.next_rows(count), None);
+        let rows = Rows::of(cursor.columns.clone(), cursor.next_rows(count), None)
+            .in_zone(self.settings.zone());
         Ok(rows.counted_as("FETCH"))
     }
 

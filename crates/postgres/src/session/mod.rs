@@ -138,7 +138,9 @@ impl Session {
             });
         }
         let rows = match has_rows(&answer) {
-            true => Rows::of(answer.columns, answer.rows, answer.cached),
+            true => {
+                Rows::of(answer.columns, answer.rows, answer.cached).in_zone(self.settings.zone())
+            }
             false => completion(&tag_of(&words), answer.rows_affected),
         };
         Ok(rows.with(notice))

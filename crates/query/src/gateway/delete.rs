@@ -63,8 +63,9 @@ async fn count_rows(
     count: &str,
     transaction: &Transaction,
 ) -> Result<(Option<CountedRows>, u64)> {
-    let Statement { gateway, catalog, now_micros, .. } = statement;
-    let planned = gateway.planner.sandboxed().plan(count, catalog, *now_micros, false).await?;
+    let Statement { gateway, catalog, .. } = statement;
+    let planned =
+        gateway.planner.sandboxed().plan(count, catalog, statement.clock(), false).await?;
     let Planned::Query(query) = planned else { return Err(Error::met_a_bug()) };
     let is_one_pass = query.is_at_last_stage();
     let fragment = match &query.fragments[..] {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{Dependencies, Step, Transaction};
 use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Result, Right, Rights, Snapshot, Table, ZoneMap,
+    time::SessionZone,
 };
 use tallyfold_sql::{Caveat, Insert, NamesRead, OutputColumn};
 use tokio::time::Instant;
@@ -52,6 +53,8 @@ pub struct QueryRequest {
     pub transaction: Option<Transaction>,
     /// What `now()` stands for throughout that transaction. Its first statement sets it.
     pub began_micros: Option<Arc<OnceLock<i64>>>,
+    /// Its session's time zone.
+    pub zone: SessionZone,
     /// Where it notes what it begins to read. Even if it then fails, its error may tell of those rows.
     pub begun_reads: Option<Arc<Mutex<Vec<BegunRead>>>>,
     /// Whether that transaction must change nothing.
@@ -118,6 +121,7 @@ impl QueryRequest {
             token: None,
             transaction: None,
             began_micros: None,
+            zone: SessionZone::UTC,
             begun_reads: None,
             is_read_only: false,
             own_rows: None,

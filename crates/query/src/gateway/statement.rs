@@ -6,7 +6,7 @@ use std::sync::{Arc, atomic::Ordering};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
-use tallyfold_sql::{LONG_TEXT_BYTES, Planned, PlannedQuery};
+use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
@@ -149,12 +149,16 @@ impl<'a> Statement<'a> {
         if self.gateway.has_no_ddl_after(self.catalog.last_ddl) { newest } else { self.required }
     }
 
+    pub fn clock(&self) -> Clock {
+        Clock::new(self.now_micros, self.request.zone)
+    }
+
     /// Fails if the caller lacks the right to what was planned.
     pub async fn plan(&mut self) -> Result<Planned> {
         self.take_place().await?;
         let QueryRequest { sql, .. } = self.request;
         let sandboxed = self.gateway.planner.sandboxed();
-        let planning = sandboxed.plan(sql, &self.catalog, self.now_micros, self.request.cache);
+        let planning = sandboxed.plan(sql, &self.catalog, self.clock(), self.request.cache);
         let outcome = timeout_at(self.deadline, Box::pin(planning)).await;
         let planned = outcome.map_err(|_| self.request.too_late())??;
         if matches!(planned, Planned::Change(_)) {

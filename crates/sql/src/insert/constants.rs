@@ -11,11 +11,15 @@ use arrow::{
     compute::interleave,
     datatypes::DataType,
 };
+use chrono::DateTime;
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, CastKind, ExactNumberInfo, Expr, UnaryOperator, Value},
 };
-use tallyfold_model::Column;
+use tallyfold_model::{
+    Column,
+    time::{SessionZone, parse_instant_in},
+};
 
 use super::{check_assignable, converted};
 use crate::{error::carry, error_of, types};
@@ -38,16 +42,19 @@ struct Run<'a> {
 pub(super) fn evaluate(
     rows: &[&mut Vec<Expr>],
     columns: &[Column],
+    zone: SessionZone,
 ) -> Result<Option<Vec<ArrayRef>>> {
-    let column = |(at, column)| evaluate_column(rows.iter().map(|row| &row[at]), column);
+    let column = |(at, column)| evaluate_column(rows.iter().map(|row| &row[at]), column, zone);
     columns.iter().enumerate().map(column).collect()
 }
 
 fn evaluate_column<'a>(
     cells: impl Iterator<Item = &'a Expr>,
     column: &Column,
+    zone: SessionZone,
 ) -> Result<Option<ArrayRef>> {
     let to = column.column_type.arrow();
+    let rules = zone.rules();
     let mut runs: Vec<Run> = Vec::new();
     // For each row, an array and a position in it. The first array is a single NULL.
     let mut places = Vec::new();
@@ -58,6 +65,18 @@ fn evaluate_column<'a>(
         let Some(text) = constant.text else {
             places.push((0, 0));
             continue;
+        };
+        // A plain instant is given its offset. Any other cast that goes by the zone is the planner's.
+        let goes_by_zone = |it: &DataType| *it == types::TIMESTAMP && zone != SessionZone::UTC;
+        let text = match constant.casts.iter().chain([&to]).filter(|it| goes_by_zone(it)).count() {
+            0 => text,
+            all if all > constant.casts.len()
+                && let Some(micros) = parse_instant_in(text.trim_ascii(), &rules)
+                && let Some(instant) = DateTime::from_timestamp_micros(micros) =>
+            {
+                instant.to_rfc3339().into()
+            }
+            _ => return Ok(None),
         };
         let at = runs.iter().position(|run| run.casts == constant.casts).unwrap_or_else(|| {
             runs.push(Run { casts: constant.casts, literals: Vec::new() });

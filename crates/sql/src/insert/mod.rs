@@ -15,12 +15,14 @@ use datafusion::{
     sql::sqlparser::ast::{self, Expr, SetExpr, TableObject},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Code, Column, ColumnType, Error, Table, TableId};
+use tallyfold_model::{
+    Catalog, Code, Column, ColumnType, Error, Table, TableId, time::SessionZone,
+};
 
 pub use self::uncommitted::encode_rows;
 pub(crate) use self::uncommitted::with_uncommitted;
 use crate::{
-    OutputColumn, Planner, Statement,
+    Clock, OutputColumn, Planner, Statement,
     ddl::{column_position, relation_name},
     error::{bad_sql, carry, unsupported},
     error_of,
@@ -87,7 +89,7 @@ pub(crate) fn plan(
     planner: &Planner,
     insert: ast::Insert,
     catalog: &Catalog,
-    now_micros: i64,
+    clock: Clock,
 ) -> Result<Statement> {
     let (table, mut columns, mut query) = parts(insert, catalog)?;
     if let Some(mut rows) = plain_values(&mut query) {
@@ -98,7 +100,7 @@ pub(crate) fn plan(
         columns.fit(width)?;
         let cells = rows.iter_mut().flat_map(|row| row.iter_mut());
         cells.filter(|cell| is_default(cell)).for_each(|it| *it = Expr::value(ast::Value::Null));
-        if let Some(arrays) = constants::evaluate(&rows, &columns.list)? {
+        if let Some(arrays) = constants::evaluate(&rows, &columns.list, clock.zone)? {
             let rows = write_batch(&named(&columns.list, arrays)?).map_err(carry)?;
             let source = Source::Constants(rows.into());
             return Ok(Statement::Insert(Insert {
@@ -111,14 +113,14 @@ pub(crate) fn plan(
     }
 
     let select = syntax::sql_of(&query);
-    let mut given = planner.select(query, catalog, now_micros)?.columns;
+    let mut given = planner.select(query, catalog, clock)?.columns;
     columns.fit(given.len())?;
     for (given, column) in given.iter().zip(&columns.list) {
         check_assignable(&given.data_type, column)?;
     }
-    let converted = with_typed_conversions(&select, &given, &columns.list);
+    let converted = with_typed_conversions(&select, &given, &columns.list, clock.zone);
     if let Some(converted) = &converted {
-        given = planner.select(syntax::parse_query(converted)?, catalog, now_micros)?.columns;
+        given = planner.select(syntax::parse_query(converted)?, catalog, clock)?.columns;
     }
     let types = given.iter().map(OutputColumn::type_name).collect();
     let source = Source::Query(converted.unwrap_or(select), types);
@@ -131,6 +133,7 @@ fn with_typed_conversions(
     select: &str,
     given: &[OutputColumn],
     columns: &[Column],
+    zone: SessionZone,
 ) -> Option<String> {
     let names = Vec::from_iter((0..given.len()).map(|at| format!("c{at}")));
     let value = |((name, given), column): ((&String, &OutputColumn), &Column)| match (
@@ -142,6 +145,8 @@ fn with_typed_conversions(
             format!("{name}::numeric(38, {scale})")
         }
         (from, DataType::Utf8) if holds(from, DataType::is_temporal) => format!("{name}::text"),
+        (_, DataType::Timestamp(..)) if zone != SessionZone::UTC => format!("{name}::timestamptz"),
+        (_, DataType::Date32) if zone != SessionZone::UTC => format!("{name}::date"),
         _ => name.clone(),
     };
     let values = Vec::from_iter(names.iter().zip(given).zip(columns).map(value));

@@ -18,8 +18,8 @@ use tallyfold_model::{Catalog, Code, Error, Result, Right, TableId};
 use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
-    Absence, Accuracy, Caveat, FormerColumns, JoinStatistics, SideVersion, Statement, Subject,
-    System, pipeline::Pipeline,
+    Absence, Accuracy, Caveat, Clock, FormerColumns, JoinStatistics, SideVersion, Statement,
+    Subject, System, pipeline::Pipeline,
 };
 
 /// About the most rows, in bytes, that one message of a stream holds. A single row may be larger.
@@ -34,7 +34,7 @@ pub(super) struct Source {
     /// The number of its catalog.
     pub(super) catalog: u64,
     pub(super) system: Option<SystemRows>,
-    pub(super) now_micros: i64,
+    pub(super) clock: Clock,
     /// Whether it may be made from a template, and be kept for more than one run.
     pub(super) may_cache: bool,
     /// The sizes by which its joins are placed, once they are known.
@@ -67,7 +67,7 @@ pub(super) enum Request {
     ParameterTypes {
         sql: String,
         catalog: u64,
-        now_micros: i64,
+        clock: Clock,
     },
     Plan(Arc<Source>),
     IsBoundAnew(Arc<Source>, FormerColumns),

@@ -40,7 +40,7 @@ pub use self::{
     query::{PlannedQuery, rows_within},
     service::SqlService,
 };
-use crate::{Statement, Subject, System, Weight, error_of, quoted_name, syntax};
+use crate::{Clock, Statement, Subject, System, Weight, error_of, quoted_name, syntax};
 
 /// Every node plans a view for itself, outside any sandbox. So planning one must be about this cheap.
 const VIEW_USAGE: Usage = Usage { grown_bytes: 8 << 20, cpu_time: Duration::from_millis(100) };
@@ -92,10 +92,11 @@ impl Sandboxed {
         self: &Arc<Self>,
         sql: &str,
         catalog: &Arc<Catalog>,
-        now_micros: i64,
+        clock: impl Into<Clock>,
         may_cache: bool,
     ) -> Result<Planned> {
-        self.plan_with(sql, catalog, None, now_micros, may_cache).await
+        let clock = clock.into();
+        self.plan_with(sql, catalog, None, clock, may_cache).await
     }
 
     /// As [`crate::Planner::plan_system`].
@@ -104,9 +105,10 @@ impl Sandboxed {
         sql: &str,
         catalog: &Arc<Catalog>,
         system: &System,
-        now_micros: i64,
+        clock: impl Into<Clock>,
     ) -> Result<PlannedQuery> {
-        match self.plan_with(sql, catalog, Some(system), now_micros, false).await? {
+        let clock = clock.into();
+        match self.plan_with(sql, catalog, Some(system), clock, false).await? {
             Planned::Query(query) => Ok(query),
             _ => Err(Error::met_a_bug()),
         }
@@ -117,7 +119,7 @@ impl Sandboxed {
         sql: &str,
         catalog: &Arc<Catalog>,
         system: Option<&System>,
-        now_micros: i64,
+        clock: Clock,
         may_cache: bool,
     ) -> Result<Planned> {
         syntax::check_text(sql).map_err(error_of)?;
@@ -127,7 +129,7 @@ impl Sandboxed {
             sql: sql.into(),
             catalog: catalog.number,
             system: system.map(SystemRows::of).transpose()?,
-            now_micros,
+            clock,
             may_cache,
             joins: None,
         });
@@ -177,7 +179,7 @@ impl Sandboxed {
                 sql: format!("CREATE MATERIALIZED VIEW {} AS {select}", quoted_name(name)),
                 catalog: catalog.number,
                 system: None,
-                now_micros: 0,
+                clock: 0.into(),
                 may_cache: false,
                 joins: None,
             };
@@ -212,11 +214,11 @@ impl Sandboxed {
         &self,
         sql: &str,
         catalog: &Arc<Catalog>,
-        now_micros: i64,
+        clock: impl Into<Clock>,
     ) -> Result<Vec<Option<DataType>>> {
+        let clock = clock.into();
         let catalog = self.numbered(catalog);
-        let request =
-            Request::ParameterTypes { sql: sql.into(), catalog: catalog.number, now_micros };
+        let request = Request::ParameterTypes { sql: sql.into(), catalog: catalog.number, clock };
         match call_with(&mut self.pool.lease(None).await?, &request, &catalog).await? {
             (Reply::ParameterTypes { are_known }, schema) => {
                 let (schema, _) = messages::read_rows(schema)?;

@@ -130,7 +130,7 @@ impl PlannedQuery {
             sql_type: sql_types.field(at).data_type().clone(),
             bound,
         });
-        let validity = Readings::decode(&metadata.readings)?.validity(source.now_micros)?;
+        let validity = Readings::decode(&metadata.readings)?.validity(source.clock.now_micros)?;
         Ok(Self {
             columns: columns.collect(),
             caveats: metadata.caveats,

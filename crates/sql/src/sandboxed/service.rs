@@ -28,8 +28,8 @@ use super::{
     },
 };
 use crate::{
-    Fragment, JoinInput, Planner, Query, Statement, Weight, error_of, lookup::stages::SideFacts,
-    program::Compiled, stream, template::Templates, wire,
+    Clock, Fragment, JoinInput, Planner, Query, Statement, Weight, error_of,
+    lookup::stages::SideFacts, program::Compiled, stream, template::Templates, wire,
 };
 
 /// So many plans wait for their fragments, or for their next run. Older ones are forgotten, and made again if need be.
@@ -98,8 +98,8 @@ impl SqlService {
             }
             Request::Subject(sql) => Reply::Subject(self.planner.subject(&sql)?),
             Request::CheckSyntax(sql) => self.planner.check_syntax(&sql).map(|()| Reply::Done)?,
-            Request::ParameterTypes { sql, catalog, now_micros } => match self.catalog(catalog) {
-                Some(catalog) => return self.parameter_types(&sql, &catalog, now_micros),
+            Request::ParameterTypes { sql, catalog, clock } => match self.catalog(catalog) {
+                Some(catalog) => return self.parameter_types(&sql, &catalog, clock),
                 None => Reply::NeedsCatalog,
             },
             Request::Plan(source) => match self.catalog(source.catalog) {
@@ -108,8 +108,8 @@ impl SqlService {
             },
             Request::IsBoundAnew(source, former) => match self.catalog(source.catalog) {
                 Some(catalog) => {
-                    let Source { sql, now_micros, .. } = &*source;
-                    let is_anew = self.planner.is_bound_anew(sql, &catalog, &former, *now_micros);
+                    let Source { sql, clock, .. } = &*source;
+                    let is_anew = self.planner.is_bound_anew(sql, &catalog, &former, *clock);
                     Reply::IsBoundAnew(is_anew?)
                 }
                 None => Reply::NeedsCatalog,
@@ -142,8 +142,8 @@ impl SqlService {
         self.catalogs.iter().find(|known| known.number == wanted).map(|known| known.catalog.clone())
     }
 
-    fn parameter_types(&self, sql: &str, catalog: &Catalog, now_micros: i64) -> Result<Answer> {
-        let types = self.planner.parameter_types(sql, catalog, now_micros)?;
+    fn parameter_types(&self, sql: &str, catalog: &Catalog, clock: Clock) -> Result<Answer> {
+        let types = self.planner.parameter_types(sql, catalog, clock)?;
         let are_known = types.iter().map(Option::is_some).collect();
         let schema = nameless(types.into_iter().map(|given| given.unwrap_or(DataType::Null)));
         Ok((Reply::ParameterTypes { are_known }, write_rows(&schema, &[])?))
@@ -151,18 +151,18 @@ impl SqlService {
 
     /// `catalog` must be the one that the source names.
     fn statement(&mut self, source: &Source, catalog: &Catalog) -> Result<Statement> {
-        let Source { sql, system, now_micros, may_cache, .. } = source;
+        let Source { sql, system, clock, may_cache, .. } = source;
         if let Some(system) = system {
-            let query = self.planner.plan_system(sql, catalog, &system.read()?, *now_micros)?;
+            let query = self.planner.plan_system(sql, catalog, &system.read()?, *clock)?;
             return Ok(Statement::Query(query));
         }
         if *may_cache
             && let Some(known) = self.catalogs.iter_mut().find(|it| it.number == source.catalog)
-            && let Some(query) = known.templates.plan(&self.planner, sql, catalog, *now_micros)
+            && let Some(query) = known.templates.plan(&self.planner, sql, catalog, *clock)
         {
             return Ok(Statement::Query(query));
         }
-        self.planner.plan(sql, catalog, *now_micros)
+        self.planner.plan(sql, catalog, *clock)
     }
 
     fn metadata(&mut self, source: &Source, catalog: Arc<Catalog>) -> Result<Answer> {

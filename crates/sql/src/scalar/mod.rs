@@ -49,7 +49,8 @@ pub use output::client_text;
 use output::output_text;
 use time::calendar;
 pub(crate) use time::{
-    calendar::shift, interval::plain as plain_interval, unit::named as unit_named,
+    calendar::shift, interval::plain as plain_interval, local::shift_in_zone,
+    unit::named as unit_named,
 };
 pub(crate) use untyped::untyped;
 
@@ -72,7 +73,7 @@ struct Builtin {
 
 type Typed = (Vec<DataType>, DataType);
 
-/// Encoded fragments name a builtin by its position here, so a change needs a new wire version.
+/// Encoded fragments name a builtin by its position here, and a waiting `DELETE` is stored so. New ones go last.
 static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
     let lists = [
         cast::BUILTINS,
@@ -91,6 +92,7 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         time::bucket::BUILTINS,
         numeric::BUILTINS,
         catalog::BUILTINS,
+        time::local::BUILTINS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

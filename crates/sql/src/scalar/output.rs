@@ -8,6 +8,7 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, StringArray},
     datatypes::DataType::{self, Utf8},
 };
+use tallyfold_model::time::Zone;
 
 use super::{Builtin, Evaluated, bytes, convert, time};
 use crate::types::{TIMESTAMP, wall_clock, with_timestamps};
@@ -20,14 +21,16 @@ pub(super) const BUILTINS: &[Builtin] = &[Builtin {
 
 /// The values as text, with each timestamp as a wall-clock time.
 pub(crate) fn output_text(values: &ArrayRef) -> Evaluated<StringArray> {
-    client_text(values, &with_timestamps(values.data_type(), &wall_clock()))
+    client_text(values, &with_timestamps(values.data_type(), &wall_clock()), &Zone::UTC)
 }
 
 /// The values of a column with this [type](crate::OutputColumn::sql_type), in the text format of
-/// PostgreSQL's protocol.
-pub fn client_text(values: &ArrayRef, sql_type: &DataType) -> Evaluated<StringArray> {
+/// PostgreSQL's protocol. Instants are shown in the zone.
+pub fn client_text(values: &ArrayRef, sql_type: &DataType, zone: &Zone) -> Evaluated<StringArray> {
     match sql_type {
-        _ if *sql_type == TIMESTAMP => Ok(time::instants_as_text(values)?.as_string().clone()),
+        _ if *sql_type == TIMESTAMP => {
+            Ok(time::local::instants_as_text(values, zone)?.as_string().clone())
+        }
         DataType::Boolean => {
             let letter = |truth| if truth { "t" } else { "f" };
             Ok(values.as_boolean().iter().map(|truth| truth.map(letter)).collect())
@@ -37,12 +40,13 @@ pub fn client_text(values: &ArrayRef, sql_type: &DataType) -> Evaluated<StringAr
         }
         DataType::List(item) => {
             let arrays = values.as_list::<i32>().iter();
-            let text = |items: ArrayRef| client_text(&items, item.data_type()).map(|it| array(&it));
+            let text =
+                |items: ArrayRef| client_text(&items, item.data_type(), zone).map(|it| array(&it));
             arrays.map(|items| items.map(text).transpose()).collect()
         }
         DataType::Struct(types) => {
             let fields = values.as_struct().columns().iter().zip(types);
-            let fields = fields.map(|(field, of)| client_text(field, of.data_type()));
+            let fields = fields.map(|(field, of)| client_text(field, of.data_type(), zone));
             let fields = fields.collect::<Evaluated<Vec<_>>>()?;
             let rows = 0..values.len();
             Ok(rows.map(|row| values.is_valid(row).then(|| record(&fields, row))).collect())

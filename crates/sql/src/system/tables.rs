@@ -145,8 +145,8 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
     };
     let columns_of = |select: &str| -> Result<Vec<Field>> {
         let plan =
-            Names::new(names.catalog, None, names.now_micros).plan(syntax::parse_query(select)?)?;
-        let (plan, sql_types) = typing::typed_with_kinds(plan, names.now_micros)?;
+            Names::new(names.catalog, None, names.clock).plan(syntax::parse_query(select)?)?;
+        let (plan, sql_types) = typing::typed_with_kinds(plan, names.clock)?;
         let fields = plan.schema().fields().iter().map(shown).zip(sql_types);
         Ok(fields.map(|(field, sql_type)| field.with_data_type(sql_type)).collect())
     };

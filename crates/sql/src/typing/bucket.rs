@@ -8,7 +8,7 @@ use datafusion::{
 };
 use tallyfold_model::time::{DAY, Zone, parse_instant};
 
-use super::{Typer, are_wall_clock, expr::is_quoted, fold};
+use super::{Typer, are_wall_clock, erase::relabel, expr::is_quoted, fold};
 use crate::{
     error::bad_sql,
     scalar,
@@ -36,9 +36,11 @@ impl Typer<'_> {
             return self.convert(fold(call), &shared);
         }
         let Options { zone, origin, offset } = self.options(arguments.split_off(2), &given[2..])?;
-        let is_wall_clock = zone.is_none() && are_wall_clock(given);
+        let is_of_dates = given[1] == DataType::Date32
+            && !given.iter().any(|own| matches!(own, DataType::Timestamp(..)));
+        let is_wall_clock = zone.is_none() && (are_wall_clock(given) || is_of_dates);
         let kind = if is_wall_clock { wall_clock() } else { TIMESTAMP };
-        let micros = |time| self.convert(self.convert(time, &kind)?, &TIMESTAMP);
+        let micros = |time| relabel(self.convert(time, &kind)?, &TIMESTAMP);
         let time = micros(arguments.remove(1))?;
         let width = self.convert(arguments.remove(0), &INTERVAL)?;
         let offset = self.convert(offset.unwrap_or(lit("0")), &INTERVAL)?;
@@ -51,10 +53,8 @@ impl Typer<'_> {
         };
         let is_of_days =
             |length: &Expr| interval(length).is_some_and(|it| it.nanoseconds % (DAY * 1000) == 0);
-        let gives_dates = given[1] == DataType::Date32
-            && zone.is_none()
-            && [&width, &offset].into_iter().all(is_of_days)
-            && !given.iter().any(|own| matches!(own, DataType::Timestamp(..)));
+        let gives_dates =
+            is_of_dates && zone.is_none() && [&width, &offset].into_iter().all(is_of_days);
         let call = match (&zone, phase(&width, &origin, &offset)) {
             (None, Some(0)) => scalar::call("date_bin", vec![width, time]),
             (None, Some(phase)) => scalar::call("date_bin", vec![width, time, instant(phase)]),
@@ -63,7 +63,10 @@ impl Typer<'_> {
                 self.call(scalar::call("calendar_bucket", operands))?
             }
         };
-        self.convert(fold(call), if gives_dates { &DataType::Date32 } else { &kind })
+        self.convert(
+            relabel(fold(call), &kind)?,
+            if gives_dates { &DataType::Date32 } else { &kind },
+        )
     }
 
     /// Tells the options apart by their types, and a quoted constant by what it spells.

@@ -15,14 +15,14 @@ use datafusion::{
         lit,
     },
 };
-use tallyfold_model::TimeSpan;
+use tallyfold_model::{TimeSpan, time::SessionZone};
 use tallyfold_summary::{Numeric, Rounding};
 
 use super::{Typer, expr::is_quoted, fold, guarded_logic};
 use crate::{
     error::unsupported,
     scalar,
-    types::{MOST_DIGITS, digits, is_numeric},
+    types::{MOST_DIGITS, TIMESTAMP, digits, is_numeric},
 };
 
 pub(super) fn compares(op: Operator) -> bool {
@@ -91,6 +91,12 @@ fn any_of(mut tests: Vec<Expr>) -> Expr {
 }
 
 impl Typer<'_> {
+    /// As [`at_or_below`], which knows only the days of UTC.
+    fn at_or_below(&self, constant: &Expr, to: &DataType) -> Option<(Expr, bool)> {
+        let is_instant = constant.as_literal()?.data_type() == TIMESTAMP;
+        at_or_below(constant, to).filter(|_| !is_instant || self.session_zone() == SessionZone::UTC)
+    }
+
     pub(super) fn compare(&self, left: Expr, op: Operator, right: Expr) -> Result<Expr> {
         use Operator::{Gt, GtEq, Lt, LtEq};
         let reads_rows = |side: &Expr| side.exists(|node| Ok(matches!(node, Expr::Column(_))));
@@ -105,7 +111,7 @@ impl Typer<'_> {
         if own.is_nested() && matches!(op, Gt | GtEq | Lt | LtEq) {
             return Err(unsupported(format!("\"{op}\" does not take arrays or records")));
         }
-        Ok(match (at_or_below(&right, &own), op) {
+        Ok(match (self.at_or_below(&right, &own), op) {
             // DataFusion makes a join of a subquery only if it can see the column through the cast.
             _ if right.contains_outer()
                 && own == DataType::Int32
@@ -177,7 +183,7 @@ impl Typer<'_> {
         let (own, shared) = (self.type_of(&values[0])?, self.shared_type(&values)?);
         let narrowed = |value: Expr| {
             let value = if is_quoted(&value) { self.convert(value, &shared)? } else { value };
-            Ok(match at_or_below(&value, &own) {
+            Ok(match self.at_or_below(&value, &own) {
                 Some((same, true)) => same,
                 _ => value,
             })

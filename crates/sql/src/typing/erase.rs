@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The same bits as a value of another type.
-pub(super) fn relabel(value: Expr, to: &DataType) -> Result<Expr> {
+pub(crate) fn relabel(value: Expr, to: &DataType) -> Result<Expr> {
     Ok(match value {
         Expr::Literal(constant, _) => {
             lit(ScalarValue::try_from_array(&scalar::relabel(&constant.to_array()?, to)?, 0)?)

@@ -25,9 +25,9 @@ use datafusion::{
 };
 use tallyfold_model::{Code, Error};
 
-use super::{intervals::holds_interval, numeric, time, uses};
+use super::{intervals::holds_interval, numeric, relabel, time, uses};
 use crate::{
-    aggregate,
+    Clock, aggregate,
     error::{bad_sql, carry, unsupported},
     names::FUNCTIONS,
     parameters, scalar,
@@ -47,7 +47,7 @@ const MOST_GROWTH_BYTES: usize = 16 << 10;
 /// Types the expressions that read one schema.
 pub(crate) struct Typer<'a> {
     pub(crate) schema: &'a DFSchema,
-    pub(crate) now_micros: Option<i64>,
+    pub(crate) clock: Option<Clock>,
 }
 
 pub(crate) static PROPERTIES: LazyLock<ExecutionProps> = LazyLock::new(|| {
@@ -190,7 +190,7 @@ fn as_mismatch(error: DataFusionError) -> DataFusionError {
 
 impl<'a> Typer<'a> {
     pub(crate) fn of(schema: &'a DFSchema) -> Self {
-        Self { schema, now_micros: None }
+        Self { schema, clock: None }
     }
 
     pub(crate) fn type_of(&self, expr: &Expr) -> Result<DataType> {
@@ -205,6 +205,7 @@ impl<'a> Typer<'a> {
             _ if holds(&from, is_numeric) || holds(to, is_numeric) => {
                 self.convert_numeric(expr, &from, to)
             }
+            _ if let Some(cast) = self.cast_in_zone(&expr, &from, to)? => Ok(cast),
             _ if Self::depends_on_kind(&from, to) => self.convert_time(expr, &from, to),
             Expr::Literal(value, _) => {
                 let converted = scalar::convert(&value.to_array()?, to)?;
@@ -446,9 +447,10 @@ impl<'a> Typer<'a> {
         self.show_unless_chosen(name, &mut args, &mut given)?;
         let wanted = scalar::operand_types(&func, &given)?;
         match (name, &args[..]) {
-            _ if time::reads_clock(name) => return self.clock(name),
+            _ if time::reads_clock(name) => return self.reading_of_clock(name),
             ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
             ("time_bucket", _) => return self.time_bucket(args, &given),
+            ("relabel", _) => return relabel(args.swap_remove(0), &given[1]),
             ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
             ("numeric", [text]) if let Some(decimal) = quoted_decimal(text) => return Ok(decimal),
             ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {
@@ -497,6 +499,9 @@ impl<'a> Typer<'a> {
         }
         let mut call = ScalarFunction { func, args };
         time::check_settings(&mut call, &wanted)?;
-        self.with_kind(call, &given)
+        match self.call_in_zone(&call, &given, &wanted)? {
+            Some(call) => Ok(call),
+            None => self.with_kind(call, &given),
+        }
     }
 }

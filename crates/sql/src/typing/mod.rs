@@ -16,6 +16,7 @@ mod time;
 mod uses;
 mod using;
 mod window;
+mod zone;
 
 use std::{cell::Cell, sync::Arc};
 
@@ -34,6 +35,7 @@ use datafusion::{
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
+pub(crate) use erase::relabel;
 use expr::is_quoted;
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};
 pub(crate) use numeric::is_costly;
@@ -41,30 +43,33 @@ pub(crate) use time::{are_wall_clock, reads_clock};
 pub(crate) use window::by_order as windows_by_order;
 
 use crate::{
+    Clock,
     error::{bad_sql, unsupported},
     lists,
     types::{TIMESTAMP, wall_clock},
 };
 
+/// The aliases that mark the plan of a plain view and of a materialized one. No query can write them.
+pub(crate) const VIEW_MARKS: [&str; 2] = ["\0view", "\0materialized view"];
+
 /// The plan with its expressions typed. Without a time of asking, `now()` is an error.
-pub(crate) fn typed(plan: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
-    typed_with_kinds(plan, now_micros).map(|(plan, _)| plan)
+pub(crate) fn typed(plan: LogicalPlan, clock: Option<Clock>) -> Result<LogicalPlan> {
+    typed_with_kinds(plan, clock).map(|(plan, _)| plan)
 }
 
 /// The same, with the types of its columns from when wall-clock times still had one of their own.
 pub(crate) fn typed_with_kinds(
     plan: LogicalPlan,
-    now_micros: Option<i64>,
+    clock: Option<Clock>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
     let plan = uses::marked(plan)?;
     let run = |pass: &Pass| -> Result<_> {
-        let plan = numeric::shown(typed_within(plan.clone(), &DFSchema::empty(), pass)?)?;
+        let plan = numeric::shown(typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?)?;
         let fields = plan.schema().fields().iter();
         let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
         Ok((erase::erase(plan)?, types))
     };
     let pass = Pass {
-        now_micros,
         shared_time: TIMESTAMP,
         shares_times: Cell::new(false),
         widens_integers: false,
@@ -86,7 +91,6 @@ pub(crate) fn typed_with_kinds(
 /// One way through a plan.
 #[derive(Clone)]
 struct Pass {
-    now_micros: Option<i64>,
     /// The kind of a wall-clock time that `USING` shares with an instant, and whether one was met.
     shared_time: DataType,
     shares_times: Cell<bool>,
@@ -97,7 +101,17 @@ struct Pass {
 
 /// `outer` is the rows of the queries around this one, which are typed before it since it may read them.
 #[recursive::recursive]
-fn typed_within(plan: LogicalPlan, outer: &DFSchema, pass: &Pass) -> Result<LogicalPlan> {
+fn typed_within(
+    plan: LogicalPlan,
+    outer: &DFSchema,
+    pass: &Pass,
+    mut clock: Option<Clock>,
+) -> Result<LogicalPlan> {
+    if let LogicalPlan::SubqueryAlias(named) = &plan
+        && let Some(kind) = VIEW_MARKS.iter().position(|mark| *mark == named.alias.table())
+    {
+        clock = clock.map(|clock| clock.within_view(kind == 1));
+    }
     let within = |rows: &DFSchema| {
         let mut visible = rows.clone();
         visible.merge(outer);
@@ -106,7 +120,7 @@ fn typed_within(plan: LogicalPlan, outer: &DFSchema, pass: &Pass) -> Result<Logi
     // The right side of a lateral join reads the left.
     let (is_join, mut left) = (matches!(plan, LogicalPlan::Join(_)), None);
     let plan = plan.map_children(|input| {
-        let input = typed_within(input, left.as_ref().unwrap_or(outer), pass)?;
+        let input = typed_within(input, left.as_ref().unwrap_or(outer), pass, clock)?;
         left = is_join.then(|| within(input.schema()));
         Ok(Transformed::yes(input))
     });
@@ -115,7 +129,7 @@ fn typed_within(plan: LogicalPlan, outer: &DFSchema, pass: &Pass) -> Result<Logi
     let plan = plan.map_subqueries(|subquery| {
         let mut visible = DFSchema::empty();
         rows.iter().for_each(|rows| visible.merge(rows));
-        typed_within(subquery, &within(&visible), pass).map(Transformed::yes)
+        typed_within(subquery, &within(&visible), pass, clock).map(Transformed::yes)
     });
     let mut plan = plan.data()?;
     if plan.contains_outer_reference() {
@@ -144,10 +158,10 @@ fn typed_within(plan: LogicalPlan, outer: &DFSchema, pass: &Pass) -> Result<Logi
             pass.shares_integers.set(true);
         }
     }
-    typed_node(plan, pass.now_micros)
+    typed_node(plan, clock)
 }
 
-fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalPlan> {
+fn typed_node(mut node: LogicalPlan, clock: Option<Clock>) -> Result<LogicalPlan> {
     match &mut node {
         LogicalPlan::Aggregate(aggregate) => {
             aggregate.group_expr = listed_keys(&aggregate.group_expr)?;
@@ -169,7 +183,7 @@ fn typed_node(mut node: LogicalPlan, now_micros: Option<i64>) -> Result<LogicalP
         [input] => input.schema().clone(),
         ref inputs => Arc::new(merge_schema(inputs)),
     };
-    let typer = Typer { schema: &schema, now_micros };
+    let typer = Typer { schema: &schema, clock };
     let names = NamePreserver::new(&node);
     let keeps_names = !matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Values(_));
     let keys = match &node {

@@ -1,8 +1,8 @@
 //! Tells instants from wall-clock times, and then forgets the difference.
 //!
 //! A column, `now()` and a `TIMESTAMPTZ` are instants. A `TIMESTAMP` in an expression is what some
-//! clock shows. Both are microseconds, and since every session is in UTC, a cast from one to the other
-//! keeps the value. They differ only in which way `AT TIME ZONE` converts, and in their text.
+//! clock shows. Both are microseconds, and in UTC a cast from one to the other keeps the value;
+//! [`zone`](super::zone) sees to other sessions. Beyond that they differ only in which way `AT TIME ZONE` converts, and in their text.
 //!
 //! So a wall-clock time has [a type of its own](wall_clock) only while a plan is typed. Those few
 //! operations become different functions here, and [`erase`](super::erase) then leaves one kind of timestamp.
@@ -14,7 +14,6 @@ use datafusion::{
     error::Result,
     logical_expr::{Expr, expr::ScalarFunction, lit},
 };
-use tallyfold_model::TimeSpan;
 
 use super::{Typer, erase::relabel, expr::evaluate, fold};
 use crate::{
@@ -61,7 +60,7 @@ impl Typer<'_> {
             }
             (DataType::Utf8, _) => scalar::call("parse_wall_clock", vec![value]),
             (DataType::Timestamp(..), _) => value,
-            _ => self.convert(value, &TIMESTAMP)?,
+            _ => Typer::of(self.schema).convert(value, &TIMESTAMP)?,
         };
         relabel(micros, to)
     }
@@ -80,28 +79,25 @@ impl Typer<'_> {
         };
         let call = Expr::ScalarFunction(call);
         match is_wall_clock && self.type_of(&call)? == TIMESTAMP {
-            true => self.convert(fold(call), &wall_clock()),
+            true => relabel(fold(call), &wall_clock()),
             false => Ok(call),
         }
     }
 
-    pub(super) fn clock(&self, name: &str) -> Result<Expr> {
-        let Some(micros) = self.now_micros else {
+    pub(super) fn reading_of_clock(&self, name: &str) -> Result<Expr> {
+        let Some(clock) = self.clock else {
             return Err(unsupported(format!("a view cannot use \"{name}\": it would go stale")));
         };
-        let now = lit(ScalarValue::TimestampMicrosecond(Some(micros), None));
+        let now = lit(ScalarValue::TimestampMicrosecond(Some(clock.now_micros), None));
         match name {
             "now" => Ok(now),
             "localtimestamp" => self.convert(now, &wall_clock()),
-            _ => {
-                let today = micros.div_euclid(TimeSpan::MICROS_PER_DAY) as i32;
-                Ok(lit(ScalarValue::Date32(Some(today))))
-            }
+            _ => self.convert(now, &DataType::Date32),
         }
     }
 }
 
-/// Demands that a call's settings are constants, and gives each unit its one name. The call is then
+/// Demands that a call's settings other than its zone are constants, and gives each unit its one name. The call is then
 /// tried on NULL, so that a wrong setting shows before any row is read.
 pub(super) fn check_settings(call: &mut ScalarFunction, wanted: &[DataType]) -> Result<()> {
     let name = call.func.name();
@@ -109,11 +105,14 @@ pub(super) fn check_settings(call: &mut ScalarFunction, wanted: &[DataType]) -> 
         return Ok(());
     }
     let mut trial = Vec::new();
-    for (operand, wanted) in call.args.iter().zip(wanted) {
+    for (at, (operand, wanted)) in call.args.iter().zip(wanted).enumerate() {
+        let is_zone =
+            matches!((name, at), ("timezone", 0) | ("date_trunc", 2) | ("calendar_bucket", 4));
         let is_setting = *wanted == DataType::Utf8 || name == "timezone" && *wanted == INTERVAL;
         trial.push(match operand {
             _ if !is_setting => lit(ScalarValue::try_from(wanted)?),
             Expr::Literal(setting, _) if !setting.is_null() => operand.clone(),
+            _ if is_zone => lit(ScalarValue::try_from(wanted)?),
             _ => {
                 return Err(unsupported(format!(
                     "the text given to \"{name}\" must be a constant"

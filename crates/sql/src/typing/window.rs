@@ -13,6 +13,7 @@ use datafusion::{
         lit,
     },
 };
+use tallyfold_model::time::SessionZone;
 
 use super::Typer;
 use crate::{
@@ -115,7 +116,7 @@ impl Typer<'_> {
                 own if own.is_temporal() && offset.parse::<f64>().is_ok() => {
                     return Err(bad_sql("a \"RANGE\" of times is given as an interval"));
                 }
-                DataType::Date32 | DataType::Timestamp(..) => {
+                own @ (DataType::Date32 | DataType::Timestamp(..)) => {
                     *offset = scalar::plain_interval(offset)?;
                     // `'1 month -29 days' PRECEDING` may reach ahead, to rows that have not come yet.
                     if offset.contains('-') {
@@ -123,7 +124,13 @@ impl Typer<'_> {
                             "no part of a \"RANGE\"'s interval can be negative",
                         ));
                     }
-                    self.convert(key.expr.clone(), &TIMESTAMP)?
+                    let is_local = own == TIMESTAMP && self.session_zone() != SessionZone::UTC;
+                    if is_local && !offset.starts_with("0 months 0 days") {
+                        return Err(unsupported(
+                            "outside UTC, a \"RANGE\" of instants takes no days or months; give it hours, or order by ts::timestamp",
+                        ));
+                    }
+                    Typer::of(self.schema).convert(key.expr.clone(), &TIMESTAMP)?
                 }
                 own if is_numeric(&own) => {
                     self.call(scalar::call("numeric", vec![key.expr.clone()]))?

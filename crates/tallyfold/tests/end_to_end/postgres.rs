@@ -5,6 +5,7 @@ mod limits;
 mod rivals;
 mod sessions;
 mod transactions;
+mod zones;
 
 use std::{
     io::{BufRead, BufReader, Read, Write},

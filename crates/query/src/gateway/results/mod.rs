@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quick_cache::{Equivalent, Weighter, unsync::Cache};
-use tallyfold_model::{Right, TableScope};
+use tallyfold_model::{Right, TableScope, time::SessionZone};
 use tallyfold_sql::LONG_TEXT_BYTES;
 
 pub use self::encoding::{CachedRows, EncodedRows};
@@ -43,6 +43,7 @@ pub struct ResultCache {
 struct Key {
     sql: Arc<str>,
     scope: Option<TableScope>,
+    zone: SessionZone,
 }
 
 /// Finds a [`Key`] without copying the text.
@@ -50,11 +51,12 @@ struct Key {
 struct KeyRef<'a> {
     sql: &'a str,
     scope: Option<&'a TableScope>,
+    zone: SessionZone,
 }
 
 impl Equivalent<Key> for KeyRef<'_> {
     fn equivalent(&self, key: &Key) -> bool {
-        *self.sql == *key.sql && self.scope == key.scope.as_ref()
+        *self.sql == *key.sql && self.scope == key.scope.as_ref() && self.zone == key.zone
     }
 }
 
@@ -95,10 +97,10 @@ impl ResultCache {
         request.rights.require(Right::Read).ok()?;
         let scope = request.rights.scope();
         let mut entries = self.entries.lock();
-        if let Some(known) = entries.get(&KeyRef { sql, scope }) {
+        if let Some(known) = entries.get(&KeyRef { sql, scope, zone: request.zone }) {
             return Some(known.entry.clone());
         }
-        let key = Key { sql: sql.into(), scope: scope.cloned() };
+        let key = Key { sql: sql.into(), scope: scope.cloned(), zone: request.zone };
         let entry = Arc::new(Entry::new(key, Arc::downgrade(self)));
         entries.insert(entry.key.clone(), Weighed::now(&entry));
         Some(entry)

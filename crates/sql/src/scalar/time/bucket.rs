@@ -18,7 +18,8 @@ use super::{
     calendar::{in_range, shift},
     floor,
     interval::length_micros,
-    month_number, zone_in,
+    local::{by_row_in_zone, zone_of},
+    month_number,
 };
 use crate::{
     error::{bad_value, overflow},
@@ -48,11 +49,14 @@ pub(in crate::scalar) const BUILTINS: &[Builtin] = &[
             takes(given, &[INTERVAL, TIMESTAMP, TIMESTAMP, INTERVAL, Utf8], TIMESTAMP)
         },
         kernel: |call| {
-            let zone = zone_in(call, 4)?;
-            call.by_row::<TimestampMicrosecondArray, _>(|row| {
+            // A constant zone is checked even if there is no time.
+            if call.operands[4].len() == 1 && !call.is_null(4, 0) {
+                zone_of(call, 4, 0)?;
+            }
+            by_row_in_zone::<TimestampMicrosecondArray, _>(call, 4, |zone, row| {
                 let [instant, origin] = [1, 2].map(|at| call.number::<Timestamp>(at, row));
                 let [width, offset] = [0, 3].map(|at| call.number::<Interval>(at, row));
-                start_of(instant, buckets(width, origin)?, offset, &zone).map(Some)
+                start_of(instant, buckets(width, origin)?, offset, zone)
             })
         },
     },

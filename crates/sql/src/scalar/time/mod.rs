@@ -7,6 +7,7 @@ pub(super) mod bucket;
 pub(super) mod calendar;
 pub(super) mod extract;
 pub(super) mod interval;
+pub(super) mod local;
 pub(super) mod template;
 pub(super) mod text;
 pub(super) mod unit;
@@ -14,7 +15,7 @@ pub(super) mod unit;
 use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, Date32Array, PrimitiveArray},
+    array::{Date32Array, PrimitiveArray},
     datatypes::{
         DataType::{self, Date32, Float64, Int32, Int64, Utf8},
         Decimal128Type, Float64Type, Int32Type, Int64Type, IntervalMonthDayNanoType as Interval,
@@ -29,8 +30,9 @@ use tallyfold_model::time::{Zone, midnight_of};
 use self::{
     calendar::{DAY, HOUR, MINUTE, SECOND, YEAR_2000, civil, in_range},
     interval::length_micros,
+    local::{instants_as_text, map_in_zone},
 };
-use super::{Builtin, Call, Evaluated, Typed, convert, format, takes};
+use super::{Builtin, Call, Evaluated, Typed, convert, takes};
 use crate::{
     error::{bad_value, overflow},
     types::{self, INTERVAL, TIMESTAMP},
@@ -82,24 +84,18 @@ pub(super) const BUILTINS: &[Builtin] = &[
     Builtin {
         name: "timezone",
         types: typed_with_zone,
-        kernel: |call| {
-            let zone = zone_in(call, 0)?;
-            call.map::<Timestamp, Timestamp>(1, |instant| in_range(zone.wall_clock_at(instant)))
-        },
+        kernel: |call| map_in_zone(call, 0, |zone, instant| in_range(zone.wall_clock_at(instant))),
     },
     Builtin {
         name: "instant_in_zone",
         types: typed_with_zone,
-        kernel: |call| {
-            let zone = zone_in(call, 0)?;
-            call.map::<Timestamp, Timestamp>(1, |wall_clock| in_range(zone.instant_of(wall_clock)))
-        },
+        kernel: |call| map_in_zone(call, 0, |zone, shown| in_range(zone.instant_of(shown))),
     },
     // The two casts in which an instant and a wall-clock time differ.
     Builtin {
         name: "instant_as_text",
         types: |given, _| takes(given, &[TIMESTAMP], Utf8),
-        kernel: |call| instants_as_text(&call.array(0)?),
+        kernel: |call| instants_as_text(&call.array(0)?, &Zone::UTC),
     },
     Builtin {
         name: "parse_wall_clock",
@@ -153,19 +149,6 @@ fn unknown_unit(unit: &str) -> ArrowError {
 
 fn typed_with_zone(given: &[DataType], _: Option<&ScalarValue>) -> Option<Typed> {
     [Utf8, INTERVAL].into_iter().find_map(|zone| takes(given, &[zone, TIMESTAMP], TIMESTAMP))
-}
-
-fn zone_in(call: &Call, at: usize) -> Evaluated<Zone> {
-    let unknown = |name: &str| bad_value(format!("there is no time zone \"{name}\""));
-    match ScalarValue::try_from_array(&call.operands[at], 0) {
-        Ok(ScalarValue::IntervalMonthDayNano(Some(east))) if call.operands[at].len() == 1 => {
-            let seconds = (east.nanoseconds / 1000 / SECOND).try_into().ok();
-            let zone = seconds.and_then(Zone::fixed).filter(|_| east.months == 0 && east.days == 0);
-            zone.ok_or_else(|| unknown(&interval::as_text(east)))
-        }
-        _ if *call.operand_type(at) == INTERVAL => Err(bad_value("a time zone must be a constant")),
-        _ => call.setting(at).and_then(|name| Zone::named(name).ok_or_else(|| unknown(name))),
-    }
 }
 
 /// The start of the bin that holds `time`, when one starts at `origin`.
@@ -245,8 +228,7 @@ fn truncate(call: &Call) -> Evaluated {
     if call.operands.len() == 2 {
         return call.map::<Timestamp, Timestamp>(1, |time| buckets.start(time));
     }
-    let zone = zone_in(call, 2)?;
-    call.map::<Timestamp, Timestamp>(1, |instant| buckets.start_in_zone(instant, &zone))
+    map_in_zone(call, 2, |zone, instant| buckets.start_in_zone(instant, zone))
 }
 
 fn bin(call: &Call) -> Evaluated {
@@ -310,8 +292,4 @@ fn extreme(call: &Call, beats: Ordering) -> Evaluated {
         }
     }
     Ok(Arc::new(PrimitiveArray::<Interval>::from(best)))
-}
-
-pub(super) fn instants_as_text(instants: &ArrayRef) -> Evaluated {
-    format::each::<Timestamp>(instants, text::instant)
 }

@@ -1,6 +1,7 @@
 //! Dates, times of day and timestamps as text, written as PostgreSQL does.
 
 use chrono::Datelike;
+use tallyfold_model::time::{Zone, offset_text};
 
 use super::calendar::{self, DAY, HOUR, MINUTE, SECOND, civil};
 use crate::scalar::Evaluated;
@@ -10,9 +11,11 @@ pub(crate) fn wall_clock(micros: i64) -> Evaluated<String> {
     dated(micros, &format!(" {}", clock(micros.rem_euclid(DAY))))
 }
 
-/// A timestamp as a `TIMESTAMPTZ` shows it in UTC.
-pub(super) fn instant(micros: i64) -> Evaluated<String> {
-    dated(micros, &format!(" {}+00", clock(micros.rem_euclid(DAY))))
+/// A timestamp as a `TIMESTAMPTZ` shows it in a zone.
+pub(super) fn instant(micros: i64, zone: &Zone) -> Evaluated<String> {
+    let shown = calendar::in_range(zone.wall_clock_at(micros))?;
+    let offset = offset_text(((shown - micros) / SECOND) as i32);
+    dated(shown, &format!(" {}{offset}", clock(shown.rem_euclid(DAY))))
 }
 
 pub(crate) fn date(days: i32) -> Evaluated<String> {

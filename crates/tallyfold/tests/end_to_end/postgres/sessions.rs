@@ -57,7 +57,6 @@ fn a_setting_that_is_not_carried_out_is_refused() {
         ("bytea_output", "escape", "hex"),
         ("extra_float_digits", "0", "3"),
         ("session_authorization", "b", "a"),
-        ("timezone", "Europe/Zurich", "UTC"),
     ];
     for (name, other, same) in settings {
         assert_eq!(client.ask(&format!("SET {name} = '{other}'")), "0A000 Z", "{name}");
