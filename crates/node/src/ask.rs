@@ -97,16 +97,20 @@ impl Front {
         request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
-        let so_far =
-            || Arc::new(RowsSoFar { writes: writes.clone(), intake: self.intake.clone() }) as _;
-        let own_rows = (!writes.is_empty()).then(so_far);
-        let mut request =
-            QueryRequest { transaction: Some(writes.steps().clone()), own_rows, ..request };
+        let mut request = self.within(writes, request);
         if let Some(began_micros) = request.began_micros.as_ref().and_then(|it| it.get()) {
             let since_micros = self.host.wall_clock_micros().saturating_sub(*began_micros);
             request.sql = with_statement_time(request.sql, since_micros.max(0))?;
         }
         self.answer(Some(writes), request, caller).await
+    }
+
+    /// The request as part of a transaction that has made these changes.
+    pub(crate) fn within(&self, writes: &Writes, request: QueryRequest) -> QueryRequest {
+        let so_far =
+            || Arc::new(RowsSoFar { writes: writes.clone(), intake: self.intake.clone() }) as _;
+        let own_rows = (!writes.is_empty()).then(so_far);
+        QueryRequest { transaction: Some(writes.steps().clone()), own_rows, ..request }
     }
 
     /// The statement is listed in `system.queries` until its rows end or are dropped.
@@ -125,7 +129,10 @@ impl Front {
             Subject::Data { sql, facts: wanted } => {
                 let request = QueryRequest { sql, ..request };
                 let mut answer = self.gateway.ask(request.clone()).await?;
-                if answer.insert.is_some() || answer.uncommitted.is_some() {
+                if answer.insert.is_some()
+                    || answer.uncommitted.is_some()
+                    || !answer.parts.is_empty()
+                {
                     Box::pin(self.carry_out(&mut answer, writes, &request, deadline)).await?;
                 }
                 let facts = Facts::of(&answer);
@@ -246,6 +253,7 @@ impl Front {
             uncommitted: None,
             dependencies: Default::default(),
             insert: None,
+            parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
             is_read: true,

@@ -302,10 +302,8 @@ impl Tokens<'_> {
             return Ok(CopyDirection::Out(format!("SELECT {columns} FROM {}", joined(&name, "."))));
         }
         self.expect("from")?;
-        match &name[..] {
-            [schema @ .., table] if schema.is_empty() || schema == ["public"] => {
-                Ok(CopyDirection::In { table: table.clone(), columns })
-            }
+        match crate::ddl::in_public(&name) {
+            Some(table) => Ok(CopyDirection::In { table: table.clone(), columns }),
             _ => Err(Error::new(
                 Code::UnknownTable,
                 format!("there is no table {}", joined(&name, ".")),

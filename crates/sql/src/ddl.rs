@@ -29,11 +29,18 @@ const OPTIONS: [&str; 4] = ["time_column", "cluster_by", "retention", "placement
 
 /// The name of a table or a view.
 pub(crate) fn relation_name(name: &ast::ObjectName) -> Result<String> {
-    match &parts_of(name)[..] {
-        [name] => checked_name(name),
-        [schema, name] if schema == "public" => checked_name(name),
-        _ => Err(unsupported(format!("{name} is not in \"public\", the only schema"))),
-    }
+    let elsewhere = || {
+        unsupported(format!(
+            "{name} is not in \"public\", the only schema of the database \"tallyfold\""
+        ))
+    };
+    checked_name(in_public(&parts_of(name)).ok_or_else(elsewhere)?)
+}
+
+/// The last part of a name, if the others are those of the one schema.
+pub(crate) fn in_public(parts: &[String]) -> Option<&String> {
+    let (name, place) = parts.split_last()?;
+    (place.is_empty() || place == ["public"] || place == ["tallyfold", "public"]).then_some(name)
 }
 
 pub(crate) fn checked_name(name: &str) -> Result<String> {
@@ -52,7 +59,7 @@ pub(crate) fn table_spec(create: &ast::CreateTable) -> Result<TableSpec> {
     if understood.build().to_string() != create.to_string() {
         return Err(unsupported(
             "CREATE TABLE takes a list of columns and WITH (options), and nothing else: no keys, \
-             constraints, queries or files",
+             constraints, temporary tables or files",
         ));
     }
     check_width(create.columns.len())?;

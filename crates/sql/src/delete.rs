@@ -39,7 +39,7 @@ pub(crate) fn plan_truncate(truncate: &ast::Truncate, catalog: &Catalog) -> Resu
         return Err(unsupported("\"TRUNCATE\" takes a table, and nothing else"));
     };
     let [target] = &table_names[..] else {
-        return Err(unsupported("truncate one table at a time"));
+        return crate::compound::truncate(table_names);
     };
     Ok(Statement::Delete(Delete { table: table_named(&target.name, catalog)?, count: None }))
 }

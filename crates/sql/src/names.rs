@@ -39,6 +39,7 @@ use crate::{
     Clock, InputSize, aggregate,
     error::{bad_sql, carry, suggestion, unsupported},
     insert::with_uncommitted,
+    recursion::WorkTable,
     relations::OpaqueRelations,
     scalar,
     seal::in_batches,
@@ -285,6 +286,10 @@ impl ContextProvider for Names<'_> {
             return Ok(Arc::new(Expanded(series(arguments, &typer)?)));
         }
         Err(unsupported(format!("\"{name}\" cannot stand in FROM: only tables and views can")))
+    }
+
+    fn create_cte_work_table(&self, _: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {
+        Ok(Arc::new(WorkTable(schema)))
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {

@@ -141,17 +141,20 @@ pub(crate) fn check_drop(kind: ast::ObjectType, name: &str, catalog: &Catalog) -
         let message = format!("\"{name}\" is not a {}", kind.to_string().to_lowercase());
         return Err(carry(Error::new(Code::UnknownTable, message)));
     }
+    let Some((view, read)) = dependants(name, catalog).next() else { return Ok(()) };
+    let advice = "drop or replace that view first, or write CASCADE";
+    Err(unsupported(format!("\"{read}\" is read by the view \"{view}\"; {advice}")))
+}
+
+/// The plain views that cannot outlast a table or a view, each with the name that it reads.
+pub(crate) fn dependants<'a>(
+    name: &'a str,
+    catalog: &'a Catalog,
+) -> impl Iterator<Item = (&'a str, &'a str)> {
     // A table takes its materialized views along.
     let views = catalog.table(name).into_iter().flat_map(|table| catalog.views_of(table.id));
-    for name in views.map(|view| view.name.as_str()).chain([name]) {
-        if let Some((view, _)) = readers(name, catalog).next() {
-            let advice = "drop or replace that view first";
-            return Err(unsupported(format!(
-                "\"{name}\" is read by the view \"{view}\"; {advice}"
-            )));
-        }
-    }
-    Ok(())
+    let dropped = views.map(|view| view.name.as_str()).chain([name]);
+    dropped.flat_map(move |read| readers(read, catalog).map(move |(reader, _)| (reader, read)))
 }
 
 /// The name, the former text and the new text of each plain view that names a table which is altered.

@@ -13,14 +13,14 @@ use datafusion::{
     sql::sqlparser::ast,
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Result, Table, TableId, TableSpec, View, time::SessionZone};
+use tallyfold_model::{Catalog, Result, Right, Table, TableId, TableSpec, View, time::SessionZone};
 use tallyfold_sandbox::Pool;
 
 use crate::{
     Clock, Delete, FormerColumns, Fragment, Insert, Program, Query, SideStore, Subject, System,
     alter, bindings,
     clock::Readings,
-    ddl, delete,
+    compound, ddl, delete,
     error::unsupported,
     error_of, insert,
     names::Names,
@@ -66,7 +66,9 @@ pub enum Statement {
         /// The name, the former query and the new query of each of its views.
         views: Vec<(String, String, String)>,
     },
-    /// An `ALTER TABLE` that finds nothing to change.
+    /// A statement that stands for these, in one transaction, and the right that they take.
+    Several(Right, Vec<String>),
+    /// A statement that finds nothing to change.
     Nothing,
     /// `INSERT`.
     Insert(Insert),
@@ -349,6 +351,24 @@ impl Planner {
                 let analyze = syntax::analyzes(&options.unwrap_or_default())? || analyze;
                 Statement::Explain { analyze, query: query(select)? }
             }
+            ast::Statement::CreateTable(create)
+                if create.query.is_some() || create.like.is_some() =>
+            {
+                compound::create_table(self, create, catalog, clock)?
+            }
+            // There are no statistics to gather.
+            ast::Statement::Analyze(analyze) => {
+                let name = analyze.table_name.as_ref().map(ddl::relation_name).transpose()?;
+                if let Some(unknown) = name.filter(|name| !catalog.has_name(name)) {
+                    catalog.table(&unknown).map_err(crate::error::carry)?;
+                }
+                Statement::Nothing
+            }
+            ast::Statement::CreateSchema {
+                schema_name: ast::SchemaName::Simple(name),
+                if_not_exists: true,
+                ..
+            } if syntax::parts_of(&name) == ["public"] => Statement::Nothing,
             ast::Statement::CreateTable(create) => Statement::CreateTable {
                 spec: ddl::table_spec(&create)?,
                 if_not_exists: create.if_not_exists,
@@ -386,17 +406,25 @@ impl Planner {
                 let if_not_exists = create.if_not_exists;
                 Statement::CreateView { name, table, alterations, select, if_not_exists }
             }
-            ast::Statement::AlterTable(alter) => alter::plan(&alter, catalog, clock)?,
+            ast::Statement::AlterTable(alter) => match compound::rename_view(&alter, catalog)? {
+                Some(statement) => statement,
+                None => alter::plan(&alter, catalog, clock)?,
+            },
             ast::Statement::Insert(insert) => insert::plan(self, insert, catalog, clock)?,
             ast::Statement::Drop {
                 object_type: kind @ (Table | View | MaterializedView),
                 if_exists,
                 names,
                 purge,
+                cascade,
                 ..
             } => {
-                let [name] = &names[..] else { return Err(unsupported("drop one at a time")) };
-                let name = ddl::relation_name(name)?;
+                let mut names =
+                    names.iter().map(ddl::relation_name).collect::<Result<Vec<_>, _>>()?;
+                if names.len() != 1 || cascade {
+                    return Ok(compound::drop(kind, &names, [if_exists, cascade, purge], catalog));
+                }
+                let name = names.remove(0);
                 plain_view::check_drop(kind, &name, catalog)?;
                 if kind == Table {
                     Statement::DropTable { name, if_exists, purge }
@@ -421,7 +449,6 @@ impl Planner {
                             "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, each statement commits by itself"
                         )
                     }
-                    "REFRESH" => format!("\"{word}\" is not needed: a view is never stale"),
                     _ => format!(
                         "this \"{word}\" is not supported: there are SELECT, EXPLAIN, INSERT, ALTER TABLE, UNDROP TABLE, and CREATE and DROP of a TABLE or a VIEW"
                     ),

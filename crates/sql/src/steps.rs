@@ -21,8 +21,8 @@ use datafusion::{
 };
 
 use crate::{
-    decorrelation, error::unsupported, joins::columns_of, relations::without_dependencies,
-    seal::Seal, subquery, ties,
+    decorrelation, error::unsupported, joins::columns_of, recursion,
+    relations::without_dependencies, seal::Seal, subquery, ties,
 };
 
 type Step = Arc<dyn ExecutionPlan>;
@@ -32,7 +32,7 @@ pub async fn run_whole(
     session: &SessionState,
     plan: &LogicalPlan,
 ) -> Result<SendableRecordBatchStream> {
-    execute(session, &optimized(session, plan)?).await
+    start(session, physical(session, plan).await?)
 }
 
 /// Runs what follows the fragments.
@@ -40,12 +40,11 @@ pub(crate) async fn run(
     session: &SessionState,
     plan: &LogicalPlan,
 ) -> Result<SendableRecordBatchStream> {
-    let plan = optimized(session, plan).map_err(subquery::explain)?;
-    execute(session, &plan).await.map_err(subquery::explain)
+    run_whole(session, plan).await.map_err(subquery::explain)
 }
 
 fn optimized(session: &SessionState, plan: &LogicalPlan) -> Result<LogicalPlan> {
-    let plan = plan.clone().transform_up_with_subqueries(|step| {
+    let plan = recursion::as_streams(plan.clone(), session)?.transform_up_with_subqueries(|step| {
         decorrelation::prepared(with_plain_keys(step)?).map(Transformed::yes)
     });
     decorrelation::finished(session.optimize(&without_dependencies(plan.data()?)?)?)
@@ -71,10 +70,15 @@ fn with_plain_keys(step: LogicalPlan) -> Result<LogicalPlan> {
     }
 }
 
-async fn execute(session: &SessionState, plan: &LogicalPlan) -> Result<SendableRecordBatchStream> {
-    let steps = session.query_planner().create_physical_plan(plan, session).await?;
+/// The steps of a plan, ready for [`start`].
+pub(crate) async fn physical(session: &SessionState, plan: &LogicalPlan) -> Result<Step> {
+    let plan = optimized(session, plan)?;
+    let steps = session.query_planner().create_physical_plan(&plan, session).await?;
     let steps = JoinSelection::new().optimize(steps, session.config_options())?;
-    let steps = CombinePartialFinalAggregate::new().optimize(steps, session.config_options())?;
+    CombinePartialFinalAggregate::new().optimize(steps, session.config_options())
+}
+
+pub(crate) fn start(session: &SessionState, steps: Step) -> Result<SendableRecordBatchStream> {
     sealed(steps)?.execute(0, session.task_ctx())
 }
 

@@ -93,6 +93,28 @@ impl Front {
         let mut own = Writes::default();
         let commits = open.is_none();
         let writes = open.unwrap_or(&mut own);
+        self.add_change(writes, answer, request, deadline).await?;
+        for sql in std::mem::take(&mut answer.parts) {
+            let part = self.within(writes, QueryRequest { sql, ..request.clone() });
+            *answer = before(deadline, Box::pin(self.gateway.ask(part.clone()))).await?;
+            self.add_change(writes, answer, &part, deadline).await?;
+        }
+        if commits {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            answer.snapshot =
+                self.commit(own, &QueryRequest { timeout, ..request.clone() }).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds what one statement changes to a transaction.
+    async fn add_change(
+        &self,
+        writes: &mut Writes,
+        answer: &mut Answer,
+        request: &QueryRequest,
+        deadline: Instant,
+    ) -> Result<()> {
         if let Some(step) = answer.uncommitted.take() {
             if let Step::DropTable { id, .. }
             | Step::SoftDropTable { id, .. }
@@ -107,11 +129,6 @@ impl Front {
             let table = answer.tables.pop().ok_or_else(Error::met_a_bug)?;
             let inserting = self.insert(writes, &table, &insert, request, answer);
             answer.rows_affected = Some(before(deadline, inserting).await?);
-        }
-        if commits {
-            let timeout = deadline.saturating_duration_since(Instant::now());
-            answer.snapshot =
-                self.commit(own, &QueryRequest { timeout, ..request.clone() }).await?;
         }
         Ok(())
     }

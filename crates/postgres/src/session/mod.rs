@@ -55,6 +55,7 @@ fn completion(tag: &str, rows_affected: Option<u64>) -> Rows {
     match rows_affected {
         // The zero stands where PostgreSQL once had the new row's oid.
         Some(count) if tag == "INSERT" => Rows::none(&format!("{tag} 0 {count}")),
+        Some(count) if tag == "CREATE TABLE" => Rows::none(&format!("SELECT {count}")),
         Some(count) => Rows::none(&format!("{tag} {count}")),
         None => Rows::none(tag),
     }
@@ -314,7 +315,7 @@ fn all_settings(settings: &Settings, last: &Option<Facts>) -> Vec<(String, Strin
 /// What PostgreSQL calls a statement that gives no rows.
 fn tag_of(words: &[&str]) -> String {
     let length = match words {
-        ["insert" | "delete", ..] => 1,
+        ["insert" | "delete" | "analyze", ..] => 1,
         ["truncate", ..] => return "TRUNCATE TABLE".into(),
         ["create", "or", ..] => return "CREATE VIEW".into(),
         [_, "materialized", ..] => 3,

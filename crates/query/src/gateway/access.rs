@@ -65,6 +65,7 @@ pub fn check_renames(ledger: &Ledger, steps: &[Step]) -> Result<()> {
 fn right_for(statement: &Statement) -> Right {
     match statement {
         Statement::Query(_) | Statement::Explain { .. } => Right::Read,
+        Statement::Several(right, _) => *right,
         Statement::Insert(_) => Right::Write,
         Statement::Delete(_) => Right::Remove,
         Statement::CreateTable { .. }

@@ -70,6 +70,7 @@ pub fn step_of(
             None => Err(Error::new(Code::UnknownTable, format!("there is no view {name:?}"))),
         },
         Statement::Nothing
+        | Statement::Several(..)
         | Statement::Insert(_)
         | Statement::Delete(_)
         | Statement::Query(_)

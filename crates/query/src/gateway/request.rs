@@ -190,6 +190,8 @@ pub struct Answer {
     /// An `INSERT` into the only one of `tables`. The caller must carry it out, since a gateway's
     /// side of a query does not know how batches are saved.
     pub insert: Option<Insert>,
+    /// The statements that it stands for, if it stands for several. The caller must run them in one transaction.
+    pub parts: Vec<String>,
     /// How many rows the statement has added or removed, if it is of such a kind.
     pub rows_affected: Option<u64>,
     /// The snapshot at which a `DELETE` has counted its rows. Later batches keep theirs.
@@ -216,6 +218,7 @@ impl Answer {
             uncommitted: None,
             dependencies: Dependencies::default(),
             insert: None,
+            parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
             is_read: false,

@@ -118,6 +118,7 @@ impl<'a> Run<'a> {
             uncommitted: None,
             dependencies: Default::default(),
             insert: None,
+            parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
             is_read: true,

@@ -181,6 +181,10 @@ impl<'a> Statement<'a> {
                 insert: Some(insert),
                 ..Answer::without_rows(self.newest(), session.to_string(), self.stats.clone())
             },
+            Planned::Change(tallyfold_sql::Statement::Several(_, parts)) => Answer {
+                parts,
+                ..Answer::without_rows(self.newest(), session.to_string(), self.stats.clone())
+            },
             Planned::Change(tallyfold_sql::Statement::Delete(delete)) => {
                 let deleting =
                     timeout_at(self.deadline, Box::pin(super::delete::run(&self, delete)));

@@ -194,7 +194,7 @@ impl Matching {
 }
 
 /// The row's value and the side's, if a condition says that they are equal.
-fn key_of<'a>(condition: &'a Expr, schema: &DFSchema) -> Option<(&'a Expr, &'a Expr)> {
+pub(super) fn key_of<'a>(condition: &'a Expr, schema: &DFSchema) -> Option<(&'a Expr, &'a Expr)> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else {
         return None;
     };
@@ -218,7 +218,7 @@ fn is_for_comparing(data_type: &DataType) -> bool {
 }
 
 /// Typing leaves DataFusion's own cast in a correlated comparison, and that has no wire form.
-fn with_our_casts(condition: Expr) -> Result<Expr> {
+pub(super) fn with_our_casts(condition: Expr) -> Result<Expr> {
     let converted = condition.transform_up(|node| match node {
         Expr::Cast(cast) => scalar::cast(*cast.expr, cast.field.data_type()).map(Transformed::yes),
         other => Ok(Transformed::no(other)),

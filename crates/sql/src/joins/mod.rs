@@ -16,6 +16,7 @@
 
 mod combine;
 mod expressions;
+mod first_matches;
 mod guards;
 mod matching;
 mod placement;
@@ -27,6 +28,7 @@ mod subqueries;
 pub(crate) use self::{
     combine::combine,
     expressions::{columns_of, is_correlated, outer_columns},
+    first_matches::as_joins as first_matches_as_joins,
     guards::guard_subqueries,
 };
 use std::sync::Arc;
@@ -135,7 +137,7 @@ fn has_rows(plan: &LogicalPlan) -> bool {
 }
 
 /// Has a table's rows brought to the gateway. The step that says so is a `LIMIT` that no table reaches.
-fn gather(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(crate) fn gather(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !is_in_place(&plan) {
         return Ok(plan);
     }

@@ -117,25 +117,25 @@ fn with_subqueries(
 }
 
 /// A subquery, taken apart.
-struct Peeled {
+pub(super) struct Peeled {
     /// The steps below all that reads the outer row, unless they end in an aggregate that does.
-    rows: LogicalPlan,
+    pub(super) rows: LogicalPlan,
     /// What those rows must meet.
-    conditions: Vec<Expr>,
+    pub(super) conditions: Vec<Expr>,
     /// The subquery's columns, in terms of those rows.
-    values: Vec<Expr>,
+    pub(super) values: Vec<Expr>,
 }
 
 /// What of a subquery's result matters.
 #[derive(Clone, Copy, PartialEq)]
-enum Needs {
+pub(super) enum Needs {
     AnyRow,
     EachValue,
     EachRow,
 }
 
 #[recursive::recursive]
-fn peel(plan: &LogicalPlan, needs: Needs) -> Result<Peeled> {
+pub(super) fn peel(plan: &LogicalPlan, needs: Needs) -> Result<Peeled> {
     let whole =
         || Peeled { rows: plan.clone(), conditions: Vec::new(), values: columns_of(plan.schema()) };
     let can_peel = match plan {
@@ -176,7 +176,7 @@ fn peel(plan: &LogicalPlan, needs: Needs) -> Result<Peeled> {
 
 impl Peeled {
     /// Whether its rows are a query by themselves, and all the rest can be worked out for a pair of rows.
-    fn is_separate(&self) -> bool {
+    pub(super) fn is_separate(&self) -> bool {
         !is_correlated(&self.rows) && !self.conditions.iter().any(has_subquery)
     }
 

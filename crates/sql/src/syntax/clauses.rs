@@ -74,9 +74,6 @@ fn refused(word: &str) -> DataFusionError {
 }
 
 fn check_query(query: &Query) -> Result<()> {
-    if query.with.as_ref().is_some_and(|with| with.recursive) {
-        return Err(unsupported("WITH \"RECURSIVE\" is not supported"));
-    }
     if !query.locks.is_empty() {
         let advice = "use BEGIN ISOLATION LEVEL SERIALIZABLE, and try again after 40001";
         return Err(unsupported(format!("\"FOR\" cannot lock rows here; {advice}")));

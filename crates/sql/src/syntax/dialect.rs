@@ -62,6 +62,7 @@ impl VisitorMut for Dialect<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         flow(super::brackets::merge(query))?;
+        flow(super::recursion::check(query))?;
         self.scope.enter(query);
         ControlFlow::Continue(())
     }

@@ -15,6 +15,7 @@ mod limits;
 mod lookalikes;
 mod precedence;
 mod print;
+mod recursion;
 mod rows;
 mod scope;
 mod sorting;
@@ -61,7 +62,7 @@ fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result
     check_constants(&tokens)?;
     let tokens = tokens::with_signs_apart(with_null_tests(tokens));
     let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
-    let tokens = grouping_sets::write_out(tokens)?;
+    let tokens = grouping_sets::write_out(tokens::without_idle_words(tokens))?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;
@@ -144,7 +145,8 @@ pub(crate) fn parse(sql: &str) -> Result<ast::Statement> {
     })?;
     match &statement {
         // These are refused with better words.
-        ast::Statement::CreateTable(it) if it.temporary || it.query.is_some() => {}
+        ast::Statement::CreateTable(it)
+            if it.temporary || it.query.is_some() || it.like.is_some() => {}
         ast::Statement::CreateTable(_) | ast::Statement::AlterTable(_) => {
             check_keywords_kept(sql, &sql_of(&statement))?;
         }

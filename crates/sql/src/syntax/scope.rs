@@ -58,6 +58,11 @@ impl<'a> Scope<'a> {
     pub(super) fn enter(&mut self, query: &Query) {
         let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
         self.queries.push((self.ctes.len(), ctes.map(|cte| cte.alias.clone()).collect()));
+        // A recursive query is in sight within itself, with the columns of its first term.
+        for cte in query.with.iter().filter(|with| with.recursive).flat_map(|it| &it.cte_tables) {
+            let columns = listed_names(&cte.alias).or_else(|| self.of_query(&cte.query));
+            self.ctes.push((name_of(&cte.alias.name), columns));
+        }
     }
 
     /// A visitor comes to a query's CTEs before any other of its subqueries. So the query that is

@@ -18,7 +18,8 @@ struct Sources<F> {
     visit: F,
 }
 
-/// The names of a query's `WITH` queries. Each hides a table only after its own text.
+/// The names of a query's `WITH` queries. Each hides a table only after its own text,
+/// unless they are recursive.
 struct Scope {
     names: Vec<String>,
     /// How many of its subqueries have been visited. The `WITH` queries are the first.
@@ -45,8 +46,9 @@ impl<F: FnMut(&mut TableFactor, Option<&str>)> VisitorMut for Sources<F> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         let named = query.with.iter().flat_map(|with| &with.cte_tables);
-        let names = named.map(|named| name_of(&named.alias.name)).collect();
-        self.scopes.push(Scope { names, visited: 0 });
+        let names: Vec<_> = named.map(|named| name_of(&named.alias.name)).collect();
+        let is_recursive = query.with.as_ref().is_some_and(|with| with.recursive);
+        self.scopes.push(Scope { visited: if is_recursive { names.len() } else { 0 }, names });
         ControlFlow::Continue(())
     }
 

@@ -99,6 +99,24 @@ pub(super) fn with_computed_limits(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenW
     tokens
 }
 
+/// Takes out what asks for nothing here, and the parser does not know. A last `WITH DATA` is the default.
+/// A view is never stale, so `REFRESH` becomes `ANALYZE`, which likewise only checks a name.
+pub(super) fn without_idle_words(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut places = places_of_words(&tokens);
+    places.retain(|&at| tokens[at].token != Token::SemiColon);
+    let keywords = Vec::from_iter(places.iter().map(|&at| keyword_of(&tokens[at])));
+    let mut idle = Vec::new();
+    if let [CREATE | REFRESH, .., WITH, DATA] = keywords[..] {
+        idle.extend(&places[places.len() - 2..]);
+    }
+    if let [REFRESH, MATERIALIZED, VIEW, next, ..] = keywords[..] {
+        tokens[places[0]].token = Token::make_keyword("ANALYZE");
+        idle.extend(&places[1..3 + usize::from(next == CONCURRENTLY)]);
+    }
+    idle.into_iter().for_each(|at: usize| tokens[at].token = SPACE);
+    tokens
+}
+
 /// Where the tokens are that are not spaces or comments.
 fn places_of_words(tokens: &[TokenWithSpan]) -> Vec<usize> {
     (0..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_))).collect()

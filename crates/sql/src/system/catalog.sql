@@ -119,6 +119,7 @@ CREATE FUNCTION session_user AS current_setting('session_authorization');
 CREATE FUNCTION user AS current_setting('session_authorization');
 CREATE FUNCTION pg_backend_pid AS current_setting('backend_pid')::INT;
 CREATE FUNCTION pg_my_temp_schema AS 0;
+CREATE FUNCTION pg_is_other_temp_schema AS false;
 CREATE FUNCTION pg_get_userbyid AS
   CASE WHEN $1 = 10 THEN 'tallyfold' ELSE 'unknown (OID=' || $1 || ')' END;
 CREATE FUNCTION pg_encoding_to_char AS

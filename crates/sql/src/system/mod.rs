@@ -156,7 +156,8 @@ impl Visitor for Named {
             };
             walk_relations(&named.query, found).is_break()
         };
-        let named = named.filter(|named| !reads_namesake(named));
+        let is_recursive = query.with.as_ref().is_some_and(|with| with.recursive);
+        let named = named.filter(|named| is_recursive || !reads_namesake(named));
         self.with_queries.extend(named.map(|named| name_of(&named.alias.name)));
         ControlFlow::Continue(())
     }

@@ -12,12 +12,18 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Expr, LogicalPlan, lit},
+    logical_expr::{
+        Expr, LogicalPlan,
+        WindowFrameBound::{Following, Preceding},
+        lit,
+    },
 };
 
-use super::retyped;
+use super::{recursion::work_table, retyped};
 use crate::{
-    aggregate, scalar,
+    aggregate,
+    recursion::is_work_table,
+    scalar,
     types::{erased, holds, is_of_typing},
 };
 
@@ -33,13 +39,16 @@ pub(crate) fn relabel(value: Expr, to: &DataType) -> Result<Expr> {
 
 /// The typed plan with only ordinary types.
 pub(super) fn erase(plan: LogicalPlan) -> Result<LogicalPlan> {
-    // Each other type stems from an aggregate, or from a constant, if only the NULL in a `relabel`.
+    // Each other type stems from an aggregate, a constant or a `relabel`.
     let search = plan.apply_with_subqueries(|step| {
         if step.schema().fields().iter().any(|field| is_of_typing(field.data_type())) {
             return Ok(TreeNodeRecursion::Stop);
         }
         step.apply_expressions(|expr| {
-            let is_found = expr.exists(|node| Ok(node.as_literal().is_some_and(is_labelled)))?;
+            let is_found = expr.exists(|node| Ok(match node {
+Expr::ScalarFunction(call) => call.name() == "relabel",
+other => other.as_literal().is_some_and(is_labelled),
+}))?;
             Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
         })
     })?;
@@ -51,6 +60,8 @@ pub(super) fn erase(plan: LogicalPlan) -> Result<LogicalPlan> {
         match &mut step {
             LogicalPlan::Values(values) => values.schema = erased_schema(&values.schema)?,
             LogicalPlan::Union(union) => union.schema = erased_schema(&union.schema)?,
+            LogicalPlan::RecursiveQuery(query) => query.schema = erased_schema(&query.schema)?,
+            scan if is_work_table(scan) => step = work_table(scan, &erased_schema(scan.schema())?)?,
             _ => step = step.recompute_schema()?,
         }
         Ok(Transformed::yes(step))
@@ -76,6 +87,18 @@ pub(super) fn erased_node(mut node: Expr) -> Result<Transformed<Expr>> {
             let erased = erased(field.data_type());
             let field = Arc::unwrap_or_clone(field).with_data_type(erased);
             Expr::OuterReferenceColumn(field.into(), column)
+        }
+        // An unbounded end of a `RANGE` is a NULL of the key's type.
+        Expr::WindowFunction(mut call) => {
+            let frame = &mut call.params.window_frame;
+            for bound in [&mut frame.start_bound, &mut frame.end_bound] {
+                if let Preceding(end) | Following(end) = bound
+                    && is_labelled(end)
+                {
+                    *end = ScalarValue::try_from(erased(&end.data_type()))?;
+                }
+            }
+            Expr::WindowFunction(call)
         }
         other => other,
     }))

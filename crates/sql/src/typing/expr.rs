@@ -391,7 +391,7 @@ impl<'a> Typer<'a> {
         }
     }
 
-    pub(super) fn canonical(&self, expr: Expr) -> Result<Expr> {
+    pub(crate) fn canonical(&self, expr: Expr) -> Result<Expr> {
         let to = canonical(&self.type_of(&expr)?);
         self.convert(expr, &to)
     }

@@ -12,6 +12,7 @@ mod functions;
 mod grouping_sets;
 mod intervals;
 mod numeric;
+mod recursion;
 mod time;
 mod uses;
 mod using;
@@ -67,7 +68,7 @@ pub(crate) fn typed_with_kinds(
         let plan = numeric::shown(typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?)?;
         let fields = plan.schema().fields().iter();
         let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
-        Ok((erase::erase(plan)?, types))
+        Ok((crate::joins::first_matches_as_joins(erase::erase(plan)?)?, types))
     };
     let pass = Pass {
         shared_time: TIMESTAMP,
@@ -111,6 +112,9 @@ fn typed_within(
         && let Some(kind) = VIEW_MARKS.iter().position(|mark| *mark == named.alias.table())
     {
         clock = clock.map(|clock| clock.within_view(kind == 1));
+    }
+    if let LogicalPlan::RecursiveQuery(query) = plan {
+        return recursion::typed_recursion(query, |term| typed_within(term, outer, pass, clock));
     }
     let within = |rows: &DFSchema| {
         let mut visible = rows.clone();

@@ -113,6 +113,10 @@ impl Inputs {
         match step {
             Projection(_) | Aggregate(_) | LogicalPlan::Distinct(Distinct::On(_)) => {}
             SubqueryAlias(_) | Union(_) => self.0.iter_mut().for_each(|it| it.1 = uses.to_vec()),
+            // The next round may do anything with the rows of this one.
+            LogicalPlan::RecursiveQuery(_) => {
+                self.0.iter_mut().for_each(|it| it.1.fill(Use::Decisive))
+            }
             Unnest(unnest) => {
                 for (&at, &usage) in unnest.dependency_indices.iter().zip(uses) {
                     self.note(&unnest.input.schema().qualified_field(at).into(), usage);

@@ -226,6 +226,7 @@ impl CachedQuery {
             uncommitted: None,
             dependencies: Default::default(),
             insert: None,
+            parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
             is_read: true,
