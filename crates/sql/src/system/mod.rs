@@ -136,6 +136,10 @@ fn qualified(parts: &[String]) -> Option<String> {
     }
 }
 
+/// The functions that look up tables and views, beside those of sizes and of `regclass`.
+const READING_RELATIONS: [&str; 3] =
+    ["has_table_privilege", "pg_get_viewdef", "pg_table_is_visible"];
+
 #[derive(Default)]
 struct Named {
     of_system: BTreeSet<String>,
@@ -163,12 +167,16 @@ impl Visitor for Named {
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-        if let Expr::Function(call) = expr
-            && let Some(name) = parts_of(&call.name).pop()
-            && name.ends_with("_size")
-            && respell::is_function(&name)
-        {
+        let called = match expr {
+            Expr::Function(call) => parts_of(&call.name).pop().unwrap_or_default(),
+            Expr::Cast { data_type, .. } => data_type.to_string().to_lowercase(),
+            _ => return ControlFlow::Continue(()),
+        };
+        if called.ends_with("_size") && respell::is_function(&called) {
             self.of_system.insert(System::SIZES.into());
+        } else if called.ends_with("regclass") || READING_RELATIONS.contains(&called.as_str()) {
+            // A query that names this waits for the newest catalog.
+            self.of_system.insert("pg_catalog.pg_class".into());
         }
         ControlFlow::Continue(())
     }

@@ -45,10 +45,12 @@ pub(super) fn erase(plan: LogicalPlan) -> Result<LogicalPlan> {
             return Ok(TreeNodeRecursion::Stop);
         }
         step.apply_expressions(|expr| {
-            let is_found = expr.exists(|node| Ok(match node {
-Expr::ScalarFunction(call) => call.name() == "relabel",
-other => other.as_literal().is_some_and(is_labelled),
-}))?;
+            let is_found = expr.exists(|node| {
+                Ok(match node {
+                    Expr::ScalarFunction(call) => call.name() == "relabel",
+                    other => other.as_literal().is_some_and(is_labelled),
+                })
+            })?;
             Ok(if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
         })
     })?;
