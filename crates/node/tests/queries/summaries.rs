@@ -163,7 +163,11 @@ impl Meters {
         sleep(Duration::from_millis(100)).await;
         let before = self.cluster.read_bytes();
         catch_up().await;
-        Ok(self.cluster.read_bytes() - before)
+        let read = self.cluster.read_bytes() - before;
+        // A sole voter listens for others first, and only then looks at what its worker has seen.
+        let disk = &self.cluster.machines[0];
+        let of_inquiry = disk.read("witness/worker")?.len() + disk.read("shards/lineage")?.len();
+        Ok(read - of_inquiry as u64)
     }
 }
 
