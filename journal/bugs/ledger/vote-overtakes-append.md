@@ -35,8 +35,10 @@ A job runs at one stroke and cannot wait in its middle. We weighed three ways to
 - Guess from a task's last job which file its next will sync, and delay that beforehand. It misses the first, which is the one that matters.
 - Run the job, tell its caller late, and let its last sync take effect only then. This is `MemoryMachine::slow_syncs`. What a job notes in memory after that sync is seen too early by other tasks; no seed has failed by that.
 
-Seeds from 8,000,000 on stall about half of the files, cut the leader off, and then cut the power and wipe one disk. Without the fix 4 of the first 40 failed: 8000025 lost an acknowledged batch, 8000007 an offset,
-and in 8000010 and 8000029 a voter never caught up again, which we did not trace further.
+Seeds from 8,000,000 on stall about half of the files, cut the leader off, and then cut the power and wipe one disk. Without the fix, two of the first 40 lost data: 8000025 an acknowledged batch, and 8000007 an offset.
+
+In two more a node stayed silent, and we first counted those as finds. But 8500008 did so with the fix. A store syncs all its log files in one job when it opens, and their delays added up to over a minute, which ran on after the fault was said to have ended.
+The end of a stall now finishes the syncs that are under way.
 
 **Wrong guess.** Our first test only muted the leader, and passed without the fix. The candidate's request reached the leader and unseated it before the false acknowledgement arrived. The leader must hear a voter and not the candidate.
 

@@ -18,6 +18,7 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::{Disk, File, Job, Lane, Machine, Reserve};
 use stalls::{Stall, SyncDelays};
@@ -47,6 +48,8 @@ struct State {
     disk_delay: Duration,
     sync_delays: SyncDelays,
     stall: Stall,
+    /// Cancelled when the delays are replaced.
+    stalls_end: CancellationToken,
     core_delay: Duration,
     capacity_bytes: Option<u64>,
     reserve: Reserve,
@@ -77,6 +80,7 @@ impl MemoryMachine {
             disk_delay: Duration::ZERO,
             sync_delays: Box::new(|_| Duration::ZERO),
             stall: Stall::default(),
+            stalls_end: CancellationToken::new(),
             core_delay: Duration::ZERO,
             capacity_bytes: None,
             reserve: Reserve::default(),
@@ -224,9 +228,11 @@ impl MemoryMachine {
     }
 
     /// Makes each sync of a file take as much longer as `delay` says for its path. What a job syncs last
-    /// can be lost to a power loss meanwhile.
+    /// can be lost to a power loss meanwhile. The syncs that are under way finish now.
     pub fn slow_syncs(&self, delay: impl FnMut(&str) -> Duration + Send + 'static) {
-        self.state.lock().sync_delays = Box::new(delay);
+        let mut state = self.state.lock();
+        state.sync_delays = Box::new(delay);
+        std::mem::take(&mut state.stalls_end).cancel();
     }
 
     /// Makes each computation take this much longer.
@@ -290,7 +296,8 @@ impl Machine for MemoryMachine {
             tokio::time::sleep(wait).await;
             job();
             let stall = std::mem::take(&mut machine.state.lock().stall);
-            stall.wait_out().await;
+            let end = machine.state.lock().stalls_end.clone();
+            stall.wait_out(end).await;
         })
     }
 

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use tokio_util::sync::CancellationToken;
+
 use super::volume::Inode;
 
 /// Says how long a sync of the file at a path takes.
@@ -38,11 +40,12 @@ impl Stall {
         }
     }
 
-    /// Returns when the job would have ended. Its last sync takes effect then, even if nobody waits.
-    pub async fn wait_out(mut self) {
+    /// Returns when the job would have ended, or at `end`. Its last sync takes effect then, even if
+    /// nobody waits.
+    pub async fn wait_out(mut self, end: CancellationToken) {
         if !self.delay.is_zero() {
             let finishing = tokio::spawn(async move {
-                tokio::time::sleep(self.delay).await;
+                end.run_until_cancelled(tokio::time::sleep(self.delay)).await;
                 self.finish_sync();
             });
             let _ = finishing.await;
