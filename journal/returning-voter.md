@@ -93,5 +93,5 @@ told the leader. Now a voter takes a new ballot only after enough others have, a
 - By itself it holds while **one voter at a time** has lost anything, until that voter has reached its floor.
 - A former voter that comes back with an empty disk counts as such a one: a voter that has forgotten the change may ask it.
 - With three voters and one down, a voter that restarts waits for the one that is down, and the ledger with it, even if its disk is
-  good. With two, each needs the other anyway.
+  good, until an [operator ends that](who-votes.md#ending-the-waits). With two, each needs the other anyway.
 - With six voters and a site down, any other voter may restart or lose its disk.

@@ -186,7 +186,7 @@ async fn endless_deletes() -> Result<()> {
     let cluster = start_with_a_dead_worker().await?;
     for v in (0..1100).rev() {
         ask(&cluster, &format!("DELETE FROM t WHERE v = {v}")).await?;
-        sleep(Duration::from_millis(200)).await;
+        sleep(Duration::from_millis(20)).await;
     }
     expect_erasure_only_with_the_dead_worker(cluster).await
 }

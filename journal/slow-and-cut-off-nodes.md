@@ -1,0 +1,24 @@
+# A slow leader, and a gateway that is cut off
+
+## The slow leader
+
+A leader that was stopped for 45 ms of each 50 took the median of dashboards at the other gateways from 39 to 228 ms, and was never replaced. Any message from it ended a doubt.
+
+| option | verdict |
+| --- | --- |
+| Followers compare the leader's reply times with each other's | They do not talk to each other while all is well, so it costs messages, and a far leader would look slow. Not built. |
+| Each node measures how late its own timers fire | Chosen. It costs no message, and distance does not show in it. A slow link does not either. |
+
+The figure is the median of about three seconds' samples, so one freeze counts for nothing. The pauses between samples are primes: the leader's own period of 250 ms is a multiple of the usual periods of throttling, and would always wake just in time.
+A node is slow at 10 ms, if that is also four times the lag of most others, so a machine that is overloaded as a whole holds no election.
+
+In `tests/promises/benchmarks/slow-leader-stays.py` the leader is now replaced in both phases, and the other nodes' medians are 101 and 78 ms, against 75 and 87 ms just after each.
+That is one run of a debug build on a busy machine, whose calm phase (263 ms) was too noisy to be the measure.
+
+## The gateway that is cut off
+
+It held every write for up to 26 s, and its site's workers took it for alive. It now probes the voters while its leader is silent, and after twelve failures in a row refuses within half a second, and tells its workers.
+Any answer counts, also from a voter that is catching up, since no other gateway would do better during an election. Writes that are sent to the cut site from ten seconds on succeed elsewhere within 3.2 s, retries included.
+
+The first version sent all queries away too, and dashboards then succeeded elsewhere within 1.5 s. Seed 210000 objected: `on_unreachable = wait`, the default, promises a 503 only at the timeout, and the checker holds a gateway that is itself cut off to that.
+So queries that ask to wait are still held, and only the others are sent away. Changing that is one condition in `Statement::begin`, but it is a change of the interface.
