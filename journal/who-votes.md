@@ -49,9 +49,9 @@ A dead voter keeps its vote only as the fifth beside four living ones.
 `returning/availability.rs` lets nodes fall silent, die and return in any order, and calls the real functions. Once the leader has nothing left to do, any voter must be able to restart,
 any one of three living nodes and any one of three living sites may go, and a site of two nodes that returns must be able to stand in for another.
 
-| nodes | 3 | 4 | 5 | 6 | 7, with `LEDGER_THOROUGH=1` |
+| nodes | 3 | 4 | 5 | 6 | 7 and 8, with `LEDGER_THOROUGH=1` |
 | --- | --- | --- | --- | --- | --- |
-| states | 80 | 672 | 5,040 | 35,584 | 240,000 |
+| states | 80 | 672 | 5,040 | 35,584 | 240,000 and 1.6 million |
 
 It found a mistake in the first list within a second. That put "four and a dead one" before "one in each site", so five nodes with one dead kept two of four living votes in one site, and could not lose it.
 The stories and some 600 seeds had passed with that order.
@@ -64,6 +64,8 @@ The model of Raft has gained the changes from three to six and from six to five 
 **A bare majority that has restarted** says after 10 s whom it waits for, and `accept-loss` has it trust its own disks. It asks the members first, so the operator hears of a forgotten entry before giving the word.
 The first version refused all requests from then on. Two fault tests showed that this turned a routine restart beside a briefly absent voter into errors, where requests used to wait and succeed.
 Requests are now refused only if none of the voters that answer has kept running. Otherwise only the status and the log say it.
+
+Seed 6300017 found that the command could succeed and yet report failure: the election outlasted the caller's patience, and the next try found nothing to accept. A repetition now succeeds.
 
 **One of two voters dies.** Both are in every quorum, so the survivor has every commit, and its partner can commit nothing alone. At the operator's word it appends a change of voters to its own log.
 The same argument holds for three of six, but there the other two must also be kept from rejoining the old voters, and that was not built.

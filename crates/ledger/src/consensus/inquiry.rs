@@ -166,7 +166,8 @@ async fn accept(node: &Node, incarnation: &Incarnation, missing: Option<Testimon
         // The reply to an earlier try may have been lost.
         let nothing =
             Error::new(Code::BadRequest, "the ledger is not known to have forgotten anything");
-        return timeline_ids.has_accepted_a_loss().then_some(()).ok_or(nothing);
+        let is_repeated = timeline_ids.has_accepted_a_loss() || incarnation.may_go_on.load(Relaxed);
+        return is_repeated.then_some(()).ok_or(nothing);
     }
     tracing::warn!("going on without what the ledger has forgotten");
     let next = TimelineId::drawn(node.host.random());

@@ -30,6 +30,7 @@ async fn an_operator_ends_the_wait_for_a_dead_voter_and_nothing_is_lost() {
 
         soon(cluster.ledger(0).accept_loss()).await.unwrap();
         cluster.save(1, 5..10).await;
+        soon(cluster.ledger(0).accept_loss()).await.expect("the command may be repeated");
         assert!(!cluster.ledger(1).catalog().has_accepted_loss());
         for node in dead {
             cluster.restart(node).await;

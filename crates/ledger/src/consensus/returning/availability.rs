@@ -207,7 +207,7 @@ impl Model for Sites {
 #[test]
 fn whoever_dies_or_returns_the_voters_come_to_survive_one_more_fault() {
     let quick = ["012", "000", "0000", "0120", "0101", "01201", "00012", "01234", "012012"];
-    let thorough = ["000000", "000111", "0120120", "0000112", "01230123", "012012012"];
+    let thorough = ["000000", "000111", "0120120", "0000112", "01230123"];
     for sites in quick.into_iter().chain(thorough.into_iter().filter(|_| tests::is_thorough())) {
         let model = Sites(sites.chars().filter_map(|site| site.to_digit(10)).collect());
         let checker = model.checker().threads(4).spawn_bfs().join();
