@@ -8,6 +8,6 @@
 
 An independent check read each use of a table's losses. Only a backup that a correction had overtaken called it a loss, which [is mended](../tools/backup-calls-a-correction-a-loss.md).
 
-**Test.** `erasure::a_value_that_is_outvoted_is_in_no_cache` in the node's `queries`.
+**Test.** `erasure::a_value_that_is_found_wrong_later_leaves_every_cache` in the node's `queries`.
 
 **Cost.** Each correction stays in its table's list of losses. After one, all replicas of the shard compute their summaries again, each gateway takes a new census of the table, and a backup that is under way goes on with a newer snapshot. The former directories stay on a gateway's disk until the table's next erasure or its drop. The shard's repair waits while the ledger is out of reach. There is a new message, and their version is 8. No stored format has changed.

@@ -7,6 +7,7 @@ use arrow::array::Int64Array;
 use futures::FutureExt;
 use serde_json::json;
 use tallyfold_codec::Writer;
+use tallyfold_host::Disk;
 use tallyfold_ledger::ErasureStep;
 use tallyfold_model::{Code, NodeId};
 use tallyfold_query::QueryRequest;
@@ -23,7 +24,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_rollup_forgets_rows_that_expired_meanwhile", || expired_cells().boxed_local()),
     ("a_directory_forgets", || directory().boxed_local()),
     ("a_look_back_trusts_no_census_from_after_an_erasure", || overtaken_look_back().boxed_local()),
-    ("a_value_that_is_outvoted_is_in_no_cache", || outvoted().boxed_local()),
+    ("a_wrong_copy_of_a_trimmed_batch_is_in_no_answer", || wrong_copy().boxed_local()),
+    ("a_value_that_is_found_wrong_later_leaves_every_cache", || corrected().boxed_local()),
 ];
 
 const SECRET: &str = "Zq7-private-Xk2";
@@ -155,9 +157,11 @@ async fn overtaken_look_back() -> Result<()> {
     Ok(())
 }
 
-async fn outvoted() -> Result<()> {
-    const AUDITED: Setup = Setup {
-        name: "audited",
+/// A cluster in which an erasure has left these rows of each batch, and how many batches it has. They
+/// lie in more than one partition.
+async fn trimmed_to(rows: &str) -> Result<(Cluster, usize)> {
+    const SCRUBBED: Setup = Setup {
+        name: "scrubbed",
         nodes: 6,
         sites: 3,
         tune: |it| {
@@ -165,11 +169,11 @@ async fn outvoted() -> Result<()> {
             it.ingest.scrub_bytes_per_second = 1 << 20;
         },
     };
-    let mut cluster = Cluster::start(&AUDITED).await;
+    let cluster = Cluster::start(&SCRUBBED).await;
     cluster.ask("CREATE TABLE t (k BIGINT)", None).await?;
     let mut batches = 0;
     loop {
-        cluster.save("t", &format!("p{batches}"), 0, "k\n5\n-1").await?;
+        cluster.save("t", &format!("p{batches}"), 0, &format!("k\n{rows}\n-1")).await?;
         batches += 1;
         let homes = cluster.partitions_of("t").await?;
         if homes.values().min() != homes.values().max() {
@@ -179,6 +183,11 @@ async fn outvoted() -> Result<()> {
     cluster.ask("DELETE FROM t WHERE k < 0", None).await?;
     expect_erased(&cluster, "store", SECRET.as_bytes()).await?;
 
+    Ok((cluster, batches))
+}
+
+async fn wrong_copy() -> Result<()> {
+    let (mut cluster, batches) = trimmed_to("5").await?;
     // The first node loses its rows, and gets a 7 for each 5 before it can fetch them.
     let mut disk = cluster.machines[0].image();
     disk.files.retain(|path, _| !path.ends_with(".segment") && !path.ends_with(".log"));
@@ -201,10 +210,44 @@ async fn outvoted() -> Result<()> {
         ("SELECT k, count(*) FROM t GROUP BY 1", json!([[5, batches]])),
         ("SELECT count(DISTINCT k) FROM t", json!([[1]])),
     ];
-    for is_outvoted in [false, true] {
+    for _before_and_after_a_scrub in 0..2 {
         for (sql, right) in queries.iter().chain(&queries) {
             let reply = cluster.put_at(0, QueryRequest::new(*sql)).await?;
-            ensure!((json!(reply.rows) == *right) == is_outvoted, "{sql}: {reply:?}");
+            ensure!(json!(reply.rows) == *right, "{sql}: {reply:?}");
+            ensure!(reply.given_up.is_empty());
+        }
+        sleep(Duration::from_secs(40)).await;
+    }
+    Ok(())
+}
+
+/// A unit that changes after its verification is answered from until the scrubber comes to it.
+async fn corrected() -> Result<()> {
+    let noise = (1..1000u64).map(|it| it.pow(5).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16);
+    let (cluster, _) =
+        trimmed_to(&Vec::from_iter(noise.map(|it| it.to_string())).join("\n")).await?;
+    let queries = [
+        "SELECT sum(k) FROM t",
+        "SELECT k, count(*) FROM t GROUP BY 1 ORDER BY 1",
+        "SELECT count(DISTINCT k) FROM t",
+    ];
+    let mut right = Vec::new();
+    for sql in queries {
+        right.push(cluster.put_at(1, QueryRequest::new(sql)).await?.rows);
+    }
+
+    while !cluster.stores[0].scrub().await.round_ended {}
+    let machine = &cluster.machines[0];
+    for (path, file) in machine.image().files.iter().filter(|it| it.0.ends_with(".segment")) {
+        // CRC-32C's own polynomial, so adding it changes no checksum.
+        let (at, unseen) = (file.len() / 3, [0xf1, 0x76, 0xec, 0x05, 0x01]);
+        let changed = Vec::from_iter(file[at..].iter().zip(unseen).map(|(byte, flip)| byte ^ flip));
+        machine.open(path)?.write_at(at as u64, &changed)?;
+    }
+    for is_found in [false, true] {
+        for (sql, right) in queries.iter().zip(&right).cycle().take(2 * queries.len()) {
+            let reply = cluster.put_at(0, QueryRequest::new(*sql)).await?;
+            ensure!((reply.rows == *right) == is_found, "{sql}, once it is found: {is_found}");
             ensure!(reply.given_up.is_empty());
         }
         sleep(Duration::from_secs(40)).await;
