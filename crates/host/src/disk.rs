@@ -18,7 +18,8 @@ pub trait Disk: Send + Sync + 'static {
     fn open(&self, path: &str) -> Result<Arc<dyn File>>;
     /// The names in a folder, sorted; none if there is no such folder.
     fn list(&self, folder: &str) -> Result<Vec<String>>;
-    /// Gives a file another name at one stroke, in place of any that has it.
+    /// Gives a file another name at one stroke, in place of any that has it. A folder may be given a
+    /// name that is free.
     fn rename(&self, from: &str, to: &str) -> Result<()>;
     /// Removes a file, or a folder with all in it. Files that are open stay readable.
     fn remove(&self, path: &str) -> Result<()>;

@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 
 use tallyfold_host::Host;
 use tallyfold_ledger::{rules::LogPosition, storage::frame};
-use tallyfold_model::Result;
+use tallyfold_model::{Code, Error, Result};
 
 use crate::{format4, ledger, manifests, store};
 
@@ -42,11 +42,23 @@ pub fn move_old_parts(host: &Host, quarantined: &[Host]) -> Result<OldParts> {
     HIGH_WATER_MARKS.iter().try_for_each(|path| convert_high_water_mark(host, path))?;
     for name in host.list("ledger")?.iter().filter(|name| u32::from_str_radix(name, 16).is_ok()) {
         let folder = format!("ledger/{name}");
-        if ledger::is_old(host, &folder) {
-            move_aside(host, &folder, &ledger::old_folder(name))?;
+        if !ledger::is_old(host, &folder) {
+            continue;
+        }
+        let moved = ledger::old_folder(name);
+        if host.list(&moved)?.is_empty() {
+            move_aside(host, &folder, &moved)?;
+        } else if ledger::is_empty(host, &folder)? {
+            // The earlier release has been started again in the midst of the migration.
+            remove(host, &folder)?;
+        } else {
+            let message = format!(
+                "both {folder} and {moved} are ledgers of an earlier release; move the older one away"
+            );
+            return Err(Error::new(Code::AlreadyExists, message));
         }
     }
-    if manifests::are_old(host) {
+    if manifests::are_old(host) && host.list(manifests::OLD_ROOT)?.is_empty() {
         move_aside(host, manifests::ROOT, manifests::OLD_ROOT)?;
     }
     let (has_store, mut quarantine) = (store::move_old_store(host)?, Vec::new());
@@ -69,7 +81,7 @@ pub fn are_all_old(are_old: impl Iterator<Item = bool>) -> bool {
     are_old.peek().is_some() && are_old.all(|is_old| is_old)
 }
 
-/// An old part that an operator has put back takes the place of one that was moved earlier.
+/// Renames a file or a folder durably.
 pub fn move_aside(host: &Host, from: &str, to: &str) -> Result<()> {
     // A host makes a folder only for a file.
     host.replace(&format!("{}/begun", parent(to)), &[])?;

@@ -82,6 +82,9 @@ pub struct Migration {
 }
 
 impl Migration {
+    /// What each refusal of a node says while its folder is being converted.
+    pub const UNFINISHED: &str = "is migrating its data";
+
     /// Moves all that an earlier release has written out of the node's way. Blocks.
     pub fn prepare(config: Config, host: Host, net: Net) -> Result<Arc<Self>> {
         let old = folder::move_old_parts(&host, &config.quarantine)?;
@@ -155,7 +158,7 @@ impl Migration {
     pub fn check_finished(&self) -> Result<()> {
         self.progress.activity().map_or(Ok(()), |activity| {
             let me = self.config.me.id;
-            Err(Error::unavailable(format!("{me} is migrating its data, and {activity}")))
+            Err(Error::unavailable(format!("{me} {}, and {activity}", Self::UNFINISHED)))
         })
     }
 

@@ -1,19 +1,13 @@
 # ledger/forgotten-before-fingerprints
 
-**Open.** What is left of [only-witness-loses-its-file](only-witness-loses-its-file.md), whose fixes are what was tried. It needs an epoch that was closed before timelines had fingerprints, and after the ledger had forgotten.
+**Showed.** Under 516628f a ledger seals eight batches with the row 1. Its store is replaced by that of a forgotten history, in which the same snapshots had the row 1000, and the manifests are lost. febcaf38 answers that their sum is 8000.
 
-**Showed.** In a story, a worker returns without its witness, with a forgotten batch at the snapshot of one of the ledger's and with as many rows. Every holder says that it has lost the manifest. The worker is fed.
-The same holds if the only holders with the manifest are away and retiring.
+**Cause.** Format 3 kept of a sealed batch only its snapshot, its rows and its time, and the epoch's digest. That is a sum over all the epoch's batches, so it says nothing once one of them is unlisted. A sound worker and a forgetful one then show the same.
+To stop both in the running system was tried earlier, and kept a sound cluster down for good.
 
-**Cause.** Of such a batch the ledger has the snapshot, the rows and the second, which fit, and the epoch's digest. That is a sum over all the epoch's batches, also those that came after the worker's last, or have expired.
-If nobody lists one of those, its term is unknown, and the sum agrees with any list. A sound worker with the last copies then shows just what this one shows, so no rule can feed the one and stop the other.
-To stop both was tried, and kept a sound cluster down for good.
+**Fix.** The [migration](../../migration.md) gives every epoch fingerprints, from its manifest or from a holder's list that has the old digest. If there is neither, it stops and says so. An operator can have the lists taken at their word.
+The running system compares tails by fingerprints alone, and waits for no manifest any more.
 
-**Test.** `tails::tests::a_tail_is_found_out_though_every_manifest_is_lost`, in the ledger's own tests, is expected to fail.
+**Limit.** Which batches those were is on no disk, so nothing checks the operator's word.
 
-**Attack.** An independent check mended the part in which a holder has lost the manifest but still lists the whole epoch. The worker cannot wait until the manifest has been made again, since nothing says whether it
-[ever can be](old-manifest-unguessable.md), and it need not. A holder that lacks the manifest is asked for its list, within the same 5 s, and a list with the epoch's digest is as good as the manifest. Any other list, or none, changes nothing.
-That also ends the wait for a silent holder. When a manifest is made again, such a list now goes before all the holders' lists together, where one forgotten batch could spoil them.
-`a_list_with_the_digest_of_the_epoch_stands_in_for_its_manifest` and `a_list_with_the_first_digest_goes_before_one_with_a_forgotten_batch` fail without this. No message has changed.
-No list has the digest once one of its batches has expired or had its keys narrowed, or while it lacks the seqs, as those of format 3 do at first.
-Another check only read this, and found nothing. The digest covers every field of every entry, so a list that has it is the manifest, but for the concealing of keys, which is not compared. The manifest made from it keeps the epoch's digest.
+**Test.** The case, and `upgrade_mishaps::batches_that_neither_a_manifest_nor_a_fingerprint_vouches_for_stop_the_migration`. The expected failure in `tails/tests.rs` is now `a_tail_is_judged_though_every_manifest_is_lost_and_a_holder_is_silent`. Four tests there of the wait for a manifest went with that wait.

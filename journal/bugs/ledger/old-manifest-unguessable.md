@@ -1,13 +1,12 @@
 # ledger/old-manifest-unguessable
 
-**Open.** What is left of [old-manifest-gone-unlistable](old-manifest-gone-unlistable.md), whose two fixes are what was tried. No row is lost, and no answer is wrong.
-Which batch had which seq is then on no disk. Only the epoch's digest can tell a right guess, and an epoch of a few dozen batches has more orders than can be tried.
+What was left of [old-manifest-gone-unlistable](old-manifest-gone-unlistable.md).
 
-**Showed.** A folder of format 3 whose producer had drawn its seqs at random lost every copy of a manifest before it was upgraded. Its rows are served, but until they expire the table cannot be listed, verified or backed up,
-retries of those batches get a 503, and the cluster is not `healthy`. `INSERT … SELECT` into a new table gets the rows out, without their identities.
+**Showed.** A folder of format 3 whose producer had drawn its seqs at random lost every copy of a manifest before it was upgraded. Its rows were served, but the table could not be listed, verified or backed up, and the cluster was never `healthy`.
 
-**Cause.** The guess fails if a producer's batches were not saved in the order of their seqs, or lie in several partitions, or have seqs over 16 million. It also fails if the stores no longer have an entry as it was,
-because its batch has expired or an erasure has narrowed its `cluster_by` values. It is not tried for a shard of over 200,000 batches.
-The segments have the seqs once their audit has run. Batches that were still in a store's log or in no closed epoch at that time get them only after a flush or a later start.
+**Cause.** Stores of format 3 listed no seqs, so which batch had which is on no disk. Only the epoch's digest can tell a right guess, and a few dozen batches have more orders than can be tried.
 
-**Test.** The case, which CI expects to fail. With `CONTROL=1` it loses the manifests after the audit, and holds.
+**Fix.** The [migration](../../migration.md) still tries the guess. If that fails it stops, and on an operator's word gives those batches identities of the producer `migrated~N`.
+The old identities are known from the filter and stay taken, so a retry gets a 409 and nothing counts twice.
+
+**Test.** The case, which now gives the operator's word, and `upgrade_mishaps::batches_whose_seqs_are_lost_get_new_identities_and_the_old_ones_stay_taken`.

@@ -1,32 +1,17 @@
 # store/parted-before-the-upgrade
 
-**Open, and no fix is possible.** It takes a ledger from a history that was abandoned under 516628f.
+**Showed.** Under 516628f a node's folder is copied, and a row is deleted and erased. The copy is put back, goes on for longer, has an erasure of its own, and is upgraded.
+Then the ledger of the first history is put back, and the loss is accepted. febcaf38 answers with the erased row.
 
-**Showed.** On running processes, by an independent check. Under 516628f a node's folder is copied, and a row is deleted and erased. The copy is put back, goes on for longer, has an erasure of its own, and is upgraded.
-Then the ledger of the first history is put back, and the loss is accepted. The deleted row is answered, and its erasure is `done`. The answer has the `given_up` entry of any accepted loss.
+**Cause.** All that came before the upgrade was of timeline zero. A store that had been erased through a later snapshot of that timeline passed for one that had had the ledger's erasure.
 
-**Cause.** All that came before the upgrade is of era zero. A store that was erased through a later snapshot of that era passes for one that has had the ledger's erasure.
+**Why nothing can tell.** Format 3 kept nothing of an erased `DELETE` but its snapshot. So two histories that erased different rows leave ledgers that are equal byte for byte, as `two_histories_that_have_erased_different_rows_leave_the_same_ledger` shows.
+Any rule treats a plain older copy of the ledger as it treats one of another history. Asking for a later batch that both list, or for the very same last erasure, was weighed earlier and tells them apart no better.
 
-**Mended.** A store whose first erasure came after the upgrade [is not trusted](forgotten-era-holds-old-batches.md). Nor is a copy taken back while two holders have that batch [with fewer rows](old-fingerprints-equal.md). Against one it is [taken, in dispute](one-holder-keeps-a-copy-aside.md), as an independent check has shown that it must be.
+**Fix.** Both are refused. The [migration](../../migration.md) gives timeline zero a random id, so a ledger of format 3 that is put back and migrated again shares no erasure with any store. If febcaf38 had already drawn a timeline, the id is made from that one, and copies of that history still agree.
+To refuse such a ledger outright was the first design. It would leave a cluster that has only that ledger down for good, though its tables without erasures can be verified by their digests.
 
-**Why the rest cannot be.** Take two histories that part at a `DELETE`. In the first it takes a row, and in the second its predicate matches nothing. Both erase it. The second goes on, has another erasure, and is upgraded.
-Now put a ledger from just after the first erasure back under the workers of the second history.
+**Cost.** After a ledger of 516628f has been put back under upgraded workers, the batches from before its last erasure of a table are not taken back. They stay under `set-aside`, and queries that need them fail until they are given up or the table is restored.
+The case `ledger-from-before-the-upgrade` demanded that they come back, and so demanded this bug. This case replaces it.
 
-- If it is the second's own, this is a plain older copy of the ledger. The row was never deleted, and the stores that are set aside have its only copies.
-- If it is the first's, the row was erased and must not come back.
-
-The workers' files are the very same ones in both cases, and the two ledgers are equal byte for byte. That version kept nothing of an erased `DELETE` but its snapshot: no predicate, no count of rows, no digest of what was left. So any rule does the same in both.
-Either it answers the row, or it gives up every older batch of a sound cluster whose ledger has merely gone back.
-
-**What was weighed.**
-
-- To trust only a store whose last erasure is the very one that the ledger lists. That refuses the sound case of `it_shares_no_removal_that_it_has_forgotten`, and is no proof either, since both histories give out the same snapshots.
-- To ask for a later batch that both list. Both histories above may have one, or neither, so it does not tell them apart.
-- To refuse a store that lists a batch which the ledger never had, from before its erasure. That would notice some partings, but not the one above, and not which rows were erased. All older batches of the shard, which were confirmed and have no other copy, would have to be given up for the sake of rows that may not be among them. So it was not built.
-
-**Way out.** Put back no ledger from a history that was abandoned. If that has happened, repeat its `DELETE`s.
-
-**Test.** `two_histories_that_have_erased_different_rows_leave_the_same_ledger`, in the ledger's `rules/tests.rs`, shows that the ledgers are equal. It runs the rules as they are before `Command::Upgrade`, which record all that 516628f did.
-`a_history_that_parted_before_the_upgrade_shares_no_later_removal`, in `rules/eras.rs`, is expected to fail.
-
-**Cost.** None.
+**Test.** The case `ledger/parted-before-the-upgrade`, `upgrade_mishaps::a_ledger_that_was_abandoned_under_format_3_trusts_no_store_with_its_erasures`, and the tests in `rules/timeline_ids.rs`, which replace the expected failure.

@@ -1,12 +1,12 @@
 # txn/combined-rename-before-the-upgrade
 
-**Open.** It concerns only snapshots from before the upgrade, and a form of `ALTER TABLE` that PostgreSQL does not allow.
+**Showed.** Under 516628f, `prices` gives up its name, and `ALTER TABLE next RENAME TO prices, ADD COLUMN …` follows. On febcaf38, `as_of` an earlier snapshot gives the rows of `next` as those of `prices`.
 
-**Showed.** Under `516628f`, `prices` gives up its name, and `ALTER TABLE next RENAME TO prices, ADD COLUMN …` follows. After the upgrade, `as_of` an earlier snapshot gives the rows of `next` as those of `prices`, where it should be refused.
+**Cause.** Format 3 kept no former names. febcaf38 [took only an alteration that changed nothing else for a rename](as-of-before-the-upgrade.md). Such renames leave the very same catalog as two plain `ADD COLUMN`s, so no rule can tell them apart.
 
-**Cause.** That version kept no former names of tables. The upgrade [takes an alteration that changed nothing else for a rename](as-of-before-the-upgrade.md), and this one changed something else.
+**Fix.** The [migration](../../migration.md) takes every alteration of format 3 for a possible rename, also in a ledger that febcaf38 has upgraded already (`format3/names.rs`). This had been tried and undone, because it refuses sound queries. A refusal is the lesser harm.
+To refuse every `as_of` from before the upgrade would be shorter, but a table that was never altered, or that no other can have shared a name with, is known to be right.
 
-**Tried.** Taking every alteration for a possible rename. That refuses ordinary looks back past an `ADD COLUMN` or a new retention once two tables have been altered, and the golden folder of format 3 no longer gave its answers. It was undone.
-No rule can tell the two apart in general: the test shows that such renames leave the very same catalog as two plain `ADD COLUMN`s, whose look back must be answered.
+**Cost.** A look back past an `ALTER TABLE` of 516628f gets a 404 if any other table or view was ever altered or dropped. Two such replies of the golden folder of format 3 have become refusals.
 
-**Test.** `rules::tests::a_name_that_passed_along_with_a_new_column_before_an_upgrade_is_noticed` in the ledger, which is expected to fail.
+**Test.** The case `ledger/combined-rename-before-the-upgrade`, and `upgrade_mishaps::a_name_that_passed_along_with_a_new_column_under_format_3_is_not_looked_back_at`, which replaces the expected failure.

@@ -178,9 +178,29 @@ impl Volume {
     }
 
     pub fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        if self.folders.contains(from) {
+            return self.rename_folder(from, to);
+        }
         let (file, folder) = (self.open(from)?, split(to).0);
         self.require_folder(folder)?;
         self.relink(folder, Some(from.into()), Some((to.into(), file)));
+        Ok(())
+    }
+
+    /// Unlike a real disk, this makes the new name and all names within it durable at once.
+    fn rename_folder(&mut self, from: &str, to: &str) -> Result<()> {
+        self.require_folder(split(to).0)?;
+        self.sync_folder(split(to).0)?;
+        let moved = |path: &str| format!("{to}{}", &path[from.len()..]);
+        for folder in Vec::from_iter(self.folders.iter().filter(|it| lies_in(it, from)).cloned()) {
+            self.sync_folder(&folder)?;
+            self.folders.remove(&folder);
+            self.folders.insert(moved(&folder));
+        }
+        for names in [&mut self.names, &mut self.durable_names] {
+            let within = Vec::from_iter(names.extract_if(.., |path, _| lies_in(path, from)));
+            names.extend(within.into_iter().map(|(path, file)| (moved(&path), file)));
+        }
         Ok(())
     }
 

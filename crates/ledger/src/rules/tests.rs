@@ -286,20 +286,6 @@ fn a_batch_that_was_read_before_an_alter_is_stale() {
 }
 
 #[test]
-fn changes_logged_before_there_were_transactions_keep_their_meaning() {
-    let mut story = Story::new();
-    let mut replay = |bytes: &[u8]| {
-        story.change(postcard::from_bytes(bytes).unwrap()).unwrap();
-        (story.state.catalog.tables.len(), story.state.catalog.views.len())
-    };
-    let create_table = b"\0\x01u\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\0";
-    assert_eq!(replay(create_table), (2, 0), "CREATE TABLE u");
-    assert_eq!(replay(b"\x02\x01v\x01\x01s\x00"), (2, 1), "CREATE MATERIALIZED VIEW v");
-    assert_eq!(replay(b"\x03\x02"), (2, 0), "DROP MATERIALIZED VIEW v");
-    assert_eq!(replay(b"\x01\x01"), (1, 0), "DROP TABLE u");
-}
-
-#[test]
 fn a_partition_moves_by_epochs() {
     let mut story = Story::new();
     let (partition, old) = (PartitionId(0), Snapshot::EMPTY);

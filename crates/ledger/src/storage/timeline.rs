@@ -84,6 +84,8 @@ impl EpochTimeline {
     pub fn has(&self, entry: &Entry) -> bool {
         let first = self.marks.partition_point(|mark| mark.snapshot < entry.snapshot);
         let end = self.marks.partition_point(|mark| mark.snapshot <= entry.snapshot);
-        self.fingerprints[first..end].contains(&fingerprint(entry))
+        (first..end).any(|at| {
+            entry.rows <= self.marks[at].rows && self.fingerprints[at] == fingerprint(entry)
+        })
     }
 }

@@ -106,3 +106,84 @@ fn amend_steps(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use openraft::vote::RaftLeaderId;
+    use tallyfold_host::{Host, MemoryMachine};
+    use tallyfold_ledger::{Storage, storage::Replica};
+    use tallyfold_model::{NodeId, Placement, RetentionWatermark, TableSpec, TimeSpan};
+
+    use super::*;
+
+    const DAY: i64 = TimeSpan::MICROS_PER_DAY;
+    const RETENTION: Duration = Duration::from_secs(86_400);
+
+    fn replay(view: &mut View, command: Command) {
+        let log_id = LogId::new(RaftLeaderId::new(1, NodeId(0)), view.head.snapshot().0 + 1);
+        assert!(apply(view, log_id, command).unwrap());
+    }
+
+    fn transact(view: &mut View, step: Step) {
+        let change = Change::Transact {
+            steps: vec![step],
+            staged: Staged::default(),
+            now_micros: Some(9 * DAY),
+        };
+        let basis = view.head.snapshot();
+        replay(view, Command::Once { nonce: basis.0, basis, change });
+    }
+
+    fn with_table() -> View {
+        let replica =
+            Replica::new(Host::new(MemoryMachine::new(0)), Storage::Plain, "ledger".into());
+        let mut view = replica.empty_view().unwrap();
+        let (columns, time_column, cluster_by) = Default::default();
+        let (retention, placement) = (Some(RETENTION), Placement::Packed);
+        let spec =
+            TableSpec { name: "t".into(), columns, time_column, cluster_by, retention, placement };
+        transact(&mut view, Step::CreateTable(spec));
+        view
+    }
+
+    #[tokio::test]
+    async fn a_watermark_rises_with_the_limit_though_no_batch_expires() {
+        let mut view = with_table();
+        assert_eq!(
+            view.head.state.watermark(TableId(0)),
+            RetentionWatermark::at(9 * DAY, RETENTION)
+        );
+        replay(&mut view, Command::Expire(TableId(0), 12 * DAY));
+        assert_eq!(
+            view.head.state.watermark(TableId(0)),
+            RetentionWatermark::at(12 * DAY, RETENTION)
+        );
+    }
+
+    #[tokio::test]
+    async fn changes_logged_before_there_were_transactions_keep_their_meaning() {
+        let mut view = with_table();
+        let mut change = |bytes: &[u8]| {
+            let (once, basis) = (5, view.head.snapshot().0 as u8);
+            let old = postcard::from_bytes::<crate::format4::Command>(
+                &[&[once, basis, basis], bytes].concat(),
+            );
+            replay(&mut view, old.unwrap().into());
+            (view.head.state.catalog.tables.len(), view.head.state.catalog.views.len())
+        };
+        let create_table = b"\0\x01u\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\0";
+        assert_eq!(change(create_table), (2, 0), "CREATE TABLE u");
+        assert_eq!(change(b"\x02\x01v\x01\x01s\x00"), (2, 1), "CREATE MATERIALIZED VIEW v");
+        assert_eq!(change(b"\x03\x02"), (2, 0), "DROP MATERIALIZED VIEW v");
+        assert_eq!(change(b"\x01\x01"), (1, 0), "DROP TABLE u");
+    }
+
+    #[tokio::test]
+    async fn a_table_is_dropped_under_a_name_that_it_no_longer_has() {
+        let mut view = with_table();
+        transact(&mut view, Step::DropTable { id: TableId(0), name: "former".into() });
+        assert!(view.head.state.catalog.tables.is_empty());
+    }
+}

@@ -22,6 +22,7 @@ pub const SYNCED: &[u8] = &[0xff; 4];
 pub const RECORD: u8 = 0;
 const IDENTITY: u8 = 1;
 pub const EPOCH: u8 = 2;
+pub const FILTER: [u8; 3] = [4, 5, 6];
 pub const RESEALING: u8 = 7;
 
 #[derive(Clone, Deserialize)]

@@ -177,3 +177,40 @@ impl Migration {
         is_alone
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::vote::RaftLeaderId;
+
+    use super::*;
+
+    /// The choice among some of the voters 0 to 2 and the gateway 3. Each log has a last term, a last index
+    /// that can be read, and the index at which it truly ends.
+    fn choice(logs: &[(u32, u64, u64, u64)]) -> (u32, Vec<u32>, Option<u32>) {
+        let standings = logs.iter().map(|&(node, term, last, true_end)| {
+            let id = |index| Some(LogId::new(RaftLeaderId::new(term, NodeId(0)), index));
+            let log = OldLog {
+                last: id(last),
+                true_end: id(true_end),
+                voters: (0..3).map(NodeId).collect(),
+            };
+            (NodeId(node), Standing::Old(log))
+        });
+        let Choice { voter, absent, damaged } = choose(&standings.collect()).unwrap();
+        (voter.0, absent.iter().map(|node| node.0).collect(), damaged.map(|node| node.0))
+    }
+
+    #[test]
+    fn a_later_term_beats_a_longer_log_and_a_gateway_is_never_chosen() {
+        assert_eq!(
+            choice(&[(0, 1, 9, 9), (1, 2, 7, 7), (2, 2, 7, 7), (3, 2, 8, 8)]),
+            (1, vec![], None)
+        );
+    }
+
+    #[test]
+    fn a_voter_that_is_absent_or_has_lost_the_best_log_holds_the_choice_up() {
+        assert_eq!(choice(&[(0, 1, 5, 5), (2, 1, 7, 7)]), (2, vec![1], None));
+        assert_eq!(choice(&[(0, 1, 5, 8), (1, 1, 7, 7), (2, 1, 3, 7)]), (1, vec![], Some(0)));
+    }
+}

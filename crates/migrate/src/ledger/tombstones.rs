@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_ledger::{
-    Epoch,
+    Epoch, IdentitySet,
     rules::Resealing,
     storage::{Pair, View, decode},
 };
@@ -31,6 +31,8 @@ pub struct SealedTombstones {
     sealed: BTreeMap<Shard, Snapshot>,
     /// The epochs that were given up together with all their batches.
     given_up: Vec<(Shard, Span)>,
+    /// The pairs of the filters of their identities.
+    filters: Vec<Pair>,
     /// The sealed epochs by their ends, each with its manifest if the ledger has that.
     epochs: BTreeMap<(Shard, Snapshot), (Epoch, Option<Bytes>)>,
 }
@@ -54,6 +56,11 @@ impl SealedTombstones {
     /// Takes in a pair of the old index if it is about sealed tombstones, and says whether it was.
     pub fn takes(&mut self, (key, value): &Pair) -> Result<bool> {
         let (kind, shard) = index::parse_key(key)?;
+        if index::FILTER.contains(&kind) && self.given_up.iter().any(|it| it.0.table == shard.table)
+        {
+            self.filters.push((key.clone(), value.clone()));
+            return Ok(true);
+        }
         let Some(&sealed) = self.sealed.get(&shard) else { return Ok(false) };
         let (epoch, manifest) = match kind {
             // Some of an epoch's records may have been swept, so all are taken from its manifest.
@@ -87,6 +94,20 @@ impl SealedTombstones {
         }
     }
 
+    /// Only the filter still has the identities of the tombstones that were given up. They must stay taken,
+    /// or a late retry would bring a retracted batch back.
+    fn keep_given_up_taken(&self, view: &mut View) -> Result<()> {
+        write(view, self.filters.clone())?;
+        for &(shard, span) in &self.given_up {
+            let mut taken = IdentitySet::default();
+            view.identities(shard.table).copy_to(&mut taken, |it| it.span.overlaps(span))?;
+            if let Some(table) = owner_of_tombstones(shard.table) {
+                view.head.state.keep_taken(table, &taken);
+            }
+        }
+        view.index.write(self.filters.iter().map(|(key, _)| (key.clone(), None)).collect())
+    }
+
     fn horizon(&self, table: TableId) -> Snapshot {
         let own = self.sealed.iter().filter(|(it, _)| owner_of_tombstones(it.table) == Some(table));
         own.map(|(_, &sealed)| sealed).max().unwrap_or_default()
@@ -99,6 +120,7 @@ impl Migration {
         view: &mut View,
         tombstones: &mut SealedTombstones,
     ) -> Result<()> {
+        tombstones.keep_given_up_taken(view)?;
         let mut has_lost_some = false;
         for ((shard, _), (epoch, kept)) in std::mem::take(&mut tombstones.epochs) {
             let state = &view.head.state;

@@ -14,7 +14,9 @@ use tallyfold_store::{
     import::{ShardImport, SpanImport},
 };
 
-use super::{ListEntries, OldRows, comparison::Position, leftovers, old_rows::Piece};
+use super::{
+    DescribeShard, ListEntries, OldRows, comparison::Position, leftovers, old_rows::Piece,
+};
 use crate::{
     Migration,
     format4::store::{Batch, OpenSegment},
@@ -108,6 +110,11 @@ impl Migration {
         while !span.is_empty() {
             let page = match self.peers.ask_ledger(&ListEntries(shard, span)).await {
                 Ok(page) => page,
+                // An operator's word to a ledger that is out of service must not be taken for one about this.
+                Err(_) if self.peers.ask_ledger(&DescribeShard(shard)).await.is_err() => {
+                    self.facts(shard).await;
+                    continue;
+                }
                 Err(why) => {
                     let doubt = format!(
                         "some old batches of {shard} cannot be listed ({}), so this node would do without its copies of them",

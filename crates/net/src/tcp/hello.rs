@@ -15,7 +15,7 @@ use crate::request::{decode, encode};
 
 const MAGIC: [u8; 4] = *b"TFLD";
 /// Covers the framing and the layout of every message.
-const VERSION: u8 = 9;
+const VERSION: u8 = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {

@@ -1,10 +1,11 @@
 //! The commands for a cluster whose nodes are processes on this machine.
 
-use std::{fs, path::Path, time::Duration};
+use std::{cell::Cell, fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tallyfold_client::Client;
+use tallyfold_migrate::Migration;
 use tallyfold_model::NodeId;
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +20,8 @@ use crate::settings::Role;
 const AT_ONCE: usize = 64;
 /// How long the nodes may take to open their data and find each other.
 const STARTING: Duration = Duration::from_secs(120);
+/// How often a command that waits for a migration says how that stands.
+const NOTE_EVERY: Duration = Duration::from_secs(10);
 
 /// Starts what is not running, and returns once it takes writes.
 pub async fn up(dir: &Path, shape: &Shape) -> Result<Plan> {
@@ -105,7 +108,8 @@ async fn settled_pid(node: &Planned) -> Option<u32> {
 
 /// Waits until each node answers at `path`, and fails as soon as one has died.
 async fn await_all(nodes: &[Planned], path: &str) -> Result<()> {
-    let deadline = Instant::now() + STARTING;
+    let deadline = Cell::new(Instant::now() + STARTING);
+    let next_note = Cell::new(Instant::now() + NOTE_EVERY);
     let await_one = async |node: &Planned| {
         let client = client(node);
         loop {
@@ -113,10 +117,19 @@ async fn await_all(nodes: &[Planned], path: &str) -> Result<()> {
             let Some(pid) = process::running(node.folder()) else {
                 bail!("{} has stopped: {}", node.id, process::last_words(node.folder()));
             };
+            let why = outcome.as_ref().err().map(ToString::to_string).unwrap_or_default();
+            if why.contains(Migration::UNFINISHED) && Instant::now() > next_note.get() {
+                eprintln!("note: {why}");
+                // A migration takes as long as its data is large, or until an operator ends its wait.
+                deadline.set(Instant::now() + STARTING);
+                next_note.set(Instant::now() + NOTE_EVERY);
+            }
             match outcome {
                 // Whatever else holds the port may answer too.
                 Ok(identity) if identity.pid == pid => return Ok(()),
-                Err(why) if Instant::now() > deadline => bail!("{} is not ready: {why}", node.id),
+                Err(why) if Instant::now() > deadline.get() => {
+                    bail!("{} is not ready: {why}", node.id)
+                }
                 _ => sleep(Duration::from_millis(30)).await,
             }
         }

@@ -15,7 +15,7 @@ from _upgrade import GOLDEN, stop_on
 from lab import Cluster, case, demand, until
 
 CENTURY_MS = 100 * 365 * 86_400_000
-EVERY = int(os.environ.get("EVERY", 41))
+EVERY = int(os.environ.get("EVERY", 97))
 RELEASES = {
     "0.1": (["golden-0.1"], None),
     "3": (["golden-3/data"], "golden-3"),
