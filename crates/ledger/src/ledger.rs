@@ -10,9 +10,9 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, KeySet, Layout, Loss, Member, NodeId,
-    PartitionId, RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token,
-    TokenHash, WriterId, ZoneMap,
+    Attempt, BatchId, Catalog, Code, Entry, Error, Layout, Loss, Member, NodeId, PartitionId,
+    RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token, TokenHash,
+    WriterId, ZoneMap,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
@@ -363,12 +363,6 @@ impl Ledger {
             view.head.state.statuses(shard.table).map(drop)?;
             view.zone_maps(shard, span, limit)
         })
-    }
-
-    /// Whether the batches of a span that this replica has applied may have one of some `cluster_by`
-    /// values. The zone maps of single batches do not say.
-    pub fn may_have_keys(&self, shard: Shard, span: Span, keys: &KeySet) -> bool {
-        self.0.state(|state| state.status(shard).is_none_or(|it| it.key_spans.may_have(span, keys)))
     }
 
     /// The first snapshot of a span by which a shard has gained about so many rows, or the span's end.

@@ -13,6 +13,7 @@
 //!
 //! This crate must not know about rows.
 
+mod changes;
 mod cluster;
 mod config;
 mod consensus;

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{
     Amount, Attempt, BatchId, Code, Entry, Error, Loss, PartitionId, Removals, Result,
-    RetentionWatermark, Shard, Snapshot, Span, TableId, Tombstone, ZoneMap,
+    RetentionWatermark, Shard, Snapshot, Span, TableId, Tombstone,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -180,31 +180,6 @@ impl TableRemovals {
             span.after = last.snapshot;
         }
         Ok(removed)
-    }
-
-    /// Zone maps of the rows that the removals in a span may have taken from a partition. If there
-    /// are more than about `limit`, one zone map stands for them all.
-    pub fn zone_maps(
-        &self,
-        partition: PartitionId,
-        span: Span,
-        limit: usize,
-    ) -> Result<Vec<ZoneMap>> {
-        if span.is_empty() || self.last() <= span.after {
-            return Ok(Vec::new());
-        }
-        self.node.read_view(span.through, |view| {
-            let Some(removals) = view.head.state.removals(self.table) else {
-                return Ok(Vec::new());
-            };
-            let shard = Shard { table: self.table.tombstones(), partition };
-            let mut zone_maps = view.zone_maps(shard, span, limit)?;
-            if span.after < removals.erased || zone_maps.len() >= limit {
-                return Ok(vec![ZoneMap::EVERYTHING]);
-            }
-            zone_maps.extend(removals.deletions_in(span).map(|deletion| deletion.zone_map()));
-            Ok(zone_maps)
-        })
     }
 
     /// How many of a partition's batches, and of their rows, have been retracted or truncated by a

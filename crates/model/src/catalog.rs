@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Code, Entry, Error, HiddenReason, History, Loss, NameHistory, PartitionId, Result,
-    RetentionWatermark, Snapshot, TableId, TableSpec, ViewId,
+    Attempt, Code, Entry, Error, Generation, HiddenReason, History, Loss, NameHistory, PartitionId,
+    Result, RetentionWatermark, Snapshot, TableId, TableSpec, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -148,6 +148,14 @@ impl Table {
             alteration.former_names.iter().for_each(|(column, former)| names[*column] = former);
         }
         names
+    }
+
+    /// Which of its batches have left every snapshot, in all its shards.
+    pub fn generation(&self) -> Generation {
+        Generation {
+            watermark: self.watermark,
+            last_loss: self.losses.last().map(|it| it.snapshot),
+        }
     }
 
     /// How many [corrections](Loss::is_correction) it has had.

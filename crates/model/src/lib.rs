@@ -5,6 +5,7 @@
 mod access;
 mod batch;
 mod catalog;
+mod change;
 mod coverage;
 mod digest;
 mod error;
@@ -21,6 +22,7 @@ mod watermark;
 pub use access::{RESTORING, Right, Rights, TableScope, Token, TokenHash};
 pub use batch::{Attempt, BatchId, ClusterKey, Entry, KeySet, TimeSpan, ZoneMap};
 pub use catalog::{Catalog, PlainView, Table, Uncommitted, View};
+pub use change::{Generation, ShardChange};
 pub use coverage::{Coverage, Overlap, Span};
 pub use digest::Digest;
 pub use error::{Code, Error, Result};

@@ -13,6 +13,7 @@
 
 mod cell_shape;
 mod checkpoint;
+mod effect;
 mod error;
 mod fingerprint;
 mod fold;

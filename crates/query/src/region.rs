@@ -21,6 +21,9 @@ pub struct Region {
 }
 
 impl Region {
+    /// Every row.
+    pub const ALL: Self = Self { times: None, keys: KeySet::Any };
+
     pub fn of(conjuncts: &[Expr], table: &TableSpec) -> Self {
         let times = table.time_column_name().and_then(|column| window(conjuncts, column).0);
         let keys = table.cluster_by.and_then(|at| {

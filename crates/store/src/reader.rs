@@ -1,4 +1,4 @@
-//! Scans. A [`ShardReader`] is the verification that a shard held everything through some snapshot.
+//! Scans. A [`ShardReader`] is the proof that a shard held everything through some snapshot.
 
 use std::{iter, sync::Arc};
 
@@ -8,7 +8,8 @@ use arrow::{
 };
 use tallyfold_codec::{Condition, Tile};
 use tallyfold_model::{
-    Code, Error, KeySet, Result, RetentionWatermark, Snapshot, Span, TimeSpan, ZoneMap,
+    Code, Error, Generation, KeySet, Result, RetentionWatermark, ShardChange, Snapshot, Span,
+    TimeSpan, ZoneMap,
 };
 
 use crate::{
@@ -38,8 +39,7 @@ pub struct ShardReader {
     shard: Arc<LocalShard>,
     through: Snapshot,
     changed: Snapshot,
-    watermark: RetentionWatermark,
-    losses: usize,
+    generation: Generation,
     /// The removals through this snapshot apply to its scans.
     as_of: Snapshot,
     last_removal: Snapshot,
@@ -57,8 +57,7 @@ impl ShardReader {
             shard: shard.clone(),
             through,
             changed: shard_state.changed(through),
-            watermark: shard_state.watermark(),
-            losses: shard_state.losses().len(),
+            generation: shard_state.generation(),
             as_of: through,
             last_removal: shard_state.removals.last_through(through),
             erasing: shard_state.removals.erasing(),
@@ -71,22 +70,19 @@ impl ShardReader {
         self.changed
     }
 
-    /// The watermark that it reads under. A scan that a later one overtakes is whole, or fails.
+    /// The watermark that it reads under.
     pub fn watermark(&self) -> RetentionWatermark {
-        self.watermark
+        self.generation.watermark
     }
 
-    /// How many times batches of the shard had been given up. What was worked out from its rows under
-    /// another number is void. A scan that a later loss overtakes is whole, or fails.
-    pub fn losses(&self) -> usize {
-        self.losses
+    /// The generation that it reads. A scan that a later one overtakes is whole, or fails.
+    pub fn generation(&self) -> Generation {
+        self.generation
     }
 
     /// Fails if the shard's watermark has risen since, or batches have been given up.
-    pub fn check_watermark(&self) -> Result<()> {
-        let shard_state = self.shard.folder.shard_state.lock();
-        let is_newest =
-            shard_state.watermark() == self.watermark && shard_state.losses().len() == self.losses;
+    pub fn check_generation(&self) -> Result<()> {
+        let is_newest = self.shard.folder.shard_state.lock().generation() == self.generation;
         is_newest.then_some(()).ok_or_else(|| self.shard.folder.overtaken())
     }
 
@@ -98,7 +94,8 @@ impl ShardReader {
 
     /// A reader at the same snapshot, of the batches that have not expired since.
     pub fn under_newest_watermark(&self) -> Self {
-        Self { watermark: self.shard.folder.shard_state.lock().watermark(), ..self.clone() }
+        let watermark = self.shard.folder.shard_state.lock().watermark();
+        Self { generation: Generation { watermark, ..self.generation }, ..self.clone() }
     }
 
     /// A snapshot that has the same removals as [`Self::through`]. It is the empty one if the table
@@ -107,10 +104,11 @@ impl ShardReader {
         self.last_removal
     }
 
-    /// Zone maps of the rows that count at one of these snapshots and are removed at the other.
-    pub fn removed_between(&self, one: Snapshot, other: Snapshot) -> Vec<ZoneMap> {
+    /// The retractions and deletions between two snapshots, in either order. Appends are not listed,
+    /// since a scan of the span finds them.
+    pub fn removals_between(&self, one: Snapshot, other: Snapshot) -> Vec<ShardChange> {
         let span = Span { after: one.min(other), through: one.max(other) };
-        self.shard.folder.shard_state.lock().removed_in(span)
+        self.shard.folder.shard_state.lock().removals_in(span)
     }
 
     /// The last removal whose rows are being erased, or have been. No earlier snapshot can be read.
@@ -213,13 +211,14 @@ impl ShardReader {
             times,
             keys,
             as_of: Some(self.as_of),
-            ..Selection::everything(span, self.watermark)
+            ..Selection::everything(span, self.watermark())
         };
         let selected = if span.through > self.through {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
             self.shard.select(&mut selection).and_then(|selected| {
-                let is_current = selection.losses.len() == self.losses;
+                let is_current =
+                    selection.losses.last().map(|it| it.snapshot) == self.generation.last_loss;
                 is_current.then_some(selected).ok_or_else(|| self.shard.folder.overtaken())
             })
         };

@@ -106,23 +106,21 @@ impl Counter<'_> {
             Err(Error { code: Code::Expired, .. }) => Err(self.footprint.changed_meanwhile()),
             Err(error) => Err(error),
         };
-        if !gateway.may_have_gained(&self.footprint, since_first)?
-            || count(&[], newest).await? == unmatched
-        {
+        let effect = gateway.effect(&self.footprint, since_first)?;
+        if !effect.lacks_rows || count(&[], newest).await? == unmatched {
             return Ok((unmatched, newest));
         }
         // A batch has lost rows only to the deletions that were counted after it came. So the
         // batches between each two are counted apart, as the difference of two snapshots.
-        if gateway.may_have_lost(&self.footprint, since_first)? {
+        if effect.has_stale_rows() {
             return Err(self.footprint.changed_meanwhile());
         }
         let mut rows = count(earlier, first.through).await?;
         for (nth, deletion) in earlier.iter().enumerate() {
             let later = &earlier[nth + 1..];
             let through = later.first().map_or(newest, |next| next.through);
-            if gateway
-                .may_have_gained(&self.footprint, Span { after: deletion.through, through })?
-            {
+            let between = Span { after: deletion.through, through };
+            if gateway.effect(&self.footprint, between)?.lacks_rows {
                 let before = count(later, deletion.through).await?;
                 rows += count(later, through).await?.saturating_sub(before);
             }

@@ -17,7 +17,9 @@ use std::{
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{Code, Coverage, Error, PartitionId, Result, Snapshot, Span, TimeSpan};
+use tallyfold_model::{
+    Code, Coverage, Error, PartitionId, Result, Shard, Snapshot, Span, TimeSpan,
+};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -33,6 +35,7 @@ use crate::{
     rounds::Focus,
     tree::{Gathered, cut_off},
     tuning::cache::FOLDS_BEFORE_MEMO,
+    tuning::cache::MOST_BATCHES_LOOKED_AT,
 };
 
 const HAS_FAILED: &str = "a gathering that failed is not used again";
@@ -324,12 +327,15 @@ impl Gathering {
         }
         self.held.values_mut().for_each(|held| held.is_unregistered = false);
 
-        let mut pieces = scope.pieces(&self.held);
-        if self.has_new_stray_keys(scope, &pieces) || self.has_removed_rows(gateway, &pieces)? {
-            self.begin_again(gateway)?;
-            pieces = scope.pieces(&self.held);
-        }
-        let pieces = self.pass_over_idle(gateway, pieces, !extensions.is_empty())?;
+        let pieces = scope.pieces(&self.held);
+        let lacking = match self.has_new_stray_keys(scope, &pieces) {
+            true => None,
+            false => self.pass_over_idle(gateway, pieces, !extensions.is_empty())?,
+        };
+        let pieces = match lacking {
+            Some(pieces) => pieces,
+            None => self.begin_again(gateway).map(|()| scope.pieces(&self.held))?,
+        };
         gateway.check_readable(&self.plan.table, fanout.snapshot)?;
         if pieces.is_empty() {
             return Ok(Vec::new());
@@ -384,42 +390,35 @@ impl Gathering {
         })
     }
 
-    /// Whether the partial may have rows that have been removed since.
-    fn has_removed_rows(&self, gateway: &Shared, pieces: &[Piece]) -> Result<bool> {
-        let Plan { table, region, .. } = &*self.plan;
-        for piece in pieces.iter().filter(|piece| piece.span.after > Snapshot::EMPTY) {
-            if gateway.may_have_removals(table, region, piece.partition, piece.span)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Keeps the pieces that a worker must be asked for.
+    /// Keeps the pieces that a worker must be asked for. `None` if the partial has stale rows, so that
+    /// the gathering must begin again.
     fn pass_over_idle(
         &mut self,
         gateway: &Shared,
         pieces: Vec<Piece>,
         wants_notes: bool,
-    ) -> Result<Vec<Piece>> {
+    ) -> Result<Option<Vec<Piece>>> {
         let mut asked = Vec::new();
         for piece in pieces {
-            if piece.span.after == Snapshot::EMPTY
-                || wants_notes && !self.notes.contains_key(&piece.partition)
-                || piece.listings.iter().any(|it| it.strays != it.strays_before)
-            {
+            if piece.span.after == Snapshot::EMPTY {
                 asked.push(piece);
-            } else if !piece.span.is_empty() {
-                let Plan { table, region, .. } = &*self.plan;
-                if gateway.may_have_rows(table, region, piece.partition, piece.span)? {
-                    asked.push(piece);
-                } else if let Some(partial) = &mut self.partial {
-                    partial.pass_over(&piece.coverage())?;
-                    self.hold(&piece);
-                }
+                continue;
+            }
+            let is_asked_anyway = wants_notes && !self.notes.contains_key(&piece.partition)
+                || piece.listings.iter().any(|it| it.strays != it.strays_before);
+            let most_batches = if is_asked_anyway { 0 } else { MOST_BATCHES_LOOKED_AT };
+            let shard = Shard { table: self.plan.table.id, partition: piece.partition };
+            let effect = gateway.effect_in(shard, &self.plan.region, piece.span, most_batches)?;
+            if effect.has_stale_rows() {
+                return Ok(None);
+            } else if is_asked_anyway || effect.lacks_rows {
+                asked.push(piece);
+            } else if let Some(partial) = self.partial.as_mut().filter(|_| !piece.span.is_empty()) {
+                partial.pass_over(&piece.coverage())?;
+                self.hold(&piece);
             }
         }
-        Ok(asked)
+        Ok(Some(asked))
     }
 
     fn hold(&mut self, piece: &Piece) -> &mut Held {

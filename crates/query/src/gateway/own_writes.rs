@@ -41,12 +41,10 @@ impl Statement<'_> {
             return Ok(true);
         }
         if let Some(all) = transaction.deletions(table.id).filter(|it| it.are_all).last() {
-            let rows = Footprint { table: table.clone(), region: Region::of(&[], &table.spec) };
+            let rows = Footprint { table: table.clone(), region: Region::ALL };
             let through = self.request.pinned.unwrap_or_else(|| self.newest());
-            return match self
-                .gateway
-                .may_have_gained(&rows, Span { after: all.through, through })?
-            {
+            let since = Span { after: all.through, through };
+            return match self.gateway.effect(&rows, since)?.lacks_rows {
                 true => Err(rows.changed_meanwhile()),
                 false => Ok(true),
             };

@@ -1,16 +1,15 @@
-//! The one rule that says whether a result from one snapshot holds at another.
+//! Whether a gateway's result from one snapshot holds at another.
 //!
-//! It holds if the ledger shows that no batch or removal between the two snapshots can have a row in
-//! the result's footprint. No timer and no message from a worker takes part in that decision. Anything
-//! else that can change a result has to be detected here.
+//! It holds if the changes that the ledger lists between the two have no [`Effect`] on the result's
+//! footprint. No timer and no message from a worker takes part in that decision.
 
 use std::sync::Arc;
 
-use tallyfold_model::{Code, Error, PartitionId, Result, Shard, Snapshot, Span, Table};
+use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Span, Table};
 use tallyfold_sql::Fragment;
 
 use super::Shared;
-use crate::{region::Region, tuning::cache::MOST_BATCHES_LOOKED_AT};
+use crate::{effect::Effect, region::Region, tuning::cache::MOST_BATCHES_LOOKED_AT};
 
 /// The rows that a result can depend on.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,84 +41,55 @@ impl Shared {
         one: Snapshot,
         other: Snapshot,
     ) -> Result<bool> {
-        for shard in self.shards(table, one.max(other))? {
-            let span = Span { after: one.min(other), through: shard.changed };
-            // An erasure takes values out of the zone map, of which the earlier snapshot had rows.
-            let is_narrowed = || span.after < self.ledger.removals(table.id).erasing();
-            if span.after < span.through
-                && (region.meets(&shard.zone_map) || is_narrowed())
-                && (self.may_have_rows(table, region, shard.partition, span)?
-                    || self.may_have_removals(table, region, shard.partition, span)?)
-            {
+        let span = Span { after: one.min(other), through: one.max(other) };
+        for effect in self.effects_by_shard(table, region, span)? {
+            if !effect?.is_none() {
                 return Ok(false);
             }
         }
-        self.check_watermark(table).map(|()| true)
+        self.check_generation(table).map(|()| true)
     }
 
-    /// Whether the batches of a span may have a row within a footprint.
-    pub fn may_have_gained(
-        &self,
-        Footprint { table, region }: &Footprint,
-        span: Span,
-    ) -> Result<bool> {
-        self.in_any_shard(table, span, |it| self.may_have_rows(table, region, it, span))
-    }
-
-    /// Whether the removals of a span may have taken one.
-    pub fn may_have_lost(
-        &self,
-        Footprint { table, region }: &Footprint,
-        span: Span,
-    ) -> Result<bool> {
-        self.in_any_shard(table, span, |it| self.may_have_removals(table, region, it, span))
-    }
-
-    /// Whether something holds of any partition in which a table has changed during a span.
-    fn in_any_shard(
-        &self,
-        table: &Table,
-        span: Span,
-        holds: impl Fn(PartitionId) -> Result<bool>,
-    ) -> Result<bool> {
-        for shard in self.shards(table, span.through)? {
-            if span.after < shard.changed && holds(shard.partition)? {
-                return Ok(true);
-            }
+    /// What the changes of a span, in all shards, mean for a result with this footprint.
+    pub fn effect(&self, Footprint { table, region }: &Footprint, span: Span) -> Result<Effect> {
+        let mut all = Effect::default();
+        for effect in self.effects_by_shard(table, region, span)? {
+            let Effect { lacks_rows, stale } = effect?;
+            all.lacks_rows |= lacks_rows;
+            all.stale.extend(stale);
         }
-        Ok(false)
+        Ok(all)
     }
 
-    /// Whether some batches of a partition may have a row in a region. The caller must check the
-    /// retention watermark afterwards.
-    pub fn may_have_rows(
+    fn effects_by_shard(
         &self,
         table: &Table,
         region: &Region,
-        partition: PartitionId,
         span: Span,
-    ) -> Result<bool> {
-        let shard = Shard { table: table.id, partition };
-        if !self.ledger.may_have_keys(shard, span, &region.keys) {
-            return Ok(false);
-        }
-        let zone_maps = self.ledger.zone_maps(shard, span, MOST_BATCHES_LOOKED_AT)?;
-        Ok(zone_maps.len() >= MOST_BATCHES_LOOKED_AT
-            || zone_maps.iter().any(|zone_map| region.meets(zone_map)))
+    ) -> Result<impl Iterator<Item = Result<Effect>>> {
+        let shards = self.shards(table, span.through)?.into_iter();
+        // An erasure takes values out of a zone map, of which an earlier snapshot had rows.
+        let is_narrowed = span.after < self.ledger.removals(table.id).erasing();
+        let changed = shards.filter(move |it| {
+            span.after < it.changed && (is_narrowed || region.meets(&it.zone_map))
+        });
+        Ok(changed.map(move |status| {
+            let shard = Shard { table: table.id, partition: status.partition };
+            let span = Span { through: status.changed, ..span };
+            self.effect_in(shard, region, span, MOST_BATCHES_LOOKED_AT)
+        }))
     }
 
-    /// Whether the removals in a span may have taken a row of a region from a partition. Nothing can
-    /// be subtracted from a state, so a result that had such a row must be computed again.
-    pub fn may_have_removals(
+    /// The same for one shard, after a look at up to `most_batches` of its new batches. The caller
+    /// must check the table's generation afterwards.
+    pub fn effect_in(
         &self,
-        table: &Table,
+        shard: Shard,
         region: &Region,
-        partition: PartitionId,
         span: Span,
-    ) -> Result<bool> {
-        let removals = self.ledger.removals(table.id);
-        let zone_maps = removals.zone_maps(partition, span, MOST_BATCHES_LOOKED_AT)?;
-        Ok(zone_maps.iter().any(|zone_map| region.meets(zone_map)))
+        most_batches: usize,
+    ) -> Result<Effect> {
+        Ok(Effect::of(self.ledger.changes(shard, span, &region.keys, most_batches)?, region))
     }
 }
 

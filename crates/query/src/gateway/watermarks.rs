@@ -27,7 +27,7 @@ impl Run<'_> {
             ledger.newest().await?;
         }
         tables.iter().try_for_each(|table| self.gateway.check_unerased(table, self.snapshot))?;
-        tables.into_iter().try_for_each(|table| self.gateway.check_watermark(table))
+        tables.into_iter().try_for_each(|table| self.gateway.check_generation(table))
     }
 
     /// A query's rows and what they lack, however often it must begin again.
@@ -71,22 +71,20 @@ impl Shared {
             return Ok(Vec::new());
         }
         let shards = self.ledger.shards(table.id, at)?;
-        self.check_watermark(table).map(|()| shards)
+        self.check_generation(table).map(|()| shards)
     }
 
     /// Follows each reading of the key directories. A directory refresh from after an erasure lacks
     /// keys of the snapshots before it, and a worker that has yet to hear of that erasure would
     /// still answer.
     pub(super) fn check_readable(&self, table: &Table, at: Snapshot) -> Result<()> {
-        self.check_watermark(table)?;
+        self.check_generation(table)?;
         self.check_unerased(table, at)
     }
 
-    pub(super) fn check_watermark(&self, table: &Table) -> Result<()> {
+    pub(super) fn check_generation(&self, table: &Table) -> Result<()> {
         match self.ledger.catalog().tables.get(&table.id) {
-            Some(now)
-                if now.watermark != table.watermark || now.losses.len() != table.losses.len() =>
-            {
+            Some(now) if now.generation() != table.generation() => {
                 Err(Error::new(Code::Expired, "the retention watermark has risen under this query"))
             }
             _ => Ok(()),

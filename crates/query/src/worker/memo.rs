@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Error, Generation, Result, Snapshot, Span, TimeSpan};
 
 use super::{
     export::{Export, Sketches},
@@ -17,6 +17,7 @@ use super::{
     scan::Fold,
 };
 use crate::{
+    effect::Effect,
     fold::Cells,
     region::Region,
     tuning::worker::{MEMO_BYTES, PLAN_EXPANSION},
@@ -24,8 +25,7 @@ use crate::{
 
 pub struct Memo {
     folder: Folder,
-    watermark: RetentionWatermark,
-    losses: usize,
+    generation: Generation,
     through: Snapshot,
     /// The fold of every batch through that snapshot.
     pub cells: Cells,
@@ -50,17 +50,15 @@ impl Memo {
 impl Folding<'_> {
     /// Takes out the memo, if it can be brought to the piece's end.
     pub(super) fn recall(&self, folder: &Folder) -> Option<Memo> {
-        let mut memo =
-            self.worker.memos.take(&(self.shard, self.plan.encoded.clone())).filter(|memo| {
-                memo.through <= self.piece.span.through
-                    && memo.watermark == self.reader.watermark()
-                    && memo.losses == self.reader.losses()
-                    && memo.folder.numbers_like(folder)
-            })?;
-        let removed = self.reader.removed_between(memo.through, self.piece.span.through);
-        let has_lost_rows = |region: &Region| removed.iter().any(|zone_map| region.meets(zone_map));
-        memo.margins.retain(|margin| !has_lost_rows(&self.plan.region.during(margin.times)));
-        (!has_lost_rows(&self.plan.region)).then_some(memo)
+        let (through, generation) = (self.piece.span.through, self.reader.generation());
+        let memo = self.worker.memos.take(&(self.shard, self.plan.encoded.clone()));
+        let mut memo = memo.filter(|it| it.through <= through && it.folder.numbers_like(folder))?;
+        let mut changes = self.reader.removals_between(memo.through, through);
+        changes.extend(memo.generation.changes_to(generation));
+        let is_stale =
+            |region: &Region| Effect::of(changes.iter().cloned(), region).has_stale_rows();
+        memo.margins.retain(|margin| !is_stale(&self.plan.region.during(margin.times)));
+        (!is_stale(&self.plan.region)).then_some(Memo { generation, ..memo })
     }
 
     pub(super) fn remember(&self, memo: Memo) {
@@ -85,8 +83,7 @@ impl Folding<'_> {
             None => Ok(Memo {
                 cells: self.whole(export).await?,
                 folder: export.folder.clone(),
-                watermark: self.reader.watermark(),
-                losses: self.reader.losses(),
+                generation: self.reader.generation(),
                 through,
                 sketches: None,
                 margins: Vec::new(),

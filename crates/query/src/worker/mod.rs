@@ -351,6 +351,6 @@ impl Worker {
             values.through = span.through;
         }
         // Others may have taken the dictionary on to a later erasure or watermark meanwhile.
-        check_unerased().and(reader.check_watermark()).map(|()| values)
+        check_unerased().and(reader.check_generation()).map(|()| values)
     }
 }

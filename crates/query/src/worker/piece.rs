@@ -142,7 +142,7 @@ impl Folding<'_> {
         let (mut folder, salt) =
             (self.folder(groups, &known).await?, self.worker.tree.host.random());
         // Others grow the dictionaries too, and after an expiry or an erasure they hold other values.
-        self.reader.check_watermark()?;
+        self.reader.check_generation()?;
         self.reader.check_unerased()?;
         // A later refresh may send what replaces, and nobody has the rows that that was made of.
         // Nor has a merger the small sides, with which rows would have to be joined.

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Loss, Snapshot};
+use tallyfold_model::{Generation, Loss, Snapshot};
 
 use super::ShardState;
 use crate::{batch::Batch, segment_handle::Segment};
@@ -20,6 +20,13 @@ pub fn is_given_up(losses: &[Arc<Loss>], batch: &Batch) -> bool {
 impl ShardState {
     pub fn losses(&self) -> &[Arc<Loss>] {
         &self.losses
+    }
+
+    pub fn generation(&self) -> Generation {
+        Generation {
+            watermark: self.watermark(),
+            last_loss: self.losses.last().map(|it| it.snapshot),
+        }
     }
 
     /// Takes in all the losses that the shard has ever had, and says whether any is new.

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::SchemaRef;
-use tallyfold_model::{Removals, Snapshot, Span, Tombstone, ZoneMap};
+use tallyfold_model::{Removals, ShardChange, Snapshot, Span, Tombstone, ZoneMap};
 
 use super::{ShardState, positions};
 use crate::{
@@ -120,8 +120,8 @@ impl ShardState {
             && erasing <= self.removals.complete_through()
     }
 
-    /// Zone maps of the rows that the removals in a span have taken.
-    pub fn removed_in(&self, span: Span) -> Vec<ZoneMap> {
+    /// The retractions and deletions of a span.
+    pub fn removals_in(&self, span: Span) -> Vec<ShardChange> {
         let removals = &self.removals;
         if span.is_empty() {
             return Vec::new();
@@ -129,11 +129,12 @@ impl ShardState {
         let known = self.cursor.min(removals.complete_through());
         let is_truncated = span.after < removals.state.last_truncation(span.through);
         if span.after < removals.state.erased || known < span.through || is_truncated {
-            return vec![ZoneMap::EVERYTHING];
+            return vec![ShardChange::ANY_REMOVAL];
         }
         let retracted = removals.tombstones_in(span).iter().map(|(_, zone_map)| zone_map.clone());
         let filters = removals.filters.iter().filter(|filter| span.contains(filter.snapshot()));
-        retracted.chain(filters.filter_map(|filter| filter.zone_map().cloned())).collect()
+        let deleted = filters.filter_map(|filter| filter.zone_map().cloned());
+        retracted.map(ShardChange::Retraction).chain(deleted.map(ShardChange::Deletion)).collect()
     }
 
     /// The first deletion whose rows can still be looked for, and have not been.

@@ -56,7 +56,7 @@ async fn a_sound_segment_is_not_read_until_it_is_rid_of_what_was_given_up() {
             world.check_claims().await.unwrap();
             world.begin_incarnation(world.machine.restart_from(old_disk.clone())).await;
         }
-        assert!(before.check_watermark().is_err());
+        assert!(before.check_generation().is_err());
         assert!(scanned(&before, everything(Span::through(world.newest))).is_err());
     }
 }

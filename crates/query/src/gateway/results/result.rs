@@ -77,7 +77,7 @@ impl CachedQuery {
             .later_tables()
             .iter()
             .map(|id| &catalog.tables[id])
-            .map(|table| Footprint { table: table.clone(), region: Region::of(&[], &table.spec) });
+            .map(|table| Footprint { table: table.clone(), region: Region::ALL });
         let scans = plan
             .join_inputs()
             .iter()

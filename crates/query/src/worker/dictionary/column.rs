@@ -21,8 +21,10 @@ use super::{
     presence::{Presence, Seen},
 };
 use crate::{
+    effect::Effect,
     fingerprint,
     messages::Values,
+    region::Region,
     worker::summaries::{Context, Step, Stride},
 };
 
@@ -119,7 +121,7 @@ impl ColumnKeys {
         };
         while is_behind() {
             let mut stride = self.stride.lock().await;
-            reader.check_watermark()?;
+            reader.check_generation()?;
             let (after, watermark) = self.position();
             let erasing = self.state.read().erasing;
             if watermark > reader.watermark() || erasing > reader.erasing() {
@@ -192,7 +194,8 @@ impl ColumnKeys {
             let State { presence, erasing, .. } = &*self.state.read();
             (presence.through, *erasing, presence.has_untimed_rows)
         };
-        let removed = reader.removed_between(erasing, reader.erasing());
+        let removals = reader.removals_between(erasing, reader.erasing());
+        let removed = Effect::of(removals, &Region::ALL).stale;
         let times =
             removed.iter().map(|it| it.times.unwrap_or(TimeSpan::ALL)).reduce(TimeSpan::hull);
         if let Some(times) = times.filter(|_| through > Snapshot::EMPTY) {

@@ -14,8 +14,8 @@ use std::{collections::BTreeMap, ops::Bound};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span, TimeSpan};
 
-use super::{Layout, cells::PageCells};
-use crate::{checkpoint::BlobId, grain::Grain};
+use super::{Layout, cells::PageCells, removals::touched_buckets};
+use crate::{checkpoint::BlobId, effect::Effect, grain::Grain, region::Region};
 
 /// The first time that a page covers, or `None` for the untimed page.
 pub type PageKey = Option<i64>;
@@ -110,14 +110,14 @@ impl PageTable {
     /// The time from which on the cells are right under a watermark, or `None` if none can be
     /// trusted.
     ///
-    /// An expired batch has rows only below the watermark, so a bucket that begins at or above the
-    /// watermark is as it was. But the rows of an untimed cell may have been in any batch.
+    /// The rows of an untimed cell may have been in any batch, so every expiry makes it stale.
     pub fn right_since(&self, grain: Option<Grain>, watermark: RetentionWatermark) -> Option<i64> {
         let first = self.timed().next().map_or(i64::MIN, |(range, _)| range.first);
-        if watermark == self.watermark {
+        let effect = Effect::of(self.watermark.change_to(watermark), &Region::ALL);
+        if effect.is_none() {
             return Some(first);
         }
-        let whole = grain?.round_up(watermark.max(self.watermark).0)?;
+        let whole = touched_buckets(grain, &effect.stale).last()?.last.checked_add(1)?;
         (self.pages[&None].cells() == 0).then_some(whole.max(first))
     }
 

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     cell_shape::Fit,
     checkpoint::BlobId,
+    effect::Effect,
     fold::{Cells, Need},
     plan::Plan,
     worker::{folder::Folder, summaries::Context},
@@ -149,8 +150,8 @@ impl Request {
         let at = self.reader.through();
         let since = table.right_since(grain, self.reader.watermark())?;
         let cut = table.through.min(at);
-        let mut removed = self.reader.removed_between(table.as_of, self.reader.last_removal());
-        removed.retain(|zone_map| self.plan.region.meets(zone_map));
+        let removals = self.reader.removals_between(table.as_of, self.reader.last_removal());
+        let removed = Effect::of(removals, &self.plan.region).stale;
         let touched = touched_buckets(grain, &removed);
         let lost = rollup.lost.lock();
         // The snapshot through which a page can stand in for rows.

@@ -13,7 +13,7 @@ use super::{
     PageCells, Rollup,
     pages::{Contents, Page, PageTable},
 };
-use crate::grain::Grain;
+use crate::{effect::Effect, grain::Grain};
 
 /// The buckets that have some of the times of these rows, in order, with no two ranges that overlap.
 pub fn touched_buckets(grain: Option<Grain>, removed: &[ZoneMap]) -> Vec<TimeSpan> {
@@ -60,8 +60,8 @@ impl Rollup {
             return;
         }
         let grain = self.layout.view.age_grain();
-        let mut removed = reader.removed_between(self.as_of(), as_of);
-        removed.retain(|zone_map| self.layout.view.plan.region.meets(zone_map));
+        let removals = reader.removals_between(self.as_of(), as_of);
+        let removed = Effect::of(removals, &self.layout.view.plan.region).stale;
         // A zone map does not say whether some of its rows had no time.
         let mut must_reset = !removed.is_empty() && self.table.read().pages[&None].cells() > 0;
         let touched = touched_buckets(grain, &removed);

@@ -47,7 +47,7 @@ impl Past {
         let (due, past) = (std::mem::replace(&mut self.due, cursor), &mut self.readers);
         // What was read under another watermark, or before a loss or an erasure, can be read no
         // more.
-        let terms = |reader: &ShardReader| (reader.watermark(), reader.losses(), reader.erasing());
+        let terms = |reader: &ShardReader| (reader.generation(), reader.erasing());
         past.retain(|then| terms(then) == terms(&now));
         if Snapshot::EMPTY < due && due <= now.through() {
             let unchanged = past.iter().filter(|then| then.changed() == now.changed()).count();

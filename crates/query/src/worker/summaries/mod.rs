@@ -130,7 +130,7 @@ impl Summaries {
             let mut shards = self.shards.lock();
             let open = || Arc::new(ShardSummaries::new(self.context.clone(), shard, reader));
             let summaries = shards.entry(shard).or_insert_with(open);
-            if summaries.is_removed() || summaries.losses < reader.losses() {
+            if summaries.is_removed() || summaries.is_outdated_for(reader) {
                 *summaries = open();
             }
             summaries.clone()

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Error, Result, Shard, Table, View, ViewId};
+use tallyfold_model::{Catalog, Error, Generation, Result, Shard, Table, View, ViewId};
 use tallyfold_store::ShardReader;
 use tallyfold_summary::hash_seed;
 use tokio::sync::OnceCell;
@@ -12,8 +12,10 @@ use tokio::sync::OnceCell;
 use super::{Context, Unsaved};
 use crate::{
     checkpoint::{Checkpoint, Draft},
+    effect::Effect,
     error::contained,
     plan::Plan,
+    region::Region,
     worker::{
         dictionary::{Dictionaries, Lineage, StoredKeys},
         folder::Folder,
@@ -25,7 +27,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     hash_seed: u64,
-    losses: usize,
+    begun_in: Generation,
     dictionaries: Vec<StoredKeys>,
     rollups: Vec<StoredRollup>,
 }
@@ -33,8 +35,8 @@ struct Manifest {
 pub struct ShardSummaries {
     context: Arc<Context>,
     shard: Shard,
-    /// See [`ShardReader::losses`]. After the next loss the shard's summaries begin again from nothing.
-    pub(super) losses: usize,
+    /// The generation in which they were begun. Each dictionary and rollup follows expiries by itself.
+    begun_in: Generation,
     checkpoint: Checkpoint,
     restored: OnceCell<()>,
     pub dictionaries: Dictionaries,
@@ -51,7 +53,7 @@ impl ShardSummaries {
             dictionaries: Dictionaries::new(context.clone(), shard),
             context,
             shard,
-            losses: reader.losses(),
+            begun_in: reader.generation(),
             restored: OnceCell::new(),
             rollups: Mutex::default(),
             stored_views: Mutex::default(),
@@ -60,6 +62,17 @@ impl ShardSummaries {
 
     pub(super) fn is_removed(&self) -> bool {
         self.checkpoint.is_removed()
+    }
+
+    /// Whether they must begin again from nothing. A reader from before their time does not end them.
+    pub(super) fn is_outdated_for(&self, reader: &ShardReader) -> bool {
+        let now = reader.generation();
+        self.begun_in.last_loss <= now.last_loss && !self.can_serve(now)
+    }
+
+    /// Whether any part of them holds in another generation.
+    fn can_serve(&self, other: Generation) -> bool {
+        !Effect::of(self.begun_in.changes_to(other), &Region::ALL).is_all_stale()
     }
 
     /// The best that a rollup can give towards a query of what a reader has. If that fails the query
@@ -183,7 +196,7 @@ impl ShardSummaries {
     async fn restore(&self, catalog: &Catalog, table: &Arc<Table>) {
         let manifest = self.checkpoint.manifest::<Manifest>().await;
         let Some(manifest) =
-            manifest.filter(|it| it.losses == self.losses && it.hash_seed == hash_seed())
+            manifest.filter(|it| self.can_serve(it.begun_in) && it.hash_seed == hash_seed())
         else {
             return;
         };
@@ -250,7 +263,7 @@ impl ShardSummaries {
         let (mut draft, mut keys) = self.context.host.compute(encode).await?;
         let mut manifest = Manifest {
             hash_seed: hash_seed(),
-            losses: self.losses,
+            begun_in: self.begun_in,
             dictionaries: mem::take(&mut keys.entries),
             rollups: Vec::new(),
         };
