@@ -1,6 +1,6 @@
 //! A gateway's share of a backup: it describes a snapshot, and lists each part's batches for a worker.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::{Original, ask_holder};
@@ -112,10 +112,7 @@ impl Backups {
         let mut shards = Vec::new();
         // The youngest tables are the likeliest to be purged soon, so they go first.
         for table in Vec::from_iter(catalog.visible_tables()).into_iter().rev() {
-            let lost = |loss: &Arc<Loss>| LostRows {
-                ttl_buckets: head.lost_until(table.id, loss),
-                zone_map: loss.zone_map.clone(),
-            };
+            let lost = |loss| LostRows::from(head.inherited(table.id, loss));
             let offsets = head.offsets(table.id);
             let kept_taken = self.ledger.identities_kept_taken(table.id).await?;
             let statuses = self.ledger.shards(table.id, head.snapshot)?;
@@ -176,15 +173,11 @@ impl Backups {
     pub async fn restore_losses(&self, table: &str, losses: Vec<LostRows>) -> Result<()> {
         self.ledger.newest().await?;
         let table = self.ledger.catalog().table(table)?.clone();
-        if losses.is_empty() || table.losses_in(Loss::BEFORE_RESTORE).next().is_some() {
+        if losses.is_empty() || table.losses.iter().any(|it| matches!(it, Loss::Inherited { .. })) {
             return Ok(());
         }
-        let loss = |LostRows { ttl_buckets, zone_map }| Loss {
-            partition: Loss::BEFORE_RESTORE,
-            ttl_buckets,
-            zone_map,
-            ..Loss::default()
-        };
+        let snapshot = self.ledger.applied();
+        let loss = |lost: LostRows| Loss::Inherited { snapshot, rows: lost.into_inherited() };
         self.ledger.give_up(&table, losses.into_iter().map(loss).collect()).await.map(drop)
     }
 
@@ -258,10 +251,10 @@ impl Backups {
         let catalog = self.ledger.catalog();
         let dropped = || Error::new(Code::Expired, "a table has been dropped since the snapshot");
         let table = catalog.tables.get(&id).ok_or_else(dropped)?;
-        if table.real_losses().any(|loss| snapshot < loss.snapshot) {
+        if table.real_losses().any(|loss| snapshot < loss.snapshot()) {
             return Err(overtaken(table, "a loss"));
         }
-        if table.losses.iter().any(|correction| snapshot < correction.snapshot) {
+        if table.losses.iter().any(|correction| snapshot < correction.snapshot()) {
             return Err(overtaken(table, "the correction of a replica"));
         }
         if has_other_retention(table, snapshot)

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{
-    Amount, Code, Error, Result, RetentionWatermark, Snapshot, Table, TableId, TableSpec, ZoneMap,
+    Amount, Code, Error, InheritedLoss, Result, RetentionWatermark, Snapshot, Table, TableId,
+    TableSpec, ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -75,12 +76,34 @@ impl TableManifest {
 /// What answers say of a [`Loss`](tallyfold_model::Loss).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LostRows {
-    /// How much was lost, by [when it would have expired](tallyfold_model::Loss::restored_key).
+    /// How much was lost, by when it would have expired; empty if nobody knows. Watermarks are whole
+    /// seconds, so a key is made odd to say that it is a TTL bucket's end. Older backups have beginnings.
     #[serde(rename = "cohorts")]
     pub ttl_buckets: BTreeMap<RetentionWatermark, Amount>,
     /// The times and `cluster_by` values that it lay within.
     #[serde(rename = "extent")]
     pub zone_map: ZoneMap,
+}
+
+impl From<Option<InheritedLoss>> for LostRows {
+    fn from(lost: Option<InheritedLoss>) -> Self {
+        let (until, zone_map) = lost.map(|it| (it.until, it.zone_map)).unwrap_or_default();
+        let marked = until.into_iter().map(|(end, amount)| (RetentionWatermark(end.0 | 1), amount));
+        let InheritedLoss { until, zone_map } = InheritedLoss::new(marked, zone_map);
+        Self { ttl_buckets: until, zone_map }
+    }
+}
+
+impl LostRows {
+    /// What a restored table keeps of the loss, if its size is known.
+    pub fn into_inherited(self) -> Option<InheritedLoss> {
+        let times = self.zone_map.times;
+        let end = |key: RetentionWatermark| {
+            if key.0 & 1 == 1 { key } else { key.end_of_widest_bucket(times) }
+        };
+        let amounts = self.ttl_buckets.into_iter().map(|(key, amount)| (end(key), amount));
+        Some(InheritedLoss::new(amounts, self.zone_map)).filter(|it| !it.until.is_empty())
+    }
 }
 
 /// One view of a backup.

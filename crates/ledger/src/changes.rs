@@ -52,8 +52,9 @@ impl View {
         else {
             return Ok(Vec::new());
         };
-        let tombstones = Shard { table: shard.table.tombstones(), ..shard };
-        let retracted = self.zone_maps(tombstones, span, MOST_RETRACTIONS)?;
+        let tombstones = self.live_tombstones(shard, span).take(MOST_RETRACTIONS);
+        let retracted: Vec<_> =
+            tombstones.map(|it| Ok(it?.entry.zone_map())).collect::<Result<_>>()?;
         if span.after < removals.erased || retracted.len() >= MOST_RETRACTIONS {
             return Ok(vec![ShardChange::ANY_REMOVAL]);
         }

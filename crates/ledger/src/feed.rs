@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Catalog, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard, Snapshot, Span,
-    TableId,
+    TableId, Tombstone,
 };
 use tallyfold_net::Linger;
 use tokio::{
@@ -30,9 +30,9 @@ use crate::{
     cluster::message,
     high_water_mark::{given_up, rows_are_ahead},
     node::Node,
-    rules::{Amendment, Finding, LogPosition, TimelineHistory},
+    rules::{Amendment, Finding, LogPosition, Recorded, TimelineHistory},
     sealing::Epochs,
-    storage::{View, encode},
+    storage::{View, encode, first_page},
 };
 
 /// How long a poll is held when there is no news. It bounds how long a dead replica goes unnoticed.
@@ -102,6 +102,7 @@ pub(crate) struct News {
     /// Where the entries end, if the page filled up before its own snapshot.
     pub cut: Option<Snapshot>,
     pub entries: Vec<(TableId, Entry)>,
+    pub tombstones: Vec<(TableId, Tombstone)>,
     /// See [`crate::Progress::sealed`].
     pub sealed: BTreeMap<TableId, Snapshot>,
 }
@@ -221,8 +222,10 @@ fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
     let state = &view.head.state;
     Some(state.catalog.version.max(state.layout.version)) > follow.seen
         || Some(state.removals_version()) > follow.seen
-        || held(&state.layout, worker, &follow.cursor)
-            .any(|(partition, after)| state.changed_shards(partition, after).next().is_some())
+        || held(&state.layout, worker, &follow.cursor).any(|(partition, after)| {
+            let retracted = state.retracted.changed_shards(partition, after);
+            state.changed_shards(partition, after).chain(retracted).next().is_some()
+        })
         || unlisted(view, worker, follow).next().is_some()
 }
 
@@ -252,7 +255,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     let mut all_news = BTreeMap::new();
     for &(partition, after) in &held {
         let news = news(view, partition, after, PAGE_BYTES.div_ceil(held.len()))?;
-        if !news.entries.is_empty() || !news.sealed.is_empty() {
+        if !news.entries.is_empty() || !news.tombstones.is_empty() || !news.sealed.is_empty() {
             all_news.insert(partition, news);
         }
     }
@@ -275,28 +278,50 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     })
 }
 
-/// A partition's next entries, of all tables, cut at the end of a snapshot if they are too many.
+/// A partition's next entries and tombstones, of all tables.
 fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize) -> Result<News> {
-    let bytes_of = |entry: &Entry| encode(entry).len();
+    let state = &view.head.state;
+    let rest = |news: &News| Span { after, through: news.cut.unwrap_or(view.head.snapshot()) };
     let mut news = News::default();
-    for shard in view.head.state.changed_shards(partition, after) {
-        let sealed = view.head.state.seals(shard).sealed;
+    for shard in state.changed_shards(partition, after) {
+        let sealed = state.seals(shard).sealed;
         news.sealed.extend((after < sealed).then_some((shard.table, sealed)));
-        let span = Span { after, through: news.cut.unwrap_or(view.head.snapshot()) };
-        let entries = view.entries(shard, span, limit_bytes, bytes_of)?;
+        let entries = view.entries(shard, rest(&news), limit_bytes, bytes_of)?;
         news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));
-        news.entries.sort_by_key(|(_, entry)| entry.snapshot);
-        let mut bytes = 0;
-        let cut = news.entries.iter().find_map(|(_, entry)| {
-            bytes += bytes_of(entry);
-            (bytes >= limit_bytes).then_some(entry.snapshot)
-        });
-        if let Some(cut) = cut {
-            news.entries.retain(|(_, entry)| entry.snapshot <= cut);
-            news.cut = Some(cut);
-        }
+        news.cut_at(limit_bytes);
+    }
+    for shard in state.retracted.changed_shards(partition, after) {
+        let tombstones = first_page(view.tombstones(shard, rest(&news)), limit_bytes, bytes_of)?;
+        news.tombstones.extend(tombstones.into_iter().map(|tombstone| (shard.table, tombstone)));
+        news.cut_at(limit_bytes);
     }
     Ok(news)
+}
+
+fn bytes_of(entry: &impl Recorded) -> usize {
+    encode(entry).len()
+}
+
+impl News {
+    /// Puts the news in order, and ends it with the snapshot in which it reaches a size.
+    fn cut_at(&mut self, limit_bytes: usize) {
+        self.entries.sort_by_key(|(_, entry)| entry.snapshot);
+        self.tombstones.sort_by_key(|(_, tombstone)| tombstone.snapshot);
+        let entries = self.entries.iter().map(|(_, it)| (it.snapshot, bytes_of(it)));
+        let tombstones = self.tombstones.iter().map(|(_, it)| (it.snapshot, bytes_of(it)));
+        let mut sizes = Vec::from_iter(entries.chain(tombstones));
+        sizes.sort_by_key(|&(snapshot, _)| snapshot);
+        let mut total = 0;
+        let cut = sizes.into_iter().find_map(|(snapshot, bytes)| {
+            total += bytes;
+            (total >= limit_bytes).then_some(snapshot)
+        });
+        if let Some(cut) = cut {
+            self.entries.retain(|(_, entry)| entry.snapshot <= cut);
+            self.tombstones.retain(|(_, tombstone)| tombstone.snapshot <= cut);
+            self.cut = Some(cut);
+        }
+    }
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
     Catalog, Code, Entry, Error, Layout, Member, NodeId, PartitionId, Removals, Result, Shard,
-    Snapshot, Span, TableId,
+    Snapshot, Span, TableId, Tombstone,
 };
 use tallyfold_net::Net;
 use tokio::{
@@ -76,6 +76,8 @@ pub struct Progress {
     /// Every batch committed in the span, of every table that still exists, in order, unless it is sealed.
     /// The table's tombstones are among them, under [their own id](TableId::tombstones).
     pub entries: Vec<(TableId, Entry)>,
+    /// The tombstones of the span, oldest first.
+    pub tombstones: Vec<(TableId, Tombstone)>,
     /// The tables whose entries begin only after a later snapshot than the span does, since those
     /// through it are sealed. [`Follower::replay`] gives them.
     pub sealed: BTreeMap<TableId, Snapshot>,
@@ -300,7 +302,9 @@ impl Follower {
                 match self.poll(source, cursor, hold, slack).await {
                     Ok(Some(update)) => {
                         // A replica that had nothing to tell was right to be silent.
-                        if update.partitions.iter().all(|progress| progress.entries.is_empty()) {
+                        let is_empty =
+                            |it: &Progress| it.entries.is_empty() && it.tombstones.is_empty();
+                        if update.partitions.iter().all(is_empty) {
                             self.0.shunned.lock().retain(|&replica, _| Some(replica) != silent);
                         }
                         return Ok(update);
@@ -500,7 +504,13 @@ impl Follower {
         let progress = |(partition, after)| {
             let news = news.remove(&partition).unwrap_or_default();
             let span = Span { after, through: news.cut.unwrap_or(through) };
-            Progress { partition, span, entries: news.entries, sealed: news.sealed }
+            Progress {
+                partition,
+                span,
+                entries: news.entries,
+                tombstones: news.tombstones,
+                sealed: news.sealed,
+            }
         };
         let partitions: Vec<_> =
             held(&known.layout, self.0.cluster.me.id, cursor).map(progress).collect();

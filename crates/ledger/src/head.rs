@@ -1,8 +1,8 @@
 //! The ledger at one snapshot, for a reader that needs several of its parts to agree.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use tallyfold_model::{Amount, Catalog, Loss, RetentionWatermark, Shard, Snapshot, TableId};
+use tallyfold_model::{Catalog, InheritedLoss, Loss, RetentionWatermark, Shard, Snapshot, TableId};
 
 use crate::{Offsets, rules::State};
 
@@ -24,23 +24,24 @@ impl LedgerHead {
         self.state.offsets.get(&table).cloned().unwrap_or_default()
     }
 
-    /// What answers lack for a loss, by the highest watermark that any of it may have outlasted.
-    /// Where no watermark waits for the loss's TTL buckets, it is then never named too briefly.
-    pub fn lost_until(&self, table: TableId, loss: &Loss) -> BTreeMap<RetentionWatermark, Amount> {
-        if loss.partition == Loss::BEFORE_RESTORE {
-            return loss.ttl_buckets.clone();
-        }
+    /// What a table that is restored from this snapshot inherits of a loss, if its size is known. No
+    /// watermark will wait for its TTL buckets there, so each goes by its end.
+    pub fn inherited(&self, table: TableId, loss: &Loss) -> Option<InheritedLoss> {
+        let loss = match loss {
+            Loss::Batches(lost) => lost,
+            Loss::Inherited { rows, .. } => return rows.clone(),
+            Loss::Forgotten { .. } | Loss::Correction { .. } => return None,
+        };
         let status = self.state.status(Shard { table, partition: loss.partition });
         let last = loss
             .zone_map
             .times
             .map_or(RetentionWatermark::NONE, |times| RetentionWatermark(times.last));
-        let mut lost = BTreeMap::<_, Amount>::new();
-        for (ttl_bucket, amount) in loss.counted_ttl_buckets() {
+        let amounts = loss.counted_ttl_buckets().into_iter().map(|(ttl_bucket, amount)| {
             let end = status.and_then(|it| it.end_of_ttl_bucket(ttl_bucket)).unwrap_or(ttl_bucket);
-            *lost.entry(Loss::restored_key(end.min(last).max(ttl_bucket))).or_default() += amount;
-        }
-        lost
+            (end.min(last).max(ttl_bucket), amount)
+        });
+        Some(InheritedLoss::new(amounts, loss.zone_map.clone()))
     }
 
     /// The last removal from a table that workers have been told to erase.

@@ -459,14 +459,14 @@ impl Ledger {
     /// Has batches stop counting, from the snapshot that it returns. `Conflict` if the table has had
     /// other losses since it was as given here, and `Unavailable` if one has been retracted since.
     pub async fn give_up(&self, table: &Table, losses: Vec<Loss>) -> Result<Snapshot> {
-        let (known, table) = (table.losses.len(), table.id);
+        let (last_loss, table) = (table.generation().last_loss, table.id);
         let checked = self.newest().await?;
-        for loss in &losses {
+        for loss in losses.iter().filter_map(Loss::batches) {
             if self.removals(table).have_overtaken(loss, checked).await? {
                 return Err(overtaken());
             }
         }
-        self.change(Change::CheckedGiveUp { table, known, losses, checked }).await
+        self.change(Change::CheckedGiveUp { table, last_loss, losses, checked }).await
     }
 
     /// The partition that a batch should go to, if there is any. Only a producer's first batch with

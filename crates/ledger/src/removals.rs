@@ -3,10 +3,10 @@
 //! The batch may be sealed, so the rules cannot look it up. The gateway does,
 //! and the rules check only that nothing has happened since. If something has, it looks again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 
 use tallyfold_model::{
-    Amount, Attempt, BatchId, Code, Entry, Error, Loss, PartitionId, Removals, Result,
+    Amount, Attempt, BatchId, Code, Entry, Error, LostBatches, PartitionId, Removals, Result,
     RetentionWatermark, Shard, Snapshot, Span, TableId, Tombstone,
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,14 +21,11 @@ use crate::{
     ticks::Lane,
 };
 
-/// How many tombstones are read at once.
-const PAGE_TOMBSTONES: usize = 8192;
-
 /// The batches of one shard that have been retracted or truncated by some snapshot.
 pub struct RemovedBatches {
     truncated: Snapshot,
     /// Each with its [`Tombstone::replacement`].
-    retracted: BTreeMap<Attempt, u64>,
+    retracted: BTreeMap<Attempt, Option<NonZeroU64>>,
 }
 
 impl RemovedBatches {
@@ -37,9 +34,10 @@ impl RemovedBatches {
         batch.snapshot < self.truncated || self.retracted.contains_key(&batch.attempt)
     }
 
-    /// The [`Tombstone::replacement`] of one of them, which is 0 for one that was only truncated.
+    /// The [`Tombstone::replacement`] of one of them as a backup spells it, with 0 for none.
     pub fn replacement_of(&self, batch: &Entry) -> Option<u64> {
-        self.has(batch).then(|| self.retracted.get(&batch.attempt).copied().unwrap_or(0))
+        let replacement = self.retracted.get(&batch.attempt).copied().flatten();
+        self.has(batch).then(|| replacement.map_or(0, NonZeroU64::get))
     }
 }
 
@@ -82,17 +80,21 @@ impl TableRemovals {
     /// Has a batch stop counting, and gives the first snapshot that does without it. A batch that
     /// is already removed gets the snapshot at which that happened.
     pub async fn retract(&self, batch: &BatchId) -> Result<Snapshot> {
-        self.node.unless_resent(self.retract_as_replaced(batch, 0)).await
+        self.node.unless_resent(self.retract_as_replaced(batch, None)).await
     }
 
     /// The same with a given [`Tombstone::replacement`], as a backup has recorded it.
-    pub async fn retract_as_replaced(&self, batch: &BatchId, replacement: u64) -> Result<Snapshot> {
+    pub async fn retract_as_replaced(
+        &self,
+        batch: &BatchId,
+        replacement: Option<NonZeroU64>,
+    ) -> Result<Snapshot> {
         check_producer(&batch.producer)?;
         self.node.linearizable_read(Lane::Regular).await?;
         loop {
             match self.fate(batch, replacement).await? {
                 Fate::Counts(retraction) => _ = self.submit(Command::Retract(retraction)).await?,
-                Fate::Retracted(tombstone) => return Ok(tombstone.snapshot()),
+                Fate::Retracted(tombstone) => return Ok(tombstone.snapshot),
                 Fate::Truncated(snapshot) => return Ok(snapshot),
                 Fate::Unknown => return Err(unknown(batch)),
             }
@@ -106,13 +108,14 @@ impl TableRemovals {
         if batch == replaced {
             return Err(Error::new(Code::BadRequest, "a batch cannot replace itself"));
         }
+        let replacement = Some(hash_of(batch));
         let mut is_fresh = false;
         loop {
             let checked = self.node.state(|state| state.enough_checked(self.table));
             // The two records are made together, so the tombstone is seen if the batch was.
             let saved = self.node.find(self.table, batch).await?.map(|(_, entry)| entry);
-            let is_ours = |tombstone: &Tombstone| tombstone.replacement() == hash_of(batch);
-            let refusal = match (saved, self.fate(replaced, hash_of(batch)).await?) {
+            let is_ours = |tombstone: &Tombstone| tombstone.replacement == replacement;
+            let refusal = match (saved, self.fate(replaced, replacement).await?) {
                 (None, Fate::Counts(_))
                     if matches!(self.node.after_loss(&commit).await?, AfterLoss::Decided(_)) =>
                 {
@@ -137,7 +140,7 @@ impl TableRemovals {
                 (
                     Some(saved),
                     Fate::Counts(Retraction { tombstone, .. }) | Fate::Retracted(tombstone),
-                ) if saved.snapshot < tombstone.batch().0 && self.may_have_forgotten() => {
+                ) if saved.snapshot < tombstone.saved_at && self.may_have_forgotten() => {
                     return Ok(commit.verdict_beside(&saved));
                 }
                 (_, Fate::Unknown) => unknown(replaced),
@@ -148,9 +151,7 @@ impl TableRemovals {
                 (None, Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
                     return self.node.commit(commit, None).await;
                 }
-                (None, Fate::Retracted(tombstone)) => {
-                    already_removed(replaced, tombstone.snapshot())
-                }
+                (None, Fate::Retracted(tombstone)) => already_removed(replaced, tombstone.snapshot),
                 (None, Fate::Truncated(snapshot)) => already_removed(replaced, snapshot),
             };
             if std::mem::replace(&mut is_fresh, true) {
@@ -160,25 +161,31 @@ impl TableRemovals {
         }
     }
 
+    /// The tombstone of a batch that has been retracted or replaced, and has not expired since.
+    pub async fn tombstone(&self, batch: &BatchId) -> Option<Tombstone> {
+        self.node.find_tombstone(self.table, batch).await
+    }
+
     /// The first snapshot that does without a batch, if it has been retracted or truncated.
     pub async fn removal_of(&self, batch: &Entry) -> Result<Option<Snapshot>> {
-        if let Some((_, tombstone)) = self.node.find(self.table.tombstones(), &batch.batch).await? {
+        if let Some(tombstone) = self.tombstone(&batch.batch).await {
             return Ok(Some(tombstone.snapshot));
         }
         Ok(self.truncation_of(batch))
     }
 
     /// Those of a partition's batches in a span that have been removed by its end.
-    pub async fn batches(&self, partition: PartitionId, mut span: Span) -> Result<RemovedBatches> {
+    pub async fn batches(&self, partition: PartitionId, span: Span) -> Result<RemovedBatches> {
         let mut removed = RemovedBatches { truncated: Snapshot::EMPTY, retracted: BTreeMap::new() };
         let Some(removals) = self.state() else { return Ok(removed) };
         removed.truncated = removals.last_truncation(span.through);
-        let shard = Shard { table: self.table.tombstones(), partition };
-        while let page @ [.., last] = &self.node.entries(shard, span, PAGE_TOMBSTONES).await?[..] {
-            let tombstones = page.iter().cloned().map(Tombstone);
-            removed.retracted.extend(tombstones.map(|it| (it.0.attempt, it.replacement())));
-            span.after = last.snapshot;
-        }
+        let shard = Shard { table: self.table, partition };
+        let read = move |view: &Arc<View>| {
+            view.tombstones(shard, span)
+                .map(|it| it.map(|it| (it.attempt, it.replacement)))
+                .collect()
+        };
+        removed.retracted = self.node.read_at_length(span.through, read).await?;
         Ok(removed)
     }
 
@@ -187,13 +194,12 @@ impl TableRemovals {
     pub fn amount(&self, partition: PartitionId, at: Snapshot) -> Result<Amount> {
         let Some(removals) = self.state() else { return Ok(Amount::default()) };
         let truncated = removals.last_truncation(at);
-        let batches = Shard { table: self.table, partition };
-        let tombstones = Shard { table: self.table.tombstones(), partition };
+        let shard = Shard { table: self.table, partition };
         self.node.read_view(at.max(removals.version), |view: &Arc<View>| {
-            let mut amount = view.amount(tombstones, at)?;
+            let mut amount = view.retracted_amount(shard, at)?;
             if truncated > Snapshot::EMPTY {
-                amount -= view.amount(tombstones, truncated)?;
-                amount += view.amount(batches, Snapshot(truncated.0 - 1))?;
+                amount -= view.retracted_amount(shard, truncated)?;
+                amount += view.amount(shard, Snapshot(truncated.0 - 1))?;
             }
             let Some(table) = view.head.state.table(self.table) else { return Ok(amount) };
             for loss in table.losses_in(partition).filter(|loss| loss.snapshot <= at) {
@@ -210,19 +216,21 @@ impl TableRemovals {
     }
 
     /// Whether a batch of a loss has been retracted after that was listed, through a snapshot.
-    pub(crate) async fn have_overtaken(&self, loss: &Loss, through: Snapshot) -> Result<bool> {
-        if !loss.takes_from_a_shard() || self.last() <= loss.snapshot {
+    pub(crate) async fn have_overtaken(
+        &self,
+        loss: &Arc<LostBatches>,
+        through: Snapshot,
+    ) -> Result<bool> {
+        if self.last() <= loss.snapshot {
             return Ok(false);
         }
-        let shard = Shard { table: self.table.tombstones(), partition: loss.partition };
-        let mut span = Span { after: loss.snapshot, through };
-        while let page @ [.., last] = &self.node.entries(shard, span, PAGE_TOMBSTONES).await?[..] {
-            if page.iter().map(Tombstone::batch_of).any(|(at, attempt)| loss.has(at, attempt)) {
-                return Ok(true);
-            }
-            span.after = last.snapshot;
-        }
-        Ok(false)
+        let shard = Shard { table: self.table, partition: loss.partition };
+        let (span, loss) = (Span { after: loss.snapshot, through }, loss.clone());
+        let read = move |view: &Arc<View>| {
+            let is_other = |it: &Tombstone| !loss.has(it.saved_at, it.attempt);
+            view.tombstones(shard, span).find(|it| !it.as_ref().is_ok_and(is_other)).transpose()
+        };
+        Ok(self.node.read_at_length(through, read).await?.is_some())
     }
 
     /// Takes a step of the erasure, and waits until this replica shows it.
@@ -240,11 +248,10 @@ impl TableRemovals {
         Ok(())
     }
 
-    async fn fate(&self, batch: &BatchId, replacement: u64) -> Result<Fate> {
+    async fn fate(&self, batch: &BatchId, replacement: Option<NonZeroU64>) -> Result<Fate> {
         let Self { node, table } = self;
-        let checked = node.state(|state| state.next_horizon(table.tombstones()));
-        if let Some((_, tombstone)) = node.find(table.tombstones(), batch).await? {
-            return Ok(Fate::Retracted(Tombstone(tombstone)));
+        if let Some(tombstone) = self.tombstone(batch).await {
+            return Ok(Fate::Retracted(tombstone));
         }
         let Some((partition, entry)) = node.find(*table, batch).await? else {
             let lost = node.find_given_up(*table, batch).await?;
@@ -254,12 +261,8 @@ impl TableRemovals {
         if let Some(snapshot) = self.truncation_of(&entry) {
             return Ok(Fate::Truncated(snapshot));
         }
-        let tombstone = Tombstone::of(&entry, replacement);
-        Ok(Fate::Counts(Retraction {
-            shard: Shard { table: *table, partition },
-            tombstone,
-            checked,
-        }))
+        let tombstone = Tombstone::of(entry, replacement);
+        Ok(Fate::Counts(Retraction { shard: Shard { table: *table, partition }, tombstone }))
     }
 
     fn truncation_of(&self, batch: &Entry) -> Option<Snapshot> {
@@ -283,9 +286,8 @@ impl TableRemovals {
     }
 }
 
-/// Never 0, which stands for no replacement.
-fn hash_of(batch: &BatchId) -> u64 {
-    xxh3_64(&encode(batch)).max(1)
+fn hash_of(batch: &BatchId) -> NonZeroU64 {
+    NonZeroU64::new(xxh3_64(&encode(batch))).unwrap_or(NonZeroU64::MIN)
 }
 
 fn unknown(batch: &BatchId) -> Error {

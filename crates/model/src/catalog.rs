@@ -6,8 +6,8 @@ use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Code, Entry, Error, Generation, HiddenReason, History, Loss, NameHistory, PartitionId,
-    Result, RetentionWatermark, Snapshot, TableId, TableSpec, ViewId,
+    Attempt, Code, Entry, Error, Generation, HiddenReason, History, Loss, LostBatches, NameHistory,
+    PartitionId, Result, RetentionWatermark, Snapshot, TableId, TableSpec, TimeSpan, ViewId,
 };
 
 /// A table that the ledger has recorded.
@@ -25,8 +25,8 @@ pub struct Table {
     /// retention lowers it, but never below the watermark, since the identities of expired batches
     /// are forgotten.
     pub limit: RetentionWatermark,
-    /// The batches that have been given up, oldest loss first. The list only grows.
-    pub losses: Vec<Arc<Loss>>,
+    /// Its losses, oldest first. The list only grows.
+    pub losses: Vec<Loss>,
     /// How it has been altered, dropped and brought back.
     pub history: History,
 }
@@ -152,30 +152,32 @@ impl Table {
 
     /// Which of its batches have left every snapshot, in all its shards.
     pub fn generation(&self) -> Generation {
-        Generation {
-            watermark: self.watermark,
-            last_loss: self.losses.last().map(|it| it.snapshot),
-        }
+        Generation { watermark: self.watermark, last_loss: self.losses.last().map(Loss::snapshot) }
     }
 
-    /// How many [corrections](Loss::is_correction) it has had.
-    pub fn corrections(&self) -> usize {
-        self.losses.iter().filter(|loss| loss.is_correction()).count()
+    /// The snapshot of its last [correction](Loss::Correction), if it has had any.
+    pub fn last_correction(&self) -> Option<Snapshot> {
+        self.losses.iter().rfind(|loss| loss.is_correction()).map(Loss::snapshot)
     }
 
-    /// Its losses apart from those.
-    pub fn real_losses(&self) -> impl Iterator<Item = &Arc<Loss>> {
+    /// Its losses apart from corrections.
+    pub fn real_losses(&self) -> impl Iterator<Item = &Loss> {
         self.losses.iter().filter(|loss| !loss.is_correction())
     }
 
-    /// Its losses in one partition.
-    pub fn losses_in(&self, partition: PartitionId) -> impl Iterator<Item = &Arc<Loss>> {
-        self.losses.iter().filter(move |loss| loss.partition == partition)
+    /// The batches that have been given up, oldest loss first.
+    pub fn lost_batches(&self) -> impl Iterator<Item = &Arc<LostBatches>> {
+        self.losses.iter().filter_map(Loss::batches)
+    }
+
+    /// Those of one partition.
+    pub fn losses_in(&self, partition: PartitionId) -> impl Iterator<Item = &Arc<LostBatches>> {
+        self.lost_batches().filter(move |lost| lost.partition == partition)
     }
 
     /// The snapshot at which a loss of the ledger was last accepted, if the table existed by then.
     pub fn last_accepted_loss(&self) -> Option<Snapshot> {
-        self.losses_in(Loss::FORGOTTEN).last().map(|loss| loss.snapshot)
+        self.losses.iter().rfind(|loss| matches!(loss, Loss::Forgotten { .. })).map(Loss::snapshot)
     }
 
     /// Whether a committed batch has neither expired nor been given up.
@@ -195,11 +197,15 @@ impl Table {
 
     /// The highest watermark that this table can have without a batch expiring, by the steps of the
     /// retention that held when the batch was committed.
-    pub fn last_watermark_of(&self, entry: &Entry) -> RetentionWatermark {
-        let Some(times) = entry.zone_map.times else { return RetentionWatermark(i64::MAX) };
+    pub fn last_watermark_of(
+        &self,
+        committed: Snapshot,
+        times: Option<TimeSpan>,
+    ) -> RetentionWatermark {
+        let Some(times) = times else { return RetentionWatermark(i64::MAX) };
         let alterations = &self.history.alterations;
         let (earlier, later) =
-            alterations.split_at(alterations.partition_point(|it| it.snapshot < entry.snapshot));
+            alterations.split_at(alterations.partition_point(|it| it.snapshot < committed));
         let retention = later.first().map_or(self.spec.retention, |next| next.former_retention);
         // After a retention has grown, the watermark may lie between two of its longer steps.
         let least = earlier.last().map_or(RetentionWatermark::NONE, |last| last.watermark);

@@ -29,7 +29,7 @@ pub use error::{Code, Error, Result};
 pub use history::{Alteration, Hidden, HiddenReason, History};
 pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
 pub use layout::{Layout, Member, Partition, Roles};
-pub use loss::{Amount, Loss};
+pub use loss::{Amount, InheritedLoss, Loss, LostBatches};
 pub use names::NameHistory;
 pub use removal::{Deletion, Predicate, Removals, Tombstone};
 pub use schema::{Column, ColumnType, Placement, TableSpec};

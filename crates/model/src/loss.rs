@@ -1,9 +1,9 @@
-//! Batches that an operator has given up, because every copy of them was destroyed.
+//! Losses: what a table has had to do without, and every later answer must know of.
 
 use std::{
     collections::BTreeMap,
     ops::Bound::{Excluded, Unbounded},
-    time::Duration,
+    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
@@ -55,9 +55,108 @@ impl std::iter::Sum for Amount {
     }
 }
 
+/// An event that ends a table's [generation](crate::Generation). Each has the first snapshot after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    /// Batches were given up, because every copy of them was destroyed.
+    Batches(Arc<LostBatches>),
+    /// The table was restored from a backup that had a loss. Answers name it, but no shard had its batches.
+    Inherited {
+        /// When it was restored.
+        snapshot: Snapshot,
+        /// What was lost, unless nobody knew.
+        rows: Option<InheritedLoss>,
+    },
+    /// The ledger has forgotten entries, so nobody knows what is lost, if anything.
+    Forgotten {
+        /// When the operator accepted that.
+        snapshot: Snapshot,
+    },
+    /// A replica had wrong rows. No batch is lost, but whatever was computed from the shard is void.
+    Correction {
+        /// When that was recorded.
+        snapshot: Snapshot,
+        /// The replica's partition.
+        partition: PartitionId,
+    },
+}
+
+impl Loss {
+    /// The first snapshot after it. Until the ledger records it, the snapshot at which it was found.
+    pub fn snapshot(&self) -> Snapshot {
+        match self {
+            Self::Batches(lost) => lost.snapshot,
+            Self::Inherited { snapshot, .. }
+            | Self::Forgotten { snapshot }
+            | Self::Correction { snapshot, .. } => *snapshot,
+        }
+    }
+
+    /// The same loss, as the ledger records it at a snapshot.
+    pub fn recorded_at(mut self, at: Snapshot) -> Self {
+        match &mut self {
+            Self::Batches(lost) => Arc::make_mut(lost).snapshot = at,
+            Self::Inherited { snapshot, .. }
+            | Self::Forgotten { snapshot }
+            | Self::Correction { snapshot, .. } => *snapshot = at,
+        }
+        self
+    }
+
+    /// The partition in which it happened, if it concerns just one.
+    pub fn partition(&self) -> Option<PartitionId> {
+        match self {
+            Self::Batches(lost) => Some(lost.partition),
+            Self::Correction { partition, .. } => Some(*partition),
+            Self::Inherited { .. } | Self::Forgotten { .. } => None,
+        }
+    }
+
+    /// The batches that it takes from a shard, if any.
+    pub fn batches(&self) -> Option<&Arc<LostBatches>> {
+        if let Self::Batches(lost) = self { Some(lost) } else { None }
+    }
+
+    /// Whether it is a [`Self::Correction`], which no answer or backup names.
+    pub fn is_correction(&self) -> bool {
+        matches!(self, Self::Correction { .. })
+    }
+
+    /// Whether nobody knows how much is lost.
+    pub fn is_of_unknown_size(&self) -> bool {
+        matches!(self, Self::Forgotten { .. } | Self::Inherited { rows: None, .. })
+    }
+}
+
+/// What a restored table knows of batches that were lost before its backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritedLoss {
+    /// How many there were, by the highest watermark that any of them may have outlasted.
+    pub until: BTreeMap<RetentionWatermark, Amount>,
+    /// The times and `cluster_by` values that they lay within.
+    pub zone_map: ZoneMap,
+}
+
+impl InheritedLoss {
+    /// Adds up amounts, each with the highest watermark that it may have outlasted.
+    pub fn new(
+        amounts: impl IntoIterator<Item = (RetentionWatermark, Amount)>,
+        zone_map: ZoneMap,
+    ) -> Self {
+        let mut until = BTreeMap::<_, Amount>::new();
+        amounts.into_iter().for_each(|(end, amount)| *until.entry(end).or_default() += amount);
+        Self { until, zone_map }
+    }
+
+    /// Those of its batches that may not have expired under a watermark.
+    pub fn amount(&self, watermark: RetentionWatermark) -> Amount {
+        self.until.range(watermark..).map(|(_, amount)| *amount).sum()
+    }
+}
+
 /// Some batches of one shard that no longer count.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Loss {
+pub struct LostBatches {
     /// Where they were.
     pub partition: PartitionId,
     /// The first snapshot that does without them.
@@ -74,36 +173,9 @@ pub struct Loss {
     /// Those of the TTL buckets' batches that had been retracted or truncated before they were
     /// lost.
     pub removed: BTreeMap<RetentionWatermark, Amount>,
-    /// The epochs of tombstones whose manifests are lost too. All their batches are given up.
-    pub tombstone_spans: Vec<Span>,
 }
 
-impl Loss {
-    /// The partition of a loss that came with a backup. Answers name it, but no shard has its batches.
-    pub const BEFORE_RESTORE: PartitionId = PartitionId(u32::MAX);
-    /// The partition of a loss that stands for entries which the ledger has forgotten.
-    pub const FORGOTTEN: PartitionId = PartitionId(u32::MAX - 1);
-
-    /// Whether the ledger has forgotten entries, so that nobody knows what is lost, if anything.
-    pub fn is_of_unknown_size(&self) -> bool {
-        self.ttl_buckets.is_empty() && !self.is_correction()
-    }
-
-    /// Whether it loses nothing, and only records that a replica had wrong rows. Like any loss, it voids
-    /// all that was worked out from its shard.
-    pub fn is_correction(&self) -> bool {
-        self.partition < Self::FORGOTTEN
-            && self.ttl_buckets.is_empty()
-            && self.spans.is_empty()
-            && self.singles.is_empty()
-            && self.tombstone_spans.is_empty()
-    }
-
-    /// Whether it has batches that some shard had.
-    pub fn takes_from_a_shard(&self) -> bool {
-        self.partition < Self::FORGOTTEN && !self.ttl_buckets.is_empty()
-    }
-
+impl LostBatches {
     /// Whether it has the batch that this attempt committed at this snapshot.
     pub fn has(&self, snapshot: Snapshot, attempt: Attempt) -> bool {
         self.has_all_of(snapshot) || self.singles.contains_key(&(snapshot, attempt))
@@ -149,28 +221,6 @@ impl Loss {
 
     /// The amount of those that still counted. That is what answers lack.
     pub fn counted_amount(&self, watermark: RetentionWatermark) -> Amount {
-        if self.partition != Self::BEFORE_RESTORE {
-            return self.amount(watermark).less(self.removed_amount(watermark));
-        }
-        let counted =
-            self.ttl_buckets.iter().filter(|&(&key, _)| watermark <= self.restored_end(key));
-        counted.map(|(_, amount)| *amount).sum()
-    }
-
-    /// The key of a restored TTL bucket with this newest time. No watermark waits for such a TTL
-    /// bucket, so it goes by its end. Watermarks are whole seconds, so an odd key tells an end from
-    /// the beginning that older backups have, and is passed by the same watermarks as the time.
-    pub fn restored_key(newest: RetentionWatermark) -> RetentionWatermark {
-        RetentionWatermark(newest.0 | 1)
-    }
-
-    /// Of a TTL bucket that is known only by its beginning, nothing outlasts that day.
-    fn restored_end(&self, key: RetentionWatermark) -> RetentionWatermark {
-        match self.zone_map.times {
-            Some(times) if key != Self::restored_key(key) => key.max(RetentionWatermark(
-                times.last.min(RetentionWatermark::over(key.0, Duration::MAX).0 - 1),
-            )),
-            _ => key,
-        }
+        self.amount(watermark).less(self.removed_amount(watermark))
     }
 }

@@ -11,72 +11,47 @@
 //!
 //! No snapshot before `erasing` can be read, since some of its rows may be gone.
 
-use std::sync::Arc;
+use std::{num::NonZeroU64, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Digest, Entry, KeySet, Snapshot, Span, TableId, TimeSpan, ZoneMap};
+use crate::{Attempt, BatchId, Entry, KeySet, Snapshot, Span, TimeSpan, ZoneMap};
 
-/// Above every id that the ledger gives to a table, and above those that transactions use meanwhile.
-const TOMBSTONES_BIT: u32 = 1 << 30;
-
-impl TableId {
-    /// The id under which the ledger records and counts this table's tombstones, just as it
-    /// does the table's batches under its own.
-    pub fn tombstones(self) -> Self {
-        Self(self.0 | TOMBSTONES_BIT)
-    }
-
-    /// The table whose batches or tombstones have this id.
-    pub fn owner(self) -> Self {
-        Self(self.0 & !TOMBSTONES_BIT)
-    }
-
-    /// Whether it is the id of some table's tombstones.
-    pub fn is_of_tombstones(self) -> bool {
-        self != self.owner()
-    }
+/// The record that a batch has been retracted. It is found under the batch's identity, and expires
+/// with the batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The batch's identity.
+    pub batch: BatchId,
+    /// The first snapshot that does without the batch.
+    pub snapshot: Snapshot,
+    /// The first snapshot that held the batch.
+    pub saved_at: Snapshot,
+    /// The attempt that saved it.
+    pub attempt: Attempt,
+    /// How many rows it had.
+    pub rows: u32,
+    /// The times that they spanned.
+    pub times: Option<TimeSpan>,
+    /// A hash of the identity of the batch that has taken its place, if one has.
+    pub replacement: Option<NonZeroU64>,
 }
 
-/// The record that a batch has been retracted.
-///
-/// It is an entry with the identity, attempt, rows and zone map of that batch, so it is found under
-/// the same name and expires at the same time. It has a snapshot of its own, and in the place of the
-/// digest it keeps the batch's snapshot and the start of the digest of the replacement's identity.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tombstone(pub Entry);
-
 impl Tombstone {
-    /// `replacement` is a hash of the identity of the batch that takes the place of this one, or 0.
-    /// The ledger sets the tombstone's snapshot when it records it.
-    pub fn of(batch: &Entry, replacement: u64) -> Self {
-        let packed = u128::from(batch.snapshot.0) << 64 | u128::from(replacement);
-        Self(Entry { digest: Digest(packed.to_le_bytes()), ..batch.clone() })
+    /// The tombstone of a batch. The ledger sets its snapshot when it records it.
+    pub fn of(entry: Entry, replacement: Option<NonZeroU64>) -> Self {
+        let Entry { batch, snapshot, attempt, rows, zone_map: ZoneMap { times, .. }, .. } = entry;
+        Self { batch, snapshot, saved_at: snapshot, attempt, rows, times, replacement }
     }
 
-    /// The first snapshot that does without the batch.
-    pub fn snapshot(&self) -> Snapshot {
-        self.0.snapshot
+    /// The snapshot and the attempt, which together tell its batch from all others of the shard.
+    pub fn position(&self) -> (Snapshot, Attempt) {
+        (self.saved_at, self.attempt)
     }
 
-    /// The first snapshot that held the batch, and the attempt that saved it.
-    pub fn batch(&self) -> (Snapshot, Attempt) {
-        Self::batch_of(&self.0)
-    }
-
-    /// The same, of an entry that is known to be a tombstone.
-    pub fn batch_of(tombstone: &Entry) -> (Snapshot, Attempt) {
-        (Snapshot((u128::from_le_bytes(tombstone.digest.0) >> 64) as u64), tombstone.attempt)
-    }
-
-    /// The entry that its batch had, apart from the digest.
-    pub fn as_batch(tombstone: &Entry) -> Entry {
-        Entry { snapshot: Self::batch_of(tombstone).0, ..tombstone.clone() }
-    }
-
-    /// See [`Self::of`].
-    pub fn replacement(&self) -> u64 {
-        u128::from_le_bytes(self.0.digest.0) as u64
+    /// A zone map of the batch's rows. A tombstone outlasts their erasure, so it has no keys.
+    pub fn zone_map(&self) -> ZoneMap {
+        ZoneMap { times: self.times, keys: KeySet::Any }
     }
 }
 

@@ -48,6 +48,13 @@ impl RetentionWatermark {
         Self(Self::under(time, retention).0.saturating_add(step_micros(retention)))
     }
 
+    /// The highest watermark that a batch within some times can outlast, if its TTL bucket begins
+    /// here. No bucket is wider than a day.
+    pub fn end_of_widest_bucket(self, times: Option<TimeSpan>) -> Self {
+        let end_of_day = Self::over(self.0, Duration::MAX).0 - 1;
+        times.map_or(self, |times| self.max(Self(times.last.min(end_of_day))))
+    }
+
     /// The time at which this watermark fell due.
     pub fn due(self, retention: Duration) -> i64 {
         self.0.saturating_add(micros(retention))

@@ -1,6 +1,6 @@
 //! What a gateway offers to clients, whatever protocol they speak.
 
-use std::{ops::Range, sync::Arc};
+use std::{num::NonZeroU64, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -194,7 +194,10 @@ impl Front {
         let receipt = self.intake.restore(table, batch, columns, original, body).await?;
         if let Some(replacement) = original.and_then(|it| it.replacement) {
             let table = self.ledger.catalog().table(table)?.id;
-            self.ledger.removals(table).retract_as_replaced(batch, replacement).await?;
+            self.ledger
+                .removals(table)
+                .retract_as_replaced(batch, NonZeroU64::new(replacement))
+                .await?;
         } else if original.is_some() {
             let mut trimmed = IdentitySet::default();
             trimmed.insert(batch);

@@ -217,8 +217,7 @@ impl ShardReader {
             Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
         } else {
             self.shard.select(&mut selection).and_then(|selected| {
-                let is_current =
-                    selection.losses.last().map(|it| it.snapshot) == self.generation.last_loss;
+                let is_current = selection.last_loss == self.generation.last_loss;
                 is_current.then_some(selected).ok_or_else(|| self.shard.folder.overtaken())
             })
         };

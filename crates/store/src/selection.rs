@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{KeySet, Loss, RetentionWatermark, Snapshot, Span, TimeSpan, ZoneMap};
+use tallyfold_model::{KeySet, LostBatches, RetentionWatermark, Snapshot, Span, TimeSpan, ZoneMap};
 
 use crate::{
     batch::{Batch, Position},
@@ -22,7 +22,9 @@ pub struct Selection {
     /// The batches that are damaged in their segments, and are read from the log instead.
     pub repaired: BTreeSet<Position>,
     /// The batches that do not count, even if a segment has them.
-    pub losses: Vec<Arc<Loss>>,
+    pub losses: Vec<Arc<LostBatches>>,
+    /// The shard's last loss when those were taken, which may be a correction.
+    pub last_loss: Option<Snapshot>,
     /// The removals through this snapshot apply, or else none do.
     pub as_of: Option<Snapshot>,
     pub removed: Removed,
@@ -37,6 +39,7 @@ impl Selection {
             keys: KeySet::Any,
             repaired: BTreeSet::new(),
             losses: Vec::new(),
+            last_loss: None,
             as_of: None,
             removed: Removed::default(),
         }

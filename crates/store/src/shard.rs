@@ -69,6 +69,7 @@ impl LocalShard {
             return Err(self.folder.overtaken());
         }
         selection.losses = shard_state.losses().to_vec();
+        selection.last_loss = shard_state.generation().last_loss;
         if let Some(as_of) = selection.as_of {
             selection.removed = shard_state.removed_from(span, as_of, Locations::Trusted);
         }

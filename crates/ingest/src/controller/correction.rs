@@ -1,7 +1,7 @@
 //! What was worked out from a wrong value must not outlive it.
 //!
 //! Caches, rollups and key directories all over the cluster go by the ledger alone. So a worker that
-//! finds wrong rows has the ledger record a [correction](Loss::is_correction), which voids them. It
+//! finds wrong rows has the ledger record a [correction](Loss::Correction), which voids them. It
 //! mends the rows only afterwards, so that it finds them again should it crash before.
 
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ impl Request for Correct {
 
 pub async fn record(ledger: Ledger, Shard { table, partition }: Shard) -> Result<()> {
     ledger.newest().await?;
-    let correction = Loss { partition, snapshot: ledger.applied(), ..Loss::default() };
+    let correction = Loss::Correction { snapshot: ledger.applied(), partition };
     match ledger.catalog().tables.get(&table) {
         Some(table) => ledger.give_up(table, vec![correction]).await.map(drop),
         None => Ok(()),

@@ -12,7 +12,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_ledger::{Inventory, Lost, TakeInventory};
-use tallyfold_model::{Amount, Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Table};
+use tallyfold_model::{
+    Amount, Code, Error, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Table,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -79,12 +81,9 @@ impl PlacementController {
     }
 
     async fn mend(&self, shard: Shard) -> Result<()> {
-        // Format 3 has sealed tombstones too.
-        for shard in [shard, Shard { table: shard.table.tombstones(), ..shard }] {
-            let ask =
-                |holder, span, entries| self.inventory(holder, TakeInventory(shard, span, entries));
-            self.ledger.reseal(shard, ask).await?;
-        }
+        let ask =
+            |holder, span, entries| self.inventory(holder, TakeInventory(shard, span, entries));
+        self.ledger.reseal(shard, ask).await?;
         let Some(table) = self.ledger.catalog().tables.get(&shard.table).cloned() else {
             return Ok(());
         };
@@ -92,14 +91,12 @@ impl PlacementController {
             return Ok(());
         }
         let Lost { loss, files_quarantined, .. } = self.lost_in(&table, shard.partition).await?;
-        // Without the manifests of tombstones, it is only an estimate which batches had been removed.
         // A file that is quarantined may yet be read again, and a look back needs its batches.
         if files_quarantined == 0
             && loss.amount(table.watermark).batches > 0
             && loss.counted_amount(table.watermark).batches == 0
-            && loss.tombstone_spans.is_empty()
         {
-            let snapshot = self.ledger.give_up(&table, vec![loss]).await?;
+            let snapshot = self.ledger.give_up(&table, vec![Loss::Batches(loss.into())]).await?;
             tracing::warn!(%shard, %snapshot, "batches that had been removed have no copy left");
         }
         Ok(())
@@ -115,6 +112,7 @@ impl PlacementController {
             let message = format!("{} batches are lost now, so none was given up", amount.batches);
             return Err(Error::new(Code::Conflict, message));
         }
+        let losses = losses.into_iter().map(|loss| Loss::Batches(loss.into())).collect();
         let snapshot = self.ledger.give_up(&table, losses).await?;
         tracing::warn!(table = table.spec.name, batches, %snapshot, "batches have been given up");
         Ok(snapshot)

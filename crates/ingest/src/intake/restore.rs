@@ -20,7 +20,7 @@ pub struct Original {
     pub digest_prefix: u64,
     /// The time of its newest row, by which it expires.
     pub last_time: Option<i64>,
-    /// Present if the whole batch was removed: see [`tallyfold_model::Tombstone::replacement`].
+    /// Present if the whole batch was removed: its [`tallyfold_model::Tombstone::replacement`], or 0.
     pub replacement: Option<u64>,
 }
 

@@ -12,9 +12,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_ledger::{Cursor, Progress, Tail, Update};
-use tallyfold_model::{
-    Catalog, Entry, PartitionId, Shard, Snapshot, Span, Table, TableId, Tombstone,
-};
+use tallyfold_model::{Catalog, PartitionId, Shard, Snapshot, Span, Table, TableId};
 use tallyfold_store::RemovalNews;
 
 use super::{Replica, View};
@@ -104,7 +102,7 @@ impl Replica {
     /// Tells the store which of a shard's batches and rows no longer count, apart from its tombstones.
     pub(super) fn discard_in(&self, shard: Shard, table: &Arc<Table>) {
         self.store.expire(shard, table.watermark);
-        self.store.give_up(shard, table.losses_in(shard.partition).cloned().collect());
+        self.store.give_up(shard, &table.losses);
         let Some(removals) = self.follower.removals(table.id) else { return };
         self.store
             .note_timeline_ids(shard, self.follower.timeline_ids_leading_to(removals.erasing));
@@ -135,21 +133,17 @@ impl Replica {
         newest: Snapshot,
         progress: Progress,
     ) -> (PartitionId, Snapshot) {
-        let Progress { partition, span, entries, sealed } = progress;
-        let mut by_table: BTreeMap<TableId, Vec<Entry>> = BTreeMap::new();
-        for (table, entry) in entries {
-            by_table.entry(table).or_default().push(entry);
-        }
+        let Progress { partition, span, entries, tombstones, sealed } = progress;
+        let (mut entries, mut tombstones) = (by_table(entries), by_table(tombstones));
         let mut resume = newest;
         for table in catalog.tables.values() {
             let shard = Shard { table: table.id, partition };
             // A table has no batches from before it was made.
             let after = if span.after <= table.created { Snapshot::EMPTY } else { span.after };
             let sealed = sealed.get(&table.id).copied().unwrap_or_default();
-            let entries = by_table.remove(&table.id).unwrap_or_default();
+            let entries = entries.remove(&table.id).unwrap_or_default();
             self.discard_in(shard, table);
-            let tombstones = by_table.remove(&table.id.tombstones()).unwrap_or_default();
-            let tombstones = tombstones.into_iter().map(Tombstone).collect();
+            let tombstones = tombstones.remove(&table.id).unwrap_or_default();
             resume = resume.min(self.store.follow_tombstones(shard, span, tombstones));
             if self.store.cursor(shard) < sealed {
                 self.start_replay(shard, sealed);
@@ -164,4 +158,10 @@ impl Replica {
         }
         (partition, resume)
     }
+}
+
+fn by_table<T>(records: Vec<(TableId, T)>) -> BTreeMap<TableId, Vec<T>> {
+    let mut grouped = BTreeMap::<_, Vec<_>>::new();
+    records.into_iter().for_each(|(table, record)| grouped.entry(table).or_default().push(record));
+    grouped
 }

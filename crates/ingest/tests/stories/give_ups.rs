@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tallyfold_host::MemoryMachine;
-use tallyfold_model::{Amount, Loss, Result, RetentionWatermark, Snapshot};
+use tallyfold_model::{Amount, Loss, LostBatches, Result, RetentionWatermark, Snapshot};
 use tokio::time::sleep;
 
 use crate::cluster::*;
@@ -45,13 +45,14 @@ async fn a_batch_is_retracted_or_given_up_but_never_both_at_once() {
         let snapshot = ledger.newest().await.unwrap();
         let table = ledger.catalog().table("t").unwrap().clone();
         let (partition, entry) = ledger.find(table.id, &batch(seq)).await.unwrap().unwrap();
-        let loss = Loss {
+        let loss = LostBatches {
             partition,
             snapshot,
             singles: [((entry.snapshot, entry.attempt), (1, RetentionWatermark::NONE))].into(),
             ttl_buckets: [(RetentionWatermark::NONE, Amount::of_batch(1))].into(),
-            ..Loss::default()
+            ..LostBatches::default()
         };
+        let loss = Loss::Batches(loss.into());
         let retracting = retract_after(&cluster, seq * seq / 2, seq);
         let (retracted, lost) =
             tokio::join!(biased; retracting, ledger.give_up(&table, vec![loss]));

@@ -361,7 +361,7 @@ async fn a_refusal_is_not_final_if_another_gateway_has_failed_in_any_way() {
         };
         let (reply, ()) = join(cluster.intake(3).retract("t", &batch(seq)), save).await;
         seconds(5).await;
-        let tombstone = cluster.ledger(0).find(table.tombstones(), &batch(seq)).await.unwrap();
+        let tombstone = cluster.ledger(0).removals(table).tombstone(&batch(seq)).await;
         let error = reply.unwrap_err();
         assert!(error.code.is_retryable() || tombstone.is_none(), "{error}");
     }
@@ -386,6 +386,6 @@ async fn a_gateway_carries_out_a_workers_changes_only_while_their_token_lasts() 
     assert!(save(2).await.unwrap_err().code.is_retryable());
     seconds(10).await;
     let table = ledger.catalog().table("t").unwrap().id;
-    assert!(ledger.find(table.tombstones(), &batch(1)).await.unwrap().is_none());
+    assert!(ledger.removals(table).tombstone(&batch(1)).await.is_none());
     assert!(ledger.find(table, &batch(2)).await.unwrap().is_none());
 }

@@ -125,7 +125,15 @@ impl Erased {
     }
 
     fn corrections(&self) -> usize {
-        self.cluster.ledger(0).catalog().table("t").unwrap().corrections()
+        self.cluster
+            .ledger(0)
+            .catalog()
+            .table("t")
+            .unwrap()
+            .losses
+            .iter()
+            .filter(|it| it.is_correction())
+            .count()
     }
 }
 

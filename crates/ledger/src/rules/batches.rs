@@ -5,11 +5,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Attempt, BatchId, Digest, Entry, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
-    TimeSpan, Tombstone, ZoneMap,
+    TimeSpan, ZoneMap,
 };
 
 use super::{
-    Closing, Done, KeySpans, Resealing, State, Stream, catalog::dropped, expiry::Ages,
+    Done, KeySpans, Record, Recorded, Records, State, Stream, catalog::dropped, expiry::Ages,
     histogram::TimeHistogram, too_old,
 };
 
@@ -81,6 +81,18 @@ pub struct ShardStatus {
 }
 
 impl ShardStatus {
+    /// Adds a batch or a tombstone to the tallies, and gives its record.
+    pub(super) fn count<E: Recorded>(&mut self, table: &Table, entry: E) -> Record<E> {
+        self.changed = entry.snapshot();
+        self.batches += 1;
+        self.rows += u64::from(entry.rows());
+        // The watermark may have stopped between two steps, in front of a TTL bucket that was split off.
+        let outlasts = table.last_watermark_of(entry.snapshot(), entry.times());
+        self.enrol(outlasts.max(table.watermark), &entry);
+        let expired = self.ages.expired;
+        Record { entry, batches: self.batches + expired.batches, rows: self.rows + expired.rows }
+    }
+
     /// About how many of its rows lie within some times.
     pub fn rows_during(&self, times: TimeSpan) -> f64 {
         let Some(all) = self.zone_map.times.filter(|all| all.overlaps(times)) else { return 0.0 };
@@ -92,37 +104,6 @@ impl ShardStatus {
         self.histogram.rows_during(times) as f64 * share_counted
             + unknown * length(times.intersection(all)) / length(all)
     }
-}
-
-/// A committed batch, with its shard's running totals so that any past status is one look-up away.
-/// They count the expired too.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Record {
-    pub entry: Entry,
-    pub batches: u64,
-    pub rows: u64,
-}
-
-/// The records of batches and epochs, which are too many for memory.
-pub trait Records {
-    /// The batch with this identity that `counts`.
-    fn find(
-        &self,
-        table: TableId,
-        batch: &BatchId,
-        counts: impl Fn(PartitionId, &Entry) -> bool,
-    ) -> Result<Option<Entry>>;
-    /// Whether something holds of any record of a shard after a snapshot.
-    fn any_after(
-        &self,
-        shard: Shard,
-        after: Snapshot,
-        holds: impl Fn(&Entry) -> bool,
-    ) -> Result<bool>;
-    fn add(&mut self, shard: Shard, record: Record);
-    fn close(&mut self, closing: Closing);
-    /// Does nothing if the epoch has been resealed before, so that all holders get the same manifest.
-    fn reseal(&mut self, resealing: Resealing) -> Result<()>;
 }
 
 impl Commit {
@@ -178,8 +159,16 @@ impl State {
         if let Some(homes) = self.homes.get_mut(&shard.table) {
             homes.count(&self.layout, Stream::of(&batch.producer, &zone_map), rows);
         }
-        let entry = Entry { batch, snapshot: at, attempt, digest, rows, zone_map };
-        self.count_entry(table, shard, entry)
+        let status = self.status_mut(shard);
+        Arc::make_mut(&mut status.zone_map).include(&zone_map);
+        status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);
+        if let Some(times) = zone_map.times {
+            Arc::make_mut(&mut status.histogram).add(times, rows);
+        }
+        status.count(
+            table,
+            Entry { batch, snapshot: at, attempt, digest, rows, zone_map }.without_keys(),
+        )
     }
 
     /// The record with this identity that counts and is not sealed. Replicas sweep sealed records at
@@ -196,42 +185,21 @@ impl State {
         })
     }
 
-    /// The table whose batches or tombstones have this id, unless it has been dropped.
+    /// A table, unless it has been dropped.
     pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {
-        self.catalog.tables.get(&id.owner())
+        self.catalog.tables.get(&id)
     }
 
     /// Whether the batch that a record is about has neither expired nor been given up.
     pub fn counts(&self, shard: Shard, entry: &Entry) -> bool {
-        self.table(shard.table).is_some_and(|table| match shard.table.is_of_tombstones() {
-            false => table.counts(shard.partition, entry),
-            true => {
-                !table.watermark.is_above(entry.zone_map.times)
-                    && !table.has_lost(shard.partition, Tombstone::batch_of(entry))
-            }
-        })
+        self.table(shard.table).is_some_and(|table| table.counts(shard.partition, entry))
     }
 
-    /// Adds a batch or a tombstone to the tallies of its shard, and gives its record.
-    pub(super) fn count_entry(&mut self, table: &Table, shard: Shard, entry: Entry) -> Record {
-        let Entry { snapshot: at, rows, ref zone_map, .. } = entry;
-        let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
-        let status = statuses.entry(shard.partition).or_default();
-        status.partition = shard.partition;
-        status.changed = at;
-        status.batches += 1;
-        status.rows += u64::from(rows);
-        Arc::make_mut(&mut status.zone_map).include(zone_map);
-        status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);
-        if let Some(times) = zone_map.times {
-            Arc::make_mut(&mut status.histogram).add(times, rows);
-        }
-        // The watermark may have stopped between two steps, in front of a TTL bucket that was split
-        // off.
-        status.enrol(table.last_watermark_of(&entry).max(table.watermark), &entry);
-        let expired = status.ages.expired;
-        let (batches, rows) = (status.batches + expired.batches, status.rows + expired.rows);
-        Record { entry: entry.without_keys(), batches, rows }
+    pub(super) fn status_mut(&mut self, Shard { table, partition }: Shard) -> &mut ShardStatus {
+        let statuses = Arc::make_mut(self.shards.entry(table).or_default());
+        statuses
+            .entry(partition)
+            .or_insert_with(|| ShardStatus { partition, ..ShardStatus::default() })
     }
 
     /// The shards of one partition that have a commit after a snapshot.

@@ -65,10 +65,9 @@ impl State {
         let catalog = self.catalog_mut(at);
         catalog.tables.remove(&table);
         catalog.views.retain(|_, view| view.table != table);
-        for id in [table, table.tombstones()] {
-            self.shards.remove(&id);
-            self.seals.remove(&id);
-        }
+        self.shards.remove(&table);
+        self.retracted.0.remove(&table);
+        self.seals.remove(&table);
         self.homes.remove(&table);
         self.offsets.remove(&table);
         self.removals.remove(&table);
@@ -107,8 +106,7 @@ impl State {
 
     /// The ids of dropped tables, among others that never were a table's.
     pub fn unused_table_ids(&self) -> impl Iterator<Item = TableId> {
-        let unused = (0..self.names_made).map(TableId).filter(|&id| self.table(id).is_none());
-        unused.flat_map(|id| [id, id.tombstones()])
+        (0..self.names_made).map(TableId).filter(|&id| self.table(id).is_none())
     }
 
     /// A new id for a name, which must be free.

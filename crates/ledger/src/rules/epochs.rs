@@ -55,11 +55,8 @@ impl Epoch {
 
     /// Whether it has neither expired nor been given up as a whole.
     pub fn needs_manifest(&self, table: &Table, shard: Shard) -> bool {
-        let is_given_up =
-            table.losses_in(shard.partition).any(|loss| match shard.table.is_of_tombstones() {
-                true => loss.tombstone_spans.contains(&self.span),
-                false => loss.span_with(self.span.through) == Some(self.span),
-            });
+        let mut losses = table.losses_in(shard.partition);
+        let is_given_up = losses.any(|loss| loss.span_with(self.span.through) == Some(self.span));
         !self.is_below(table.watermark) && !is_given_up
     }
 }
@@ -131,8 +128,7 @@ impl State {
 
     /// About how many batches are in no closed epoch.
     pub fn open_batches(&self) -> u64 {
-        let of_batches = self.shards.iter().filter(|(table, _)| !table.is_of_tombstones());
-        let open = of_batches.flat_map(|(&table, statuses)| {
+        let open = self.shards.iter().flat_map(|(&table, statuses)| {
             statuses.values().map(move |status| {
                 let closed =
                     self.seals(Shard { table, partition: status.partition }).closed_batches;

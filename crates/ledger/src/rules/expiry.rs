@@ -13,11 +13,11 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Alteration, Amount, Code, Entry, Error, KeySet, Result, RetentionWatermark, Shard, Snapshot,
+    Alteration, Amount, Code, Error, KeySet, Loss, Result, RetentionWatermark, Shard, Snapshot,
     Span, Table, TableId, TimeSpan, ZoneMap,
 };
 
-use super::{ShardStatus, State};
+use super::{Recorded, ShardStatus, State};
 
 /// Some batches of one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,9 +42,10 @@ pub struct Split {
     pub table: TableId,
     /// The snapshot at which they were counted.
     pub basis: Snapshot,
-    /// For some shards of batches or of tombstones, the TTL buckets as they were then and as they
-    /// are to be.
+    /// For some shards, the TTL buckets of their batches as they were then and as they are to be.
     pub shards: Vec<(Shard, TtlBuckets, TtlBuckets)>,
+    /// The same of their retracted batches.
+    pub retracted: Vec<(Shard, TtlBuckets, TtlBuckets)>,
 }
 
 impl Tally {
@@ -77,9 +78,9 @@ pub struct Ages {
 
 impl ShardStatus {
     /// Adds a batch to the TTL bucket with which it will expire, unless it has no times.
-    pub fn enrol(&mut self, outlasts: RetentionWatermark, entry: &Entry) {
-        let Some(times) = entry.zone_map.times else { return };
-        let one = Tally::of_batch(entry.snapshot, entry.rows, times.last);
+    pub fn enrol(&mut self, outlasts: RetentionWatermark, entry: &impl Recorded) {
+        let Some(times) = entry.times() else { return };
+        let one = Tally::of_batch(entry.snapshot(), entry.rows(), times.last);
         Arc::make_mut(&mut self.ages).ttl_buckets.entry(outlasts).or_default().add(one);
     }
 
@@ -150,6 +151,20 @@ impl ShardStatus {
             .then(|| ZoneMap { times, keys: keys() })
     }
 
+    /// Moves some batches from wide TTL buckets to narrow ones.
+    fn split(&mut self, wide: TtlBuckets, narrow: TtlBuckets) {
+        let ttl_buckets = &mut Arc::make_mut(&mut self.ages).ttl_buckets;
+        for (watermark, counted) in wide {
+            let rest = ttl_buckets.entry(watermark).or_default();
+            rest.batches -= counted.batches;
+            rest.rows -= counted.rows;
+        }
+        ttl_buckets.retain(|_, rest| rest.batches > 0);
+        for (watermark, counted) in narrow {
+            ttl_buckets.entry(watermark).or_default().add(counted);
+        }
+    }
+
     /// Says whether any batch has expired.
     fn expire(&mut self, at: Snapshot, watermark: RetentionWatermark) -> bool {
         let is_due = self.ages.ttl_buckets.range(..watermark).next().is_some();
@@ -172,8 +187,7 @@ impl State {
     pub fn raised_limit(&self, table: &Table, now: i64) -> Option<RetentionWatermark> {
         let mut limit = RetentionWatermark::at(now, table.spec.retention?);
         while limit > table.limit {
-            let tombstones = self.statuses(table.id.tombstones()).ok()?;
-            let statuses = self.statuses(table.id).ok()?.chain(tombstones);
+            let statuses = self.statuses(table.id).ok()?.chain(self.retracted.in_table(table.id));
             let below = statuses.flat_map(|status| status.ages.ttl_buckets.range(..limit));
             let cut = below.filter(|(_, ttl_bucket)| limit.0 <= ttl_bucket.newest_time);
             match cut.map(|(&outlasts, _)| outlasts).min() {
@@ -204,8 +218,8 @@ impl State {
     ) {
         let table = Arc::new(Table { watermark, limit, ..Table::clone(&self.catalog.tables[&id]) });
         self.catalog_mut(at).tables.insert(id, table);
-        let statuses = self.shards.iter_mut().filter(|(table, _)| table.owner() == id);
-        for status in statuses.flat_map(|(_, statuses)| Arc::make_mut(statuses).values_mut()) {
+        let statuses = self.shards.get_mut(&id).into_iter().chain(self.retracted.0.get_mut(&id));
+        for status in statuses.flat_map(|statuses| Arc::make_mut(statuses).values_mut()) {
             if status.expire(at, watermark) {
                 self.last_discard = at;
             }
@@ -215,38 +229,35 @@ impl State {
     /// Does nothing unless all that has happened to the TTL buckets since they were counted is that
     /// batches have joined them. Losses go by TTL buckets too, so a new one counts as a change.
     pub(super) fn split(&mut self, at: Snapshot, split: Split, losses: LossTtlBuckets) {
-        let Split { table, basis, shards } = split;
-        let is_unchanged = |(shard, wide, _): &(Shard, TtlBuckets, _)| {
-            let Some(ShardStatus { ages, .. }) = self.status(*shard) else { return false };
+        let Split { table, basis, shards, retracted } = split;
+        let is_unchanged = |status: Option<&ShardStatus>, wide: &TtlBuckets| {
+            let Some(ShardStatus { ages, .. }) = status else { return false };
             let is_there = |(watermark, then): (_, &Tally)| {
                 let now = ages.ttl_buckets.get(watermark).copied().unwrap_or_default();
                 then.batches <= now.batches && then.rows <= now.rows
             };
             ages.last_expiry <= basis && wide.iter().all(is_there)
         };
-        if basis < self.last_split.max(self.last_loss(table)) || !shards.iter().all(is_unchanged) {
+        if basis < self.last_split.max(self.last_loss(table))
+            || !shards.iter().all(|(shard, wide, _)| is_unchanged(self.status(*shard), wide))
+            || !retracted
+                .iter()
+                .all(|(shard, wide, _)| is_unchanged(self.retracted.of(*shard), wide))
+        {
             return;
         }
         self.last_split = at;
         for (nth, ttl_buckets) in losses {
             let table = self.catalog_mut(at).tables.get_mut(&table).map(Arc::make_mut);
-            if let Some(loss) = table.and_then(|table| table.losses.get_mut(nth)) {
+            if let Some(Loss::Batches(loss)) = table.and_then(|table| table.losses.get_mut(nth)) {
                 Arc::make_mut(loss).ttl_buckets = ttl_buckets;
             }
         }
         for (shard, wide, narrow) in shards {
-            let statuses = Arc::make_mut(self.shards.entry(shard.table).or_default());
-            let status = statuses.entry(shard.partition).or_default();
-            let ttl_buckets = &mut Arc::make_mut(&mut status.ages).ttl_buckets;
-            for (watermark, counted) in wide {
-                let rest = ttl_buckets.entry(watermark).or_default();
-                rest.batches -= counted.batches;
-                rest.rows -= counted.rows;
-            }
-            ttl_buckets.retain(|_, rest| rest.batches > 0);
-            for (watermark, counted) in narrow {
-                ttl_buckets.entry(watermark).or_default().add(counted);
-            }
+            self.status_mut(shard).split(wide, narrow);
+        }
+        for (shard, wide, narrow) in retracted {
+            self.retracted.of_mut(shard).split(wide, narrow);
         }
     }
 

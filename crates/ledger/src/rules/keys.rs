@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{ClusterKey, KeySet, Shard, Snapshot, Span, Table, TableId};
+use tallyfold_model::{ClusterKey, KeySet, Loss, Shard, Snapshot, Span, Table, TableId};
 
 use super::State;
 
@@ -132,8 +132,15 @@ impl State {
         };
         let mut table = Table::clone(&self.catalog.tables[&id]);
         for loss in &mut table.losses {
-            if loss.zone_map.keys.values().is_some_and(|keys| keys.iter().any(is_erased)) {
-                Arc::make_mut(loss).zone_map.keys = KeySet::Any;
+            let zone_map = match loss {
+                Loss::Batches(lost) => &mut Arc::make_mut(lost).zone_map,
+                Loss::Inherited { rows: Some(lost), .. } => &mut lost.zone_map,
+                Loss::Inherited { .. } | Loss::Forgotten { .. } | Loss::Correction { .. } => {
+                    continue;
+                }
+            };
+            if zone_map.keys.values().is_some_and(|keys| keys.iter().any(is_erased)) {
+                zone_map.keys = KeySet::Any;
             }
         }
         if table.losses != self.catalog.tables[&id].losses {

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    Code, Entry, Error, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone, ZoneMap,
+    Code, Error, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone, ZoneMap,
 };
 
 use super::{Records, ShardStatus, State, catalog::dropped};
@@ -20,27 +20,26 @@ pub(crate) fn overtaken() -> Error {
 }
 
 impl State {
-    /// `known` is how many losses the table had when these were listed, and each has the snapshot
-    /// at which that was.
+    /// `last_loss` is the table's last when these were listed, and each has the snapshot at which that was.
     pub(super) fn give_up(
         &mut self,
         at: Snapshot,
         id: TableId,
-        known: usize,
+        last_loss: Option<Snapshot>,
         losses: Vec<Loss>,
     ) -> Result<()> {
         let table = self.catalog.tables.get(&id).ok_or_else(|| dropped(id))?;
-        if table.losses.len() != known {
+        if table.generation().last_loss != last_loss {
             return Err(Error::new(Code::Conflict, "other batches have been given up meanwhile"));
         }
-        let is_of_shard = |loss: &&Loss| loss.partition != Loss::BEFORE_RESTORE;
-        if losses.iter().filter(is_of_shard).any(|loss| loss.snapshot < self.last_split) {
+        if losses.iter().any(|loss| loss.partition().is_some() && loss.snapshot() < self.last_split)
+        {
             return Err(Error::unavailable(
                 "batches have been counted anew since these were listed",
             ));
         }
         let mut table = Table::clone(table);
-        table.losses.extend(losses.into_iter().map(|it| Arc::new(Loss { snapshot: at, ..it })));
+        table.losses.extend(losses.into_iter().map(|loss| loss.recorded_at(at)));
         self.catalog_mut(at).tables.insert(id, Arc::new(table));
         Ok(())
     }
@@ -54,14 +53,13 @@ impl State {
         after: Snapshot,
         records: &impl Records,
     ) -> Result<Result<()>> {
-        for loss in losses.iter().filter(|loss| loss.takes_from_a_shard()) {
-            let shard = Shard { table: id.tombstones(), partition: loss.partition };
-            // A record that is sealed or does not count may have been swept on some replicas only.
-            let is_of_loss = |tombstone: &Entry| {
-                let (snapshot, attempt) = Tombstone::batch_of(tombstone);
-                loss.has(snapshot, attempt) && self.counts(shard, tombstone)
+        for loss in losses.iter().filter_map(Loss::batches) {
+            let shard = Shard { table: id, partition: loss.partition };
+            // A tombstone that does not count may have been swept on some replicas only.
+            let is_of_loss = |it: &Tombstone| {
+                loss.has(it.saved_at, it.attempt) && self.tombstone_counts(shard, it)
             };
-            if after < self.seals(shard).sealed || records.any_after(shard, after, is_of_loss)? {
+            if records.any_tombstone_after(shard, after, is_of_loss)? {
                 return Ok(Err(overtaken()));
             }
         }
@@ -70,9 +68,8 @@ impl State {
 
     /// Has every table name the forgotten entries, since any may have had batches or removals in them.
     pub fn give_up_forgotten(&mut self, at: Snapshot) {
-        let loss = Arc::new(Loss { partition: Loss::FORGOTTEN, snapshot: at, ..Loss::default() });
         for table in self.catalog_mut(at).tables.values_mut() {
-            Arc::make_mut(table).losses.push(loss.clone());
+            Arc::make_mut(table).losses.push(Loss::Forgotten { snapshot: at });
         }
     }
 
@@ -84,8 +81,7 @@ impl State {
 
     /// The snapshot of a table's last loss. The sender of a commit must have seen it.
     pub(super) fn last_loss(&self, table: TableId) -> Snapshot {
-        let last = self.table(table).and_then(|table| table.losses.last());
-        last.map_or(Snapshot::EMPTY, |loss| loss.snapshot)
+        self.table(table).and_then(|table| table.generation().last_loss).unwrap_or_default()
     }
 
     /// As much as a sender need claim to have checked, if it has looked an identity up in this state.
@@ -97,8 +93,10 @@ impl State {
     /// A zone map of all that a span held at its end, if some of that has been given up since.
     /// Workers can no longer tell what such a snapshot held, so no part of it can be read.
     pub fn given_up_since(&self, table: TableId, span: Span) -> Option<ZoneMap> {
-        let held_some = |loss: &Arc<Loss>| span.through < loss.snapshot && loss.touches(span);
-        self.catalog.tables.get(&table)?.losses.iter().any(held_some).then_some(ZoneMap::EVERYTHING)
+        let mut losses = self.catalog.tables.get(&table)?.lost_batches();
+        losses
+            .any(|it| span.through < it.snapshot && it.touches(span))
+            .then_some(ZoneMap::EVERYTHING)
     }
 }
 

@@ -22,12 +22,14 @@ mod keys;
 mod layout;
 mod losses;
 mod offsets;
+mod records;
 mod removals;
 mod staged;
 #[cfg(test)]
 mod tests;
 mod timeline_ids;
 mod tokens;
+mod tombstones;
 mod transaction;
 mod voter_set;
 
@@ -45,7 +47,6 @@ use tallyfold_model::{
 pub use alter::AlterTable;
 pub use amendment::{Amendment, Stamps};
 pub use batches::{Clause, Commit, Outcome, ShardStatus};
-pub use batches::{Record, Records};
 pub(crate) use clock::TOLERANCE_MICROS;
 pub use clock::{Anchor, Clock};
 pub use dependencies::Dependencies;
@@ -60,12 +61,13 @@ pub use keys::{KeySpans, RemainingKeys};
 pub(crate) use losses::overtaken;
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, Offset, Offsets, UPGRADE_NOTE};
-pub use removals::Retraction;
+pub use records::{Record, Recorded, Records};
 pub use removals::{ErasureStep, has_capacity_for};
 pub use staged::Staged;
 pub use staged::taken;
 pub(crate) use timeline_ids::forgotten;
 pub use timeline_ids::{Appeal, Finding, LogPosition, TimelineHistory, TimelineId};
+pub use tombstones::{Retracted, Retraction};
 pub use transaction::{CountedRows, FIRST_PENDING_ID, Step, Transaction, conflict};
 pub(crate) use voter_set::{Health, are_settled, choose_voters, workers_to_promote};
 
@@ -148,18 +150,52 @@ pub enum Change {
     Join(Member),
     Retire(NodeId),
     Remove(NodeId),
-    AddPartition { partition: PartitionId, replicas: Vec<NodeId> },
-    Replace { partition: PartitionId, epoch: Snapshot, from: Option<NodeId>, to: Option<NodeId> },
-    Release { partition: PartitionId, epoch: Snapshot, node: NodeId },
-    Transact { steps: Vec<Step>, staged: Staged, now_micros: Option<i64> },
-    CorrectTime { correction_micros: i64 },
+    AddPartition {
+        partition: PartitionId,
+        replicas: Vec<NodeId>,
+    },
+    Replace {
+        partition: PartitionId,
+        epoch: Snapshot,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+    },
+    Release {
+        partition: PartitionId,
+        epoch: Snapshot,
+        node: NodeId,
+    },
+    Transact {
+        steps: Vec<Step>,
+        staged: Staged,
+        now_micros: Option<i64>,
+    },
+    CorrectTime {
+        correction_micros: i64,
+    },
     RetireIfSpare(NodeId),
-    ReplaceWriter { node: NodeId, seen: Option<WriterId> },
+    ReplaceWriter {
+        node: NodeId,
+        seen: Option<WriterId>,
+    },
     // Gives batches up. The sender has found no new tombstone of those batches through `checked`.
-    CheckedGiveUp { table: TableId, known: usize, losses: Vec<Loss>, checked: Snapshot },
-    ReserveTableWithin { spec: TableSpec, now_micros: i64, catalog_bytes: u64 },
+    CheckedGiveUp {
+        table: TableId,
+        last_loss: Option<Snapshot>,
+        losses: Vec<Loss>,
+        checked: Snapshot,
+    },
+    ReserveTableWithin {
+        spec: TableSpec,
+        now_micros: i64,
+        catalog_bytes: u64,
+    },
     // Gives a node another address. The sender has found the node gone from its address in the layout of `seen`.
-    CheckedMove { node: NodeId, peer: String, seen: Snapshot },
+    CheckedMove {
+        node: NodeId,
+        peer: String,
+        seen: Snapshot,
+    },
 }
 
 /// What a command answers.
@@ -192,6 +228,7 @@ pub struct State {
     pub fences: Arc<Fences>,
     pub tokens: Arc<BTreeMap<TokenHash, Token>>,
     pub shards: BTreeMap<TableId, Arc<BTreeMap<PartitionId, ShardStatus>>>,
+    pub retracted: Retracted,
     pub homes: BTreeMap<TableId, Homes>,
     /// The last snapshot that made records useless, by a drop, an expiry or a seal.
     pub last_discard: Snapshot,
@@ -418,8 +455,8 @@ impl State {
                     .map(Done::Reserved);
             }
             Change::CorrectTime { correction_micros } => self.correct_time(at, correction_micros),
-            Change::CheckedGiveUp { table, known, losses, .. } => {
-                self.give_up(at, table, known, losses)?
+            Change::CheckedGiveUp { table, last_loss, losses, .. } => {
+                self.give_up(at, table, last_loss, losses)?
             }
         }
         Ok(Done::Changed(at))

@@ -1,34 +1,19 @@
-//! Retracting and replacing batches, deleting rows, and the steps of their erasure.
-//!
-//! No record of a batch changes. A table's tombstones are a second sequence of records beside its
-//! batches, under [an id of their own](TableId::tombstones), and readers take the one off the other.
-//! So tombstones are counted, expired and looked up by the code that does so for batches. They are
-//! never sealed, since a removal must outlast every worker's disk.
+//! Deleting rows, and the steps in which all removed rows are erased.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Deletion, Entry, Error, KeySet, PartitionId, Predicate, Removals, Result, Shard,
-    Snapshot, Span, TableId, Tombstone,
+    Code, Deletion, Error, KeySet, PartitionId, Predicate, Removals, Result, Shard, Snapshot, Span,
+    TableId,
 };
 
-use super::{Commit, Done, Outcome, Records, State};
+use super::State;
 
 /// Each deletion that awaits its erasure is a condition of every scan of older rows.
 const MOST_DELETIONS: usize = 1024;
 /// Every worker is sent all of a table's deletions whenever there is another.
 const MOST_PREDICATE_BYTES: usize = 4 << 20;
-
-/// A request that a batch stop counting.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Retraction {
-    /// Where the batch is.
-    pub shard: Shard,
-    pub tombstone: Tombstone,
-    /// The sender has found no tombstone of the batch through this snapshot.
-    pub checked: Snapshot,
-}
 
 /// One step in the erasure of a table's removed rows. A step that is late or repeated does nothing.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -66,12 +51,7 @@ impl State {
     pub fn last_removal(&self, table: TableId) -> Snapshot {
         let Some(removals) = self.removals(table) else { return Snapshot::EMPTY };
         let deleted = removals.deletions.last().map_or(removals.erased, |last| last.snapshot);
-        deleted.max(self.last_tombstone(table))
-    }
-
-    fn last_tombstone(&self, table: TableId) -> Snapshot {
-        let statuses = self.shards.get(&table.tombstones()).into_iter().flat_map(|it| it.values());
-        statuses.map(|status| status.changed).max().unwrap_or_default()
+        deleted.max(self.retracted.last_in(table))
     }
 
     /// The last snapshot at which a table was truncated.
@@ -101,58 +81,6 @@ impl State {
     /// Whether a table's erasures must also take its `cluster_by` values out of the ledger.
     pub fn erases_keys(&self, table: TableId) -> bool {
         self.table(table).is_some_and(|it| it.spec.cluster_by.is_some())
-    }
-
-    /// The sender learns the outcome by looking the batch up again.
-    pub(super) fn retract(
-        &mut self,
-        at: Snapshot,
-        retraction: Retraction,
-        records: &mut impl Records,
-    ) -> Result<Done> {
-        if self.may_retract(&retraction, records)? {
-            self.add_tombstone(at, retraction, records);
-        }
-        Ok(Done::CheckAgain)
-    }
-
-    /// Saves a batch and retracts another, or does neither.
-    pub(super) fn replace(
-        &mut self,
-        at: Snapshot,
-        (commit, checked): (Commit, Snapshot),
-        retraction: Retraction,
-        records: &mut impl Records,
-    ) -> Result<Result<Done>> {
-        let is_saved = self.find_open(commit.shard.table, &commit.batch, records)?.is_some();
-        if is_saved || !self.may_retract(&retraction, records)? {
-            return Ok(Ok(Done::CheckAgain));
-        }
-        let done = self.commit(at, commit, checked, records)?;
-        if done == Ok(Done::Commit(Outcome::Saved(at))) {
-            self.add_tombstone(at, retraction, records);
-        }
-        Ok(done)
-    }
-
-    /// Whether the batch is sure to count still.
-    fn may_retract(&self, retraction: &Retraction, records: &impl Records) -> Result<bool> {
-        let Retraction { shard, tombstone, checked } = retraction;
-        let id = shard.table.tombstones();
-        Ok(self.counts(Shard { table: id, ..*shard }, &tombstone.0)
-            && self.last_truncation(shard.table) <= tombstone.batch().0
-            && self.horizon(id) <= *checked
-            && self.find_open(id, &tombstone.0.batch, records)?.is_none())
-    }
-
-    fn add_tombstone(&mut self, at: Snapshot, retraction: Retraction, records: &mut impl Records) {
-        let Retraction { shard, tombstone, .. } = retraction;
-        if self.removals(shard.table).is_none_or(|it| it.tombstones_after.is_none()) {
-            self.removals_mut(at, shard.table).tombstones_after = Some(Snapshot(at.0 - 1));
-        }
-        let table = self.catalog.tables[&shard.table].clone();
-        let shard = Shard { table: shard.table.tombstones(), ..shard };
-        records.add(shard, self.count_entry(&table, shard, Entry { snapshot: at, ..tombstone.0 }));
     }
 
     /// Removes the rows that match a predicate from the batches through a snapshot, or else all the
@@ -204,7 +132,7 @@ impl State {
                 if erases_keys {
                     self.forget_unlisted_keys(at, table, &self.keys_removed(table, through));
                 }
-                let has_later_tombstones = through < self.last_tombstone(table);
+                let has_later_tombstones = through < self.retracted.last_in(table);
                 let removals = self.removals_mut(at, table);
                 if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
                     removals.forgotten_at = Some(at);
@@ -234,13 +162,11 @@ impl State {
     fn keys_removed(&self, id: TableId, through: Snapshot) -> KeySet {
         let removals = &self.removals[&id];
         let deleted = removals.deletions_in(Span::through(through)).map(|it| it.zone_map().keys);
-        let tombstones = self.shards.get(&id.tombstones()).into_iter().flat_map(|it| it.values());
-        let tombstones = tombstones.filter(|status| removals.erased < status.changed);
-        let mut secret = KeySet::default();
-        for keys in deleted.chain(tombstones.map(|status| status.zone_map.keys.clone())) {
-            secret.include(&keys);
-        }
-        secret
+        // A tombstone does not say which values its batch had.
+        let retracted = (removals.erased < self.retracted.last_in(id)).then_some(KeySet::Any);
+        let mut removed = KeySet::default();
+        deleted.chain(retracted).for_each(|keys| removed.include(&keys));
+        removed
     }
 
     /// Notes the truncations through a snapshot, before their deletions are forgotten.
@@ -262,11 +188,11 @@ impl State {
         at: Snapshot,
     ) -> Snapshot {
         let Some(removals) = self.removals(table) else { return Snapshot::EMPTY };
-        let tombstones = self.status(Shard { table: table.tombstones(), partition });
+        let tombstones = self.retracted.of(Shard { table, partition });
         tombstones.map_or(Snapshot::EMPTY, |it| it.changed).max(removals.version).min(at)
     }
 
-    fn removals_mut(&mut self, at: Snapshot, table: TableId) -> &mut Removals {
+    pub(super) fn removals_mut(&mut self, at: Snapshot, table: TableId) -> &mut Removals {
         let removals = Arc::make_mut(self.removals.entry(table).or_default());
         removals.version = at;
         removals

@@ -16,13 +16,26 @@ impl Records for Vec<(Shard, Record)> {
         Ok(found.map(|(_, record)| record.entry.clone()))
     }
 
-    fn any_after(
+    fn has_tombstone(
         &self,
-        shard: Shard,
-        after: Snapshot,
-        holds: impl Fn(&Entry) -> bool,
+        _: TableId,
+        _: &BatchId,
+        _: impl Fn(PartitionId, &Tombstone) -> bool,
     ) -> Result<bool> {
-        Ok(self.iter().any(|(it, r)| *it == shard && after < r.entry.snapshot && holds(&r.entry)))
+        Ok(false)
+    }
+
+    fn any_tombstone_after(
+        &self,
+        _: Shard,
+        _: Snapshot,
+        _: impl Fn(&Tombstone) -> bool,
+    ) -> Result<bool> {
+        Ok(false)
+    }
+
+    fn add_tombstone(&mut self, _: Shard, _: Record<Tombstone>) {
+        unreachable!("nothing is retracted here")
     }
 
     fn add(&mut self, shard: Shard, record: Record) {
@@ -427,7 +440,7 @@ fn no_ttl_bucket_begins_below_the_watermark_and_no_split_takes_what_is_not_there
     let shards = vec![(shard, forgotten, TtlBuckets::new())];
     story
         .apply(Command::SplitWithLosses(
-            Split { table: shard.table, basis: story.at, shards },
+            Split { table: shard.table, basis: story.at, shards, retracted: Vec::new() },
             LossTtlBuckets::new(),
         ))
         .unwrap();

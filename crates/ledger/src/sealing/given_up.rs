@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, Result, Shard, Snapshot, Span, TableId, Tombstone, ZoneMap,
+    BatchId, Code, Entry, Error, Result, Shard, Snapshot, Span, TableId, ZoneMap,
 };
 
 use super::lookup::Sought;
@@ -49,11 +49,10 @@ impl Node {
             return Ok(AfterLoss::New);
         }
         let lost = self.find_given_up(table, batch).await?;
-        if let Some((_, tombstone)) = self.find(table.tombstones(), batch).await? {
-            let (_, attempt) = Tombstone::batch_of(&tombstone);
+        if let Some(tombstone) = self.find_tombstone(table, batch).await {
             // The batch may have been saved and retracted since it was looked for.
             let saved = self.find(table, batch).await?.map(|(_, entry)| entry);
-            let retracted = saved.or(lost).filter(|entry| entry.attempt == attempt);
+            let retracted = saved.or(lost).filter(|entry| entry.attempt == tombstone.attempt);
             let verdict = retracted.map(|entry| AfterLoss::Decided(commit.verdict_beside(&entry)));
             return verdict.ok_or_else(|| stays_taken(batch));
         }
@@ -76,21 +75,18 @@ impl View {
     /// See [`Node::after_loss`]. The batch has no tombstone that can be found.
     fn after_loss(&self, commit: &Commit, lost: Option<&Entry>) -> Result<AfterLoss> {
         let (state, table, batch) = (&self.head.state, commit.shard.table, &commit.batch);
-        let is_in_doubt = |id| {
-            let hits = self.identities(id).look_up(batch)?;
-            Result::<_>::Ok(hits.into_iter().any(|hit| self.may_hide_a_removal(id, hit)))
-        };
+
         if let Some(lost) = lost.filter(|it| state.truncation_after(table, it.snapshot).is_some()) {
             return Ok(AfterLoss::Decided(commit.verdict_beside(lost)));
         }
         let may_be_removed = match lost {
             Some(lost) => self.may_be_removed(table, lost.snapshot, &lost.zone_map),
-            None => is_in_doubt(table)?,
+            None => {
+                let hits = self.identities(table).look_up(batch)?;
+                hits.into_iter().any(|hit| self.may_hide_a_removal(table, hit))
+            }
         };
-        if may_be_removed
-            || is_in_doubt(table.tombstones())?
-            || state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch))
-        {
+        if may_be_removed || state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch)) {
             return Err(stays_taken(batch));
         }
         let is_same = lost.is_some_and(|lost| lost.digest == commit.digest);
@@ -106,26 +102,26 @@ impl View {
             return Ok(kept);
         };
         // A sealed record moves to the filter, so in this order it cannot be missed.
-        for partition in BTreeSet::from_iter(table.losses.iter().map(|loss| loss.partition)) {
-            for shard in [id, id.tombstones()].map(|table| Shard { table, partition }) {
-                for record in self.records(shard, Span::through(self.head.snapshot())) {
-                    let entry = record?.entry;
-                    let is_lost = !table.watermark.is_above(entry.zone_map.times)
-                        && !state.counts(shard, &entry);
-                    let is_tombstone = shard.table.is_of_tombstones();
-                    if is_lost
-                        && (is_tombstone
-                            || self.may_be_removed(id, entry.snapshot, &entry.zone_map))
-                    {
-                        kept.insert(&entry.batch);
-                    }
+        for partition in BTreeSet::from_iter(table.lost_batches().map(|loss| loss.partition)) {
+            let (shard, all) =
+                (Shard { table: id, partition }, Span::through(self.head.snapshot()));
+            for record in self.records(shard, all) {
+                let entry = record?.entry;
+                let is_lost =
+                    !table.watermark.is_above(entry.zone_map.times) && !state.counts(shard, &entry);
+                if is_lost && self.may_be_removed(id, entry.snapshot, &entry.zone_map) {
+                    kept.insert(&entry.batch);
+                }
+            }
+            for record in self.live_tombstones(shard, all) {
+                let tombstone = record?.entry;
+                if table.has_lost(partition, tombstone.position()) {
+                    kept.insert(&tombstone.batch);
                 }
             }
         }
         if table.real_losses().next().is_some() {
             self.identities(id).copy_to(&mut kept, |it| self.may_hide_a_removal(id, it))?;
-            // Of the tombstones that format 3 has sealed, any may be that of a lost batch.
-            self.identities(id.tombstones()).copy_to(&mut kept, |_| true)?;
         }
         Ok(kept)
     }
@@ -137,18 +133,16 @@ impl View {
             || state.removals(table).is_some_and(|it| it.may_have_matched(batch, zone_map))
     }
 
-    /// Whether a loss may have taken a sealed record from some place that was a tombstone, or that was
-    /// of a batch whose rows may have been removed.
+    /// Whether a loss may have taken a sealed record from some place, of a batch
+    /// whose rows may have been removed.
     fn may_hide_a_removal(
         &self,
         id: TableId,
         Whereabouts { partition, span }: Whereabouts,
     ) -> bool {
-        let losses = self.head.state.table(id).into_iter().flat_map(|table| &table.losses);
+        let losses = self.head.state.table(id).into_iter().flat_map(|table| table.lost_batches());
         let mut losses = losses.filter(|loss| partition.is_none_or(|it| it == loss.partition));
-        if id.is_of_tombstones() {
-            return losses.flat_map(|loss| &loss.tombstone_spans).any(|it| it.overlaps(span));
-        }
+
         losses.any(|loss| loss.touches(span))
             && self.may_be_removed(id, Snapshot(span.after.0 + 1), &ZoneMap::EVERYTHING)
     }

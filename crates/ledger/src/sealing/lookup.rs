@@ -3,7 +3,9 @@
 use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{
+    BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId, Tombstone,
+};
 use tokio::time::sleep;
 
 use super::{
@@ -31,7 +33,7 @@ enum Trace {
 /// Which of the records with some identity is looked for.
 #[derive(Clone, Copy)]
 pub(super) enum Sought {
-    /// The one that keeps the identity taken. A tombstone does even if its batch is given up.
+    /// The one that keeps the identity taken.
     Taken,
     /// One of a batch that came after this snapshot and has been given up.
     GivenUpAfter(Snapshot),
@@ -52,7 +54,6 @@ impl View {
         let Some(table) = self.head.state.table(shard.table) else { return false };
         let is_retained = !table.watermark.is_above(entry.zone_map.times);
         match sought {
-            Sought::Taken if shard.table.is_of_tombstones() => is_retained,
             Sought::Taken => self.counts(shard, entry),
             Sought::GivenUpAfter(after) => {
                 is_retained && after < entry.snapshot && !self.counts(shard, entry)
@@ -106,6 +107,17 @@ impl Node {
         batch: &BatchId,
     ) -> Result<Option<(PartitionId, Entry)>> {
         self.seek(Sought::Taken, table, batch).await
+    }
+
+    /// The tombstone with this identity. It keeps that taken even if its batch is given up.
+    pub async fn find_tombstone(&self, table: TableId, batch: &BatchId) -> Option<Tombstone> {
+        let find = |view: &Arc<View>| {
+            let retained = view.head.state.table(table).map(|table| table.watermark);
+            view.find(table, batch, |_, it: &Tombstone| {
+                retained.is_some_and(|at| !at.is_above(it.times))
+            })
+        };
+        self.read_patiently(find).await.map(|(_, tombstone)| tombstone)
     }
 
     pub(super) async fn seek(
@@ -170,15 +182,33 @@ impl Node {
         }
     }
 
-    /// Waits until this replica can be read, as a commit would wait for it.
     async fn trace(&self, sought: Sought, table: TableId, batch: &BatchId) -> (Arc<View>, Trace) {
+        self.read_patiently(|view| Ok((view.clone(), view.trace(sought, table, batch)?))).await
+    }
+
+    /// Waits until this replica can be read, as a commit would wait for it.
+    async fn read_patiently<T>(&self, read: impl Fn(&Arc<View>) -> Result<T>) -> T {
         loop {
-            let traced = self.read_view(self.furthest(), |view| {
-                view.trace(sought, table, batch).map(|trace| (view.clone(), trace))
-            });
-            match traced {
-                Ok(traced) => return traced,
+            match self.read_view(self.furthest(), &read) {
+                Ok(read) => return read,
                 Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Reads a view that has reached a snapshot, on a thread that may block.
+    pub(crate) async fn read_at_length<T: Send + 'static>(
+        self: &Arc<Self>,
+        at: Snapshot,
+        read: impl Fn(&Arc<View>) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        loop {
+            let (node, read) = (self.clone(), read.clone());
+            let read =
+                move || node.read_view(at.max(node.state(|state| state.catalog.version)), read);
+            let outcome = self.host.io(read).await;
+            if outcome.is_ok() || self.view().is_ok() || !self.is_back_soon().await {
+                return outcome;
             }
         }
     }
@@ -234,16 +264,8 @@ impl Node {
         limit: usize,
     ) -> Result<Vec<Entry>> {
         loop {
-            let node = self.clone();
-            let read = move || {
-                let at = span.through.max(node.state(|state| state.catalog.version));
-                node.read_view(at, |view| Ok((view.clone(), view.page(shard, span, limit)?)))
-            };
-            let read = self.host.io(read).await;
-            if read.is_err() && self.view().is_err() && self.is_back_soon().await {
-                continue;
-            }
-            let (view, epoch) = match read? {
+            let read = move |view: &Arc<View>| Ok((view.clone(), view.page(shard, span, limit)?));
+            let (view, epoch) = match self.read_at_length(span.through, read).await? {
                 (_, Page::Entries(entries)) => return Ok(entries),
                 (view, Page::Sealed(epoch)) => (view, epoch),
             };

@@ -8,8 +8,8 @@ use std::{
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Amount, Attempt, Entry, Error, KeySet, Loss, NodeId, Result, Shard, Snapshot, Span, Table,
-    Tombstone, ZoneMap,
+    Amount, Attempt, Entry, Error, KeySet, LostBatches, NodeId, Result, Shard, Snapshot, Span,
+    Table, Tombstone, ZoneMap,
 };
 use tallyfold_net::{Method, Purpose, Request};
 
@@ -144,7 +144,7 @@ impl Inventories {
 #[derive(Clone, Debug, Default)]
 pub struct Lost {
     /// What giving them up would record.
-    pub loss: Loss,
+    pub loss: LostBatches,
     /// Those of them that still counted and whose identities are known, up to a hundred thousand.
     pub entries: Vec<Entry>,
     /// The epochs or parts of epochs whose manifests are lost too, so that only their sizes are known.
@@ -179,13 +179,11 @@ impl Node {
         let end = first.head.state.status(shard).map_or(Snapshot::EMPTY, |status| status.changed);
         lost.loss.snapshot = first.head.snapshot();
         lost.truncated = first.head.state.last_truncation(table.id);
-        // No batch before this snapshot survives.
-        let mut first_survivor = Snapshot(u64::MAX);
+
         let mut rest = Span::through(end);
         while !rest.is_empty() {
             if lost.loss.singles.len() >= MOST_SINGLES {
                 lost.may_be_more = true;
-                first_survivor = first_survivor.min(rest.after);
                 break;
             }
             let (view, span, epoch) = self.read_view(end, |view| view.next_stretch(shard, rest))?;
@@ -193,7 +191,6 @@ impl Node {
             let heard = Inventories::of(&holders, |it| take_inventory(it, span, false)).await;
             if span.through <= heard.followed() {
                 rest.after = heard.followed();
-                first_survivor = first_survivor.min(span.after);
                 continue;
             }
             let files_quarantined = heard.heard.iter().map(|it| it.files_quarantined).sum();
@@ -210,9 +207,7 @@ impl Node {
                 let quarantined =
                     Inventories::of(&workers, |it| take_inventory(it, span, true)).await;
                 quarantined.check_none_quarantined(span)?;
-                let kept =
-                    lost.add_unlisted(table, epoch, &view.timeline(shard, &epoch)?.marks, &heard);
-                first_survivor = kept.map_or(first_survivor, |kept| kept.min(first_survivor));
+                lost.add_unlisted(table, epoch, &view.timeline(shard, &epoch)?.marks, &heard);
                 continue;
             };
             entries.retain(|entry| table.counts(shard.partition, entry));
@@ -220,9 +215,7 @@ impl Node {
             let asked = if entries.iter().all(|it| heard.hold(it)) { &[][..] } else { &workers };
             let quarantined = Inventories::of(asked, |it| take_inventory(it, span, false)).await;
             let survives = |entry: &Entry| heard.hold(entry) || quarantined.have_quarantined(entry);
-            if let Some(held) = entries.iter().find(|entry| survives(entry)) {
-                first_survivor = first_survivor.min(held.snapshot);
-            }
+
             entries.retain(|entry| !survives(entry));
             if !entries.is_empty() {
                 heard.silence?;
@@ -242,7 +235,7 @@ impl Node {
         if lost.loss.ttl_buckets.is_empty() {
             return Ok(lost);
         }
-        self.add_tombstones(table, &mut lost, first_survivor).await?;
+        self.add_tombstones(table, &mut lost)?;
         // By the second they would be too many for the catalog.
         let status = first.head.state.status(shard).cloned().unwrap_or_default();
         for ttl_buckets in [&mut lost.loss.ttl_buckets, &mut lost.loss.removed] {
@@ -260,7 +253,7 @@ impl Node {
             )));
         }
         if let Some(status) = first.head.state.status(shard) {
-            let Loss { spans, singles, zone_map, .. } = &mut lost.loss;
+            let LostBatches { spans, singles, zone_map, .. } = &mut lost.loss;
             let singles = singles.keys().map(|&(at, _)| Span { after: at.previous(), through: at });
             zone_map.keys = KeySet::default();
             for span in spans.iter().copied().chain(singles) {
@@ -270,50 +263,21 @@ impl Node {
         Ok(lost)
     }
 
-    /// Notes which of the lost batches had been retracted, and which of their tombstones are lost too.
-    /// Those are given up only if none of them can be about a batch that survives.
-    async fn add_tombstones(
-        &self,
-        table: &Table,
-        lost: &mut Lost,
-        first_survivor: Snapshot,
-    ) -> Result<()> {
+    /// Notes which of the lost batches had been retracted.
+    fn add_tombstones(&self, table: &Table, lost: &mut Lost) -> Result<()> {
         let Lost { loss, truncated, entries, .. } = lost;
-        let shard = Shard { table: table.id.tombstones(), partition: loss.partition };
-        let status = self.view()?.head.state.status(shard).map(|status| status.changed);
-        let mut rest = Span::through(status.unwrap_or_default());
-        while !rest.is_empty() {
-            let (view, span, epoch) =
-                self.read_view(rest.through, |view| view.next_stretch(shard, rest))?;
-            let keepers = self.cluster.manifest_keepers(&view.head.state.layout, table, shard);
-            let listing = self.entries_anywhere(&view, shard, span, epoch, &keepers).await?;
-            let Listing::Whole(tombstones) = listing else { continue };
-            rest.after = span.through;
-            let marks = match tombstones {
-                Some(mut tombstones) => {
-                    tombstones.retain(|tombstone| {
-                        let (snapshot, attempt) = Tombstone::batch_of(tombstone);
-                        loss.has(snapshot, attempt)
-                            && table.counts(loss.partition, &Tombstone::as_batch(tombstone))
-                    });
-                    let retracted = BTreeSet::from_iter(tombstones.iter().map(|it| it.attempt));
-                    entries.retain(|entry| !retracted.contains(&entry.attempt));
-                    let mark = |it: &Entry| Mark {
-                        snapshot: it.snapshot,
-                        ..Mark::of(table, &Tombstone::as_batch(it))
-                    };
-                    Vec::from_iter(tombstones.iter().map(mark))
-                }
-                None if span.through <= first_survivor => {
-                    loss.tombstone_spans.push(span);
-                    view.timeline(shard, &epoch.expect("only an epoch has a manifest to lose"))?
-                        .marks
-                }
-                None => continue,
-            };
-            for mark in marks.into_iter().filter(|mark| *truncated < mark.snapshot) {
-                *loss.removed.entry(mark.outlasts).or_default() += Amount::of_batch(mark.rows);
-            }
+        let shard = Shard { table: table.id, partition: loss.partition };
+        let is_other = |it: &Tombstone| !loss.has(it.saved_at, it.attempt);
+        let tombstones: Vec<_> = self.read_view(loss.snapshot, |view| {
+            let all = view.tombstones(shard, Span::through(view.head.snapshot()));
+            all.filter(|it| !it.as_ref().is_ok_and(is_other)).collect()
+        })?;
+        let retracted = BTreeSet::from_iter(tombstones.iter().map(|it| it.attempt));
+        entries.retain(|entry| !retracted.contains(&entry.attempt));
+        for tombstone in tombstones.into_iter().filter(|it| *truncated < it.snapshot) {
+            // The loss has the batch in the TTL bucket of the time when it was saved.
+            let batch = Mark::of(table, &Tombstone { snapshot: tombstone.saved_at, ..tombstone });
+            *loss.removed.entry(batch.outlasts).or_default() += Amount::of_batch(batch.rows);
         }
         Ok(())
     }
@@ -387,15 +351,9 @@ impl Lost {
         }
     }
 
-    /// Adds what is lost of an epoch that has no manifest, and gives the first snapshot that is not.
+    /// Adds what is lost of an epoch that has no manifest.
     /// Nobody may know the batches' attempts, so snapshots of which nothing is held are lost as spans.
-    fn add_unlisted(
-        &mut self,
-        table: &Table,
-        epoch: Epoch,
-        marks: &[Mark],
-        heard: &Inventories,
-    ) -> Option<Snapshot> {
+    fn add_unlisted(&mut self, table: &Table, epoch: Epoch, marks: &[Mark], heard: &Inventories) {
         let known = heard.entries(|entry| table.counts(self.loss.partition, entry));
         let held = known.iter().filter(|entry| heard.hold(entry));
         let held = BTreeSet::from_iter(held.map(|entry| entry.snapshot));
@@ -415,7 +373,6 @@ impl Lost {
                 self.add_span(table, Epoch { span, ..epoch }, run);
             }
         }
-        marks.iter().find(|mark| is_kept(mark)).map(|mark| mark.snapshot)
     }
 
     /// Adds all the batches of a part of an epoch that have neither expired nor been given up before.

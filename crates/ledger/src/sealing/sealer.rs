@@ -155,7 +155,7 @@ fn shards_with_work(state: &State, epoch_batches: u64) -> Vec<Shard> {
     let shards = state.shards.iter().flat_map(|(&table, statuses)| {
         statuses.keys().map(move |&partition| Shard { table, partition })
     });
-    let shards = shards.filter(|shard| !shard.table.is_of_tombstones());
+
     let has_work = |&shard: &Shard| {
         let seals = state.seals(shard);
         seals.sealed < seals.closed

@@ -10,17 +10,36 @@
 //! | 5, greatest fingerprint | a page of such blocks |
 //! | 6 | the fingerprint at which folding goes on |
 //! | 7, partition, last snapshot | a resealed epoch, with its new manifest |
+//! | 8, 9 | as 0 and 1, for a tombstone |
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use tallyfold_model::{BatchId, Shard, Snapshot, TableId};
+use tallyfold_model::{BatchId, Entry, Shard, Snapshot, TableId, Tombstone};
+
+use crate::rules::Recorded;
 
 /// Holds the snapshot through which the index was last synced, and that by which it was last swept. It
 /// sorts after every table.
 pub const SYNCED: &[u8] = &[0xff; 4];
 /// No UTF-8 has this byte, nor the next.
 const END_OF_PRODUCER: u8 = 0xfe;
+
+/// The kinds of key under which a sequence of records is kept.
+pub trait Keyed: Recorded {
+    const RECORD: u8;
+    const IDENTITY: u8;
+}
+
+impl Keyed for Entry {
+    const RECORD: u8 = 0;
+    const IDENTITY: u8 = 1;
+}
+
+impl Keyed for Tombstone {
+    const RECORD: u8 = 8;
+    const IDENTITY: u8 = 9;
+}
 
 fn key(table: TableId, kind: u8, parts: &[&[u8]]) -> Bytes {
     let mut key = Vec::with_capacity(32);
@@ -30,13 +49,15 @@ fn key(table: TableId, kind: u8, parts: &[&[u8]]) -> Bytes {
     key.into()
 }
 
-pub fn record(shard: Shard, snapshot: Snapshot, count: u64) -> Bytes {
+pub fn record<E: Keyed>(shard: Shard, snapshot: Snapshot, count: u64) -> Bytes {
     let partition = shard.partition.0.to_be_bytes();
-    key(shard.table, 0, &[&partition, &snapshot.0.to_be_bytes(), &count.to_be_bytes()])
+    key(shard.table, E::RECORD, &[&partition, &snapshot.0.to_be_bytes(), &count.to_be_bytes()])
 }
 
-pub fn identity(table: TableId, batch: &BatchId) -> Range<Bytes> {
-    let key = |end| key(table, 1, &[&batch.seq.to_be_bytes(), batch.producer.as_bytes(), &[end]]);
+pub fn identity<E: Keyed>(table: TableId, batch: &BatchId) -> Range<Bytes> {
+    let key = |end| {
+        key(table, E::IDENTITY, &[&batch.seq.to_be_bytes(), batch.producer.as_bytes(), &[end]])
+    };
     key(END_OF_PRODUCER)..key(END_OF_PRODUCER + 1)
 }
 

@@ -91,8 +91,26 @@ impl Records for Open {
         Ok(None)
     }
 
-    fn any_after(&self, _: Shard, _: Snapshot, _: impl Fn(&Entry) -> bool) -> Result<bool> {
+    fn has_tombstone(
+        &self,
+        _: TableId,
+        _: &BatchId,
+        _: impl Fn(PartitionId, &Tombstone) -> bool,
+    ) -> Result<bool> {
         Ok(false)
+    }
+
+    fn any_tombstone_after(
+        &self,
+        _: Shard,
+        _: Snapshot,
+        _: impl Fn(&Tombstone) -> bool,
+    ) -> Result<bool> {
+        Ok(false)
+    }
+
+    fn add_tombstone(&mut self, _: Shard, _: Record<Tombstone>) {
+        unreachable!("nothing is retracted here")
     }
 
     fn add(&mut self, shard: Shard, record: Record) {

@@ -27,6 +27,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod tombstones;
 mod ttl_buckets;
 mod watchdog;
 
@@ -39,7 +40,8 @@ pub(crate) use identities::Whereabouts;
 pub use index::{Index, Pair, Pairs, Writes, open as open_index};
 pub(crate) use log::Log;
 pub use lsm_index::blame;
-pub use records::keys_of;
+pub(crate) use records::first_page;
+pub use records::{keys_of, pairs_of};
 pub use replica::{Head, Replica, View};
 pub use salvage::{Run, Salvage};
 pub use segments::parse_name;

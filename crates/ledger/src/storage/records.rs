@@ -1,4 +1,4 @@
-//! The records of the batches that are not sealed.
+//! The records of tombstones, and of the batches that are not sealed.
 //!
 //! An identity is free again once its batch has expired, so it may lead to several records.
 //!
@@ -10,16 +10,43 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use tallyfold_model::{BatchId, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{
+    BatchId, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, TableId, Tombstone,
+};
 
-use super::{Identities, Index, Pairs, View, Writes, decode, encode, keys};
-use crate::rules::{Closing, Record, Records, Resealing};
+use super::{Identities, Index, Pair, Pairs, View, Writes, decode, encode, keys, keys::Keyed};
+use crate::rules::{Closing, Record, Recorded, Records, Resealing};
 
 /// The key of a record's identity, and its own.
-pub fn keys_of(shard: Shard, Record { entry, batches, .. }: &Record) -> [Bytes; 2] {
-    let place = encode(&(shard.partition, entry.snapshot, batches));
-    let identity = [&keys::identity(shard.table, &entry.batch).start[..], &place].concat();
-    [identity.into(), keys::record(shard, entry.snapshot, *batches)]
+pub fn keys_of<E: Keyed>(shard: Shard, Record { entry, batches, .. }: &Record<E>) -> [Bytes; 2] {
+    let place = encode(&(shard.partition, entry.snapshot(), batches));
+    let identity = [&keys::identity::<E>(shard.table, entry.batch()).start[..], &place].concat();
+    [identity.into(), keys::record::<E>(shard, entry.snapshot(), *batches)]
+}
+
+/// All that the index has of a record.
+pub fn pairs_of<E: Keyed>(shard: Shard, record: &Record<E>) -> [Pair; 2] {
+    let [identity, key] = keys_of(shard, record);
+    [(identity, Bytes::new()), (key, encode(record).into())]
+}
+
+/// The first of some entries until they weigh `limit`, and any more that share the last one's snapshot.
+pub(crate) fn first_page<E: Recorded>(
+    entries: impl Iterator<Item = Result<E>>,
+    limit: usize,
+    weigh: fn(&E) -> usize,
+) -> Result<Vec<E>> {
+    let mut page = Vec::<E>::new();
+    let mut weight = 0;
+    for entry in entries {
+        let entry = entry?;
+        if weight >= limit && page.last().is_none_or(|last| last.snapshot() < entry.snapshot()) {
+            break;
+        }
+        weight += weigh(&entry);
+        page.push(entry);
+    }
+    Ok(page)
 }
 
 impl dyn Index {
@@ -63,13 +90,13 @@ impl View {
     }
 
     /// The record with this identity whose batch `counts`. A sealed one is found until it is swept.
-    pub fn find(
+    pub fn find<E: Keyed>(
         &self,
         table: TableId,
         batch: &BatchId,
-        counts: impl Fn(PartitionId, &Entry) -> bool,
-    ) -> Result<Option<(PartitionId, Entry)>> {
-        let identity = keys::identity(table, batch);
+        counts: impl Fn(PartitionId, &E) -> bool,
+    ) -> Result<Option<(PartitionId, E)>> {
+        let identity = keys::identity::<E>(table, batch);
         for pair in self.index.range(identity.clone()) {
             let (key, _) = pair?;
             let (partition, snapshot, count) = decode(&key[identity.start.len()..])?;
@@ -77,8 +104,8 @@ impl View {
                 continue;
             }
             let record =
-                self.index.get(&keys::record(Shard { table, partition }, snapshot, count))?;
-            match record.map(|record| decode::<Record>(&record)).transpose()? {
+                self.index.get(&keys::record::<E>(Shard { table, partition }, snapshot, count))?;
+            match record.map(|record| decode::<Record<E>>(&record)).transpose()? {
                 Some(Record { entry, .. }) if counts(partition, &entry) => {
                     return Ok(Some((partition, entry)));
                 }
@@ -92,8 +119,7 @@ impl View {
         Ok(None)
     }
 
-    /// The first entries of a span that count and are not sealed, until they weigh `limit`, and any
-    /// more that share the last one's snapshot.
+    /// The [first page](first_page) of the entries in a span that count and are not sealed.
     pub fn entries(
         &self,
         shard: Shard,
@@ -101,20 +127,9 @@ impl View {
         limit: usize,
         weigh: fn(&Entry) -> usize,
     ) -> Result<Vec<Entry>> {
-        let mut entries = Vec::<Entry>::new();
-        let mut weight = 0;
-        for record in self.live_records(shard, span) {
-            let entry = record?.entry;
-            if !self.head.state.counts(shard, &entry) {
-                continue;
-            }
-            if weight >= limit && entries.last().is_none_or(|e| e.snapshot < entry.snapshot) {
-                break;
-            }
-            weight += weigh(&entry);
-            entries.push(entry);
-        }
-        Ok(entries)
+        let is_lost = |entry: &Entry| !self.head.state.counts(shard, entry);
+        let entries = self.live_records(shard, span).map(|record| Ok(record?.entry));
+        first_page(entries.filter(|it: &Result<_>| !it.as_ref().is_ok_and(is_lost)), limit, weigh)
     }
 
     /// The records of a span whose batches are neither sealed nor expired.
@@ -135,7 +150,16 @@ impl View {
         shard: Shard,
         span: Span,
     ) -> impl DoubleEndedIterator<Item = Result<Record>> + use<> {
-        let end = |snapshot| keys::record(shard, snapshot, u64::MAX);
+        self.sequence(shard, span)
+    }
+
+    /// The same of either batches or tombstones.
+    pub(crate) fn sequence<E: Keyed>(
+        &self,
+        shard: Shard,
+        span: Span,
+    ) -> impl DoubleEndedIterator<Item = Result<Record<E>>> + use<E> {
+        let end = |snapshot| keys::record::<E>(shard, snapshot, u64::MAX);
         let pairs =
             (!span.is_empty()).then(|| self.index.range(end(span.after)..end(span.through)));
         pairs.into_iter().flatten().map(|pair| decode(&pair?.1))
@@ -147,6 +171,8 @@ pub(super) struct Additions<'a> {
     view: &'a View,
     /// By the keys of their identities.
     added: BTreeMap<Bytes, (Shard, Record)>,
+    /// Likewise.
+    tombstones: BTreeMap<Bytes, (Shard, Record<Tombstone>)>,
     closings: Vec<Closing>,
     /// By their keys.
     resealings: BTreeMap<Bytes, Resealing>,
@@ -154,20 +180,29 @@ pub(super) struct Additions<'a> {
 
 impl<'a> Additions<'a> {
     pub fn to(view: &'a View) -> Self {
-        Self { view, added: BTreeMap::new(), closings: Vec::new(), resealings: BTreeMap::new() }
+        Self {
+            view,
+            added: BTreeMap::new(),
+            tombstones: BTreeMap::new(),
+            closings: Vec::new(),
+            resealings: BTreeMap::new(),
+        }
     }
 
     /// The partitions that have a new record or a new epoch.
     pub fn partitions(&self) -> BTreeSet<PartitionId> {
         let grown = self.added.values().map(|(shard, _)| shard.partition);
-        grown.chain(self.closings.iter().map(|closing| closing.shard.partition)).collect()
+        let retracted = self.tombstones.values().map(|(shard, _)| shard.partition);
+        grown
+            .chain(retracted)
+            .chain(self.closings.iter().map(|closing| closing.shard.partition))
+            .collect()
     }
 
     pub fn writes(&self) -> Writes {
-        let records = self.added.values().flat_map(|(shard, record)| {
-            let [identity, key] = keys_of(*shard, record);
-            [(identity, Bytes::new()), (key, encode(record).into())]
-        });
+        let batches = self.added.values().flat_map(|(shard, record)| pairs_of(*shard, record));
+        let tombstones = self.tombstones.values().flat_map(|(shard, it)| pairs_of(*shard, it));
+        let records = batches.chain(tombstones);
         let epochs = self.closings.iter().flat_map(|Closing { shard, epoch, timeline }| {
             let through = epoch.span.through;
             [
@@ -193,26 +228,43 @@ impl Records for Additions<'_> {
         batch: &BatchId,
         counts: impl Fn(PartitionId, &Entry) -> bool,
     ) -> Result<Option<Entry>> {
-        let mut added = self.added.range(keys::identity(table, batch)).map(|(_, it)| it);
+        let mut added = self.added.range(keys::identity::<Entry>(table, batch)).map(|(_, it)| it);
         match added.find(|(shard, record)| counts(shard.partition, &record.entry)) {
             Some((_, record)) => Ok(Some(record.entry.clone())),
             None => Ok(self.view.find(table, batch, counts)?.map(|(_, entry)| entry)),
         }
     }
 
-    fn any_after(
+    fn has_tombstone(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        counts: impl Fn(PartitionId, &Tombstone) -> bool,
+    ) -> Result<bool> {
+        let mut added = self.tombstones.range(keys::identity::<Tombstone>(table, batch));
+        Ok(added.any(|(_, (shard, record))| counts(shard.partition, &record.entry))
+            || self.view.find(table, batch, counts)?.is_some())
+    }
+
+    fn any_tombstone_after(
         &self,
         shard: Shard,
         after: Snapshot,
-        holds: impl Fn(&Entry) -> bool,
+        holds: impl Fn(&Tombstone) -> bool,
     ) -> Result<bool> {
-        for record in self.view.records(shard, Span { after, through: self.view.head.snapshot() }) {
+        for record in self.view.sequence(shard, Span { after, through: self.view.head.snapshot() })
+        {
             if holds(&record?.entry) {
                 return Ok(true);
             }
         }
-        let mut added = self.added.values().filter(|(it, _)| *it == shard);
+        let mut added = self.tombstones.values().filter(|(it, _)| *it == shard);
         Ok(added.any(|(_, Record { entry, .. })| after < entry.snapshot && holds(entry)))
+    }
+
+    fn add_tombstone(&mut self, shard: Shard, record: Record<Tombstone>) {
+        let [identity, _] = keys_of(shard, &record);
+        self.tombstones.insert(identity, (shard, record));
     }
 
     fn add(&mut self, shard: Shard, record: Record) {

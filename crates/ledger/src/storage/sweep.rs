@@ -7,12 +7,14 @@
 
 use std::collections::BTreeMap;
 
-use tallyfold_model::{PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_model::{PartitionId, Result, Shard, Snapshot, Span, TableId, Tombstone};
 
 use super::{
     View, Writes,
     identities::{FOLDED_FOR_EACH_NEW, Whereabouts},
-    keys, records,
+    keys,
+    keys::Keyed,
+    records,
 };
 use crate::{ShardStatus, rules::Record};
 
@@ -42,6 +44,8 @@ struct TableProgress {
 struct ShardProgress {
     /// The last expiry after which it was swept.
     expiry: Snapshot,
+    /// The same of its tombstones.
+    tombstone_expiry: Snapshot,
     /// The snapshot through which its records are gone.
     sealed: Snapshot,
     /// The spans of its sealed epochs that have not expired, in order. Those that touch are one.
@@ -72,6 +76,7 @@ impl Sweeper {
                 let mut job = ShardSweep { view, shard, progress: own, budget: &mut budget };
                 progress.blocks_to_fold += job.delete_expired(status)?;
                 progress.blocks_to_fold += job.delete_sealed()? * FOLDED_FOR_EACH_NEW;
+                job.delete_expired_tombstones()?;
                 job.note_live_epochs()?;
             }
             let blocks = progress.blocks_to_fold.min(BUDGET_BLOCKS);
@@ -139,6 +144,27 @@ impl ShardSweep<'_> {
         Ok(batches)
     }
 
+    fn delete_expired_tombstones(&mut self) -> Result<()> {
+        let Self { view, shard, .. } = *self;
+        let Some(ShardStatus { ages, .. }) = view.head.state.retracted.of(shard) else {
+            return Ok(());
+        };
+        if self.progress.tombstone_expiry >= ages.last_expiry {
+            return Ok(());
+        }
+        let watermark = view.head.state.watermark(shard.table);
+        let is_live = |record: &Record<Tombstone>| !watermark.is_above(record.entry.times);
+        let all = view.sequence(shard, Span::through(ages.expired.last));
+        let mut expired = all.filter(|record| !record.as_ref().is_ok_and(is_live)).fuse();
+        while let page @ [_, ..] = &self.next_page(&mut expired)?[..] {
+            view.index.write(self.deletions(page))?;
+        }
+        if *self.budget > 0 {
+            self.progress.tombstone_expiry = ages.last_expiry;
+        }
+        Ok(())
+    }
+
     /// Says how many blocks of the filter it has written.
     fn delete_sealed(&mut self) -> Result<usize> {
         let Self { view, shard, .. } = *self;
@@ -179,13 +205,13 @@ impl ShardSweep<'_> {
     }
 
     /// The next records, as far as the budget allows.
-    fn next_page(&mut self, records: impl Iterator<Item = Result<Record>>) -> Result<Vec<Record>> {
+    fn next_page<R>(&mut self, records: impl Iterator<Item = Result<R>>) -> Result<Vec<R>> {
         let page: Vec<_> = records.take(PAGE_RECORDS.min(*self.budget)).collect::<Result<_>>()?;
         *self.budget -= page.len();
         Ok(page)
     }
 
-    fn deletions(&self, records: &[Record]) -> Writes {
+    fn deletions<E: Keyed>(&self, records: &[Record<E>]) -> Writes {
         let keys = records.iter().flat_map(|record| records::keys_of(self.shard, record));
         keys.map(|key| (key, None)).collect()
     }

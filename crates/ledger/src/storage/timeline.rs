@@ -15,7 +15,7 @@ use tallyfold_model::{Entry, Result, RetentionWatermark, Snapshot, Table};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::encode;
-use crate::rules::Epoch;
+use crate::{rules::Epoch, rules::Recorded};
 
 /// One batch of a timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,11 +27,11 @@ pub struct Mark {
 }
 
 impl Mark {
-    pub fn of(table: &Table, entry: &Entry) -> Self {
-        let second =
-            entry.zone_map.times.map(|times| RetentionWatermark::under(times.last, Duration::ZERO));
-        let outlasts = table.last_watermark_of(entry).max(second.unwrap_or_default());
-        Self { snapshot: entry.snapshot, rows: entry.rows, outlasts }
+    pub fn of(table: &Table, entry: &impl Recorded) -> Self {
+        let (snapshot, times) = (entry.snapshot(), entry.times());
+        let second = times.map(|times| RetentionWatermark::under(times.last, Duration::ZERO));
+        let outlasts = table.last_watermark_of(snapshot, times).max(second.unwrap_or_default());
+        Self { snapshot, rows: entry.rows(), outlasts }
     }
 }
 

@@ -3,10 +3,12 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
-use tallyfold_model::{Amount, Loss, Result, RetentionWatermark, Shard, Span, Table};
+use tallyfold_model::{
+    Amount, LostBatches, Result, RetentionWatermark, Shard, Span, Table, Tombstone,
+};
 
 use super::{Mark, View};
-use crate::rules::{Command, LossTtlBuckets, Split, Tally, TtlBuckets};
+use crate::rules::{Command, LossTtlBuckets, ShardStatus, Split, Tally, TtlBuckets};
 
 /// Batches that are due more than so many retentions later stay in one TTL bucket, which is split
 /// when its time comes. So a split makes at most a thousand TTL buckets of each shard.
@@ -18,42 +20,60 @@ impl View {
         let Some(retention) = table.spec.retention else { return Ok(None) };
         let limit = RetentionWatermark::at(now, retention);
         let farthest = RetentionWatermark(limit.due(retention.saturating_mul(RETENTIONS_AHEAD)));
-        let (mut shards, mut losses) = (Vec::new(), LossTtlBuckets::new());
-        for id in [table.id, table.id.tombstones()] {
-            for status in self.head.state.statuses(id)? {
-                let Some((watermarks, wide)) = status.cut_by(limit) else { continue };
-                let shard = Shard { table: id, partition: status.partition };
-                let ttl_bucket_of = |outlasts: RetentionWatermark| match outlasts < limit {
-                    true => *watermarks.start(),
-                    false => RetentionWatermark::under(outlasts.min(farthest).0, retention),
-                };
-                let is_cut = |loss: &Loss| {
-                    (table.id, loss.partition) == (id, shard.partition)
-                        && loss.ttl_buckets.range(watermarks.clone()).next().is_some()
-                };
-                let cut = Vec::from_iter(table.losses.iter().enumerate().filter(|it| is_cut(it.1)));
-                let (mut narrow, mut marks) = (TtlBuckets::new(), Vec::new());
-                let add = |mark @ Mark { snapshot, rows, outlasts }| {
-                    let time = RetentionWatermark::over(outlasts.0, Duration::ZERO).0 - 1;
-                    let one = Tally::of_batch(snapshot, rows, time);
-                    narrow.entry(ttl_bucket_of(outlasts)).or_default().add(one);
-                    marks.extend((!cut.is_empty()).then_some(mark));
-                };
-                self.visit_marks(table, shard, &watermarks, add)?;
-                if total(&wide) != total(&narrow) {
-                    return Ok(None);
-                }
-                // A loss must expire with its batches.
-                for (nth, loss) in cut {
-                    let recounted = recount(loss, &watermarks, &mut marks, ttl_bucket_of);
-                    let Some(ttl_buckets) = recounted else { return Ok(None) };
-                    losses.insert(nth, ttl_buckets);
-                }
-                shards.push((shard, wide, narrow));
+        let (state, basis) = (&self.head.state, self.head.snapshot());
+        let shard_of =
+            |status: &ShardStatus| Shard { table: table.id, partition: status.partition };
+        let ttl_bucket_of =
+            |first: RetentionWatermark, outlasts: RetentionWatermark| match outlasts < limit {
+                true => first,
+                false => RetentionWatermark::under(outlasts.min(farthest).0, retention),
+            };
+        let add = |narrow: &mut TtlBuckets, first, Mark { snapshot, rows, outlasts }| {
+            let time = RetentionWatermark::over(outlasts.0, Duration::ZERO).0 - 1;
+            let one = Tally::of_batch(snapshot, rows, time);
+            narrow.entry(ttl_bucket_of(first, outlasts)).or_default().add(one);
+        };
+        let mut split = Split { table: table.id, basis, shards: Vec::new(), retracted: Vec::new() };
+        let mut losses = LossTtlBuckets::new();
+        for status in state.statuses(table.id)? {
+            let Some((watermarks, wide)) = status.cut_by(limit) else { continue };
+            let (shard, first) = (shard_of(status), *watermarks.start());
+            let is_cut = |loss: &LostBatches| {
+                loss.partition == shard.partition
+                    && loss.ttl_buckets.range(watermarks.clone()).next().is_some()
+            };
+            let all =
+                table.losses.iter().enumerate().filter_map(|(nth, it)| Some((nth, it.batches()?)));
+            let cut = Vec::from_iter(all.filter(|(_, loss)| is_cut(loss)));
+            let (mut narrow, mut marks) = (TtlBuckets::new(), Vec::new());
+            self.visit_marks(table, shard, &watermarks, |mark| {
+                add(&mut narrow, first, mark);
+                marks.extend((!cut.is_empty()).then_some(mark));
+            })?;
+            // A loss must expire with its batches.
+            for (nth, loss) in cut {
+                let recounted =
+                    recount(loss, &watermarks, &mut marks, |it| ttl_bucket_of(first, it));
+                let Some(ttl_buckets) = recounted else { return Ok(None) };
+                losses.insert(nth, ttl_buckets);
             }
+            split.shards.push((shard, wide, narrow));
         }
-        let split = Split { table: table.id, basis: self.head.snapshot(), shards };
-        Ok((!split.shards.is_empty()).then_some(Command::SplitWithLosses(split, losses)))
+        for status in state.retracted.in_table(table.id) {
+            let Some((watermarks, wide)) = status.cut_by(limit) else { continue };
+            let mut narrow = TtlBuckets::new();
+            for record in self.sequence::<Tombstone>(shard_of(status), Span::through(basis)) {
+                let mark = Mark::of(table, &record?.entry);
+                if watermarks.contains(&mark.outlasts) {
+                    add(&mut narrow, *watermarks.start(), mark);
+                }
+            }
+            split.retracted.push((shard_of(status), wide, narrow));
+        }
+        let mut all = split.shards.iter().chain(&split.retracted).peekable();
+        let is_due =
+            all.peek().is_some() && all.all(|(_, wide, narrow)| total(wide) == total(narrow));
+        Ok(is_due.then_some(Command::SplitWithLosses(split, losses)))
     }
 
     /// Visits a shard's batches that outlast one of some watermarks.
@@ -89,7 +109,7 @@ impl View {
 /// all found among the marks. It takes them out of those, since a later loss's spans may have them
 /// again.
 fn recount(
-    loss: &Loss,
+    loss: &LostBatches,
     watermarks: &RangeInclusive<RetentionWatermark>,
     marks: &mut Vec<Mark>,
     ttl_bucket_of: impl Fn(RetentionWatermark) -> RetentionWatermark,

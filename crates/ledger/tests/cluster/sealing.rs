@@ -419,7 +419,9 @@ async fn very_many_scattered_batches_are_given_up_in_parts() {
             (lost.loss.amount(RetentionWatermark::NONE).batches, lost.may_be_more),
             expected
         );
-        soon(ledger.give_up(&table, vec![lost.loss])).await.unwrap();
+        soon(ledger.give_up(&table, vec![tallyfold_model::Loss::Batches(lost.loss.into())]))
+            .await
+            .unwrap();
     }
     assert_eq!(ledger.shards(shard.table, ledger.applied()).unwrap()[0].batches, 1);
 }

@@ -51,7 +51,7 @@ pub fn enrol_unlimited_tables(view: &mut storage::View) -> Result<()> {
             let shard = Shard { table: table.id, partition };
             for record in view.records(shard, Span::through(view.head.snapshot())) {
                 let entry = record?.entry;
-                status.enrol(table.last_watermark_of(&entry), &entry);
+                status.enrol(table.last_watermark_of(entry.snapshot, entry.zone_map.times), &entry);
             }
         }
     }

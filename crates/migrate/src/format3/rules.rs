@@ -170,7 +170,8 @@ mod tests {
             let old = postcard::from_bytes::<crate::format4::Command>(
                 &[&[once, basis, basis], bytes].concat(),
             );
-            replay(&mut view, old.unwrap().into());
+            let command = old.unwrap().convert(&view.head.state.catalog);
+            replay(&mut view, command);
             (view.head.state.catalog.tables.len(), view.head.state.catalog.views.len())
         };
         let create_table = b"\0\x01u\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\0";

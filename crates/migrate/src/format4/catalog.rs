@@ -43,7 +43,7 @@ impl From<Catalog> for model::Catalog {
 
 impl From<Table> for model::Table {
     fn from(Table { id, created, spec, watermark, limit, losses, history }: Table) -> Self {
-        let losses = losses.into_iter().map(|loss| Arc::new(loss.into())).collect();
+        let losses = losses.into_iter().map(Into::into).collect();
         Self { id, created, spec, watermark, limit, losses, history }
     }
 }

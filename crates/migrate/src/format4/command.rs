@@ -10,17 +10,18 @@ use tallyfold_ledger::{
     IdentitySet,
     rules::{
         self, Advance, Anchor, Appeal, Clause, Closing, ErasureStep, LossTtlBuckets, Resealing,
-        Split, Step, Stream, TimelineId,
+        Step, Stream, TimelineId, TtlBuckets,
     },
 };
 use tallyfold_model::{
-    Attempt, Layout, Member, NodeId, PartitionId, RetentionWatermark, Shard, Snapshot, TableId,
-    TableSpec, Token, TokenHash, Tombstone, ViewId, WriterId,
+    Attempt, Catalog, Layout, Member, NodeId, PartitionId, RetentionWatermark, Shard, Snapshot,
+    TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
 };
 
 use super::{
     Loss,
     entry::{Commit, Entry},
+    owner_of_tombstones,
 };
 
 /// It has no effect, but its entry still counts as one with commands, as nodes may have seen it.
@@ -98,116 +99,155 @@ pub struct Staged {
     commits: Vec<Commit>,
 }
 
-impl From<Command> for rules::Command {
-    fn from(old: Command) -> Self {
-        match old {
-            Command::Commit(commit) => {
-                Self::CheckedCommit { commit: commit.into(), checked: Snapshot::EMPTY }
+impl Command {
+    /// Today's form, given the catalog from before its entry of the log.
+    pub fn convert(self, catalog: &Catalog) -> rules::Command {
+        match self {
+            Self::Commit(commit) => {
+                rules::Command::CheckedCommit { commit: commit.into(), checked: Snapshot::EMPTY }
             }
-            Command::FenceBelow(attempt) => Self::FenceAround(attempt, BTreeSet::new()),
-            Command::FenceWriter(writer) => Self::FenceWriter(writer),
-            Command::Found(layout) => Self::Found(layout),
-            Command::Expire(table, now) => Self::Expire(table, now),
-            Command::Once { nonce, basis, change } => {
-                Self::Once { nonce, basis, change: change.into() }
+            Self::FenceBelow(attempt) => rules::Command::FenceAround(attempt, BTreeSet::new()),
+            Self::FenceWriter(writer) => rules::Command::FenceWriter(writer),
+            Self::Found(layout) => rules::Command::Found(layout),
+            Self::Expire(table, now) => rules::Command::Expire(table, now),
+            Self::Once { nonce, basis, change } => {
+                rules::Command::Once { nonce, basis, change: change.convert(catalog) }
             }
-            Command::Claim { table, stream, seq, rows } => Self::Claim { table, stream, seq, rows },
-            Command::CheckedCommit { commit, checked } => {
-                Self::CheckedCommit { commit: commit.into(), checked }
+            Self::Claim { table, stream, seq, rows } => {
+                rules::Command::Claim { table, stream, seq, rows }
+            }
+            Self::CheckedCommit { commit, checked } => {
+                rules::Command::CheckedCommit { commit: commit.into(), checked }
             }
             // An epoch keeps its old digest, timeline and manifest until the whole log has been replayed.
-            Command::Close(closing) => Self::Close(closing),
-            Command::Reseal(resealing) => Self::Reseal(resealing),
-            Command::Seal(shard, through) => Self::Seal(shard, through),
-            Command::CommitWith { commit, checked, clause } => {
-                Self::CommitWith { commit: commit.into(), checked, clause }
+            Self::Close(closing) => rules::Command::Close(closing),
+            Self::Reseal(resealing) => rules::Command::Reseal(resealing),
+            Self::Seal(shard, through) => rules::Command::Seal(shard, through),
+            Self::CommitWith { commit, checked, clause } => {
+                rules::Command::CommitWith { commit: commit.into(), checked, clause }
             }
-            Command::Advance(advance) => Self::Advance(advance),
-            Command::Purge(table, now) => Self::Purge(table, now),
-            Command::Retract(retraction) => Self::Retract(retraction.into()),
-            Command::Replace { commit, checked, retraction } => {
-                Self::Replace { commit: commit.into(), checked, retraction: retraction.into() }
+            Self::Advance(advance) => rules::Command::Advance(advance),
+            Self::Purge(table, now) => rules::Command::Purge(table, now),
+            Self::Retract(retraction) => rules::Command::Retract(retraction.into()),
+            Self::Replace { commit, checked, retraction } => rules::Command::Replace {
+                commit: commit.into(),
+                checked,
+                retraction: retraction.into(),
+            },
+            Self::Erase(table, step) => rules::Command::Erase(table, step),
+            Self::Upgrade => NOTHING,
+            Self::Anchor(anchor) => rules::Command::Anchor(anchor),
+            Self::TimelineId(id) => rules::Command::TimelineId(id),
+            Self::Appeal(appeal) => rules::Command::Appeal(appeal),
+            Self::FenceAround(attempt, spared) => rules::Command::FenceAround(attempt, spared),
+            Self::KeepTaken(table, identities) => rules::Command::KeepTaken(table, identities),
+            Self::Split(split) => {
+                rules::Command::SplitWithLosses(split.into(), LossTtlBuckets::new())
             }
-            Command::Erase(table, step) => Self::Erase(table, step),
-            Command::Upgrade => NOTHING,
-            Command::Anchor(anchor) => Self::Anchor(anchor),
-            Command::TimelineId(id) => Self::TimelineId(id),
-            Command::Appeal(appeal) => Self::Appeal(appeal),
-            Command::FenceAround(attempt, spared) => Self::FenceAround(attempt, spared),
-            Command::KeepTaken(table, identities) => Self::KeepTaken(table, identities),
-            Command::Split(split) => Self::SplitWithLosses(split, LossTtlBuckets::new()),
-            Command::UnlessRevokedSince(known) => Self::UnlessRevokedSince(known),
-            Command::SplitWithLosses(split, losses) => Self::SplitWithLosses(split, losses),
+            Self::UnlessRevokedSince(known) => rules::Command::UnlessRevokedSince(known),
+            Self::SplitWithLosses(split, losses) => {
+                rules::Command::SplitWithLosses(split.into(), losses)
+            }
         }
     }
 }
 
-impl From<Change> for rules::Change {
-    fn from(old: Change) -> Self {
+impl Change {
+    /// Today's form, given the catalog from before its entry of the log.
+    pub fn convert(self, catalog: &Catalog) -> rules::Change {
         // Release 0.1 had no transactions. The rules of format 3 go by no name in a drop.
-        let only = |step, now_micros| Self::Transact {
+        let only = |step, now_micros| rules::Change::Transact {
             steps: vec![step],
             staged: Default::default(),
             now_micros,
         };
-        match old {
-            Change::CreateTable { spec, watermark, .. } => {
+        match self {
+            Self::CreateTable { spec, watermark, .. } => {
                 let now_micros = spec.retention.map(|retention| watermark.due(retention));
                 only(Step::CreateTable(spec), now_micros)
             }
-            Change::DropTable(id) => only(Step::DropTable { id, name: String::new() }, None),
-            Change::CreateView { name, table, select, .. } => {
+            Self::DropTable(id) => only(Step::DropTable { id, name: String::new() }, None),
+            Self::CreateView { name, table, select, .. } => {
                 only(Step::CreateView { name, table, alterations: 0, select }, None)
             }
-            Change::DropView(id) => only(Step::DropView { id, name: String::new() }, None),
-            Change::AddToken(hash, token) => Self::AddToken(hash, token),
-            Change::RevokeToken(name) => Self::RevokeToken(name),
-            Change::OpenWriter(node) => {
-                Self::ReplaceWriter { node, seen: Some(WriterId(u64::MAX)) }
+            Self::DropView(id) => only(Step::DropView { id, name: String::new() }, None),
+            Self::AddToken(hash, token) => rules::Change::AddToken(hash, token),
+            Self::RevokeToken(name) => rules::Change::RevokeToken(name),
+            Self::OpenWriter(node) => {
+                rules::Change::ReplaceWriter { node, seen: Some(WriterId(u64::MAX)) }
             }
-            Change::Join(member) => Self::Join(member),
-            Change::Retire(node) => Self::Retire(node),
-            Change::Remove(node) => Self::Remove(node),
-            Change::AddPartition { partition, replicas } => {
-                Self::AddPartition { partition, replicas }
+            Self::Join(member) => rules::Change::Join(member),
+            Self::Retire(node) => rules::Change::Retire(node),
+            Self::Remove(node) => rules::Change::Remove(node),
+            Self::AddPartition { partition, replicas } => {
+                rules::Change::AddPartition { partition, replicas }
             }
-            Change::Replace { partition, epoch, from, to } => {
-                Self::Replace { partition, epoch, from, to }
+            Self::Replace { partition, epoch, from, to } => {
+                rules::Change::Replace { partition, epoch, from, to }
             }
-            Change::Release { partition, epoch, node } => Self::Release { partition, epoch, node },
-            Change::Transact { steps, staged, now_micros } => {
-                Self::Transact { steps, staged: staged.into(), now_micros }
+            Self::Release { partition, epoch, node } => {
+                rules::Change::Release { partition, epoch, node }
             }
-            Change::GiveUp { table, known, losses } => {
-                Change::CheckedGiveUp { table, known, losses, checked: EVERYTHING }.into()
+            Self::Transact { steps, staged, now_micros } => {
+                rules::Change::Transact { steps, staged: staged.into(), now_micros }
             }
-            Change::ReserveTable { spec, now_micros } => {
-                Self::ReserveTableWithin { spec, now_micros, catalog_bytes: u64::MAX }
+            Self::GiveUp { table, known, losses } => {
+                Self::CheckedGiveUp { table, known, losses, checked: EVERYTHING }.convert(catalog)
             }
-            Change::CorrectTime { correction_micros } => Self::CorrectTime { correction_micros },
-            Change::RetireIfSpare(node) => Self::RetireIfSpare(node),
-            Change::Move { node, peer } => Self::CheckedMove { node, peer, seen: EVERYTHING },
-            Change::ReplaceWriter { node, seen } => Self::ReplaceWriter { node, seen },
-            Change::CheckedGiveUp { table, known, losses, checked } => {
+            Self::ReserveTable { spec, now_micros } => {
+                rules::Change::ReserveTableWithin { spec, now_micros, catalog_bytes: u64::MAX }
+            }
+            Self::CorrectTime { correction_micros } => {
+                rules::Change::CorrectTime { correction_micros }
+            }
+            Self::RetireIfSpare(node) => rules::Change::RetireIfSpare(node),
+            Self::Move { node, peer } => {
+                rules::Change::CheckedMove { node, peer, seen: EVERYTHING }
+            }
+            Self::ReplaceWriter { node, seen } => rules::Change::ReplaceWriter { node, seen },
+            Self::CheckedGiveUp { table, known, losses, checked } => {
                 let losses = losses.into_iter().map(Into::into).collect();
-                Self::CheckedGiveUp { table, known, losses, checked }
+                // The sender named the losses that it knew by their number.
+                let all = catalog.tables.get(&table).into_iter().flat_map(|it| &it.losses);
+                let last_loss = all.take(known).last().map(|loss| loss.snapshot());
+                rules::Change::CheckedGiveUp { table, last_loss, losses, checked }
             }
-            Change::ReserveTableWithin { spec, now_micros, catalog_bytes } => {
-                Self::ReserveTableWithin { spec, now_micros, catalog_bytes }
+            Self::ReserveTableWithin { spec, now_micros, catalog_bytes } => {
+                rules::Change::ReserveTableWithin { spec, now_micros, catalog_bytes }
             }
-            Change::CheckedMove { node, peer, seen } => Self::CheckedMove { node, peer, seen },
+            Self::CheckedMove { node, peer, seen } => {
+                rules::Change::CheckedMove { node, peer, seen }
+            }
         }
     }
 }
 
 impl From<Retraction> for rules::Retraction {
-    fn from(Retraction { shard, tombstone, checked }: Retraction) -> Self {
-        Self { shard, tombstone: Tombstone(tombstone.into()), checked }
+    fn from(Retraction { shard, tombstone, .. }: Retraction) -> Self {
+        Self { shard, tombstone: tombstone.into() }
     }
 }
 
 impl From<Staged> for rules::Staged {
     fn from(Staged { reserved, commits }: Staged) -> Self {
         Self { reserved, commits: commits.into_iter().map(Into::into).collect() }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Split {
+    table: TableId,
+    basis: Snapshot,
+    /// Those of tombstones are among them, under the ids that tombstones had.
+    shards: Vec<(Shard, TtlBuckets, TtlBuckets)>,
+}
+
+impl From<Split> for rules::Split {
+    fn from(Split { table, basis, mut shards }: Split) -> Self {
+        let retracted =
+            shards.extract_if(.., |(shard, ..)| owner_of_tombstones(shard.table).is_some());
+        let retracted =
+            retracted.map(|(it, wide, narrow)| (Shard { table, ..it }, wide, narrow)).collect();
+        Self { table, basis, shards, retracted }
     }
 }

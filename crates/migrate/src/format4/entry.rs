@@ -1,5 +1,7 @@
 //! A batch's entry, as records, manifests and stores have it, and the request to commit one.
 
+use std::num::NonZeroU64;
+
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::rules;
 use tallyfold_model::{self as model, Attempt, BatchId, Digest, Shard, Snapshot};
@@ -28,6 +30,16 @@ impl Entry {
 impl From<Entry> for model::Entry {
     fn from(Entry { batch, snapshot, attempt, digest, rows, zone_map }: Entry) -> Self {
         Self { batch, snapshot, attempt, digest, rows, zone_map: zone_map.into() }.without_keys()
+    }
+}
+
+/// A tombstone was an entry whose digest held its batch's snapshot, and the hash of the replacement or 0.
+impl From<Entry> for model::Tombstone {
+    fn from(Entry { batch, snapshot, attempt, digest, rows, zone_map }: Entry) -> Self {
+        let packed = u128::from_le_bytes(digest.0);
+        let (saved_at, replacement) =
+            (Snapshot((packed >> 64) as u64), NonZeroU64::new(packed as u64));
+        Self { batch, snapshot, saved_at, attempt, rows, times: zone_map.times, replacement }
     }
 }
 

@@ -7,13 +7,14 @@
 //! | 2, 3, 7 | partition, last snapshot | an epoch, its timeline, and its resealing |
 //! | 4, 5, 6 | | the filter of sealed identities |
 
-use bytes::Bytes;
 use serde::Deserialize;
 use tallyfold_ledger::{
     rules,
-    storage::{Pair, decode, encode, keys_of},
+    storage::{self, Pair, decode},
 };
-use tallyfold_model::{Error, PartitionId, Result, Shard, Snapshot, TableId};
+use tallyfold_model::{
+    self as model, Error, PartitionId, Result, Shard, Snapshot, TableId, Tombstone,
+};
 
 use super::{Entry, owner_of_tombstones};
 
@@ -59,7 +60,14 @@ pub fn convert((key, value): Pair, checkpoint: Snapshot) -> Result<Vec<Pair>> {
 
 /// All that today's index has of a batch or a tombstone.
 pub fn pairs_of(shard: Shard, Record { entry, batches, rows }: Record) -> Vec<Pair> {
-    let record = rules::Record { entry: entry.into(), batches, rows };
-    let [identity, key] = keys_of(shard, &record);
-    vec![(identity, Bytes::new()), (key, encode(&record).into())]
+    Vec::from(match owner_of_tombstones(shard.table) {
+        None => storage::pairs_of(
+            shard,
+            &rules::Record { entry: model::Entry::from(entry), batches, rows },
+        ),
+        Some(table) => {
+            let record = rules::Record { entry: Tombstone::from(entry), batches, rows };
+            storage::pairs_of(Shard { table, ..shard }, &record)
+        }
+    })
 }

@@ -52,17 +52,21 @@ impl From<State> for rules::State {
             };
             old.iter().map(|(&partition, status)| (partition, convert(status.clone()))).collect()
         };
+        let (mut shards, mut retracted) = (BTreeMap::new(), rules::Retracted::default());
+        for (&id, old) in &old.shards {
+            match owner_of_tombstones(id) {
+                Some(table) => retracted.0.insert(table, Arc::new(statuses(id, old))),
+                None => shards.insert(id, Arc::new(statuses(id, old))),
+            };
+        }
         Self {
             catalog: Arc::new(old.catalog.into()),
             layout: old.layout,
             stamps: old.stamps,
             fences: old.fences,
             tokens: old.tokens,
-            shards: old
-                .shards
-                .iter()
-                .map(|(&table, it)| (table, Arc::new(statuses(table, it))))
-                .collect(),
+            shards,
+            retracted,
             homes: old.homes,
             last_discard: old.last_discard,
             names_made: old.names_made,

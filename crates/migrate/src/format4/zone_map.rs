@@ -90,17 +90,46 @@ pub struct Loss {
     pub tombstone_spans: Vec<Span>,
 }
 
+impl Loss {
+    /// The partition of a loss that came with a backup.
+    const BEFORE_RESTORE: PartitionId = PartitionId(u32::MAX);
+    /// The partition of one that stood for entries which the ledger had forgotten.
+    const FORGOTTEN: PartitionId = PartitionId(u32::MAX - 1);
+}
+
 impl From<Loss> for model::Loss {
     fn from(old: Loss) -> Self {
-        Self {
-            partition: old.partition,
-            snapshot: old.snapshot,
-            spans: old.spans,
-            singles: old.singles,
-            ttl_buckets: old.ttl_buckets,
-            zone_map: old.zone_map.into(),
-            removed: old.removed,
-            tombstone_spans: old.tombstone_spans,
+        let Loss { partition, snapshot, spans, singles, ttl_buckets, removed, .. } = old;
+        let zone_map = model::ZoneMap::from(old.zone_map);
+        match partition {
+            Loss::FORGOTTEN => Self::Forgotten { snapshot },
+            Loss::BEFORE_RESTORE if ttl_buckets.is_empty() => {
+                Self::Inherited { snapshot, rows: None }
+            }
+            Loss::BEFORE_RESTORE => {
+                // An odd key was a TTL bucket's end, and an even one its beginning.
+                let times = zone_map.times;
+                let amounts = ttl_buckets.into_iter().map(|(key, amount)| match key.0 & 1 {
+                    1 => (key, amount),
+                    _ => (key.end_of_widest_bucket(times), amount),
+                });
+                Self::Inherited {
+                    snapshot,
+                    rows: Some(model::InheritedLoss::new(amounts, zone_map)),
+                }
+            }
+            _ if ttl_buckets.is_empty() && spans.is_empty() && singles.is_empty() => {
+                Self::Correction { snapshot, partition }
+            }
+            _ => Self::Batches(Arc::new(model::LostBatches {
+                partition,
+                snapshot,
+                spans,
+                singles,
+                ttl_buckets,
+                zone_map,
+                removed,
+            })),
         }
     }
 }

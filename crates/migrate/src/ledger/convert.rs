@@ -90,7 +90,10 @@ fn replay(
         if let EntryPayload::Normal(commands) = &mut entry.payload {
             let old: Vec<format4::Command> = frame::value(&commands.0)?;
             is_upgraded |= old.iter().any(|command| matches!(command, format4::Command::Upgrade));
-            let convert = |it| if tombstones.ends(&it) { format4::NOTHING } else { it.into() };
+            let convert = |it: format4::Command| match tombstones.ends(&it) {
+                true => format4::NOTHING,
+                false => it.convert(&view.head.state.catalog),
+            };
             let mut new = Vec::from_iter(old.into_iter().map(convert));
             if !is_upgraded {
                 for command in new.drain(..) {

@@ -207,30 +207,34 @@ pub(crate) fn gap(missing: &Missing) -> Value {
 /// What a snapshot does without of some tables, and would otherwise still hold.
 pub(crate) fn given_up(tables: &[Arc<Table>], snapshot: Snapshot) -> Vec<Value> {
     let losses = tables.iter().flat_map(|table| table.losses.iter().map(move |loss| (table, loss)));
-    // The ledger may have served for a while before it learnt that it had forgotten something.
-    let felt = losses.filter(|(table, it)| {
-        it.is_of_unknown_size()
-            || it.snapshot <= snapshot && it.counted_amount(table.watermark).batches > 0
-    });
-    let describe = |(table, loss): (&Arc<Table>, &Arc<Loss>)| {
-        let mut described = describe_gap(
-            table,
-            loss.partition,
-            loss.counted_amount(table.watermark),
-            &loss.zone_map,
-        );
-        described["since"] = json!(loss.snapshot);
-        if loss.partition == Loss::BEFORE_RESTORE {
-            described["partition"] = Value::Null;
+    losses.filter_map(|(table, loss)| describe_loss(table, loss, snapshot)).collect()
+}
+
+/// `None` if a snapshot lacks nothing for the loss.
+fn describe_loss(table: &Table, loss: &Loss, snapshot: Snapshot) -> Option<Value> {
+    let known = match loss {
+        Loss::Batches(lost) => Some((lost.counted_amount(table.watermark), &lost.zone_map)),
+        Loss::Inherited { rows, .. } => {
+            rows.as_ref().map(|lost| (lost.amount(table.watermark), &lost.zone_map))
         }
-        if loss.is_of_unknown_size() {
-            for field in ["partition", "batches", "rows", "cluster_by"] {
-                described[field] = Value::Null;
-            }
-        }
-        described
+        Loss::Forgotten { .. } => None,
+        Loss::Correction { .. } => return None,
     };
-    felt.map(describe).collect()
+    // A loss of unknown size is named at earlier snapshots too, since the ledger may have served for
+    // a while before it learnt that it had forgotten something.
+    if known.is_some_and(|(amount, _)| amount.batches == 0 || snapshot < loss.snapshot()) {
+        return None;
+    }
+    let nothing = ZoneMap::default();
+    let (amount, zone_map) = known.unwrap_or((Amount::default(), &nothing));
+    let mut described = describe_gap(table, loss.partition(), amount, zone_map);
+    described["since"] = json!(loss.snapshot());
+    if known.is_none() {
+        for field in ["batches", "rows", "cluster_by"] {
+            described[field] = Value::Null;
+        }
+    }
+    Some(described)
 }
 
 /// The batches of a partition that could be given up.
@@ -250,7 +254,7 @@ pub fn lost(table: &Table, lost: &Lost) -> Value {
 /// `cluster_by` is null if the values are too many to list  or were forgotten, and `times` if there are none.
 fn describe_gap(
     table: &Table,
-    partition: PartitionId,
+    partition: impl Into<Option<PartitionId>>,
     amount: Amount,
     zone_map: &ZoneMap,
 ) -> Value {
@@ -265,7 +269,7 @@ fn describe_gap(
     let times = zone_map.times.map(|it| json!({"first": time(it.first), "last": time(it.last)}));
     json!({
         "table": spec.name,
-        "partition": partition,
+        "partition": partition.into(),
         "batches": amount.batches,
         "rows": amount.rows,
         "cluster_by": keys,

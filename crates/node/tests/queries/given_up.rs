@@ -5,6 +5,7 @@ use std::{future::poll_fn, ops::Range, pin::pin, task::Poll, time::Duration};
 use anyhow::{Result, ensure};
 use futures::FutureExt;
 use serde_json::json;
+use tallyfold_backup::LostRows;
 use tallyfold_backup::{Location, PartRequest, Position};
 use tallyfold_host::DiskImage;
 use tallyfold_ingest::{Format, Receipt};
@@ -321,7 +322,7 @@ async fn shortened() -> Result<()> {
     scene.0.save("t", "p", 99, &timed(99, 900)).await?;
     let lost = || {
         let table = scene.0.ledger.catalog().table("t")?.clone();
-        anyhow::Ok(table.losses[0].counted_amount(table.watermark).batches)
+        anyhow::Ok(table.lost_batches().next().unwrap().counted_amount(table.watermark).batches)
     };
     for lost_by_then in [8, 0] {
         sleep(Duration::from_secs(150)).await;
@@ -346,15 +347,15 @@ async fn split(setup: &'static Setup) -> Result<()> {
     }
     let ledger = &scene.0.ledger;
     let table = ledger.catalog().table("t")?.clone();
-    let partition = table.losses[0].partition;
-    let correction = Loss { partition, snapshot: ledger.applied(), ..Loss::default() };
+    let partition = table.losses[0].partition().unwrap();
+    let correction = Loss::Correction { partition, snapshot: ledger.applied() };
     ledger.give_up(&table, vec![correction]).await?;
     scene.run("ALTER TABLE t SET (retention = '1 minute')").await?;
     for (lost, kept) in [(12, &[98, 99][..]), (0, &[99])] {
         sleep(Duration::from_secs(280)).await;
         scene.expect(kept.iter().copied()).await?;
         let table = ledger.catalog().table("t")?.clone();
-        let amounts = table.losses.iter().map(|loss| loss.counted_amount(table.watermark).batches);
+        let amounts = table.lost_batches().map(|loss| loss.counted_amount(table.watermark).batches);
         ensure!(amounts.sum::<u64>() == lost, "{:?}", table.losses);
         ensure!(table.losses.iter().map(|it| it.is_correction()).eq([false, false, true]));
         ensure!(!table.losses.iter().any(|it| it.is_of_unknown_size()));
@@ -372,8 +373,15 @@ async fn restored(is_old: bool) -> Result<()> {
     let backups = &scene.0.nth_front(0).backups;
     let mut losses = backups.inventory().await?.manifest.tables.remove(0).losses;
     if is_old {
-        losses[0].ttl_buckets =
-            scene.0.ledger.catalog().table("t")?.losses[0].counted_ttl_buckets();
+        losses[0].ttl_buckets = scene
+            .0
+            .ledger
+            .catalog()
+            .table("t")?
+            .lost_batches()
+            .next()
+            .unwrap()
+            .counted_ttl_buckets();
     }
     scene.run("DROP TABLE t").await?;
     scene.run("CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts')").await?;
@@ -415,7 +423,7 @@ async fn overtaken() -> Result<()> {
         let ledger = &scene.0.ledger;
         let table = ledger.catalog().table("t")?.clone();
         let correction =
-            Loss { partition: shard.partition, snapshot: ledger.applied(), ..Loss::default() };
+            Loss::Correction { partition: shard.partition, snapshot: ledger.applied() };
         ledger.give_up(&table, vec![correction]).await
     };
     correct(&scene).await?;
@@ -492,8 +500,15 @@ async fn ttl_buckets(is_old: bool, counts: [u64; 2]) -> Result<()> {
     let back_up = async || anyhow::Ok(backups.inventory().await?.manifest.tables.remove(0).losses);
     let mut losses = back_up().await?;
     if is_old {
-        losses[0].ttl_buckets =
-            scene.0.ledger.catalog().table("t")?.losses[0].counted_ttl_buckets();
+        losses[0].ttl_buckets = scene
+            .0
+            .ledger
+            .catalog()
+            .table("t")?
+            .lost_batches()
+            .next()
+            .unwrap()
+            .counted_ttl_buckets();
     }
     scene.run("DROP TABLE t").await?;
     scene.run("CREATE TABLE t (n INT, ts TIMESTAMP) WITH (time_column = 'ts')").await?;
@@ -509,7 +524,11 @@ async fn ttl_buckets(is_old: bool, counts: [u64; 2]) -> Result<()> {
         let batches = named.iter().filter_map(|it| it["batches"].as_u64());
         ensure!(batches.sum::<u64>() == count, "not {count}: {named:?}");
     }
-    ensure!(json!(again) == json!(losses), "a backup of the restore has {again:?}");
+    // A restore converts the keys of an older backup.
+    let restated =
+        Vec::from_iter(losses.iter().map(|it| LostRows::from(it.clone().into_inherited())));
+    let expected = if is_old { restated } else { losses };
+    ensure!(json!(again) == json!(expected), "a backup of the restore has {again:?}");
     Ok(())
 }
 

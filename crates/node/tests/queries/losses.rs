@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use serde_json::{Value, json};
 use tallyfold_host::{Disk, DiskImage};
-use tallyfold_model::{BatchId, Code, NodeId, PartitionId};
+use tallyfold_model::{BatchId, Code, Loss, NodeId, PartitionId};
 use tallyfold_node::{Caller, Writes};
 use tallyfold_query::{OnUnreachable, QueryRequest, SummaryConfig};
 use tokio::time::sleep;
@@ -378,7 +378,8 @@ async fn overtaken(truncates: bool) -> Result<()> {
         true => drop(scene.cluster.ask("TRUNCATE t", None).await?),
         false => drop(ledger.removals(table.id).retract(&lost[0].entries[0].batch).await?),
     }
-    if ledger.give_up(&table, vec![lost[0].loss.clone()]).await.is_err() && !truncates {
+    let loss = Loss::Batches(lost[0].loss.clone().into());
+    if ledger.give_up(&table, vec![loss]).await.is_err() && !truncates {
         scene.give_up_all().await?;
     }
     scene.becomes_healthy().await?;

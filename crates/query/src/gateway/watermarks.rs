@@ -121,7 +121,7 @@ impl Shared {
             return Ok(());
         }
         let name = &table.spec.name;
-        let is_loss = table.real_losses().last().is_some_and(|loss| at < loss.snapshot);
+        let is_loss = table.real_losses().last().is_some_and(|loss| at < loss.snapshot());
         let cause = if is_loss { "a loss" } else { "retention" };
         let message = format!(
             "{cause} has removed batches that {name:?} held at snapshot {at}; ask about later \

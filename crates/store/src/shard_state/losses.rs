@@ -8,32 +8,32 @@
 
 use std::sync::Arc;
 
-use tallyfold_model::{Generation, Loss, Snapshot};
+use tallyfold_model::{Generation, Loss, LostBatches, Snapshot};
 
 use super::ShardState;
 use crate::{batch::Batch, segment_handle::Segment};
 
-pub fn is_given_up(losses: &[Arc<Loss>], batch: &Batch) -> bool {
+pub fn is_given_up(losses: &[Arc<LostBatches>], batch: &Batch) -> bool {
     losses.iter().any(|loss| loss.has(batch.id.snapshot, batch.id.attempt))
 }
 
 impl ShardState {
-    pub fn losses(&self) -> &[Arc<Loss>] {
+    pub fn losses(&self) -> &[Arc<LostBatches>] {
         &self.losses
     }
 
     pub fn generation(&self) -> Generation {
-        Generation {
-            watermark: self.watermark(),
-            last_loss: self.losses.last().map(|it| it.snapshot),
-        }
+        Generation { watermark: self.watermark(), last_loss: self.last_loss }
     }
 
     /// Takes in all the losses that the shard has ever had, and says whether any is new.
-    pub fn give_up(&mut self, losses: Vec<Arc<Loss>>) -> bool {
-        if losses.len() <= self.losses.len() {
+    pub fn give_up<'a>(&mut self, losses: impl Iterator<Item = &'a Loss> + Clone) -> bool {
+        let last_loss = losses.clone().last().map(Loss::snapshot);
+        if last_loss <= self.last_loss {
             return false;
         }
+        self.last_loss = last_loss;
+        let losses = Vec::from_iter(losses.filter_map(Loss::batches).cloned());
         let lost = self.loose.extract_if(.., |_, batch| is_given_up(&losses, batch));
         for batch in lost.map(|(_, batch)| batch.id).collect::<Vec<_>>() {
             self.forget(batch);

@@ -24,7 +24,7 @@ use std::{
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, KeySet, Loss, RetentionWatermark, Snapshot, Span, WriterId};
+use tallyfold_model::{Attempt, KeySet, LostBatches, RetentionWatermark, Snapshot, Span, WriterId};
 
 pub use self::{
     erasure::{ErasureState, Step},
@@ -79,7 +79,9 @@ pub struct ShardState {
     /// Batches below it have expired, and are in none of the fields above.
     watermark: RetentionWatermark,
     /// Batches that have been given up are not loose, and no segment has them unless it is doubtful.
-    losses: Vec<Arc<Loss>>,
+    losses: Vec<Arc<LostBatches>>,
+    /// See [`tallyfold_model::Generation::last_loss`]. It may be that of a correction.
+    last_loss: Option<Snapshot>,
     /// The segments that may have such batches.
     doubtful: BTreeSet<Snapshot>,
     pub removals: KnownRemovals,

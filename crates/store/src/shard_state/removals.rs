@@ -56,9 +56,9 @@ impl KnownRemovals {
         if new.after < span.after || new.is_empty() {
             return;
         }
-        for tombstone in tombstones.into_iter().filter(|it| new.contains(it.snapshot())) {
-            self.retracted.insert(tombstone.batch(), tombstone.snapshot());
-            self.tombstones.push((tombstone.snapshot(), tombstone.0.zone_map));
+        for tombstone in tombstones.into_iter().filter(|it| new.contains(it.snapshot)) {
+            self.retracted.insert(tombstone.position(), tombstone.snapshot);
+            self.tombstones.push((tombstone.snapshot, tombstone.zone_map()));
         }
         self.tombstones_through = span.through;
     }

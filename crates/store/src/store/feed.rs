@@ -1,7 +1,5 @@
 //! What the ledger tells a store: which batches count, and which no longer do.
 
-use std::sync::Arc;
-
 use tallyfold_model::{
     Attempt, Entry, Error, Loss, Result, RetentionWatermark, Shard, Snapshot, Span, Tombstone,
 };
@@ -48,10 +46,11 @@ impl Store {
         }
     }
 
-    /// Forgets the batches that have been given up. `losses` are all that the shard has ever had.
-    pub fn give_up(&self, shard: Shard, losses: Vec<Arc<Loss>>) {
+    /// Forgets the batches that have been given up. `losses` are all that its table has ever had.
+    pub fn give_up(&self, shard: Shard, losses: &[Loss]) {
         let folder = self.make(shard).local.folder.clone();
-        if folder.shard_state.lock().give_up(losses) {
+        let own = losses.iter().filter(|loss| loss.partition() == Some(shard.partition));
+        if folder.shard_state.lock().give_up(own) {
             folder.may_need_maintenance.notify_one();
             folder.advanced.notify_waiters();
         }

@@ -8,12 +8,13 @@ use tallyfold_model::*;
 use crate::world::*;
 
 /// Gives up the batches with these serials, without telling the store.
-fn lose(world: &mut World, serials: &[u64]) -> Vec<Arc<Loss>> {
+fn lose(world: &mut World, serials: &[u64]) -> Vec<Loss> {
     let is_lost = |copy: &mut Copy| serials.contains(&copy.entry.attempt.serial);
     let lost = world.committed.extract_if(.., is_lost).map(|copy| copy.entry);
     let singles =
         lost.map(|it| ((it.snapshot, it.attempt), (it.rows, RetentionWatermark::NONE))).collect();
-    vec![Arc::new(Loss { singles, ..Loss::default() })]
+    let lost = LostBatches { partition: SHARD.partition, singles, ..LostBatches::default() };
+    vec![Loss::Batches(Arc::new(lost))]
 }
 
 #[tokio::test(start_paused = true)]
@@ -31,7 +32,7 @@ async fn a_shard_goes_on_without_a_batch_that_it_lacks_or_has_damaged() {
     assert!(lacking.contains(&2) && lacking.contains(&11) && lacking.len() < 8, "{lacking:?}");
 
     let losses = lose(&mut world, &lacking);
-    world.store.give_up(SHARD, losses);
+    world.store.give_up(SHARD, &losses);
     rest().await;
     assert_eq!((world.status().followed, world.status().lacking), (world.newest, 0));
     world.check_claims().await.unwrap();
@@ -47,7 +48,7 @@ async fn a_sound_segment_is_not_read_until_it_is_rid_of_what_was_given_up() {
         let before = world.store.local_reader(SHARD).unwrap();
         let losses = lose(&mut world, &lost);
         for _ in 0..2 {
-            world.store.give_up(SHARD, losses.clone());
+            world.store.give_up(SHARD, &losses);
             world.feed();
             assert!(world.store.reader(SHARD, world.newest, 12).now_or_never().is_none());
             rest().await;

@@ -161,7 +161,7 @@ impl Archive {
             // be the last manifests of the rows that were quarantined.
             if self.has_quarantined
                 && known.table_of(&self.cluster, shard).is_none()
-                && known.catalog.tables.contains_key(&shard.table.owner())
+                && known.catalog.tables.contains_key(&shard.table)
             {
                 continue;
             }

@@ -87,7 +87,7 @@ impl Known {
     fn table_of(&self, cluster: &Cluster, shard: Shard) -> Option<&Arc<Table>> {
         let partition = self.layout.partitions.get(&shard.partition);
         partition.filter(|partition| partition.is_held_by(cluster.me.id))?;
-        self.catalog.tables.get(&shard.table.owner())
+        self.catalog.tables.get(&shard.table)
     }
 }
 
@@ -180,16 +180,10 @@ impl Archive {
             .sum()
     }
 
-    /// Whether some manifest of a shard's batches or tombstones is not held.
+    /// Whether some manifest of a shard is not held.
     pub fn lacks_any(&self, shard: Shard) -> bool {
         let known = self.known.lock();
-        let both = [shard, Shard { table: shard.table.tombstones(), ..shard }];
-        both.iter().any(|it| {
-            known
-                .shard_archives
-                .get(it)
-                .is_some_and(|shard_archive| !shard_archive.lacking.is_empty())
-        })
+        known.shard_archives.get(&shard).is_some_and(|archive| !archive.lacking.is_empty())
     }
 
     /// The snapshot through which a shard's epochs are known, and all their manifests are held.

@@ -52,8 +52,8 @@ pub struct Directory {
     pub id: u32,
     pub column: usize,
     table: TableId,
-    /// How many corrections the table had had. After another, the directory may lack a key.
-    corrections: usize,
+    /// The table's last correction when this was begun. After another, the directory may lack a key.
+    last_correction: Option<Snapshot>,
     pub register: Mutex<Register>,
     /// One directory refresh at a time, or every waiting query would take its own.
     counting: tokio::sync::Mutex<()>,
@@ -68,7 +68,7 @@ impl Directory {
     fn new(
         id: u32,
         table: TableId,
-        corrections: usize,
+        last_correction: Option<Snapshot>,
         column: usize,
         register: Register,
     ) -> Arc<Self> {
@@ -76,7 +76,7 @@ impl Directory {
             id,
             column,
             table,
-            corrections,
+            last_correction,
             register: register.into(),
             counting: Default::default(),
             stored: OnceCell::new(),
@@ -121,8 +121,13 @@ impl Directory {
         let behind: Vec<ShardStatus> = shards.iter().copied().filter(is_behind).cloned().collect();
         let is_large = behind.iter().any(|shard| shard.rows >= TRIAL_FROM_ROWS);
         if is_large && behind.len() > 1 && self.register.lock().counts().0 == 0 {
-            let trial =
-                Self::new(self.id, self.table, self.corrections, self.column, Register::trial());
+            let trial = Self::new(
+                self.id,
+                self.table,
+                self.last_correction,
+                self.column,
+                Register::trial(),
+            );
             let some = behind.iter().step_by(behind.len().div_ceil(MOST_TRIED)).cloned().collect();
             let unreached = trial.count_all(tree, ledger, some, stats).await?;
             if !unreached.is_empty() {
@@ -290,8 +295,9 @@ impl Directories {
         may_make: bool,
     ) -> Option<Arc<Directory>> {
         let Kept { by_column, made } = &mut *self.kept.lock();
-        let corrections = table.corrections();
-        let is_void = |slot: &Slot| slot.directory().is_some_and(|it| it.corrections < corrections);
+        let last_correction = table.last_correction();
+        let is_void =
+            |slot: &Slot| slot.directory().is_some_and(|it| it.last_correction < last_correction);
         let directory = match by_column.get(&(table.id, column)).filter(|slot| !is_void(slot)) {
             Some(Slot::InUse(directory)) if may_make || directory.is_filled.load(Relaxed) => {
                 directory.clone()
@@ -302,7 +308,7 @@ impl Directories {
             slot => {
                 *made += 1;
                 let directory =
-                    Directory::new(*made, table.id, corrections, column, Register::default());
+                    Directory::new(*made, table.id, last_correction, column, Register::default());
                 if slot.is_some() {
                     directory.ignore_disk();
                 }
@@ -329,7 +335,7 @@ impl Directories {
         let made = &mut self.kept.lock().made;
         *made += 1;
         let new =
-            Directory::new(*made, old.table, old.corrections, old.column, Register::default());
+            Directory::new(*made, old.table, old.last_correction, old.column, Register::default());
         new.ignore_disk();
         new
     }

@@ -34,9 +34,9 @@ pub struct StoredHolder {
 
 impl Directory {
     fn checkpoint(&self, host: &Host) -> Checkpoint {
-        let folder = match self.corrections {
-            0 => format!("{ROOT}/{}-{}", self.table, self.column),
-            corrections => format!("{ROOT}/{}-{}-{corrections}", self.table, self.column),
+        let folder = match self.last_correction {
+            None => format!("{ROOT}/{}-{}", self.table, self.column),
+            Some(at) => format!("{ROOT}/{}-{}-{at}", self.table, self.column),
         };
         Checkpoint::new(host.clone(), Blobs::new(host.clone(), folder))
     }

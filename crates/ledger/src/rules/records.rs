@@ -1,0 +1,95 @@
+//! What the rules read and write of the records, which are kept on disk.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyfold_model::{
+    BatchId, Entry, PartitionId, Result, Shard, Snapshot, TableId, TimeSpan, Tombstone,
+};
+
+use super::{Closing, Resealing};
+
+/// What a shard has a sequence of: the entries of its batches, or its tombstones.
+pub trait Recorded: Clone + Serialize + DeserializeOwned {
+    /// The batch's identity.
+    fn batch(&self) -> &BatchId;
+    /// The snapshot at which it was recorded.
+    fn snapshot(&self) -> Snapshot;
+    /// How many rows the batch has.
+    fn rows(&self) -> u32;
+    /// The batch's times, by which the record expires.
+    fn times(&self) -> Option<TimeSpan>;
+}
+
+impl Recorded for Entry {
+    fn batch(&self) -> &BatchId {
+        &self.batch
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        self.snapshot
+    }
+
+    fn rows(&self) -> u32 {
+        self.rows
+    }
+
+    fn times(&self) -> Option<TimeSpan> {
+        self.zone_map.times
+    }
+}
+
+impl Recorded for Tombstone {
+    fn batch(&self) -> &BatchId {
+        &self.batch
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        self.snapshot
+    }
+
+    fn rows(&self) -> u32 {
+        self.rows
+    }
+
+    fn times(&self) -> Option<TimeSpan> {
+        self.times
+    }
+}
+
+/// A batch or a tombstone, with the running totals of its sequence so that any past status is one
+/// look-up away. They count the expired too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record<E = Entry> {
+    pub entry: E,
+    pub batches: u64,
+    pub rows: u64,
+}
+
+/// The records of batches, tombstones and epochs, which are too many for memory.
+pub trait Records {
+    /// The batch with this identity that `counts`.
+    fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        counts: impl Fn(PartitionId, &Entry) -> bool,
+    ) -> Result<Option<Entry>>;
+    /// Whether a tombstone with this identity `counts`.
+    fn has_tombstone(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        counts: impl Fn(PartitionId, &Tombstone) -> bool,
+    ) -> Result<bool>;
+    /// Whether something holds of any tombstone of a shard after a snapshot.
+    fn any_tombstone_after(
+        &self,
+        shard: Shard,
+        after: Snapshot,
+        holds: impl Fn(&Tombstone) -> bool,
+    ) -> Result<bool>;
+    fn add(&mut self, shard: Shard, record: Record);
+    fn add_tombstone(&mut self, shard: Shard, record: Record<Tombstone>);
+    fn close(&mut self, closing: Closing);
+    /// Does nothing if the epoch has been resealed before, so that all holders get the same manifest.
+    fn reseal(&mut self, resealing: Resealing) -> Result<()>;
+}
