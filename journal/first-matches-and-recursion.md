@@ -14,6 +14,10 @@ The price in force is written `LATERAL (… WHERE valid_from <= r.ts ORDER BY va
 
 The join is then placed like any other, so the prices are broadcast and the readings stay. `verify` shares this rewrite, so only the comparison with PostgreSQL checks it.
 
+That comparison found one bug. With an `OFFSET` there are two calls of `lag`, and they stood in two steps, which broke ties differently. So a row could have two second matches. They are one step now.
+
+A `generate_series` of columns needs no join at all: it becomes an array for each outer row, which is then unnested.
+
 ## Recursion
 
 DataFusion's operator finds its work table by walking its children, which our seals hide, and it reads each input again in every round, though a fragment's result can be read once.

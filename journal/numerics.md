@@ -38,6 +38,8 @@ Only the last was built. The others were worked out by hand.
 
 The generated statements found that `rank() OVER (ORDER BY sqrt(x))` made a malformed fragment: the unbounded end of a `RANGE` is a NULL of the key's type, and it kept the type that only typing knows.
 
+Those statements at first found nothing wrong with the release before either, in 1,310 that it answered: their values are binary fractions, which doubles hold. With means of values such as 131.305, 13 of 856 differ there, and none of 544 here.
+
 ## Left
 
 - Rounded or compared roots and logarithms of a table's decimals are computed on large integers, once for each distinct value of a batch. `kwh::float8` asks for doubles. No release build was timed.

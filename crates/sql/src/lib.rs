@@ -69,6 +69,7 @@ mod series;
 mod session;
 mod shared_scans;
 mod size;
+mod statement;
 mod steps;
 mod stream;
 mod subquery;
@@ -99,7 +100,7 @@ pub use lookup::{
     is_several_matches, may_match_several, sides_of,
 };
 pub use names::table_of;
-pub use planner::{Planner, Statement};
+pub use planner::Planner;
 pub use program::Program;
 pub use pushdown::GroupPushdown;
 pub use query::{OutputColumn, Query};
@@ -109,6 +110,7 @@ pub use sandboxed::{
 };
 pub use scalar::{as_text, client_text, date_bin};
 pub use size::{batch_bytes, widest_bytes};
+pub use statement::Statement;
 pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};
 pub use subquery::{aggregates_its_matches, loses_unknowns};

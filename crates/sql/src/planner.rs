@@ -1,7 +1,6 @@
 //! The door to this crate.
 
 use std::{
-    collections::BTreeSet,
     ops::ControlFlow,
     path::PathBuf,
     sync::{Arc, OnceLock},
@@ -12,13 +11,12 @@ use datafusion::{
     logical_expr::{Expr, LogicalPlan},
     sql::sqlparser::ast,
 };
-use serde::{Deserialize, Serialize};
-use tallyfold_model::{Catalog, Result, Right, Table, TableId, TableSpec, View, time::SessionZone};
+use tallyfold_model::{Catalog, Result, Table, View, time::SessionZone};
 use tallyfold_sandbox::Pool;
 
 use crate::{
-    Clock, Delete, FormerColumns, Fragment, Insert, Program, Query, SideStore, Subject, System,
-    alter, bindings,
+    Clock, FormerColumns, Fragment, Program, Query, SideStore, Statement, Subject, System, alter,
+    bindings,
     clock::Readings,
     compound, ddl, delete,
     error::unsupported,
@@ -33,93 +31,6 @@ use crate::{
     walk::walk_relations,
     wire,
 };
-
-/// What some SQL asks for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Statement {
-    /// `CREATE TABLE`.
-    CreateTable {
-        /// What it declares.
-        spec: TableSpec,
-        /// Whether a table of that name is no error.
-        if_not_exists: bool,
-    },
-    /// `DROP TABLE`.
-    DropTable {
-        /// The table.
-        name: String,
-        /// Whether its absence is no error.
-        if_exists: bool,
-        /// Whether it is deleted at once, with no grace period.
-        purge: bool,
-    },
-    /// `UNDROP TABLE`, with the table's name.
-    UndropTable(String),
-    /// `ALTER TABLE`.
-    AlterTable {
-        /// The table.
-        id: TableId,
-        /// How often it had been altered before.
-        alterations: usize,
-        /// Its new declaration.
-        spec: TableSpec,
-        /// The name, the former query and the new query of each of its views.
-        views: Vec<(String, String, String)>,
-    },
-    /// A statement that stands for these, in one transaction, and the right that they take.
-    Several(Right, Vec<String>),
-    /// A statement that finds nothing to change.
-    Nothing,
-    /// `INSERT`.
-    Insert(Insert),
-    /// `CREATE MATERIALIZED VIEW`.
-    CreateView {
-        /// The view.
-        name: String,
-        /// The table that it summarises.
-        table: TableId,
-        /// How often that table has been altered.
-        alterations: usize,
-        /// Its query, from which [`Planner::view_fragment`] can make a fragment.
-        select: String,
-        /// Whether a view of that name is no error.
-        if_not_exists: bool,
-    },
-    /// `CREATE [OR REPLACE] VIEW`.
-    CreatePlainView {
-        /// The view.
-        name: String,
-        /// Its query.
-        select: String,
-        /// The tables and views that it reads, also by way of other views.
-        reads: BTreeSet<String>,
-        /// Whether it takes the place of a plain view of that name.
-        or_replace: bool,
-        /// Whether a view of that name is no error.
-        if_not_exists: bool,
-    },
-    /// `DROP [MATERIALIZED] VIEW`.
-    DropView {
-        /// The view.
-        name: String,
-        /// Whether its absence is no error.
-        if_exists: bool,
-    },
-    /// `DELETE` or `TRUNCATE`.
-    Delete(Delete),
-    // A plan stays in its sandbox. Serde numbers variants rightly only if the skipped ones come last.
-    /// A query.
-    #[serde(skip)]
-    Query(Query),
-    /// `EXPLAIN`.
-    #[serde(skip)]
-    Explain {
-        /// Whether the query is to be run as well.
-        analyze: bool,
-        /// The query.
-        query: Query,
-    },
-}
 
 /// Plans SQL on the calling thread, whatever that may cost. A node sends its clients' statements
 /// through [`Self::sandboxed`] instead. What a planner needs is built when it is first needed.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::{
     array::{ArrayRef, Int64Array, RecordBatch},
     compute::cast,
-    datatypes::DataType,
+    datatypes::{DataType, IntervalMonthDayNano},
 };
 use datafusion::{
     common::{ScalarValue, TableReference},
@@ -29,40 +29,16 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
     let arguments = typed.collect::<Result<Vec<_>>>()?;
     let types = arguments.iter().map(|argument| typer.type_of(argument));
     let types = types.collect::<Result<Vec<_>>>()?;
-    let (of, by) = match &types[..] {
-        _ if are_wall_clock(&types) => (wall_clock(), INTERVAL),
-        _ if types.iter().any(DataType::is_temporal) => (TIMESTAMP, INTERVAL),
-        _ if types
-            .iter()
-            .any(|given| given.is_numeric() && !matches!(digits(given), Some((_, 0)))) =>
-        {
-            return Err(bad_sql("\"generate_series\" takes integers or timestamps"));
-        }
-        _ => (DataType::Int64, DataType::Int64),
-    };
-    // Numbers are counted as BIGINT, and shown in the type that the arguments share.
-    let numbers = types.iter().filter(|given| given.is_numeric() && of.is_numeric()).cloned();
-    let shown =
-        numbers.reduce(|one, next| common(&one, &next).unwrap_or(one)).unwrap_or(of.clone());
+    let Types { of, by, shown } = Types::of(&types)?;
     let mut constants = Vec::new();
     for (at, argument) in arguments.into_iter().enumerate() {
         let converted = typer.convert(argument, if at < 2 { &of } else { &by })?;
         constants.push(converted.as_literal().cloned().unwrap_or(ScalarValue::Null));
     }
     let values = match constants[..] {
-        [Int64(Some(first)), Int64(Some(last))] => steps(first, last, |n| n.checked_add(1)),
+        [Int64(Some(first)), Int64(Some(last))] => of_integers(first, last, 1),
         [Int64(Some(first)), Int64(Some(last)), Int64(Some(step))] => {
-            steps(first, last, |n| n.checked_add(step))
-        }
-        // Such a step may lead forward from one month and backward from the next.
-        [_, _, IntervalMonthDayNano(Some(step))]
-            if [step.days.signum(), step.nanoseconds.signum() as i32]
-                .iter()
-                .any(|sign| sign * step.months.signum() < 0) =>
-        {
-            Err(unsupported(
-                "the months in the step of \"generate_series\" must go the way of the rest",
-            ))
+            of_integers(first, last, step)
         }
         [
             TimestampMicrosecond(Some(first), _),
@@ -70,7 +46,7 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
             IntervalMonthDayNano(Some(step)),
         ] => {
             let zone = if of == TIMESTAMP { typer.session_zone().rules() } else { Zone::UTC };
-            steps(first, last, |micros| scalar::shift_in_zone(micros, step, 1, &zone).ok())
+            of_times(first, last, step, &zone)
         }
         _ => Err(bad_sql("\"generate_series\" takes three constants: first, last and step")),
     };
@@ -84,6 +60,55 @@ pub(crate) fn series(arguments: Vec<Expr>, typer: &Typer) -> Result<LogicalPlan>
     // Two scans of one name count as equal whatever their rows, and only one of them may be run.
     let name = TableReference::bare(format!("series {constants:?}"));
     LogicalPlanBuilder::scan(name, rows, None)?.project([column.alias("generate_series")])?.build()
+}
+
+/// The types of a series: those in which its ends and its step are counted, and that of its values.
+pub(crate) struct Types {
+    pub(crate) of: DataType,
+    pub(crate) by: DataType,
+    pub(crate) shown: DataType,
+}
+
+impl Types {
+    /// From the types of its arguments.
+    pub(crate) fn of(types: &[DataType]) -> Result<Self> {
+        let (of, by) = match types {
+            _ if are_wall_clock(types) => (wall_clock(), INTERVAL),
+            _ if types.iter().any(DataType::is_temporal) => (TIMESTAMP, INTERVAL),
+            _ if types
+                .iter()
+                .any(|given| given.is_numeric() && !matches!(digits(given), Some((_, 0)))) =>
+            {
+                return Err(bad_sql("\"generate_series\" takes integers or timestamps"));
+            }
+            _ => (DataType::Int64, DataType::Int64),
+        };
+        // Numbers are counted as BIGINT, and shown in the type that the arguments share.
+        let numbers = types.iter().filter(|given| given.is_numeric() && of.is_numeric()).cloned();
+        let shown =
+            numbers.reduce(|one, next| common(&one, &next).unwrap_or(one)).unwrap_or(of.clone());
+        Ok(Self { of, by, shown })
+    }
+}
+
+pub(crate) fn of_integers(first: i64, last: i64, step: i64) -> Result<Vec<i64>> {
+    steps(first, last, |value| value.checked_add(step))
+}
+
+pub(crate) fn of_times(
+    first: i64,
+    last: i64,
+    step: IntervalMonthDayNano,
+    zone: &Zone,
+) -> Result<Vec<i64>> {
+    // Such a step may lead forward from one month and backward from the next.
+    let signs = [step.days.signum(), step.nanoseconds.signum() as i32];
+    if signs.iter().any(|sign| sign * step.months.signum() < 0) {
+        return Err(unsupported(
+            "the months in the step of \"generate_series\" must go the way of the rest",
+        ));
+    }
+    steps(first, last, |micros| scalar::shift_in_zone(micros, step, 1, zone).ok())
 }
 
 fn steps(first: i64, last: i64, next: impl Fn(i64) -> Option<i64>) -> Result<Vec<i64>> {

@@ -245,6 +245,9 @@ pub(crate) fn common(left: &DataType, right: &DataType) -> Option<DataType> {
     match (left, right) {
         _ if left == right => Some(left.clone()),
         (Null, other) | (other, Null) => Some(other.clone()),
+        (List(one), List(other)) => {
+            common(one.data_type(), other.data_type()).map(|item| DataType::new_list(item, true))
+        }
         (Int32, Int64) | (Int64, Int32) => Some(Int64),
         (Float64, other) | (other, Float64) if is_numeric(other) => Some(Float64),
         (one, other) | (other, one) if is_numeric(one) => digits(other).map(|_| NUMERIC),

@@ -9,6 +9,6 @@ A size is asked of the workers: for each shard, the bytes of its largest replica
 
 **Considered.** Rows times a width, from the ledger, needs no call. It would be a guess, and compression makes it wrong by a large factor.
 
-**A second bug.** The new test failed in about one run of ten on a cluster. A query that named no table of the catalog did not wait for the ledger, so `to_regclass` could miss a table that another gateway had just made. It waits now.
+**A second bug.** The new test failed in 2 of 30 runs. A query that named no table of the catalog did not wait for the ledger, so `to_regclass` could miss a table that another gateway had just made. It waits now.
 
 **Test.** `catalog_functions.slt` in the `queries` suite, and `introspection::a_size_is_that_of_one_copy_on_disk`.

@@ -12,154 +12,45 @@
 use std::sync::Arc;
 
 use datafusion::{
-    common::{
-        DFSchema,
-        tree_node::{Transformed, TransformedResult, TreeNode},
-    },
+    common::DFSchema,
     error::Result,
     logical_expr::{
-        BinaryExpr, Distinct, Expr, ExprFunctionExt, FetchType, Join, JoinType, LogicalPlan,
-        Operator, Projection, SkipType, SortExpr, Window, WindowFrame,
-        expr_rewriter::NamePreserver, ident, lit, when,
+        BinaryExpr, Distinct, Expr, FetchType, LogicalPlan, Operator, Projection, SkipType,
+        SortExpr, lit, when,
     },
 };
 
 use super::{
     expressions::{
-        as_own, columns_of, conjoin, conjuncts, filtered, has_subquery, is_correlated, may_fail,
+        as_own, columns_of, conjoin, filtered, has_subquery, is_correlated, may_fail,
         outer_columns, substitute,
     },
+    hidden::Names,
     matching::{key_of, with_our_casts},
     pushdown::join_of,
     subqueries::{Needs, Peeled, peel},
 };
-use crate::{
-    names::FUNCTIONS,
-    subquery::lateral,
-    typing::{Typer, renamed},
-};
-
-/// The typed plan with a join for each such subquery. One of another form stays as it is.
-pub(crate) fn as_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut names = Names(0);
-    let rewritten = plan.transform_up_with_subqueries(|step| {
-        let joined = match &step {
-            LogicalPlan::Join(join) => lateral_join(join, &mut names)?,
-            LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_) => {
-                return with_values_joined(step, &mut names);
-            }
-            _ => None,
-        };
-        Ok(joined.map_or(Transformed::no(step), Transformed::yes))
-    });
-    rewritten.data()
-}
-
-/// Makes names that no other column has.
-struct Names(usize);
-
-impl Names {
-    fn next(&mut self) -> String {
-        self.0 += 1;
-        format!("\0first {}", self.0)
-    }
-
-    /// Adds the result of a window function to some rows, and gives its column.
-    fn window(
-        &mut self,
-        rows: &mut LogicalPlan,
-        (function, arguments): (&str, Vec<Expr>),
-        keys: &[Expr],
-        order: &[SortExpr],
-    ) -> Result<Expr> {
-        let name = self.next();
-        let call = FUNCTIONS.windows[function].call(arguments).partition_by(keys.to_vec());
-        let call =
-            call.order_by(order.to_vec()).window_frame(WindowFrame::new(Some(true))).build()?;
-        *rows = LogicalPlan::Window(Window::try_new(vec![call.alias(&name)], rows.clone().into())?);
-        Typer::of(rows.schema()).canonical(ident(name))
-    }
-}
-
-fn lateral_join(join: &Join, names: &mut Names) -> Result<Option<LogicalPlan>> {
-    let keeps_unmatched = join.join_type == JoinType::Left;
-    let subquery =
-        lateral(&join.right).filter(|_| keeps_unmatched || join.join_type == JoinType::Inner);
-    let Some(subquery) = subquery else { return Ok(None) };
-    let Some(mut first) = FirstMatches::of(subquery, &join.left, names)? else { return Ok(None) };
-    let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
-    for condition in keys.chain(join.filter.clone().into_iter().flat_map(conjuncts)) {
-        first.afterwards.push(substitute(condition, join.right.schema(), &first.values)?);
-    }
-    let left = LogicalPlan::clone(&join.left);
-    let Some((joined, values)) = first.joined_to(left, keeps_unmatched, names)? else {
-        return Ok(None);
-    };
-    let columns = [columns_of(join.left.schema()), values].concat();
-    renamed(columns, Arc::new(joined), &join.schema).map(Some)
-}
-
-/// Joins each such subquery in a step's expressions to the step's input.
-fn with_values_joined(step: LogicalPlan, names: &mut Names) -> Result<Transformed<LogicalPlan>> {
-    let (schema, kept_names) = (step.schema().clone(), NamePreserver::new(&step));
-    let mut input = step.inputs()[0].clone();
-    let step = step.map_expressions(|expr| {
-        // A join would lose the order of sorted rows.
-        if !has_subquery(&expr) || matches!(expr, Expr::GroupingSet(_)) || has_sort(&input) {
-            return Ok(Transformed::no(expr));
-        }
-        let name = kept_names.save(&expr);
-        let expr = expr.transform_up(|node| {
-            if let Expr::ScalarSubquery(value) = &node
-                && let Some(first @ FirstMatches { count: 1, .. }) =
-                    FirstMatches::of(&value.subquery, &input, names)?
-                && let Some((joined, mut values)) = first.joined_to(input.clone(), true, names)?
-            {
-                input = joined;
-                return Ok(Transformed::yes(values.swap_remove(0)));
-            }
-            Ok(Transformed::no(node))
-        })?;
-        Ok(expr.update_data(|expr| name.restore(expr)))
-    })?;
-    if !step.transformed {
-        return Ok(step);
-    }
-    let step = step.data.map_children(|_| Ok(Transformed::yes(input.clone()))).data()?;
-    Ok(Transformed::yes(match step {
-        LogicalPlan::Filter(_) => renamed(columns_of(&schema), Arc::new(step), &schema)?,
-        _ => step,
-    }))
-}
-
-/// Whether the order of a step's rows may come from an `ORDER BY` in it.
-fn has_sort(mut step: &LogicalPlan) -> bool {
-    loop {
-        match (step, &step.inputs()[..]) {
-            (LogicalPlan::Sort(_), _) => return true,
-            (LogicalPlan::Distinct(Distinct::On(_)), _) => return true,
-            (LogicalPlan::Aggregate(_), _) => return false,
-            (_, [input]) => step = input,
-            _ => return false,
-        }
-    }
-}
+use crate::typing::Typer;
 
 /// Such a subquery, taken apart. Its expressions read the columns of `rows`, and outer references.
-struct FirstMatches {
+pub(super) struct FirstMatches {
     /// The steps below all that reads the outer row. Its last column is never NULL.
     rows: LogicalPlan,
     conditions: Vec<Expr>,
     order: Vec<SortExpr>,
     skipped: i64,
-    count: i64,
+    pub(super) count: i64,
     /// What the rows must meet once the first have been taken.
-    afterwards: Vec<Expr>,
-    values: Vec<Expr>,
+    pub(super) afterwards: Vec<Expr>,
+    pub(super) values: Vec<Expr>,
 }
 
 impl FirstMatches {
-    fn of(subquery: &LogicalPlan, outer: &LogicalPlan, names: &mut Names) -> Result<Option<Self>> {
+    pub(super) fn of(
+        subquery: &LogicalPlan,
+        outer: &LogicalPlan,
+        names: &mut Names,
+    ) -> Result<Option<Self>> {
         let above = peel(subquery, Needs::EachRow)?;
         let LogicalPlan::Limit(limit) = &above.rows else { return Ok(None) };
         let (SkipType::Literal(skipped), FetchType::Literal(Some(count @ 1..))) =
@@ -198,7 +89,7 @@ impl FirstMatches {
     }
 
     /// The join, and the subquery's columns in terms of the join's.
-    fn joined_to(
+    pub(super) fn joined_to(
         self,
         outer: LogicalPlan,
         keeps_unmatched: bool,
@@ -296,6 +187,19 @@ fn join(
 ) -> Result<LogicalPlan> {
     let on = on.into_iter().map(as_own).collect::<Result<_>>()?;
     join_of(Arc::new(outer), Arc::new(rows), on, [false, keeps_unmatched])
+}
+
+/// Whether the order of a step's rows may come from an `ORDER BY` in it.
+pub(super) fn has_sort(mut step: &LogicalPlan) -> bool {
+    loop {
+        match (step, &step.inputs()[..]) {
+            (LogicalPlan::Sort(_), _) => return true,
+            (LogicalPlan::Distinct(Distinct::On(_)), _) => return true,
+            (LogicalPlan::Aggregate(_), _) => return false,
+            (_, [input]) => step = input,
+            _ => return false,
+        }
+    }
 }
 
 /// The order of the rows below a `LIMIT`, in terms of the [peeled](peel) rows. `None` if it comes

@@ -18,18 +18,21 @@ mod combine;
 mod expressions;
 mod first_matches;
 mod guards;
+mod hidden;
+mod laterals;
 mod matching;
 mod placement;
 mod preaggregation;
 mod pushdown;
+mod row_functions;
 mod size;
 mod subqueries;
 
 pub(crate) use self::{
     combine::combine,
     expressions::{columns_of, is_correlated, outer_columns},
-    first_matches::as_joins as first_matches_as_joins,
     guards::guard_subqueries,
+    laterals::without_laterals,
 };
 use std::sync::Arc;
 

@@ -163,6 +163,7 @@ pub(crate) fn convert(values: &ArrayRef, to: &DataType) -> Evaluated {
 /// The same bits as values of another type, which differs only in what typing knows.
 pub(crate) fn relabel(values: &ArrayRef, to: &DataType) -> Evaluated {
     match to {
+        _ if values.data_type() == to => Ok(values.clone()),
         DataType::List(item) => nested::by_items(values, |items| relabel(items, item.data_type())),
         DataType::Decimal128(..) => map::<Decimal128Type, Decimal128Type>(values, to, Ok),
         _ => convert(values, to),

@@ -6,6 +6,7 @@
 //! types and a kernel. No kernel yields any NaN but the one that sorts last.
 
 mod arithmetic;
+mod arrays;
 mod bytes;
 mod cast;
 pub(crate) mod catalog;
@@ -93,6 +94,8 @@ static BUILTINS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
         numeric::BUILTINS,
         catalog::BUILTINS,
         time::local::BUILTINS,
+        time::fields::BUILTINS,
+        arrays::BUILTINS,
     ];
     let builtins = lists.into_iter().flatten();
     builtins.map(|builtin| Arc::new(ScalarUDF::from(Function(builtin)))).collect()

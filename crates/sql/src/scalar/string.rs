@@ -18,7 +18,11 @@ use crate::error::bad_value;
 pub(super) const BUILTINS: &[Builtin] = &[
     Builtin {
         name: "||",
-        types: |given, _| typed_concatenation(given),
+        types: |given, _| match given.iter().find(|own| matches!(own, DataType::List(_))) {
+            // Typing makes it `array_cat`.
+            Some(array) => Some((given.to_vec(), array.clone())),
+            None => typed_concatenation(given),
+        },
         kernel: |call| concat_elements_dyn(&call.array(0)?, &call.array(1)?),
     },
     Builtin {

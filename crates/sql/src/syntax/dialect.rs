@@ -1,10 +1,7 @@
 //! Spells out, in the syntax tree, what PostgreSQL does and DataFusion would not: the names of
 //! columns, casts as calls of our own function, and a few other ways to say the same thing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::ControlFlow,
-};
+use std::{collections::BTreeSet, ops::ControlFlow};
 
 use arrow::datatypes::DataType;
 use datafusion::{
@@ -103,7 +100,6 @@ impl VisitorMut for Dialect<'_> {
             let named = alias_of(format!("subquery {}", self.unnamed));
             *alias = Some(ast::TableAlias { columns, ..named });
         }
-        self.inner_depth += usize::from(is_lateral(from));
         // The one column of a function is called what the function is.
         let alias = match from {
             TableFactor::Table { name, args: Some(_), alias, .. }
@@ -120,6 +116,8 @@ impl VisitorMut for Dialect<'_> {
                 .columns
                 .push(ast::TableAliasColumnDef { name: alias.name.clone(), data_type: None });
         }
+        flow(super::calls::spell_out_series(from))?;
+        self.inner_depth += usize::from(is_lateral(from));
         ControlFlow::Continue(())
     }
 
@@ -347,12 +345,12 @@ fn respell(expr: Expr) -> Result<Expr> {
         Expr::Tuple(values) => call("struct", values),
         Expr::Function(ref function) if let Some(time) = statement_time(function) => time.clone(),
         Expr::Function(function) => {
-            match with_typed_count(with_bucket_options(checked(function)?)?) {
+            match with_typed_count(checked(function)?) {
                 // DataFusion gives it 64 bits.
                 tile if parts_of(&tile.name) == ["ntile"] => {
                     cast(Expr::Function(tile), ast::DataType::Int(None))
                 }
-                other => Expr::Function(other),
+                other => super::calls::spell_out(other)?,
             }
         }
         other => other,
@@ -454,7 +452,7 @@ fn among(expr: Box<Expr>, values: Expr, negated: bool) -> Result<Expr> {
             Ok(in_list(expr, vec![null]))
         }
         Expr::Subquery(subquery) => Ok(Expr::InSubquery { expr, subquery, negated }),
-        _ => Err(unsupported("ANY and ALL take ARRAY[...] or a subquery")),
+        array => Ok(super::calls::among_items(*expr, array, negated)),
     }
 }
 
@@ -476,31 +474,6 @@ fn with_typed_count(mut function: ast::Function) -> ast::Function {
     function
 }
 
-/// Puts the named arguments of `time_bucket` in their places, after which typing knows them by their types.
-fn with_bucket_options(mut function: ast::Function) -> Result<ast::Function> {
-    const NAMES: [&str; 5] = ["bucket_width", "ts", "timezone", "origin", "offset"];
-    let FunctionArguments::List(list) = &mut function.args else { return Ok(function) };
-    if parts_of(&function.name) != ["time_bucket"] {
-        return Ok(function);
-    }
-    let mut placed = BTreeMap::new();
-    for (at, argument) in std::mem::take(&mut list.args).into_iter().enumerate() {
-        let (place, value) = match argument {
-            FunctionArg::Unnamed(value) => (Some(at), value),
-            FunctionArg::Named { name, arg, .. }
-            | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => {
-                (NAMES.iter().position(|it| *it == name_of(&name)), arg)
-            }
-            FunctionArg::ExprNamed { arg, .. } => (None, arg),
-        };
-        if place.is_none() || placed.insert(place, FunctionArg::Unnamed(value)).is_some() {
-            return Err(bad_sql(format!("\"time_bucket\" takes {}, each once", NAMES.join(", "))));
-        }
-    }
-    list.args = placed.into_values().collect();
-    Ok(function)
-}
-
 fn checked(mut function: ast::Function) -> Result<ast::Function> {
     if parts_of(&function.name).len() == 2 && parts_of(&function.name)[0] == "pg_catalog" {
         function.name.0.remove(0);
@@ -510,7 +483,9 @@ fn checked(mut function: ast::Function) -> Result<ast::Function> {
     let is_row = |it: &_| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
     if matches!(&function.args, FunctionArguments::List(list) if list.args.iter().any(is_row)) {
         Err(unsupported(format!("\"{name}\" cannot take a table's *; give it a column")))
-    } else if FUNCTIONS.names().any(|known| known == name) || name == "unnest" {
+    } else if FUNCTIONS.names().any(|known| known == name)
+        || ["unnest", "generate_series"].contains(&&*name)
+    {
         Ok(function)
     } else if function.args == FunctionArguments::None {
         // The parser takes a column called `user` for a function.

@@ -2,6 +2,7 @@
 
 mod ambiguity;
 mod brackets;
+mod calls;
 mod clauses;
 mod columns;
 mod dialect;

@@ -16,28 +16,22 @@ use datafusion::{
     error::{DataFusionError, Result},
     execution::context::ExecutionProps,
     logical_expr::{
-        BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr,
-        expr::{Placeholder, ScalarFunction},
-        lit,
+        BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, expr::Placeholder, lit,
     },
     optimizer::analyzer::type_coercion::TypeCoercionRewriter,
     physical_expr::{PhysicalExpr, create_physical_expr},
 };
 use tallyfold_model::{Code, Error};
 
-use super::{intervals::holds_interval, numeric, relabel, time, uses};
+use super::{intervals::holds_interval, numeric};
 use crate::{
     Clock, aggregate,
     error::{bad_sql, carry, unsupported},
-    names::FUNCTIONS,
     parameters, scalar,
     size::{constant_bytes, total_bytes},
     syntax::LABEL,
     template::condition_name,
-    types::{
-        MOST_DIGITS, TIMESTAMP, as_shown, canonical, common, decimal, digits, holds, is_numeric,
-        type_name, wall_clock,
-    },
+    types::{MOST_DIGITS, as_shown, canonical, common, holds, is_numeric, type_name},
 };
 
 /// A constant that outgrows its operands by more is not put in the plan, but made when the query runs,
@@ -132,7 +126,7 @@ pub(super) fn is_quoted(expr: &Expr) -> bool {
 }
 
 /// A quoted constant as the number that it would be without its quotes, but never an integer.
-fn quoted_decimal(expr: &Expr) -> Option<Expr> {
+pub(super) fn quoted_decimal(expr: &Expr) -> Option<Expr> {
     let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return None };
     let text = text.trim_ascii();
     let is_short = text.bytes().filter(u8::is_ascii_digit).count() <= MOST_DIGITS.into();
@@ -166,16 +160,6 @@ fn lists_more_places(expr: &Expr, scale: i8) -> bool {
     items.filter_map(|item| quoted_decimal(&lit(item))).any(|number| {
         !matches!(number, Expr::Literal(ScalarValue::Decimal128(_, _, own), _) if own <= scale)
     })
-}
-
-/// The type that a value has once `=` has compared it with another, which is the type of `nullif`.
-fn compared_as(own: &DataType, other: &DataType) -> DataType {
-    match (digits(own), other) {
-        _ if is_numeric(own) || is_numeric(other) => common(own, other).unwrap_or(own.clone()),
-        (Some(_), DataType::Float64) => DataType::Float64,
-        (Some((before, after)), DataType::Decimal128(..)) => decimal(before, after),
-        _ => own.clone(),
-    }
 }
 
 /// DataFusion calls it a bug of its own when some functions are given the wrong types.
@@ -415,7 +399,7 @@ impl<'a> Typer<'a> {
         Ok(if left == lit(op == Operator::Or) { left } else { guarded_logic(left, op, right) })
     }
 
-    fn case(&self, case: Case) -> Result<Expr> {
+    pub(super) fn case(&self, case: Case) -> Result<Expr> {
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for (when, then) in case.when_then_expr {
             conditions.push(Box::new(match &case.expr {
@@ -428,80 +412,5 @@ impl<'a> Typer<'a> {
         let mut results = self.unified(results)?.into_iter().map(Box::new);
         let branches = conditions.into_iter().zip(&mut results).collect();
         Ok(Expr::Case(Case::new(None, branches, results.next())))
-    }
-
-    pub(super) fn call(&self, call: Expr) -> Result<Expr> {
-        let Expr::ScalarFunction(ScalarFunction { func, mut args }) = call else { return Ok(call) };
-        let is_in_doubles = uses::asks_for_doubles(&func);
-        let func = if is_in_doubles { FUNCTIONS.scalars[func.name()].clone() } else { func };
-        let name = func.name();
-        if ["+", "-", "*", "/", "%", "nullif"].contains(&name) {
-            self.read_decimals(&mut args);
-        } else if let ("width_bucket", [numbers @ .., _]) = (name, &mut args[..]) {
-            self.read_decimals(numbers);
-        }
-        let mut given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
-        if !is_in_doubles && let Some(call) = self.numeric_call(name, &args, &given)? {
-            return Ok(call);
-        }
-        self.show_unless_chosen(name, &mut args, &mut given)?;
-        let wanted = scalar::operand_types(&func, &given)?;
-        match (name, &args[..]) {
-            _ if time::reads_clock(name) => return self.reading_of_clock(name),
-            ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
-            ("time_bucket", _) => return self.time_bucket(args, &given),
-            ("relabel", _) => return relabel(args.swap_remove(0), &given[1]),
-            ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
-            ("numeric", [text]) if let Some(decimal) = quoted_decimal(text) => return Ok(decimal),
-            ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {
-                let branch =
-                    |value: &Expr| (fold(value.clone().is_not_null()).into(), value.clone().into());
-                let otherwise = Some(last.clone().into());
-                return self.case(Case::new(None, firsts.iter().map(branch).collect(), otherwise));
-            }
-            ("coalesce", [only]) => return Ok(only.clone()),
-            ("nullif", [value, other]) => {
-                let branch = (other.clone().into(), lit(ScalarValue::Null).into());
-                let promoted = match is_quoted(value) {
-                    true => self.shared_type(&args)?,
-                    false => compared_as(&given[0], &given[1]),
-                };
-                let value = Some(Box::new(self.convert(value.clone(), &promoted)?));
-                return self.case(Case::new(value.clone(), vec![branch], value));
-            }
-            ("greatest" | "least", _) if given.iter().any(holds_interval) => {
-                let by_length =
-                    if name == "greatest" { "longest_interval" } else { "shortest_interval" };
-                return self.call(scalar::call(by_length, args));
-            }
-            ("array_to_string", _) if given.iter().any(|it| holds(it, DataType::is_temporal)) => {
-                return Err(unsupported("\"array_to_string\" does not take times; use string_agg"));
-            }
-            // The text of a time depends on its kind, which only typing knows.
-            ("||", _) if given.iter().any(DataType::is_temporal) => {
-                let text = |value| self.convert(value, &DataType::Utf8);
-                return self.call(func.call(args.into_iter().map(text).collect::<Result<_>>()?));
-            }
-            _ => {}
-        }
-        if !scalar::is_builtin(&func) {
-            return self.borrowed(ScalarFunction { func, args });
-        }
-        let are_wall_clock = time::are_wall_clock(&given);
-        for ((value, given), wanted) in args.iter_mut().zip(&given).zip(&wanted) {
-            if is_quoted(value) && are_wall_clock && *wanted == TIMESTAMP {
-                *value = self.convert(value.clone(), &wall_clock())?;
-            } else if is_quoted(value) {
-                *value = self.convert(value.clone(), wanted)?;
-            } else if *given == DataType::Utf8 && given != wanted && name != "numeric" {
-                return Err(bad_sql(format!("\"{name}\" needs {}, not TEXT", type_name(wanted))));
-            }
-        }
-        let mut call = ScalarFunction { func, args };
-        time::check_settings(&mut call, &wanted)?;
-        match self.call_in_zone(&call, &given, &wanted)? {
-            Some(call) => Ok(call),
-            None => self.with_kind(call, &given),
-        }
     }
 }

@@ -4,7 +4,9 @@
 //! to the root. Afterwards every conversion is explicit, an expression is one of the few kinds
 //! that `wire` can encode, and two ways to write a condition have become the same tree.
 
+mod arrays;
 mod bucket;
+mod calls;
 mod compare;
 mod erase;
 mod expr;
@@ -68,7 +70,7 @@ pub(crate) fn typed_with_kinds(
         let plan = numeric::shown(typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?)?;
         let fields = plan.schema().fields().iter();
         let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
-        Ok((crate::joins::first_matches_as_joins(erase::erase(plan)?)?, types))
+        Ok((crate::joins::without_laterals(erase::erase(plan)?)?, types))
     };
     let pass = Pass {
         shared_time: TIMESTAMP,

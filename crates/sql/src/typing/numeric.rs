@@ -37,8 +37,9 @@ use crate::{
 /// A function of packed numerics has this before the name of the function that it stands for.
 pub(super) const PREFIX: &str = "numeric ";
 
-/// The functions that hand on one of their arguments, whatever its type.
-const CHOOSING: [&str; 6] = ["cast", "coalesce", "nullif", "greatest", "least", "make_array"];
+/// The functions that only hand on or compare their arguments, whatever their type.
+const CHOOSING: [&str; 7] =
+    ["is_among", "cast", "coalesce", "nullif", "greatest", "least", "make_array"];
 const SUBSCRIPTS: [&str; 2] = ["array_element", "array_slice"];
 
 /// A call of the function of packed numerics that stands for the one with this name.

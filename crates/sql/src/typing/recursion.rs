@@ -30,6 +30,16 @@ pub(super) fn typed_recursion(
     if is_correlated(&static_term) || is_correlated(&recursive_term) {
         return Err(unsupported("a \"RECURSIVE\" query cannot read the row of another query"));
     }
+    for (term, may_read_itself) in [(&static_term, false), (&recursive_term, true)] {
+        with_work_table(LogicalPlan::clone(term), |scan| match &scan {
+            LogicalPlan::TableScan(own)
+                if may_read_itself && own.table_name.table().eq_ignore_ascii_case(&name) =>
+            {
+                Ok(scan)
+            }
+            _ => Err(unsupported(format!("\"{name}\" cannot read the recursive query around it"))),
+        })?;
+    }
     let first = typed(Arc::unwrap_or_clone(static_term))?;
     let term = without_coercions(Arc::unwrap_or_clone(recursive_term));
     let own_types = first.schema().fields().iter().map(|field| roomy(canonical(field.data_type())));

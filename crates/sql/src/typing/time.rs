@@ -71,7 +71,7 @@ impl Typer<'_> {
             ("timezone", _) if are_wall_clock(given) => {
                 return Ok(scalar::call("instant_in_zone", call.args));
             }
-            ("timezone", _) => true,
+            ("timezone" | "make_timestamp", _) => true,
             ("date_trunc", [_, _, _zone]) => false,
             // A date plus an interval is a wall-clock time too.
             ("+" | "-", _) => !given.contains(&TIMESTAMP),

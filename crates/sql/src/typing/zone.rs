@@ -100,6 +100,11 @@ impl Typer<'_> {
             "extract" | "date_part" | "to_char" => {
                 arguments[at] = self.convert(arguments[at].clone(), &wall_clock())?;
             }
+            "age" => {
+                let shown =
+                    arguments.into_iter().map(|instant| self.convert(instant, &wall_clock()));
+                arguments = shown.collect::<Result<_>>()?;
+            }
             "+" | "-" if wanted[1 - at] == INTERVAL && !is_only_time(&arguments[1 - at]) => {
                 let (instant, by) = (arguments.remove(at), arguments.remove(0));
                 let sign = lit(if name == "+" { 1i64 } else { -1 });

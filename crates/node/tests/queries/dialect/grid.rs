@@ -97,7 +97,6 @@ const REFUSED: &[&str] = &[
     "($A)[:$I]",
     "($A)[$I:]",
     "ARRAY[$A]",
-    "$A || $A",
     "$A || 'x'",
     "$A @> $A",
     "greatest($A, $A)",

@@ -109,7 +109,7 @@ pub(super) fn by_row_in_zone<A: Array + FromIterator<Option<T>> + 'static, T>(
 }
 
 /// The zone that an operand names in a row, or that lies so far east of Greenwich.
-pub(super) fn zone_of(call: &Call, at: usize, row: usize) -> Evaluated<Zone> {
+pub(in crate::scalar) fn zone_of(call: &Call, at: usize, row: usize) -> Evaluated<Zone> {
     let unknown = |name: &str| bad_value(format!("there is no time zone \"{name}\""));
     if *call.operand_type(at) != INTERVAL {
         return Zone::named(call.text(at, row)).ok_or_else(|| unknown(call.text(at, row)));

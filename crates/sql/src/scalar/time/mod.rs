@@ -6,6 +6,7 @@
 pub(super) mod bucket;
 pub(super) mod calendar;
 pub(super) mod extract;
+pub(super) mod fields;
 pub(super) mod interval;
 pub(super) mod local;
 pub(super) mod template;

@@ -1,0 +1,88 @@
+//! Finds the subqueries that read an outer row in ways that DataFusion cannot turn into joins: those
+//! that take [its first matches](super::first_matches), and those that [make rows of it](super::row_functions).
+
+use std::sync::Arc;
+
+use datafusion::{
+    common::tree_node::{Transformed, TransformedResult, TreeNode},
+    error::Result,
+    logical_expr::{Expr, Join, JoinType, LogicalPlan, expr_rewriter::NamePreserver},
+};
+
+use super::{
+    expressions::{columns_of, conjuncts, has_subquery, substitute},
+    first_matches::{FirstMatches, has_sort},
+    hidden::Names,
+    row_functions,
+};
+use crate::{subquery::lateral, typing::renamed};
+
+/// The typed plan without such subqueries. One of another form stays as it is.
+pub(crate) fn without_laterals(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut names = Names::default();
+    let rewritten = plan.transform_up_with_subqueries(|step| {
+        let joined = match &step {
+            LogicalPlan::Join(join) => match row_functions::applied(join, &mut names)? {
+                None => lateral_join(join, &mut names)?,
+                applied => applied,
+            },
+            LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Aggregate(_) => {
+                return with_values_joined(step, &mut names);
+            }
+            _ => None,
+        };
+        Ok(joined.map_or(Transformed::no(step), Transformed::yes))
+    });
+    rewritten.data()
+}
+
+fn lateral_join(join: &Join, names: &mut Names) -> Result<Option<LogicalPlan>> {
+    let keeps_unmatched = join.join_type == JoinType::Left;
+    let subquery =
+        lateral(&join.right).filter(|_| keeps_unmatched || join.join_type == JoinType::Inner);
+    let Some(subquery) = subquery else { return Ok(None) };
+    let Some(mut first) = FirstMatches::of(subquery, &join.left, names)? else { return Ok(None) };
+    let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
+    for condition in keys.chain(join.filter.clone().into_iter().flat_map(conjuncts)) {
+        first.afterwards.push(substitute(condition, join.right.schema(), &first.values)?);
+    }
+    let left = LogicalPlan::clone(&join.left);
+    let Some((joined, values)) = first.joined_to(left, keeps_unmatched, names)? else {
+        return Ok(None);
+    };
+    let columns = [columns_of(join.left.schema()), values].concat();
+    renamed(columns, Arc::new(joined), &join.schema).map(Some)
+}
+
+/// Joins each such subquery in a step's expressions to the step's input.
+fn with_values_joined(step: LogicalPlan, names: &mut Names) -> Result<Transformed<LogicalPlan>> {
+    let (schema, kept_names) = (step.schema().clone(), NamePreserver::new(&step));
+    let mut input = step.inputs()[0].clone();
+    let step = step.map_expressions(|expr| {
+        // A join would lose the order of sorted rows.
+        if !has_subquery(&expr) || matches!(expr, Expr::GroupingSet(_)) || has_sort(&input) {
+            return Ok(Transformed::no(expr));
+        }
+        let name = kept_names.save(&expr);
+        let expr = expr.transform_up(|node| {
+            if let Expr::ScalarSubquery(value) = &node
+                && let Some(first @ FirstMatches { count: 1, .. }) =
+                    FirstMatches::of(&value.subquery, &input, names)?
+                && let Some((joined, mut values)) = first.joined_to(input.clone(), true, names)?
+            {
+                input = joined;
+                return Ok(Transformed::yes(values.swap_remove(0)));
+            }
+            Ok(Transformed::no(node))
+        })?;
+        Ok(expr.update_data(|expr| name.restore(expr)))
+    })?;
+    if !step.transformed {
+        return Ok(step);
+    }
+    let step = step.data.map_children(|_| Ok(Transformed::yes(input.clone()))).data()?;
+    Ok(Transformed::yes(match step {
+        LogicalPlan::Filter(_) => renamed(columns_of(&schema), Arc::new(step), &schema)?,
+        _ => step,
+    }))
+}

@@ -1,0 +1,95 @@
+//! What planning makes of a statement's text.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Right, TableId, TableSpec};
+
+use crate::{Delete, Insert, Query};
+
+/// What some SQL asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Statement {
+    /// `CREATE TABLE`.
+    CreateTable {
+        /// What it declares.
+        spec: TableSpec,
+        /// Whether a table of that name is no error.
+        if_not_exists: bool,
+    },
+    /// `DROP TABLE`.
+    DropTable {
+        /// The table.
+        name: String,
+        /// Whether its absence is no error.
+        if_exists: bool,
+        /// Whether it is deleted at once, with no grace period.
+        purge: bool,
+    },
+    /// `UNDROP TABLE`, with the table's name.
+    UndropTable(String),
+    /// `ALTER TABLE`.
+    AlterTable {
+        /// The table.
+        id: TableId,
+        /// How often it had been altered before.
+        alterations: usize,
+        /// Its new declaration.
+        spec: TableSpec,
+        /// The name, the former query and the new query of each of its views.
+        views: Vec<(String, String, String)>,
+    },
+    /// A statement that stands for these, in one transaction, and the right that they take.
+    Several(Right, Vec<String>),
+    /// A statement that finds nothing to change.
+    Nothing,
+    /// `INSERT`.
+    Insert(Insert),
+    /// `CREATE MATERIALIZED VIEW`.
+    CreateView {
+        /// The view.
+        name: String,
+        /// The table that it summarises.
+        table: TableId,
+        /// How often that table has been altered.
+        alterations: usize,
+        /// Its query, from which [`Planner::view_fragment`] can make a fragment.
+        select: String,
+        /// Whether a view of that name is no error.
+        if_not_exists: bool,
+    },
+    /// `CREATE [OR REPLACE] VIEW`.
+    CreatePlainView {
+        /// The view.
+        name: String,
+        /// Its query.
+        select: String,
+        /// The tables and views that it reads, also by way of other views.
+        reads: BTreeSet<String>,
+        /// Whether it takes the place of a plain view of that name.
+        or_replace: bool,
+        /// Whether a view of that name is no error.
+        if_not_exists: bool,
+    },
+    /// `DROP [MATERIALIZED] VIEW`.
+    DropView {
+        /// The view.
+        name: String,
+        /// Whether its absence is no error.
+        if_exists: bool,
+    },
+    /// `DELETE` or `TRUNCATE`.
+    Delete(Delete),
+    // A plan stays in its sandbox. Serde numbers variants rightly only if the skipped ones come last.
+    /// A query.
+    #[serde(skip)]
+    Query(Query),
+    /// `EXPLAIN`.
+    #[serde(skip)]
+    Explain {
+        /// Whether the query is to be run as well.
+        analyze: bool,
+        /// The query.
+        query: Query,
+    },
+}

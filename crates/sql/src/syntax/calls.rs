@@ -1,0 +1,148 @@
+//! Spells out the calls that stand for something longer: those with named or omitted arguments, and
+//! those whose arguments DataFusion wants to be constants.
+
+use std::ops::ControlFlow;
+
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{
+        self, BinaryOperator, CaseWhen, Expr, Function, FunctionArg, FunctionArgExpr,
+        FunctionArguments, TableFactor, Value, helpers::attached_token::AttachedToken,
+    },
+};
+
+use super::{call, name_of, number, parse_query, parts_of, sql_of};
+use crate::{
+    error::bad_sql,
+    walk::{Walk, walk_expressions},
+};
+
+/// What a call stands for.
+pub(super) fn spell_out(function: Function) -> Result<Expr> {
+    let name = parts_of(&function.name).concat();
+    let given = match &function.args {
+        FunctionArguments::List(list) => list.args.as_slice(),
+        _ => &[],
+    };
+    let plain = given.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+        _ => None,
+    });
+    let with = |arguments: Vec<Expr>| with_arguments(function.clone(), arguments);
+    Ok(match (name.as_str(), &plain.collect::<Option<Vec<_>>>().unwrap_or_default()[..]) {
+        // Typing knows the last three by their types.
+        ("time_bucket", _) => {
+            let names = ["bucket_width", "ts", "timezone", "origin", "offset"];
+            with(in_places(&name, given, &names)?.into_iter().flatten().collect())
+        }
+        ("make_interval", _) => {
+            let names = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+            with(
+                in_places(&name, given, &names)?
+                    .into_iter()
+                    .map(|it| it.unwrap_or(number("0")))
+                    .collect(),
+            )
+        }
+        ("age", &[since]) => with(vec![call("current_date", Vec::new()), since.clone()]),
+        ("generate_series", values) => {
+            call("unnest", vec![call("series_array", values.iter().copied().cloned().collect())])
+        }
+        ("lag" | "lead", &[value, offset, default])
+            if varies(default) && function.null_treatment.is_none() =>
+        {
+            let has_row = with(vec![Expr::value(Value::Boolean(true)), offset.clone()]);
+            case(has_row, with(vec![value.clone(), offset.clone()]), Some(default.clone()))
+        }
+        // All the percentiles share one state. Of no values there is no array.
+        ("percentile_cont" | "percentile_disc", [Expr::Array(shares)])
+            if !shares.elem.is_empty() =>
+        {
+            let elem = Vec::from_iter(shares.elem.iter().map(|share| with(vec![share.clone()])));
+            case(
+                Expr::IsNotNull(elem[0].clone().into()),
+                Expr::Array(ast::Array { elem, named: true }),
+                None,
+            )
+        }
+        _ => Expr::Function(function),
+    })
+}
+
+/// `value = ANY(array)`, or `value <> ALL(array)` if negated, for an array that is not written out.
+pub(super) fn among_items(value: Expr, array: Expr, negated: bool) -> Expr {
+    let sought = Expr::Array(ast::Array { elem: vec![value], named: true });
+    let left = call("is_among", vec![sought, array]).into();
+    let right = Expr::value(Value::Boolean(negated)).into();
+    Expr::Nested(Expr::BinaryOp { left, op: BinaryOperator::NotEq, right }.into())
+}
+
+/// Makes a lateral subquery of a `generate_series` in `FROM` whose arguments are not all constants.
+pub(super) fn spell_out_series(from: &mut TableFactor) -> Result<()> {
+    let (name, arguments, alias) = match &*from {
+        TableFactor::Table { name, args: Some(args), alias, .. } => (name, &args.args, alias),
+        TableFactor::Function { name, args, alias, .. } => (name, args, alias),
+        _ => return Ok(()),
+    };
+    if parts_of(name).last().is_some_and(|it| it == "generate_series") && varies(arguments) {
+        let arguments = Vec::from_iter(arguments.iter().map(sql_of)).join(", ");
+        let subquery = parse_query(&format!("SELECT generate_series({arguments})"))?;
+        *from =
+            TableFactor::Derived { lateral: true, subquery, alias: alias.clone(), sample: None };
+    }
+    Ok(())
+}
+
+/// Whether it reads a column or has a subquery.
+fn varies(part: &impl Walk) -> bool {
+    let search = walk_expressions(part, |node| match node {
+        Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Subquery(_) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    search.is_break()
+}
+
+/// The argument for each of a function's parameters, where the call has one.
+fn in_places(function: &str, given: &[FunctionArg], names: &[&str]) -> Result<Vec<Option<Expr>>> {
+    let mut placed = vec![None; names.len()];
+    for (at, argument) in given.iter().enumerate() {
+        let (place, value) = match argument {
+            FunctionArg::Unnamed(value) => (Some(at), value),
+            FunctionArg::Named { name, arg, .. }
+            | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => {
+                (names.iter().position(|it| *it == name_of(name)), arg)
+            }
+            FunctionArg::ExprNamed { arg, .. } => (None, arg),
+        };
+        match (place.and_then(|at| placed.get_mut(at)), value) {
+            (Some(free @ None), FunctionArgExpr::Expr(value)) => *free = Some(value.clone()),
+            _ => {
+                return Err(bad_sql(format!(
+                    "\"{function}\" takes {}, each once",
+                    names.join(", ")
+                )));
+            }
+        }
+    }
+    Ok(placed)
+}
+
+fn with_arguments(mut function: Function, arguments: Vec<Expr>) -> Expr {
+    if let FunctionArguments::List(list) = &mut function.args {
+        let unnamed = |value| FunctionArg::Unnamed(FunctionArgExpr::Expr(value));
+        list.args = arguments.into_iter().map(unnamed).collect();
+    }
+    Expr::Function(function)
+}
+
+fn case(condition: Expr, result: Expr, otherwise: Option<Expr>) -> Expr {
+    Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: None,
+        conditions: vec![CaseWhen { condition, result }],
+        else_result: otherwise.map(Box::new),
+    }
+}

@@ -1,0 +1,117 @@
+//! The rule for a call of a function or of an arithmetic operator.
+
+use arrow::datatypes::DataType;
+use datafusion::{
+    common::ScalarValue,
+    error::Result,
+    logical_expr::{Case, Expr, expr::ScalarFunction, lit},
+};
+
+use super::{
+    Typer,
+    expr::{is_quoted, quoted_decimal},
+    fold,
+    intervals::holds_interval,
+    relabel, time, uses,
+};
+use crate::{
+    error::{bad_sql, unsupported},
+    names::FUNCTIONS,
+    scalar,
+    types::{TIMESTAMP, common, decimal, digits, holds, is_numeric, type_name, wall_clock},
+};
+
+/// The type that a value has once `=` has compared it with another, which is the type of `nullif`.
+fn compared_as(own: &DataType, other: &DataType) -> DataType {
+    match (digits(own), other) {
+        _ if is_numeric(own) || is_numeric(other) => common(own, other).unwrap_or(own.clone()),
+        (Some(_), DataType::Float64) => DataType::Float64,
+        (Some((before, after)), DataType::Decimal128(..)) => decimal(before, after),
+        _ => own.clone(),
+    }
+}
+
+impl Typer<'_> {
+    pub(super) fn call(&self, call: Expr) -> Result<Expr> {
+        let Expr::ScalarFunction(ScalarFunction { func, mut args }) = call else { return Ok(call) };
+        let is_in_doubles = uses::asks_for_doubles(&func);
+        let func = if is_in_doubles { FUNCTIONS.scalars[func.name()].clone() } else { func };
+        let name = func.name();
+        if ["+", "-", "*", "/", "%", "nullif"].contains(&name) {
+            self.read_decimals(&mut args);
+        } else if let ("width_bucket", [numbers @ .., _]) = (name, &mut args[..]) {
+            self.read_decimals(numbers);
+        }
+        let mut given = args.iter().map(|value| self.type_of(value)).collect::<Result<Vec<_>>>()?;
+        if !is_in_doubles && let Some(call) = self.numeric_call(name, &args, &given)? {
+            return Ok(call);
+        }
+        self.show_unless_chosen(name, &mut args, &mut given)?;
+        let wanted = scalar::operand_types(&func, &given)?;
+        match (name, &args[..]) {
+            _ if time::reads_clock(name) => return self.reading_of_clock(name),
+            ("cast", _) => return self.convert(args.swap_remove(0), &given[1]),
+            ("time_bucket", _) => return self.time_bucket(args, &given),
+            ("relabel", _) => return relabel(args.swap_remove(0), &given[1]),
+            ("||" | "array_cat", _) if given.iter().any(|own| matches!(own, DataType::List(_))) => {
+                return self.joined_arrays(args);
+            }
+            ("is_among", _) => return self.is_among(args),
+            ("series_array", _) => return self.series_array(args, &given),
+            ("make_timestamptz", fields) if fields.len() == 6 => {
+                return self.convert(self.call(scalar::call("make_timestamp", args))?, &TIMESTAMP);
+            }
+            ("date", _) => return self.convert(args.swap_remove(0), &DataType::Date32),
+            ("numeric", [text]) if let Some(decimal) = quoted_decimal(text) => return Ok(decimal),
+            ("coalesce", [firsts @ .., last]) if !firsts.is_empty() => {
+                let branch =
+                    |value: &Expr| (fold(value.clone().is_not_null()).into(), value.clone().into());
+                let otherwise = Some(last.clone().into());
+                return self.case(Case::new(None, firsts.iter().map(branch).collect(), otherwise));
+            }
+            ("coalesce", [only]) => return Ok(only.clone()),
+            ("nullif", [value, other]) => {
+                let branch = (other.clone().into(), lit(ScalarValue::Null).into());
+                let promoted = match is_quoted(value) {
+                    true => self.shared_type(&args)?,
+                    false => compared_as(&given[0], &given[1]),
+                };
+                let value = Some(Box::new(self.convert(value.clone(), &promoted)?));
+                return self.case(Case::new(value.clone(), vec![branch], value));
+            }
+            ("greatest" | "least", _) if given.iter().any(holds_interval) => {
+                let by_length =
+                    if name == "greatest" { "longest_interval" } else { "shortest_interval" };
+                return self.call(scalar::call(by_length, args));
+            }
+            ("array_to_string", _) if given.iter().any(|it| holds(it, DataType::is_temporal)) => {
+                return Err(unsupported("\"array_to_string\" does not take times; use string_agg"));
+            }
+            // The text of a time depends on its kind, which only typing knows.
+            ("||", _) if given.iter().any(DataType::is_temporal) => {
+                let text = |value| self.convert(value, &DataType::Utf8);
+                return self.call(func.call(args.into_iter().map(text).collect::<Result<_>>()?));
+            }
+            _ => {}
+        }
+        if !scalar::is_builtin(&func) {
+            return self.borrowed(ScalarFunction { func, args });
+        }
+        let are_wall_clock = time::are_wall_clock(&given);
+        for ((value, given), wanted) in args.iter_mut().zip(&given).zip(&wanted) {
+            if is_quoted(value) && are_wall_clock && *wanted == TIMESTAMP {
+                *value = self.convert(value.clone(), &wall_clock())?;
+            } else if is_quoted(value) {
+                *value = self.convert(value.clone(), wanted)?;
+            } else if *given == DataType::Utf8 && given != wanted && name != "numeric" {
+                return Err(bad_sql(format!("\"{name}\" needs {}, not TEXT", type_name(wanted))));
+            }
+        }
+        let mut call = ScalarFunction { func, args };
+        time::check_settings(&mut call, &wanted)?;
+        match self.call_in_zone(&call, &given, &wanted)? {
+            Some(call) => Ok(call),
+            None => self.with_kind(call, &given),
+        }
+    }
+}
