@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tallyfold_ledger::IdentitySet;
+use tallyfold_ledger::{IdentitySet, OLD_BACKUP_NOTE};
 use tallyfold_model::{
     Amount, Code, Error, InheritedLoss, Result, RetentionWatermark, Snapshot, Table, TableId,
     TableSpec, ZoneMap,
@@ -148,7 +148,13 @@ impl Manifest {
         if checksum != format!("{:016x}", xxh3_64(&compact(backup.get()))) {
             return Err(Error::corrupt("it is damaged: its checksum does not match"));
         }
-        serde_json::from_str(backup.get()).map_err(damaged)
+        let mut manifest: Self = serde_json::from_str(backup.get()).map_err(damaged)?;
+        for table in &mut manifest.tables {
+            if format <= 2 && table.spec.time_column.is_some() {
+                table.offsets.insert(OLD_BACKUP_NOTE.into(), 1);
+            }
+        }
+        Ok(manifest)
     }
 }
 

@@ -30,7 +30,7 @@ use tallyfold_model::{Predicate, Result, Table};
 use tallyfold_store::CompilePredicate;
 
 pub use bases::DeltaBases;
-pub use check::{Format, check, conform, require_one_parquet_file};
+pub use check::{CsvRecords, Format, check, conform, parse_timestamp, require_one_parquet_file};
 pub use controller::{
     ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, PlacementController,
     erasure::ProbeKeyErasure,

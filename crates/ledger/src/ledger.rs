@@ -251,9 +251,12 @@ impl Ledger {
     }
 
     /// The newest time in any batch that a table has had, if it was made before the upgrade to format 4.
-    /// A restored table is new, and only the note that its backup had shows otherwise.
+    /// A restored table is new, and only a note among its offsets shows otherwise.
     pub fn newest_time_if_old(&self, table: &Table) -> Option<i64> {
-        let is_noted = self.offsets(table.id).contains_key(crate::UPGRADE_NOTE);
+        let offsets = self.offsets(table.id);
+        let is_noted = [crate::UPGRADE_NOTE, crate::OLD_BACKUP_NOTE]
+            .iter()
+            .any(|&it| offsets.contains_key(it));
         self.0.state(|state| {
             let newest = state.newest_time(table);
             if is_noted {

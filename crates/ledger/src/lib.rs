@@ -50,8 +50,8 @@ pub use ledger::Ledger;
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep, Fences,
-    Offset, Offsets, Outcome, RemainingKeys, ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE,
-    conflict, has_capacity_for, too_old,
+    OLD_BACKUP_NOTE, Offset, Offsets, Outcome, RemainingKeys, ShardStatus, Staged, Step,
+    Transaction, UPGRADE_NOTE, conflict, has_capacity_for, too_old,
 };
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};

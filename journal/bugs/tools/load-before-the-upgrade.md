@@ -1,6 +1,6 @@
 # tools/load-before-the-upgrade
 
-**Refused in the usual case, and otherwise open.** What is left of [load-revives-expired](load-revives-expired.md) and [load-old-name-is-lost](load-old-name-is-lost.md). No row counts twice, but removed ones may come back.
+**Refused.** The [last section](#closing-the-rest) tells how the gaps below were closed. What is left of [load-revives-expired](load-revives-expired.md) and [load-old-name-is-lost](load-old-name-is-lost.md). No row counts twice, but removed ones may come back.
 
 **Showed.** A file that 516628f had loaded grew by a fresh row after its batch had expired. Its next load brought the expired row back.
 
@@ -32,3 +32,14 @@ The shorter copy is not refused either: that would refuse each new file that is 
 **Attack.** An independent check loaded into a folder of 516628f with a token that may only write one table, from pipes, by four rivals at once, in many batches, again after a refusal, and after `TRUNCATE`. No table of a new cluster was taken for old, also after a restart. The offset survived a backup and a restore. Two things broke, and are mended:
 a restored table let the rows back although it had that offset, and every load failed if the offset was refused, as in a table that has 65,536 others. Such a load now goes by the table's newest row, which refuses no fewer files.
 Another independent check read those two changes, also for a restored table without rows or a floor, and did not break them.
+
+## Closing the rest
+
+Each gap was left because a refusal seemed to leave a sound load no way in. A flag of its own gives that way, so all four are refused now.
+
+- A table with times that is restored from a backup of format 1 or 2 gets the offset `load~old-backup`, and counts as old. Making up `load~upgrade` from the clock was weighed, but a row may be ahead of the clock.
+- `--as` and `--another` no longer excuse the doubt. Only `--never-loaded` does.
+- Every batch that is not yet saved is checked, also in a known file. So a file whose later batches have expired is refused, and so is a log that grows by a row from before the upgrade and below the watermark.
+- A file that is shorter than a removed first batch with a mangled name is refused until `--as` names it.
+
+The first two are in `load::again`, where the expected failure now restores a real backup by febcaf38. The last two have no test of their own.

@@ -17,8 +17,8 @@ use super::{
 pub(super) fn read(table: &TableSpec, body: &[u8], mut budget: Budget) -> Result<Vec<ArrayRef>> {
     let mut builders: Vec<_> = table.columns.iter().map(ColumnBuilder::new).collect();
     let body = without_byte_order_mark(body);
-    let text = utf8_prefix(body);
-    let mut fields = Fields { rest: text, is_cut_short: text.len() < body.len() };
+    let mut fields = Fields::new(body, b',');
+    let text = fields.rest;
     // Most likely the client has lost the body. Saving no rows would use up the batch's identity.
     if fields.is_at_end() {
         return Err(bad("the body is empty: a CSV batch needs at least its header"));
@@ -88,7 +88,51 @@ impl<'a> Header<'a> {
     }
 }
 
+/// Splits CSV as a batch is split, but by any delimiter.
+pub struct CsvRecords<'a> {
+    fields: Fields<'a>,
+    skips_spaces: bool,
+    bytes_read: usize,
+    lines_read: u64,
+}
+
+impl<'a> CsvRecords<'a> {
+    /// The delimiter is ASCII. With `skips_spaces`, those at the start of a field are no part of it.
+    pub fn new(text: &'a [u8], delimiter: u8, skips_spaces: bool) -> Self {
+        Self { fields: Fields::new(text, delimiter), skips_spaces, bytes_read: 0, lines_read: 0 }
+    }
+
+    /// Fills `record` with the next one's fields, of which NULL is `None`, and says whether there was
+    /// one. After an error it has the fields before the bad one.
+    pub fn read(&mut self, record: &mut Vec<Option<Cow<'a, str>>>) -> Result<bool> {
+        record.clear();
+        let before = self.fields.rest;
+        let mut has_ended = self.fields.is_at_end();
+        while !has_ended {
+            while self.skips_spaces && self.fields.take(' ') {}
+            let field = self.fields.next()?;
+            record.push(field.value);
+            has_ended = field.ends_row;
+        }
+        let read = &before.as_bytes()[..before.len() - self.fields.rest.len()];
+        self.bytes_read += read.len();
+        self.lines_read += memchr_iter(b'\n', read).count() as u64;
+        Ok(!record.is_empty())
+    }
+
+    /// Where the next record begins.
+    pub fn bytes_read(&self) -> usize {
+        self.bytes_read
+    }
+
+    /// How many lines come before the next record.
+    pub fn lines_read(&self) -> u64 {
+        self.lines_read
+    }
+}
+
 struct Fields<'a> {
+    delimiter: u8,
     /// What is left of the body, as far as that is UTF-8. One check of it all is far faster than one
     /// for each field.
     rest: &'a str,
@@ -102,6 +146,11 @@ struct Field<'a> {
 }
 
 impl<'a> Fields<'a> {
+    fn new(body: &'a [u8], delimiter: u8) -> Self {
+        let rest = utf8_prefix(body);
+        Self { delimiter, rest, is_cut_short: rest.len() < body.len() }
+    }
+
     fn is_at_end(&self) -> bool {
         self.rest.is_empty() && !self.is_cut_short
     }
@@ -111,7 +160,7 @@ impl<'a> Fields<'a> {
         let value = if self.take('"') {
             Some(self.rest_of_quoted()?)
         } else {
-            let end = match memchr3(b',', b'\n', b'\r', self.rest.as_bytes()) {
+            let end = match memchr3(self.delimiter, b'\n', b'\r', self.rest.as_bytes()) {
                 None if self.is_cut_short => return Err(not_utf8()),
                 end => end.unwrap_or(self.rest.len()),
             };
@@ -119,7 +168,8 @@ impl<'a> Fields<'a> {
             (value, self.rest) = self.rest.split_at(end);
             (!value.is_empty()).then_some(value.into())
         };
-        let ends_row = !self.take(',');
+        let ends_row = self.rest.as_bytes().first() != Some(&self.delimiter);
+        self.rest = &self.rest[usize::from(!ends_row)..];
         if ends_row && !self.is_at_end() && !self.take_line_end() {
             return Err(bad("a comma or the line's end must follow the field"));
         }

@@ -30,7 +30,9 @@ use tallyfold_host::job;
 use tallyfold_model::{Code, Column, Error, Result, TableSpec};
 
 use self::parquet::Int96;
-pub use self::parquet::require_one_parquet_file;
+pub use self::{
+    csv::CsvRecords, parquet::require_one_parquet_file, text::timestamp as parse_timestamp,
+};
 
 /// How a batch's rows are written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -60,7 +60,7 @@ pub use homes::{Homes, Stream};
 pub use keys::{KeySpans, RemainingKeys};
 pub(crate) use losses::overtaken;
 pub(crate) use offsets::wrong_offset;
-pub use offsets::{Advance, Offset, Offsets, UPGRADE_NOTE};
+pub use offsets::{Advance, OLD_BACKUP_NOTE, Offset, Offsets, UPGRADE_NOTE};
 pub use records::{Record, Recorded, Records};
 pub use removals::{ErasureStep, has_capacity_for};
 pub use staged::Staged;

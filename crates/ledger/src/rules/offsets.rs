@@ -19,6 +19,10 @@ const MOST_OFFSETS_OF_A_TABLE: usize = 65_536;
 /// The producer whose offset is a time in microseconds, beyond all of a table's rows from before the upgrade.
 pub const UPGRADE_NOTE: &str = "load~upgrade";
 
+/// The producer that has an offset in a table from a backup of format 1 or 2, which does not say which
+/// release loaded its rows.
+pub const OLD_BACKUP_NOTE: &str = "load~old-backup";
+
 /// The offsets of one table, by producer. Cheap to clone.
 pub type Offsets = SharedMap<String, Offset>;
 

@@ -102,10 +102,8 @@ impl Iterator for Cutter {
 mod tests {
     use std::io::{BufReader, Read};
 
-    use tallyfold_ingest::Format;
-
     use super::*;
-    use crate::load::text::Text;
+    use crate::load::{input::Input, text::Text};
 
     #[test]
     fn a_reader_that_panics_has_not_come_to_the_end() {
@@ -115,7 +113,8 @@ mod tests {
                 panic!("malformed")
             }
         }
-        let text = Text::new(BufReader::new(b"n\n1\n".chain(Panicking)), Format::Csv).unwrap();
+        let dialect = Input::of_bytes(b"n\n").unwrap().dialect;
+        let text = Text::new(BufReader::new(b"n\n1\n".chain(Panicking)), dialect).unwrap();
         let pieces = Vec::from_iter(Cutter::new(Box::new(text), 1, Record::default()));
         assert!(matches!(pieces[..], [Err(_)]));
     }

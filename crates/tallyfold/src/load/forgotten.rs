@@ -1,7 +1,7 @@
-//! The files that an earlier version may have loaded, and of which no batch is left.
+//! The rows that an earlier version may have loaded, and whose batch has expired.
 //!
-//! That version marked no cuts, so such a file looks new, and its expired rows would come back in one
-//! batch with newer ones. It can only begin with a time that has expired, and that is no newer than the
+//! That version marked no cuts, so such rows look new, and would come back in one batch with
+//! newer ones. That batch can only begin with a time that has expired, and that is no newer than the
 //! table was at the upgrade. The first load after that notes how new it is, as a producer's offset.
 
 use anyhow::{Result, ensure};
@@ -42,19 +42,15 @@ impl Forgotten {
         Ok(Some(Self { time_column, below, limit: RetentionWatermark(limit) }))
     }
 
-    /// Whether the table would not take a batch anyway.
-    pub fn is_too_old(&self, batch: &Batch) -> bool {
-        self.limit.is_above(TimeSpan::of(batch.values.column(self.time_column)))
-    }
-
-    /// Fails if the first batch of a file that is not too old may begin with rows that have expired.
+    /// Fails if a batch that is not saved, and that the table would take, may begin with expired rows.
     pub fn check(&self, batch: &Batch) -> Result<()> {
         let times = batch.values.column(self.time_column);
         let first = (0..times.len()).find_map(|row| TimeSpan::of(&times.slice(row, 1)));
         ensure!(
-            first.is_none_or(|it| it.first >= self.below),
+            self.limit.is_above(TimeSpan::of(times))
+                || first.is_none_or(|it| it.first >= self.below),
             "{} begin with rows that may have been loaded before the upgrade, and have expired.\n\
-             If this file has never been loaded, add --another. If it has, first load a copy of it, \
+             If they have never been loaded, add --never-loaded. If they have, first load a copy of the file, \
              under the same name, that ends where it did then.",
             batch.place,
         );

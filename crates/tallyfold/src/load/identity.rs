@@ -227,7 +227,7 @@ impl Saved {
     /// A first row without its line break may be half of one. Such a file gets an identity that says so,
     /// which it keeps once the row has grown, unless it is said to be `another` before then.
     pub fn source(&self, name: &str, first_row: &FirstRow, is_another: bool) -> Source {
-        let FirstRow { text, is_open } = first_row;
+        let FirstRow { text, is_open, .. } = first_row;
         let whole = Source::new(name, text);
         let is_known = |source: &Source| self.files.contains_key(source);
         if let Some(known) = [Source::hashing(name, text), whole.clone()].into_iter().find(is_known)

@@ -8,71 +8,71 @@
 //! 3. sends the saved ones again, which makes the cluster compare them with what it has;
 //! 4. and only then sends the new ones.
 
+mod content;
 mod create;
 mod cutter;
+mod dialect;
+mod folders;
 mod forgotten;
+mod guess;
 mod identity;
 mod input;
 mod parquet;
 mod piece;
+mod recognition;
 mod send;
 mod stub;
 mod text;
 
-use std::{cell::RefCell, collections::BTreeMap, iter, path::PathBuf, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
-use arrow::{
-    array::{RecordBatch, UInt32Array},
-    compute::{concat_batches, take_record_batch},
-    ipc::reader::StreamReader,
-};
+use anyhow::{Context, Result, bail};
+use arrow::array::RecordBatch;
 use indicatif::ProgressDrawTarget;
-use tallyfold_client::{Client, Gateways};
+use tallyfold_client::Gateways;
 use tallyfold_model::BatchId;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 pub use self::identity::{LISTING_TIMEOUT, was_saved_with};
 use self::{
-    cutter::{Cutter, MOST_ROWS},
     forgotten::Forgotten,
-    identity::{Record, Saved, Source, Span, in_doubt},
-    input::{FirstRow, Format, Input},
+    identity::{Saved, Source},
+    input::Input,
     send::Load,
-    stub::may_be_cut_from,
 };
 use crate::connect::{self, Connection, KnownTable};
 
 const MOST_JOBS: usize = 32;
-/// A load that has claimed a file is taken to have stopped if so many listings lack its first batch.
-const MOST_LOOKS: u32 = 12;
-const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
-#[command(after_help = "A file is known by its name and its first row. Loading it again adds \
-    only the rows that are not there yet, so an interrupted load can simply be repeated.")]
+#[command(
+    after_help = "A file is known by its name, its first row, and folders such as meter=2/. \
+    Loading it again adds only the rows that are not there yet, so an interrupted load can simply be repeated."
+)]
 pub struct Args {
     /// The table to add to
     table: String,
-    /// CSV with a header, NDJSON (both may be gzipped) or Parquet; - is standard input
+    /// CSV, NDJSON or Parquet, which may be packed with gzip or zstd; - is standard input
     #[arg(value_name = "FILE", default_value = "-")]
     files: Vec<PathBuf>,
     #[command(flatten)]
     create: create::Args,
-    /// The files' format [default: by their first bytes]
-    #[arg(long, value_enum)]
-    format: Option<Format>,
     /// Know the files by another name; a new one adds their rows again
     #[arg(long = "as", value_name = "NAME")]
     alias: Option<String>,
-    /// Take a file as new, though one of its name had another first row, or its rows may have expired
+    /// Take a file as new, though one of its name had another first row
     #[arg(long)]
     another: bool,
+    /// Save rows that are old enough to have been loaded by a release before febcaf38, and to have expired
+    #[arg(long)]
+    never_loaded: bool,
     /// How many batches are sent at once
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=MOST_JOBS as i64))]
     jobs: u8,
     #[command(flatten)]
     connect: connect::Args,
+    #[command(flatten)]
+    dialect: dialect::Args,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -81,21 +81,29 @@ pub async fn run(args: Args) -> Result<()> {
     for path in args.files.iter().filter(|path| !input::is_stdin(path)) {
         path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
     }
-    let mut inputs = args.files.iter().map(|path| Input::open(path, args.format));
-    let first = inputs.next().expect("there is a default")?;
-    let table = Arc::new(create::table(&connection, &args.table, &args.create, &first).await?);
+    let mut inputs = args.files.iter().map(|path| Input::open(path, &args.dialect));
+    let mut first = inputs.next().expect("there is a default")?;
+    let table = create::table(&connection, &args.table, &args.create, &args.dialect, &mut first);
+    let table = Arc::new(table.await?);
     let mut saved = Saved::list(&connection, &table.spec.name).await?;
     let loader = Loader {
-        forgotten: Forgotten::of(&connection, &table).await?,
+        forgotten: Forgotten::of(&connection, &table).await?.filter(|_| !args.never_loaded),
         table,
         gateways: Gateways::new(connection.clients),
         jobs: args.jobs.into(),
         alias: args.alias,
         may_share_names: args.another,
         fetched: RefCell::default(),
+        taken_without_folders: RefCell::default(),
     };
     for input in [Ok(first)].into_iter().chain(inputs) {
-        loader.load(input?, &mut saved).await?;
+        let mut input = input?;
+        input.find_dialect(&args.dialect, Some(&loader.table.spec))?;
+        let (shown, dialect) = (input.shown.clone(), input.dialect.clone());
+        let summary = loader.load(input, &mut saved).await;
+        // Only now is it known which words have stood for NULL.
+        eprintln!("{shown}: read as {dialect}");
+        println!("{shown}: {}", summary.context(shown.clone())?);
     }
     Ok(())
 }
@@ -109,233 +117,35 @@ struct Loader {
     may_share_names: bool,
     /// What [`Self::first_row_of`] has found.
     fetched: RefCell<BTreeMap<BatchId, (Option<RecordBatch>, u64)>>,
+    /// For each file that was loaded without its folders, the first row of the one that this run
+    /// has taken for it.
+    taken_without_folders: RefCell<BTreeMap<Source, Vec<u8>>>,
 }
 
 impl Loader {
-    async fn load(&self, input: Input, saved: &mut Saved) -> Result<()> {
-        let (began, shown) = (Instant::now(), input.shown.clone());
-        let Some(first_row) = input.first_row(&self.table.spec).context(shown.clone())? else {
-            println!("{shown}: no rows");
-            return Ok(());
+    /// Gives a summary of what has become of the file's rows.
+    async fn load(&self, input: Input, saved: &mut Saved) -> Result<String> {
+        let began = Instant::now();
+        let Some(first_row) = input.first_row(&self.table.spec)? else {
+            return Ok("no rows".into());
         };
         let name = self.alias.as_deref().unwrap_or(&input.name);
-        let source = self.identify(&input, name, &first_row, saved).await.context(shown.clone())?;
-        let is_unknown = !saved.knows(&source);
-        if is_unknown {
-            self.claim(&input, &source, &first_row, saved).await.context(shown.clone())?;
+        let first_row = self.as_first_loaded(&input, name, first_row, saved).await?;
+        let source = self.identify(&input, name, &first_row, saved).await?;
+        if !saved.knows(&source) {
+            self.claim(&input, &source, &first_row, saved).await?;
         }
-        let (rows, progress) = input.rows().context(shown.clone())?;
+        let (rows, progress) = input.rows()?;
         progress.set_draw_target(ProgressDrawTarget::stderr());
         progress.enable_steady_tick(Duration::from_millis(100));
         let load = Load::new(self, source.clone(), saved.record(&source), progress.clone());
-        let may_be_old = is_unknown && !self.may_share_names && self.alias.is_none();
-        let forgotten = self.forgotten.filter(|_| may_be_old);
-        let outcome = load.send_all(rows, forgotten, saved.record_mut(&source)).await;
+        let outcome = load.send_all(rows, saved.record_mut(&source)).await;
         progress.finish_and_clear();
         let summary = load.summary();
         if let Err(error) = outcome {
-            bail!("{shown}: {error:#}\n{summary}. Running this again never counts a row twice.");
+            bail!("{error:#}\n{summary}. Running this again never counts a row twice.");
         }
         let (snapshot, seconds) = (load.snapshot(), began.elapsed().as_secs_f64());
-        println!("{shown}: {summary} · snapshot {snapshot} · {seconds:.1} s");
-        Ok(())
-    }
-
-    /// The identity of a file that has rows. It fails if that is in doubt.
-    async fn identify(
-        &self,
-        input: &Input,
-        name: &str,
-        first_row: &FirstRow,
-        saved: &mut Saved,
-    ) -> Result<Source> {
-        let source = saved.source(name, first_row, self.may_share_names);
-        ensure!(
-            !saved.meet(name, &source) || self.may_share_names || name == input::STDIN,
-            "a file of this name, but with another first row, was loaded before.\n\
-             If this is not that file changed, but has other rows, add --another."
-        );
-        if self.alias.is_none() {
-            self.check_is_no_copy(input, &source, first_row, saved, |_| true).await?;
-            self.check_is_none_of(input, &saved.nameless(&source)).await?;
-        }
-        Ok(source)
-    }
-
-    /// Fails if a new file may be a copy of one of the saved ones that are `wanted`.
-    async fn check_is_no_copy(
-        &self,
-        input: &Input,
-        source: &Source,
-        first_row: &FirstRow,
-        saved: &Saved,
-        wanted: impl Fn(&Source) -> bool,
-    ) -> Result<()> {
-        let mut namesakes = saved.namesakes(source, &first_row.text);
-        namesakes.retain(|(other, _)| wanted(other));
-        if let Some(other) = self.first_alike(input, &namesakes)? {
-            return Err(in_doubt("it begins like", other));
-        }
-        if first_row.is_open && !self.may_share_names {
-            let mut firsts = saved.first_batches(source, first_row.text.len());
-            firsts.retain(|(other, _)| wanted(other));
-            self.check_is_no_stub(input, &String::from_utf8_lossy(&first_row.text), &firsts)
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// Claims a new file, and compares it with those that others have begun since `before`.
-    async fn claim(
-        &self,
-        input: &Input,
-        source: &Source,
-        first_row: &FirstRow,
-        before: &Saved,
-    ) -> Result<()> {
-        let spec = &self.table.spec;
-        let mut pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), Record::default());
-        // A first batch that cannot be saved must leave no claim in the way of a mended one.
-        let Some(first) = pieces.next() else { return Ok(()) };
-        let no_rows = first?.0.check(spec)?.values.slice(0, 0);
-        self.put(&source.claim(), None, &no_rows).await?.outcome?;
-
-        let may_be_stub = first_row.is_open && !self.may_share_names;
-        let mut looks = BTreeMap::new();
-        loop {
-            let now = self.list().await?;
-            if now.knows(source) {
-                return Ok(());
-            }
-            if !self.may_share_names {
-                before.check_own_name(&now, source, first_row)?;
-            }
-            if self.alias.is_some() {
-                return Ok(());
-            }
-            let Some(other) = before.awaited(&now, source, &first_row.text, may_be_stub)? else {
-                let is_new = |it: &Source| it.label != source.label && !before.knows(it);
-                return self.check_is_no_copy(input, source, first_row, &now, is_new).await;
-            };
-            let looks = looks.entry(other.clone()).or_insert(0);
-            *looks += 1;
-            let why = "another load is at work, or was stopped; run this again once it has ended.\n\
-                       This may be a copy of";
-            ensure!(*looks < MOST_LOOKS, in_doubt(why, other));
-            sleep(LOOK_EVERY).await;
-        }
-    }
-
-    /// The first row that is left of a saved batch, and how many are.
-    async fn first_row_of(&self, batch: &BatchId) -> Result<(Option<RecordBatch>, u64)> {
-        if let Some(known) = self.fetched.borrow().get(batch) {
-            return Ok(known.clone());
-        }
-        let fetch = |to: &Client| {
-            let to = to.clone();
-            async move { to.fetch(&self.table.spec.name, &batch.producer, batch.seq).await }
-        };
-        let body = self.gateways.request(fetch).await.outcome?;
-        let parts: Vec<_> = StreamReader::try_new(&body[..], None)?.collect::<Result<_, _>>()?;
-        let rows = parts.iter().map(|part| part.num_rows() as u64).sum();
-        let first = parts.iter().find(|part| part.num_rows() > 0);
-        // A slice would keep all the rows in memory.
-        let first = first.map(|it| take_record_batch(it, &UInt32Array::from(vec![0])));
-        let found = (first.transpose()?, rows);
-        self.fetched.borrow_mut().insert(batch.clone(), found.clone());
-        Ok(found)
-    }
-
-    /// Fails if a file's only row may be the first of another, cut short. No hash can tell that.
-    async fn check_is_no_stub(
-        &self,
-        input: &Input,
-        line: &str,
-        firsts: &[(&Source, Option<&Span>)],
-    ) -> Result<()> {
-        let spec = &self.table.spec;
-        let mut rows = input.opening_rows()?;
-        rows.advance()?;
-        let row = rows.take(0..1)?.read(spec)?;
-        for (other, span) in firsts {
-            let lacks_rows = || {
-                let why = "its line has no end, and it may have been cut from an expired or deleted row of";
-                in_doubt(why, other)
-            };
-            let span = span.filter(|it| !it.is_removed && !it.may_be_longer());
-            let span = span.ok_or_else(lacks_rows)?;
-            let (first, rows) = self.first_row_of(&span.batch).await?;
-            ensure!(rows >= span.end, lacks_rows());
-            if first.is_some_and(|first| may_be_cut_from(line, &row, &first)) {
-                return Err(in_doubt("it may have been cut from the first row of", other));
-            }
-        }
-        Ok(())
-    }
-
-    /// One of some files whose first batch this one begins with, or may, as that batch is not
-    /// there to compare, or may have more rows than this file.
-    fn first_alike<'a>(
-        &self,
-        input: &Input,
-        files: &[(&'a Source, Option<&Span>)],
-    ) -> Result<Option<&'a Source>> {
-        if files.is_empty() {
-            return Ok(None);
-        }
-        let rows = self.first_rows(input, files.iter().filter_map(|(_, first)| *first))?;
-        let is_alike = |it: &Span| {
-            it.may_be_longer() || (rows.num_rows() as u64) < it.end || it.length_in(&rows).is_some()
-        };
-        Ok(files.iter().find(|(_, first)| first.is_none_or(is_alike)).map(|(source, _)| *source))
-    }
-
-    /// Fails if a file begins with the very rows of one of some first batches, or is too short for
-    /// that and has its first row.
-    async fn check_is_none_of(&self, input: &Input, firsts: &[(&Source, &Span)]) -> Result<()> {
-        if firsts.is_empty() {
-            return Ok(());
-        }
-        let rows = self.first_rows(input, firsts.iter().map(|(_, first)| *first))?;
-        for (Source { label, .. }, first) in firsts {
-            let length = if first.may_be_longer() { usize::MAX } else { first.end as usize };
-            let mut is_alike =
-                was_saved_with(first.digest, &rows.slice(0, length.min(rows.num_rows())));
-            if !is_alike
-                && !first.is_removed
-                && (1..length).contains(&rows.num_rows())
-                && let (Some(saved), left) = self.first_row_of(&first.batch).await?
-            {
-                // The rows before it may have been deleted.
-                let mut places =
-                    0..rows.num_rows().min(length.saturating_sub(left as usize).saturating_add(1));
-                is_alike = places.any(|at| {
-                    iter::zip(saved.columns(), rows.slice(at, 1).columns()).all(|(a, b)| a == b)
-                });
-            }
-            ensure!(
-                !is_alike,
-                "it begins like a file that was loaded under a name such as {label}.\n\
-                 If it is that file, give its former name with --as. If not, give it a new one."
-            );
-        }
-        Ok(())
-    }
-
-    /// As many of a file's whole and sound rows as a first batch could have.
-    fn first_rows<'a>(
-        &self,
-        input: &Input,
-        firsts: impl Iterator<Item = &'a Span>,
-    ) -> Result<RecordBatch> {
-        let spec = &self.table.spec;
-        // A bad row then hides only the batches that would have had it.
-        let record = Record { cuts: firsts.map(|it| it.end).collect(), ..Record::default() };
-        let pieces = Cutter::new(input.opening_rows()?, spec.columns.len(), record);
-        let pieces = pieces.map_while(Result::ok).map(|(piece, _)| piece);
-        let pieces = pieces.take_while(|piece| piece.rows.start < MOST_ROWS as u64);
-        let pieces = pieces.take_while(|piece| !piece.ends_in_open_line());
-        let checked = Vec::from_iter(pieces.map_while(|piece| piece.read(spec).ok()));
-        Ok(concat_batches(&spec.arrow_schema(), &checked)?)
+        Ok(format!("{summary} · snapshot {snapshot} · {seconds:.1} s"))
     }
 }

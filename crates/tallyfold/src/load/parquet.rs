@@ -4,8 +4,8 @@ use std::{fs::File, ops::Range, panic::catch_unwind, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use arrow::{
-    array::{ArrayRef, AsArray, RecordBatch, RecordBatchReader},
-    datatypes::{DataType, FieldRef, Schema, TimeUnit, TimestampMicrosecondType},
+    array::{ArrayRef, AsArray, RecordBatch, RecordBatchReader, StringArray},
+    datatypes::{DataType, Field, FieldRef, Schema, TimeUnit, TimestampMicrosecondType},
     util::display::array_value_to_string,
 };
 use indicatif::ProgressBar;
@@ -16,14 +16,25 @@ use parquet::{
             ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
         },
     },
-    basic::Type,
+    basic::{LogicalType, Type},
 };
 use tallyfold_ingest::{Format, require_one_parquet_file};
+use tallyfold_model::TableSpec;
+use uuid::Uuid;
 
-use super::piece::{Piece, Rows, arrow_stream};
+use super::{
+    dialect::{Dialect, INDEX, column_named},
+    piece::{Piece, Rows, arrow_stream},
+};
+
+/// What pandas calls an index that has no name.
+const UNNAMED_INDEX: &str = "__index_level_0__";
 
 pub struct Parquet {
     reader: ParquetRecordBatchReader,
+    dialect: Arc<Dialect>,
+    /// The columns that are loaded, apart from those of its folders.
+    schema: Schema,
     progress: ProgressBar,
     first_row: Option<Vec<u8>>,
     /// Whole chunks that were passed over since the last piece.
@@ -37,6 +48,32 @@ pub struct Parquet {
 pub fn open(file: &File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     Ok(ParquetRecordBatchReaderBuilder::try_new_with_options(file.try_clone()?, options)?)
+}
+
+/// The table's name for each of a file's columns. An unnamed index that only numbers the rows is left
+/// out if the table has no column for it.
+pub fn names(file: &File, table: Option<&TableSpec>) -> Result<Vec<Option<String>>> {
+    let has = |name| table.map(|table| column_named(table, name).is_some());
+    let name = |field: &FieldRef| match field.name().as_str() {
+        UNNAMED_INDEX if has(UNNAMED_INDEX) != Some(true) => {
+            (has(INDEX) != Some(false) || !field.data_type().is_integer()).then(|| INDEX.into())
+        }
+        name => Some(name.into()),
+    };
+    Ok(open(file)?.schema().fields().iter().map(name).collect())
+}
+
+/// The columns of a file that are loaded, under the table's names. A UUID is text.
+pub fn schema(file: &File, dialect: &Dialect) -> Result<Schema> {
+    let opened = open(file)?;
+    let stored = opened.parquet_schema().root_schema().get_fields();
+    let columns = opened.schema().fields().iter().zip(stored).zip(&dialect.parquet_names);
+    let fields = columns.filter_map(|((field, stored), name)| {
+        let is_uuid = stored.get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid);
+        let data_type = if is_uuid { DataType::Utf8 } else { field.data_type().clone() };
+        Some(Field::new(name.as_ref()?, data_type, true))
+    });
+    Ok(Schema::new(Vec::from_iter(fields)))
 }
 
 /// Reads a file through, so that no row is saved of one that has lost some. A page that is passed
@@ -106,14 +143,47 @@ fn first_row(file: &File) -> Result<Option<Vec<u8>>> {
 }
 
 impl Parquet {
-    pub fn new(file: &File, progress: ProgressBar) -> Result<Self> {
+    pub fn new(file: &File, dialect: Arc<Dialect>, progress: ProgressBar) -> Result<Self> {
+        let schema = schema(file, &dialect)?;
         let first_row = first_row(file)?;
         let file = open_without_wrapping(file)?;
         progress.set_length(file.metadata().file_metadata().num_rows().unsigned_abs());
         progress.set_position(0);
         let reader = file.build()?;
         let chunk = RecordBatch::new_empty(reader.schema());
-        Ok(Self { reader, progress, first_row, passed: Vec::new(), chunk, position: 0 })
+        Ok(Self {
+            reader,
+            dialect,
+            schema,
+            progress,
+            first_row,
+            passed: Vec::new(),
+            chunk,
+            position: 0,
+        })
+    }
+
+    /// Some of the file's rows with the columns that are loaded, and then those of its folders.
+    fn as_loaded(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        let named = rows.columns().iter().zip(&self.dialect.parquet_names);
+        let kept = named.filter(|(_, name)| name.is_some()).zip(self.schema.fields());
+        let mut columns = Vec::<(&str, ArrayRef, bool)>::new();
+        for ((column, _), field) in kept {
+            let column = match column.as_fixed_size_binary_opt() {
+                Some(uuids) if *field.data_type() == DataType::Utf8 => {
+                    let spell = |bytes| Uuid::from_slice(bytes).map(|it| it.to_string());
+                    let texts = uuids.iter().map(|bytes| bytes.map(spell).transpose());
+                    Arc::new(texts.collect::<Result<StringArray, _>>()?)
+                }
+                _ => column.clone(),
+            };
+            columns.push((field.name(), column, true));
+        }
+        for folder in self.dialect.folder_columns() {
+            let values = std::iter::repeat_n(folder.value.as_deref(), rows.num_rows());
+            columns.push((&folder.name, Arc::new(StringArray::from_iter(values)), true));
+        }
+        Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
     }
 
     fn has_row(&mut self) -> Result<bool> {
@@ -149,9 +219,18 @@ impl Rows for Parquet {
         let taken = std::mem::take(&mut self.position);
         self.passed.push(self.chunk.slice(0, taken));
         self.chunk = self.chunk.slice(taken, self.chunk.num_rows() - taken);
-        let body = arrow_stream(&self.reader.schema(), &std::mem::take(&mut self.passed))?;
-        let places = rows.start + 1..rows.end + 1;
-        Ok(Piece { rows, format: Format::Arrow, body, places, header_lines: 0, last_row_at: 0 })
+        let passed = std::mem::take(&mut self.passed);
+        let loaded: Vec<_> = passed.iter().map(|it| self.as_loaded(it)).collect::<Result<_>>()?;
+        Ok(Piece {
+            places: rows.start + 1..rows.end + 1,
+            rows,
+            format: Format::Arrow,
+            dialect: self.dialect.clone(),
+            body: arrow_stream(loaded[0].schema_ref(), &loaded)?,
+            header_bytes: 0,
+            last_row_at: 0,
+            empty_row: None,
+        })
     }
 }
 
@@ -176,9 +255,7 @@ mod tests {
         writer.write(&rows).unwrap();
         let sound = writer.into_inner().unwrap();
         let rows_in = |bytes: &[u8]| -> Result<usize> {
-            let file = tempfile::NamedTempFile::new().unwrap();
-            std::fs::write(&file, bytes).unwrap();
-            let (mut rows, _) = Input::open(file.path(), None)?.rows().unwrap();
+            let (mut rows, _) = Input::of_bytes(bytes)?.rows().unwrap();
             Ok(std::iter::from_fn(|| rows.advance().unwrap()).count())
         };
         assert_eq!(rows_in(&sound).unwrap(), 300);

@@ -1,12 +1,14 @@
 //! Some rows of a file, and their check by the code that a gateway would use.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use arrow::{array::RecordBatch, datatypes::Schema, ipc::writer::StreamWriter};
 use bytes::Bytes;
 use tallyfold_ingest::Format;
 use tallyfold_model::TableSpec;
+
+use super::dialect::Dialect;
 
 const UNPACKED_BYTES: usize = 256 << 20;
 
@@ -32,13 +34,16 @@ pub trait Rows: Send {
 pub struct Piece {
     pub rows: Range<u64>,
     pub format: Format,
+    pub dialect: Arc<Dialect>,
     pub body: Bytes,
     /// Where they stand in the file: at which lines, or at which rows if it has no lines.
     pub places: Range<u64>,
-    /// How many lines of the body come before the rows.
-    pub header_lines: u64,
+    /// How much of the body comes before the rows.
+    pub header_bytes: usize,
     /// Where in the body its last row begins, if it has lines.
     pub last_row_at: usize,
+    /// The line of the first row that has nothing but delimiters.
+    pub empty_row: Option<u64>,
 }
 
 /// Rows that fit the table.
@@ -82,6 +87,17 @@ impl Piece {
         self.format == Format::Csv && !self.body.ends_with(b"\n")
     }
 
+    /// Fails if it has a line that may or may not be a row. Rows that are saved already are not asked.
+    pub fn require_only_rows(&self) -> Result<()> {
+        match self.empty_row.filter(|_| self.dialect.layout.empty_rows.is_none()) {
+            Some(line) => bail!(
+                "line {line} has nothing but delimiters. Add --empty-rows skip, or --empty-rows keep \
+                 if it is a row of NULLs"
+            ),
+            None => Ok(()),
+        }
+    }
+
     pub fn check(self, table: &TableSpec) -> Result<Batch> {
         let values = self.read(table)?;
         let place = format!("{}s {} to {}", self.unit(), self.places.start, self.places.end - 1);
@@ -100,19 +116,60 @@ impl Piece {
     }
 
     pub fn read(&self, table: &TableSpec) -> Result<RecordBatch> {
-        let rows = tallyfold_ingest::check(table, self.format, &self.body, UNPACKED_BYTES);
-        rows.map_err(|error| anyhow!(self.relocate(&error.message).unwrap_or(error.message)))
+        let check = |body: &Bytes| {
+            tallyfold_ingest::check(table, self.format, body, UNPACKED_BYTES)
+                .map_err(|error| anyhow!(self.relocate(&error.message).unwrap_or(error.message)))
+        };
+        let rewrite = match self.format {
+            Format::Csv => Dialect::rewrite_csv,
+            Format::Ndjson => Dialect::rewrite_json,
+            _ => return check(&self.body),
+        };
+        if !self.dialect.overrides_batches()
+            && let Ok(rows) = check(&self.body)
+        {
+            return Ok(rows);
+        }
+        rewrite(&self.dialect, &self.body[self.header_bytes..], self.places.start, table)
+            .and_then(|body| check(&body.into()))
+            .map_err(with_advice)
     }
 
     /// Turns the body's `row 3 (line 5): …` or `row 3: …` into a place in the file.
     fn relocate(&self, message: &str) -> Option<String> {
         let (place, what) = message.strip_prefix("row ")?.split_once(": ")?;
         let nth: u64 = place.trim_end_matches(')').rsplit(' ').next()?.parse().ok()?;
-        Some(format!("{} {}: {what}", self.unit(), self.places.start + nth - 1 - self.header_lines))
+        let header_lines = self.body[..self.header_bytes].iter().filter(|&&it| it == b'\n').count();
+        Some(format!(
+            "{} {}: {what}",
+            self.unit(),
+            self.places.start + nth - 1 - header_lines as u64
+        ))
     }
 
     fn unit(&self) -> &'static str {
         if self.format == Format::Arrow { "row" } else { "line" }
+    }
+}
+
+/// Adds the flags that may help to a refusal by a gateway's code, which knows none.
+fn with_advice(refusal: anyhow::Error) -> anyhow::Error {
+    const TIMES: &str =
+        "--time-format says how times are written, and --null what stands for none.";
+    const ADVICE: [(&str, &str); 5] = [
+        ("is not UTF-8", "--encoding names another encoding, such as windows-1252."),
+        ("does not fit the type DATE", TIMES),
+        ("does not fit the type TIMESTAMP", TIMES),
+        ("does not fit the type BOOLEAN", "--null says what stands for no value."),
+        (
+            "does not fit the type",
+            "--decimal-comma or --decimal-point says how numbers are written, and --null what stands for none.",
+        ),
+    ];
+    let message = format!("{refusal:#}");
+    match ADVICE.iter().find(|(cause, _)| message.contains(cause)) {
+        Some((_, advice)) => anyhow!("{message}\n{advice}"),
+        None => refusal,
     }
 }
 

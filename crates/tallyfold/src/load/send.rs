@@ -13,7 +13,6 @@ use tokio::{sync::oneshot, task::spawn_blocking};
 use super::{
     Loader, MOST_JOBS,
     cutter::{Cutter, widest_alike},
-    forgotten::Forgotten,
     identity::{LISTING_TIMEOUT, Record, Saved, Source, Span, changed, in_doubt, was_saved_with},
     piece::{Batch, Rows},
 };
@@ -69,18 +68,16 @@ impl<'a> Load<'a> {
     }
 
     /// Notes in `saved` what it has saved, also if it then fails.
-    pub async fn send_all(
-        &self,
-        rows: Box<dyn Rows>,
-        mut forgotten: Option<Forgotten>,
-        saved: &mut Record,
-    ) -> Result<()> {
+    pub async fn send_all(&self, rows: Box<dyn Rows>, saved: &mut Record) -> Result<()> {
         let known = &self.known.spans;
         let last_known = known.last_key_value().map_or(0, |(&start, _)| start);
         let batches = self.batches(rows).map(|ready| {
             let ready = ready?;
-            let first_kept = forgotten.take_if(|it| !it.is_too_old(&ready.batch));
-            first_kept.map_or(Ok(()), |it| it.check(&ready.batch))?;
+            if let Some(forgotten) = &self.loader.forgotten
+                && !known.contains_key(&ready.batch.rows.start)
+            {
+                forgotten.check(&ready.batch)?;
+            }
             Ok(ready)
         });
         let mut batches = pin!(batches.fuse());
@@ -121,6 +118,9 @@ impl<'a> Load<'a> {
                 let halves = known.halves(start).to_vec();
                 let check = move || -> Result<_> {
                     let (piece, has_regular_end) = cut?;
+                    if span.is_none() {
+                        piece.require_only_rows()?;
+                    }
                     let batch = piece.check(&table.spec)?;
                     Ok(Ready::all_of(batch, has_regular_end, span.as_ref(), &halves, &table.spec))
                 };

@@ -14,10 +14,11 @@ use tallyfold_model::TimeSpan;
 const MOST_CUT_MICROS: u64 = 2 * TimeSpan::MICROS_PER_DAY as u64;
 
 /// Compares the first rows of two batches. `line` is how the stub's file has it.
-pub fn may_be_cut_from(line: &str, stub: &RecordBatch, whole: &RecordBatch) -> bool {
+pub fn may_be_cut_from(line: &str, delimiter: u8, stub: &RecordBatch, whole: &RecordBatch) -> bool {
     let pairs = stub.columns().iter().zip(whole.columns());
     let pairs = pairs.map(|(stub, whole)| (stub.slice(0, 1), whole.slice(0, 1)));
-    let last_field = line.rsplit(',').next().unwrap_or(line).trim_matches(['"', ' ']);
+    let last_field =
+        line.rsplit(char::from(delimiter)).next().unwrap_or(line).trim_matches(['"', ' ']);
     match &Vec::from_iter(pairs.filter(|(stub, whole)| stub != whole))[..] {
         [] => true,
         [(stub, whole)] => stub.is_null(0) || whole.is_valid(0) && begins(last_field, stub, whole),

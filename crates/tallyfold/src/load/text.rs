@@ -3,13 +3,17 @@
 use std::{
     io::{BufRead, Read},
     ops::Range,
+    sync::Arc,
 };
 
 use anyhow::{Result, ensure};
-use serde::de::IgnoredAny;
 use tallyfold_ingest::Format;
 
-use super::piece::{Piece, Rows};
+use super::{
+    content,
+    dialect::{Dialect, Layout},
+    piece::{Piece, Rows},
+};
 
 /// Keeps a quote that is never closed from drawing the whole file into memory.
 const LONGEST_ROW_BYTES: usize = 16 << 20;
@@ -17,10 +21,11 @@ const LONGEST_ROW_BYTES: usize = 16 << 20;
 pub struct Text<R> {
     reader: R,
     format: Format,
+    dialect: Arc<Dialect>,
+    /// As a batch has it, in place of the file's own.
     header: Vec<u8>,
-    header_lines: u64,
-    /// In CSV of one column, a blank line is a NULL.
-    blank_is_row: bool,
+    /// The line of the first row since the last piece that has nothing but delimiters.
+    empty_row: Option<u64>,
     /// The header, and the lines since the last piece.
     body: Vec<u8>,
     /// The numbers of those lines in the file.
@@ -43,63 +48,50 @@ enum Within {
 
 impl Within {
     /// A closing quote leads back to `Start`, so that a doubled quote opens again.
-    fn after(self, byte: u8) -> Self {
+    fn after(self, byte: u8, layout: &Layout) -> Self {
         match (self, byte) {
             (Self::Quotes, b'"') => Self::Start,
             (Self::Quotes, _) | (Self::Start, b'"') => Self::Quotes,
-            (_, b',') => Self::Start,
+            _ if byte == layout.delimiter => Self::Start,
+            (Self::Start, b' ') if layout.skips_spaces => Self::Start,
             _ => Self::Bare,
         }
     }
 }
 
 impl<R: BufRead> Text<R> {
-    pub fn new(mut reader: R, format: Format) -> Result<Self> {
+    pub fn new(mut reader: R, dialect: Arc<Dialect>) -> Result<Self> {
         let mark = "\u{feff}".as_bytes();
         if reader.fill_buf()?.starts_with(mark) {
             reader.consume(mark.len());
         }
-        let (header, body, lines) = (Vec::new(), Vec::new(), 1..1);
-        let (header_lines, blank_is_row, ahead) = (0, false, None);
+        let Layout { title_lines, has_header, .. } = dialect.layout;
+        for _ in 0..title_lines {
+            if reader.skip_until(b'\n')? == 0 {
+                break;
+            }
+        }
+        let is_csv = dialect.format == content::Format::Csv;
         let mut text = Self {
             reader,
-            format,
-            header,
-            header_lines,
-            blank_is_row,
-            body,
-            lines,
-            ahead,
+            format: if is_csv { Format::Csv } else { Format::Ndjson },
+            header: dialect.csv_header(),
+            dialect,
+            empty_row: None,
+            body: Vec::new(),
+            lines: 0..title_lines.saturating_add(1),
+            ahead: None,
             last_row_at: 0,
             has_ended: false,
         };
-        if format == Format::Csv {
+        if is_csv && has_header {
             text.read_record()?;
-            // Either would be taken for a header, and leave no rows.
-            let after_bracket = text.body.trim_ascii().strip_prefix(b"[").map(<[u8]>::trim_ascii);
-            let is_array = matches!(after_bracket, Some([] | [b'{', ..]))
-                || serde_json::from_slice::<Vec<IgnoredAny>>(&text.body).is_ok();
-            ensure!(!is_array, "it is a JSON array; write each object on a line of its own");
-            let has_bare_return =
-                text.body.trim_ascii_end().contains(&b'\r') && text.lines.end == 2;
-            ensure!(!has_bare_return, "its lines end in CR, and must end in LF or CRLF");
-            // Data frames write their index first, without a name.
-            if let [b',', ..] | [b'"', b'"', b',', ..] = text.body[..] {
-                text.body.splice(..if text.body[0] == b'"' { 2 } else { 0 }, *b"index");
-            }
-            text.header = text.body.clone();
-            text.header_lines = text.lines.end - 1;
-            text.lines.start = text.lines.end;
-            text.blank_is_row = text.names()?.len() == 1;
+            let is_read = !text.header.is_empty() || text.body.trim_ascii().is_empty();
+            ensure!(is_read, "the header has no names, or a quote that is out of place");
         }
+        text.body.clone_from(&text.header);
+        text.lines.start = text.lines.end;
         Ok(text)
-    }
-
-    /// The names in a CSV's header.
-    pub fn names(&self) -> Result<Vec<String>> {
-        let dialect = arrow::csv::reader::Format::default().with_header(true);
-        let (schema, _) = dialect.infer_schema(&self.header[..], Some(0))?;
-        Ok(schema.fields().iter().map(|field| field.name().clone()).collect())
     }
 
     /// Adds a line to the body, and more while a quote is open. Gives their length, 0 at the end.
@@ -117,7 +109,9 @@ impl<R: BufRead> Text<R> {
             let added = &self.body[self.body.len() - read..];
             self.has_ended = !added.ends_with(b"\n");
             if self.format == Format::Csv && added.contains(&b'"') {
-                within = added.iter().fold(within, |within, &byte| within.after(byte));
+                within = added
+                    .iter()
+                    .fold(within, |within, &byte| within.after(byte, &self.dialect.layout));
             }
             if within != Within::Quotes {
                 break;
@@ -130,7 +124,7 @@ impl<R: BufRead> Text<R> {
         while let length @ 1.. = self.read_record()? {
             let record = &self.body[self.body.len() - length..];
             let is_blank = match self.format {
-                Format::Csv => matches!(record, b"\n" | b"\r\n") && !self.blank_is_row,
+                Format::Csv => self.dialect.skips(record),
                 _ => record.trim_ascii().is_empty(),
             };
             if !is_blank {
@@ -150,7 +144,12 @@ impl<R: BufRead + Send> Rows for Text<R> {
     fn advance(&mut self) -> Result<Option<usize>> {
         let length =
             self.ahead.take().map_or_else(|| self.read_row(), |length| Ok(Some(length)))?;
-        Ok(length.inspect(|length| self.last_row_at = self.body.len() - length))
+        let Some(length) = length else { return Ok(None) };
+        self.last_row_at = self.body.len() - length;
+        if self.format == Format::Csv && self.dialect.is_empty_row(&self.body[self.last_row_at..]) {
+            self.empty_row.get_or_insert(self.lines.end - 1);
+        }
+        Ok(Some(length))
     }
 
     fn is_at_open_line(&mut self) -> Result<bool> {
@@ -166,17 +165,30 @@ impl<R: BufRead + Send> Rows for Text<R> {
         let body = std::mem::replace(&mut self.body, [&self.header[..], &ahead].concat()).into();
         let places = self.lines.start..self.lines.end - lines_ahead;
         self.lines.start = places.end;
-        let Self { format, header_lines, last_row_at, .. } = *self;
-        Ok(Piece { rows, format, body, places, header_lines, last_row_at })
+        Ok(Piece {
+            rows,
+            format: self.format,
+            dialect: self.dialect.clone(),
+            body,
+            places,
+            header_bytes: self.header.len(),
+            last_row_at: self.last_row_at,
+            empty_row: self.empty_row.take(),
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::load::input::Input;
+
+    fn dialect_of(csv: &str) -> Arc<Dialect> {
+        Input::of_bytes(csv.as_bytes()).unwrap().dialect
+    }
 
     fn row_lengths(csv: &str) -> Vec<usize> {
-        let mut text = Text::new(csv.as_bytes(), Format::Csv).unwrap();
+        let mut text = Text::new(csv.as_bytes(), dialect_of(csv)).unwrap();
         std::iter::from_fn(|| text.advance().unwrap()).collect()
     }
 
@@ -197,14 +209,14 @@ mod tests {
             }
         }
         let file = Growing([&b"n\n25"[..], b"", b"00\n"].into_iter());
-        let mut text = Text::new(std::io::BufReader::new(file), Format::Csv).unwrap();
+        let mut text = Text::new(std::io::BufReader::new(file), dialect_of("n\n")).unwrap();
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| text.advance().unwrap())), [2]);
     }
 
     #[test]
     fn a_json_array_over_several_lines_is_no_csv() {
         for array in ["[\n  {\"a\": 1}\n]\n", "[ {\r\n\"a\": 1\r\n} ]", "[{\"a\": 1}\n]"] {
-            assert!(Text::new(array.as_bytes(), Format::Csv).is_err(), "{array}");
+            assert!(Input::of_bytes(array.as_bytes()).is_err(), "{array}");
         }
         assert_eq!(row_lengths("[a],[b]\n1,2\n"), [4]);
     }

@@ -1,6 +1,7 @@
 //! `tallyfold load` counts every row once, whatever happens to it or to its file.
 
 mod again;
+mod dialects;
 
 use std::{io::Write, ops::Range, process::Stdio, sync::Arc};
 

@@ -573,7 +573,10 @@ async fn a_file_whose_batches_may_have_expired_since_an_earlier_version_loaded_i
     says(load("a.csv", &grown, &[]).unwrap(), "1 row added to t, 1 was too old");
     assert!(is_gone(), "an expired row is back");
     says(load("b.csv", &format!("ts\n{new}2020-01-02\n"), &[]).unwrap(), "2 rows added");
-    says(load("c.csv", &format!("ts\n2020-01-03\n{new}"), &["--another"]).unwrap(), "2 rows added");
+    let late = format!("ts\n2020-01-03\n{new}");
+    says(load("c.csv", &late, &["--another"]).unwrap_err(), "--never-loaded");
+    says(load("c.csv", &late, &["--as", "c.csv"]).unwrap_err(), "--never-loaded");
+    says(load("c.csv", &late, &["--never-loaded"]).unwrap(), "2 rows added");
 
     // In this table all rows from before the upgrade are said to be older than 2021.
     let client = cluster.client(0);
@@ -592,19 +595,21 @@ async fn a_restored_table_that_has_the_note_of_the_upgrade_keeps_expired_rows_ou
     expired_rows_stay_out_of_a_restored_table(Some(1_609_459_200_000_000)).await;
 }
 
-/// Open: journal/bugs/tools/load-before-the-upgrade.md.
 #[tokio::test]
-#[should_panic(expected = "an expired row is back")]
 async fn rows_that_an_earlier_version_has_loaded_and_that_have_expired_do_not_come_back() {
     expired_rows_stay_out_of_a_restored_table(None).await;
 }
 
-/// The table is new, as a restored one is, and has the offsets that its backup would have had.
+/// The table comes from a backup by febcaf38, or else is new and has that note among its offsets.
 async fn expired_rows_stay_out_of_a_restored_table(noted: Option<u64>) {
     let cluster = Cluster::start(1);
-    cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
     if let Some(time) = noted {
+        cluster.ask("CREATE TABLE t (day DATE) WITH (time_column = 'day')").await;
         cluster.client(0).advance("t", "load~upgrade", 0..time).await.unwrap();
+    } else {
+        let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/load/empty-backup-2");
+        let run = cluster.run(&["restore", "--from", backup], b"");
+        assert!(run.status.success(), "{}", text(&run.stderr));
     }
     load_as_before(&cluster, "a.csv", "a.csv", "day\n2020-01-01\n").await;
     cluster.put(0, 1, "day\n9999-01-01\n").await.unwrap();

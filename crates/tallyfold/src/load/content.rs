@@ -1,0 +1,121 @@
+//! From the bytes of a file or a pipe to UTF-8 text or a Parquet file: unpacked, and decoded.
+
+use std::{
+    fs::File,
+    io::{self, Cursor, Read, Seek, SeekFrom},
+};
+
+use anyhow::{Result, bail};
+use encoding_rs::{Encoding, UTF_8};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use flate2::read::MultiGzDecoder;
+use indicatif::ProgressBar;
+
+use super::dialect;
+
+/// How much of a text is read ahead, from which its columns' types can be guessed.
+pub const OPENING_BYTES: usize = 16 << 20;
+
+type Reader = Box<dyn Read + Send>;
+
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    #[default]
+    Csv,
+    Ndjson,
+    Parquet,
+}
+
+pub enum Content {
+    Text {
+        format: Format,
+        /// What it was converted from, unless it is UTF-8.
+        encoding: Option<&'static Encoding>,
+        opening: Vec<u8>,
+        rest: Reader,
+    },
+    Parquet(File),
+}
+
+impl Content {
+    /// `progress` counts the bytes that are read, before they are unpacked.
+    pub fn of(mut file: File, args: &dialect::Args, progress: &ProgressBar) -> Result<Self> {
+        let metadata = file.metadata()?;
+        if metadata.is_file() {
+            progress.set_length(metadata.len());
+        }
+        let start = if metadata.is_file() { file.stream_position()? } else { 0 };
+        let (mut opening, mut rest) = split(Box::new(progress.wrap_read(file.try_clone()?)))?;
+        let unpacker = unpacker_for(&opening);
+        if let Some(unpack) = unpacker {
+            if !metadata.is_file() {
+                file = spool(Cursor::new(opening).chain(rest))?;
+            }
+            // Its checksum comes last, and no row may be saved before that has vouched for it.
+            file.seek(SeekFrom::Start(start))?;
+            io::copy(&mut unpack(Box::new(file.try_clone()?))?, &mut io::sink())?;
+            let length = file.stream_position()? - start;
+            file.seek(SeekFrom::Start(start))?;
+            progress.set_position(0);
+            let packed = progress.wrap_read(file.try_clone()?.take(length));
+            (opening, rest) = split(unpack(Box::new(packed))?)?;
+        }
+        if args.format.map_or(opening.starts_with(b"PAR1"), |it| it == Format::Parquet) {
+            // Parquet is read from its end.
+            let can_seek = metadata.is_file() && unpacker.is_none();
+            let file = if can_seek { file } else { spool(Cursor::new(opening).chain(rest))? };
+            return Ok(Self::Parquet(file));
+        }
+        let marked = Encoding::for_bom(&opening).map(|(encoding, _)| encoding);
+        if marked.is_none() {
+            require_text(&opening)?;
+        }
+        let encoding = marked.or(args.encoding).filter(|&it| it != UTF_8);
+        if encoding.is_some() {
+            let bytes = Cursor::new(opening).chain(rest);
+            let text = DecodeReaderBytesBuilder::new().encoding(encoding).build(bytes);
+            (opening, rest) = split(Box::new(text))?;
+        }
+        let unmarked = opening.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&opening);
+        let is_json = unmarked.trim_ascii_start().starts_with(b"{");
+        let format = args.format.unwrap_or(if is_json { Format::Ndjson } else { Format::Csv });
+        Ok(Self::Text { format, encoding, opening, rest })
+    }
+}
+
+fn unpacker_for(opening: &[u8]) -> Option<fn(Reader) -> io::Result<Reader>> {
+    if infer::archive::is_gz(opening) {
+        Some(|packed| Ok(Box::new(MultiGzDecoder::new(packed))))
+    } else if infer::archive::is_zst(opening) {
+        Some(|packed| Ok(Box::new(zstd::Decoder::new(packed)?)))
+    } else {
+        None
+    }
+}
+
+/// Names the format of a file that is no text. A header may begin like one, as `BMI` does like a bitmap.
+fn require_text(opening: &[u8]) -> Result<()> {
+    let has_control_bytes = opening.iter().take(1024).any(|&byte| byte < b'\t');
+    match infer::get(opening).filter(|_| has_control_bytes) {
+        Some(kind) => bail!(
+            "it is a {} file; unpack it, or save it as CSV. Only gzip and zstd are unpacked",
+            kind.extension()
+        ),
+        None => Ok(()),
+    }
+}
+
+fn spool(mut reader: impl Read) -> io::Result<File> {
+    let mut file = tempfile::tempfile()?;
+    io::copy(&mut reader, &mut file)?;
+    Ok(file)
+}
+
+/// The opening of some bytes, and the rest.
+fn split(mut reader: Reader) -> io::Result<(Vec<u8>, Reader)> {
+    let mut opening = Vec::new();
+    (&mut reader).take(OPENING_BYTES as u64).read_to_end(&mut opening)?;
+    // A first row that lacked its line break must be saved as it is known, though it grows.
+    let rest = if opening.len() < OPENING_BYTES { Box::new(io::empty()) } else { reader };
+    Ok((opening, rest))
+}

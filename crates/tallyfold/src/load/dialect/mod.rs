@@ -1,0 +1,222 @@
+//! A file's dialect: all the ways in which it is written differently from a batch.
+//!
+//! A flag settles one of them. The others are found from the file's opening, and where that can be
+//! read in two ways, the load stops and names the flag. Pieces of the file are then [rewritten](rewrite)
+//! as a batch would have them, and checked by a gateway's code.
+//!
+//! A file that is a valid batch as it stands is read as that batch, unless a flag or its folder says
+//! otherwise. Its identity and its batches therefore do not depend on anything that is sniffed.
+
+mod layout;
+pub mod numbers;
+mod rewrite;
+pub mod sample;
+pub mod times;
+
+use std::{borrow::Cow, collections::BTreeSet, fmt, path::Path};
+
+use anyhow::{Result, bail, ensure};
+use encoding_rs::Encoding;
+use parking_lot::Mutex;
+use tallyfold_model::{Column, ColumnType, TableSpec};
+
+pub use self::{
+    layout::{INDEX, Layout},
+    rewrite::members,
+};
+use self::{
+    numbers::DecimalMark,
+    sample::{SAMPLE_BYTES, SampledColumn},
+    times::Times,
+};
+use super::{
+    content::{Content, Format},
+    folders::{self, Folder},
+    parquet,
+};
+
+/// In a column that is not text, these can only mean that the value is missing. Case does not matter.
+const NULL_WORDS: [&str; 8] = ["", "null", "none", "na", "n/a", "#n/a", "?", "\\n"];
+
+#[derive(Default, clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "How the files are written")]
+pub struct Args {
+    /// The files' format [default: by their first bytes]
+    #[arg(long, value_enum)]
+    pub format: Option<Format>,
+    /// Such as windows-1252 [default: UTF-8, or UTF-16 after a byte-order mark]
+    #[arg(long, value_name = "NAME", value_parser = encoding_named)]
+    pub encoding: Option<&'static Encoding>,
+    #[command(flatten)]
+    layout: layout::Args,
+    /// Numbers are written like 1.234,5
+    #[arg(long)]
+    decimal_comma: bool,
+    /// Numbers are written like 1,234.5
+    #[arg(long, conflicts_with = "decimal_comma")]
+    decimal_point: bool,
+    /// A word that means NULL in any column; may be repeated. Outside text, NULL, None, NA, N/A,
+    /// #N/A, ? and \N always do
+    #[arg(long = "null", value_name = "WORD", allow_hyphen_values = true)]
+    null_words: Vec<String>,
+    #[command(flatten)]
+    times: times::Args,
+    /// Take no columns from folders such as meter=2/, and do not tell files apart by them
+    #[arg(long)]
+    ignore_folders: bool,
+}
+
+fn encoding_named(name: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(name.as_bytes()).ok_or("there is no such encoding")
+}
+
+/// How one file is read.
+#[derive(Default)]
+pub struct Dialect {
+    pub format: Format,
+    /// What it was converted from, unless it is UTF-8.
+    encoding: Option<&'static Encoding>,
+    /// Only CSV has one of its own.
+    pub layout: Layout,
+    /// Its `name=value` folders, but for those that name one of its own columns.
+    pub folders: Vec<Folder>,
+    /// The table's name for each column of a Parquet file, unless it is left out.
+    pub parquet_names: Vec<Option<String>>,
+    pub decimal_mark: DecimalMark,
+    pub times: Times,
+    null_words: Vec<String>,
+    /// Those of [`NULL_WORDS`] that have been met, as the file spells them.
+    met_null_words: Mutex<BTreeSet<String>>,
+}
+
+impl Dialect {
+    /// That of a file which goes into this table, or from which a table is yet to be made. A pipe has
+    /// no path.
+    pub fn of(
+        content: &Content,
+        path: Option<&Path>,
+        args: &Args,
+        table: Option<&TableSpec>,
+    ) -> Result<Self> {
+        let null_words = args.null_words.clone();
+        let mut dialect = Self { null_words, ..Self::default() };
+        let names = match content {
+            Content::Parquet(file) => {
+                let respells = args.decimal_comma || !args.null_words.is_empty();
+                ensure!(
+                    !respells && !args.times.is_given(),
+                    "Parquet states its values; --decimal-comma, --null, --time-format and --zone are for text"
+                );
+                dialect.format = Format::Parquet;
+                dialect.parquet_names = parquet::names(file, table)?;
+                Vec::from_iter(dialect.parquet_names.iter().flatten().cloned())
+            }
+            Content::Text { format, encoding, opening, .. } => {
+                dialect.encoding = *encoding;
+                dialect.format = *format;
+                if *format == Format::Csv {
+                    dialect.layout = Layout::of(opening, &args.layout, table)?;
+                }
+                let sample = sample::columns(opening, SAMPLE_BYTES, &dialect);
+                dialect.find_spellings(&sample, args, table);
+                sample.into_iter().map(|column| column.name).collect()
+            }
+        };
+        if let Some(path) = path.filter(|_| !args.ignore_folders) {
+            dialect.folders = folders::of(path, &names, table)?;
+        }
+        Ok(dialect)
+    }
+
+    /// Finds how numbers and times are written, from the columns that have them.
+    fn find_spellings(&mut self, sample: &[SampledColumn], args: &Args, table: Option<&TableSpec>) {
+        let values = |is_of_type: fn(ColumnType) -> bool, looks_so: fn(&str) -> bool| {
+            let columns = sample.iter().filter(move |column| match table {
+                Some(table) => {
+                    column_named(table, &column.name).is_some_and(|it| is_of_type(it.column_type))
+                }
+                None => sample::are_mostly(column.words(), looks_so),
+            });
+            columns.flat_map(SampledColumn::words)
+        };
+        self.decimal_mark = match (args.decimal_comma, args.decimal_point) {
+            (true, _) => DecimalMark::Comma,
+            (_, true) => DecimalMark::Point,
+            _ => {
+                let numbers = values(|it| it.arrow().is_numeric(), numbers::may_be_number);
+                DecimalMark::of(numbers, self.layout.delimiter)
+            }
+        };
+        let times = values(|it| it.arrow().is_temporal(), times::may_be_time);
+        self.times = Times::of(times, &args.times);
+    }
+
+    /// Whether a flag or a folder may give a valid batch other values than it has by itself.
+    pub fn overrides_batches(&self) -> bool {
+        !self.layout.is_that_of_batches()
+            || self.folders.iter().any(|folder| folder.is_column)
+            || matches!(self.decimal_mark, DecimalMark::Comma | DecimalMark::InDoubt)
+            || !self.null_words.is_empty()
+            || self.times.overrides_batches()
+            || self.encoding.is_some()
+    }
+
+    /// Whether `--null` names a word.
+    pub fn is_given_as_null(&self, word: &str) -> bool {
+        self.null_words.iter().any(|it| it == word)
+    }
+
+    /// A value as a batch spells it, or `None` for NULL. What is no such value at all may be left as it is.
+    fn respell<'a>(&self, value: &'a str, to: ColumnType) -> Result<Option<Cow<'a, str>>> {
+        let word = value.trim_ascii();
+        if let Some(encoding) = self.encoding
+            && value.contains(char::REPLACEMENT_CHARACTER)
+        {
+            bail!("the value is not {}; name its encoding with --encoding", encoding.name());
+        }
+        Ok(match to {
+            _ if self.is_given_as_null(word) => None,
+            ColumnType::Text => Some(value.into()),
+            _ if is_null_word(word) => {
+                if !word.is_empty() {
+                    self.met_null_words.lock().insert(word.into());
+                }
+                None
+            }
+            ColumnType::Boolean => Some(word.into()),
+            ColumnType::Date | ColumnType::Timestamp => Some(self.times.respell(word, to)?),
+            _ => Some(self.decimal_mark.respell(word)?),
+        })
+    }
+}
+
+pub fn is_null_word(word: &str) -> bool {
+    NULL_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word))
+}
+
+/// The column that a name in a file stands for. SQL folds names to lower case.
+pub fn column_named<'a>(table: &'a TableSpec, name: &str) -> Option<&'a Column> {
+    let named = |name: &str| table.columns.iter().find(|column| column.name == name);
+    named(name).or_else(|| named(&name.to_lowercase()))
+}
+
+impl fmt::Display for Dialect {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut traits = vec![match self.format {
+            Format::Csv => format!("CSV, {}", self.layout),
+            Format::Ndjson => "NDJSON".into(),
+            Format::Parquet if self.parquet_names.contains(&None) => {
+                "Parquet, without its unnamed index".into()
+            }
+            Format::Parquet => "Parquet".into(),
+        }];
+        traits.extend(self.encoding.map(|it| it.name().into()));
+        traits.extend((self.decimal_mark == DecimalMark::Comma).then(|| "decimal comma".into()));
+        traits.extend(self.times.traits());
+        let met = self.met_null_words.lock();
+        traits.extend(self.null_words.iter().chain(&*met).map(|it| format!("{it:?} is NULL")));
+        traits.extend(self.folders.iter().map(Folder::to_string));
+        f.write_str(&traits.join(", "))
+    }
+}

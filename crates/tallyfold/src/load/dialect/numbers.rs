@@ -1,0 +1,104 @@
+//! Numbers with a decimal comma, or with marks between their thousands.
+
+use std::borrow::Cow;
+
+use anyhow::{Result, bail};
+
+/// These part thousands whichever the decimal mark is.
+const NEUTRAL_SEPARATORS: [char; 4] = [' ', '\u{a0}', '\u{202f}', '\''];
+
+/// What stands between the whole part and the fraction of a file's numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum DecimalMark {
+    /// The file does not show it, so numbers must be written as in a batch.
+    #[default]
+    Unknown,
+    /// The same in a file with semicolons, where `1.234` is as likely to be a thousand and more.
+    InDoubt,
+    Point,
+    Comma,
+}
+
+impl DecimalMark {
+    /// The mark that some of a file's numbers must have, and that none contradicts.
+    pub fn of<'a>(numbers: impl Iterator<Item = &'a str>, delimiter: u8) -> Self {
+        let (mut has_point, mut has_comma) = (false, false);
+        for word in numbers.filter(|word| word.contains(['.', ','])) {
+            let [by_point, by_comma] = ['.', ','].map(|mark| plain(word, mark).is_some());
+            has_point |= by_point && !by_comma;
+            has_comma |= by_comma && !by_point;
+        }
+        match (has_point, has_comma, delimiter) {
+            (true, false, _) => Self::Point,
+            // Between commas, "1,2" may well be a list.
+            (false, true, delimiter) if delimiter != b',' => Self::Comma,
+            (_, _, b';') => Self::InDoubt,
+            _ => Self::Unknown,
+        }
+    }
+
+    /// A number as a batch spells it. Any other word is left as it is.
+    pub fn respell(self, word: &str) -> Result<Cow<'_, str>> {
+        let respelled = match self {
+            Self::Point if word.parse::<f64>().is_err() => plain(word, '.'),
+            Self::Comma => match plain(word, ',') {
+                None if plain(word, '.').is_some() => {
+                    bail!("{word:?} has a decimal point, and the file is read with decimal commas")
+                }
+                respelled => respelled,
+            },
+            Self::InDoubt if word.contains('.') && plain(word, ',').is_some() => {
+                bail!("{word:?} can be read in two ways; add --decimal-point or --decimal-comma")
+            }
+            _ => None,
+        };
+        Ok(respelled.map_or(word.into(), Cow::Owned))
+    }
+}
+
+/// Whether it is a number by either mark.
+pub fn may_be_number(word: &str) -> bool {
+    word.parse::<f64>().is_ok() || plain(word, '.').or_else(|| plain(word, ',')).is_some()
+}
+
+/// A number with this decimal mark, written with a point and without separators.
+fn plain(word: &str, mark: char) -> Option<String> {
+    let (sign, unsigned) = word.split_at(usize::from(word.starts_with(['-', '+'])));
+    let (whole, fraction) = unsigned.split_at(unsigned.find(mark).unwrap_or(unsigned.len()));
+    let is_separator = |it: char| matches!(it, '.' | ',') || NEUTRAL_SEPARATORS.contains(&it);
+    let groups = Vec::from_iter(whole.split(is_separator));
+    if let [first, thousands @ ..] = &groups[..]
+        && !thousands.is_empty()
+    {
+        let is_grouped = (1..=3).contains(&first.len())
+            && !first.starts_with('0')
+            && thousands.iter().all(|group| group.len() == 3)
+            && groups.iter().all(|group| group.bytes().all(|byte| byte.is_ascii_digit()));
+        is_grouped.then_some(())?;
+    }
+    let number = format!("{sign}{}{}", groups.concat(), fraction.replacen(mark, ".", 1));
+    number.parse::<f64>().is_ok().then_some(number)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{DecimalMark::*, *};
+
+    #[test]
+    fn a_mark_is_taken_only_from_numbers_that_can_have_no_other() {
+        let mark = |numbers: &[&str]| DecimalMark::of(numbers.iter().copied(), b';');
+        assert_eq!(mark(&["1.234", "0,25"]), Comma);
+        assert_eq!(mark(&["1.234", "0.250"]), Point);
+        assert_eq!(mark(&["1.234", "1,234", "7"]), InDoubt);
+        assert_eq!(mark(&["0.25", "0,25"]), InDoubt);
+    }
+
+    #[test]
+    fn only_groups_of_three_are_thousands() {
+        assert_eq!(Comma.respell("-1.234.567,5").unwrap(), "-1234567.5");
+        assert_eq!(Comma.respell("1\u{a0}234,5e3").unwrap(), "1234.5e3");
+        assert_eq!(Point.respell("1,234.5").unwrap(), "1234.5");
+        assert_eq!(Point.respell("12,5").unwrap(), "12,5");
+        assert!(Comma.respell("1.5").is_err() && InDoubt.respell("1.500").is_err());
+    }
+}

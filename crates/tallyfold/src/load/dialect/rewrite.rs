@@ -1,0 +1,160 @@
+//! Rewrites rows from a file's dialect into that of a batch.
+//!
+//! Every row stays in its line, so that the check of the batch names the right one. What cannot be
+//! made sense of is passed on for that check to refuse.
+
+use std::fmt;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{
+    Deserializer,
+    de::{MapAccess, Visitor},
+};
+use serde_json::{json, value::RawValue};
+use tallyfold_ingest::CsvRecords;
+use tallyfold_model::{ColumnType, TableSpec};
+
+use super::{Dialect, column_named, layout::EmptyRows};
+use crate::load::folders::Folder;
+
+impl Dialect {
+    pub fn folder_columns(&self) -> impl Iterator<Item = &Folder> {
+        self.folders.iter().filter(|folder| folder.is_column)
+    }
+
+    /// The header of a batch with the file's columns, and then those of its folders.
+    pub fn csv_header(&self) -> Vec<u8> {
+        let mut header = Vec::new();
+        if !self.layout.names.is_empty() {
+            let names = self.layout.names.iter().chain(self.folder_columns().map(|it| &it.name));
+            names.for_each(|name| push_field(&mut header, Some(name)));
+            end_row(&mut header);
+        }
+        header
+    }
+
+    /// Whether a line of CSV has several fields, and nothing in them.
+    pub fn is_empty_row(&self, line: &[u8]) -> bool {
+        let delimiter = self.layout.delimiter;
+        line.iter().all(|&byte| byte == delimiter || byte.is_ascii_whitespace())
+            && line.contains(&delimiter)
+    }
+
+    /// Whether a line of CSV is no row. Under one column, a blank line is a NULL.
+    pub fn skips(&self, line: &[u8]) -> bool {
+        match self.is_empty_row(line) {
+            true => self.layout.empty_rows == Some(EmptyRows::Skip),
+            false => self.layout.width() != 1 && line.trim_ascii_start().is_empty(),
+        }
+    }
+
+    /// Rows of CSV, without a header, that begin in `first_line` of the file.
+    pub fn rewrite_csv(&self, rows: &[u8], first_line: u64, table: &TableSpec) -> Result<Vec<u8>> {
+        let (names, width) = (&self.layout.names, self.layout.width());
+        let types = Vec::from_iter(names.iter().map(|name| type_of(table, name)));
+        let mut reader = CsvRecords::new(rows, self.layout.delimiter, self.layout.skips_spaces);
+        let (mut batch, mut fields) = (self.csv_header(), Vec::new());
+        loop {
+            let (lines_before, start) = (reader.lines_read(), reader.bytes_read());
+            let line = first_line + lines_before;
+            let place = |field: usize| match names.get(field) {
+                Some(name) => format!("line {line}: column {name:?}"),
+                None => format!("line {line}"),
+            };
+            let has_row = reader.read(&mut fields);
+            if !has_row.map_err(|it| anyhow!("{}: {}", place(fields.len()), it.message))? {
+                return Ok(batch);
+            }
+            if self.skips(&rows[start..reader.bytes_read()]) {
+                // A batch of one column would take a blank line for a NULL.
+                batch.extend((names.len() + self.folder_columns().count() > 1).then_some(b'\n'));
+                continue;
+            }
+            ensure!(fields.len() >= names.len(), "{}: the row ends before it", place(fields.len()));
+            let mut unnamed = fields[names.len()..].iter().flatten();
+            ensure!(
+                fields.len() <= width && unnamed.all(|field| field.trim_ascii().is_empty()),
+                "line {line}: it has more fields than the header's {}",
+                names.len()
+            );
+            for (at, (field, &to)) in fields.iter().zip(&types).enumerate() {
+                let value = field.as_deref().map_or(Ok(None), |it| self.respell(it, to));
+                push_field(&mut batch, value.with_context(|| place(at))?.as_deref());
+            }
+            self.folder_columns().for_each(|it| push_field(&mut batch, it.value.as_deref()));
+            end_row(&mut batch);
+        }
+    }
+
+    /// Lines of NDJSON that begin in `first_line` of the file.
+    pub fn rewrite_json(&self, rows: &[u8], first_line: u64, table: &TableSpec) -> Result<Vec<u8>> {
+        let mut batch = Vec::new();
+        for (line, object) in (first_line..).zip(rows.split_inclusive(|&byte| byte == b'\n')) {
+            let Some(members) = members(object) else {
+                batch.extend(object);
+                continue;
+            };
+            let mut written = Vec::new();
+            for (name, value) in members {
+                let value = self.respell_json(value.get(), type_of(table, &name));
+                let value = value.with_context(|| format!("line {line}: column {name:?}"))?;
+                written.push(format!("{}:{value}", json!(name)));
+            }
+            let folders = self.folder_columns();
+            written.extend(folders.map(|it| format!("{}:{}", json!(it.name), json!(it.value))));
+            batch.extend(format!("{{{}}}\n", written.join(",")).bytes());
+        }
+        Ok(batch)
+    }
+
+    /// A column of text takes any JSON as it is written, and one of times takes a number in a format.
+    fn respell_json(&self, json: &str, to: ColumnType) -> Result<String> {
+        let text = match serde_json::from_str::<Option<String>>(json) {
+            Ok(Some(text)) => text,
+            Err(_) if json.starts_with('"') => return Ok(json.into()),
+            Err(_) if to == ColumnType::Text => json.into(),
+            Err(_) if to.arrow().is_temporal() && self.times.has_format_for(json) => json.into(),
+            _ if self.is_given_as_null(json) => return Ok("null".into()),
+            _ => return Ok(json.into()),
+        };
+        Ok(json!(self.respell(&text, to)?).to_string())
+    }
+}
+
+/// The check of the batch refuses a column that the table lacks.
+fn type_of(table: &TableSpec, name: &str) -> ColumnType {
+    column_named(table, name).map_or(ColumnType::Text, |column| column.column_type)
+}
+
+/// Writes a field and a comma. Only NULL is without quotes.
+fn push_field(batch: &mut Vec<u8>, value: Option<&str>) {
+    for part in value.into_iter().flat_map(|value| value.split('"')) {
+        batch.push(b'"');
+        batch.extend_from_slice(part.as_bytes());
+        batch.push(b'"');
+    }
+    batch.push(b',');
+}
+
+fn end_row(batch: &mut Vec<u8>) {
+    batch.pop();
+    batch.push(b'\n');
+}
+
+/// The members of a JSON object in their order, also those whose names are the same.
+pub fn members(object: &[u8]) -> Option<Vec<(String, &RawValue)>> {
+    struct Members;
+    impl<'de> Visitor<'de> for Members {
+        type Value = Vec<(String, &'de RawValue)>;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Self::Value, A::Error> {
+            std::iter::from_fn(|| object.next_entry().transpose()).collect()
+        }
+    }
+    let mut parser = serde_json::Deserializer::from_slice(object);
+    parser.deserialize_map(Members).ok().filter(|_| parser.end().is_ok())
+}

@@ -1,0 +1,163 @@
+//! Dates that are not written year first, and times in a zone that they do not name.
+
+use std::borrow::Cow;
+
+use anyhow::{Result, bail};
+use jiff::{
+    Timestamp,
+    fmt::{strtime::BrokenDownTime, temporal::DateTimeParser},
+    tz::{AmbiguousOffset, Offset, TimeZone},
+};
+use tallyfold_ingest::parse_timestamp;
+use tallyfold_model::ColumnType;
+
+/// The dates that need no flag, provided that only one of these fits all of a file's opening.
+const DATE_FORMATS: [&str; 9] = [
+    "%d/%m/%Y",
+    "%m/%d/%Y",
+    "%d.%m.%Y",
+    "%Y/%m/%d",
+    "%d-%m-%Y",
+    "%m-%d-%Y",
+    "%d %b %Y",
+    "%d-%b-%Y",
+    "%b %d, %Y",
+];
+const EPOCH_MILLISECONDS: &str = "epoch-ms";
+
+#[derive(Clone, Default, clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// How dates and times are written, as for strptime: '%d/%m/%Y', '%d.%m.%y %H:%M', %s, or
+    /// epoch-ms; may be repeated
+    #[arg(long = "time-format", value_name = "FORMAT")]
+    formats: Vec<String>,
+    /// The zone of the times that name none, such as Europe/Berlin or +01:00 [default: UTC]
+    #[arg(long, value_parser = zone_named, allow_hyphen_values = true)]
+    zone: Option<(String, TimeZone)>,
+    /// Which is meant by a time that the zone's clocks show twice [default: refuse it]
+    #[arg(long, value_enum, value_name = "WHICH", requires = "zone")]
+    repeated_hour: Option<RepeatedHour>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RepeatedHour {
+    Earlier,
+    Later,
+}
+
+fn zone_named(name: &str) -> Result<(String, TimeZone), jiff::Error> {
+    Ok((name.into(), DateTimeParser::new().parse_time_zone(name)?))
+}
+
+impl Args {
+    pub fn is_given(&self) -> bool {
+        !self.formats.is_empty() || self.zone.is_some()
+    }
+}
+
+/// How one file's dates and times are read.
+#[derive(Default)]
+pub struct Times {
+    args: Args,
+    /// Whether its opening has a date in one of [`DATE_FORMATS`].
+    has_other_dates: bool,
+}
+
+impl Times {
+    pub fn of<'a>(words: impl Iterator<Item = &'a str>, args: &Args) -> Self {
+        let dates = Vec::from_iter(words.filter(|word| date_formats_of(word).next().is_some()));
+        let fits = |format: &&str| dates.iter().all(|word| reformat(word, format).is_some());
+        let mut args = args.clone();
+        if args.formats.is_empty()
+            && let [only] = Vec::from_iter(DATE_FORMATS.into_iter().filter(fits))[..]
+        {
+            args.formats.push(only.into());
+        }
+        Self { args, has_other_dates: !dates.is_empty() }
+    }
+
+    pub fn overrides_batches(&self) -> bool {
+        self.args.is_given() || self.has_other_dates
+    }
+
+    pub fn has_format_for(&self, word: &str) -> bool {
+        self.args.formats.iter().any(|format| reformat(word, format).is_some())
+    }
+
+    /// What the user is told of it.
+    pub fn traits(&self) -> impl Iterator<Item = String> {
+        let zone = self.args.zone.iter().map(|(name, _)| format!("zone {name}"));
+        self.args.formats.iter().map(|format| format!("times like {format}")).chain(zone)
+    }
+
+    /// A date or a time as a batch spells it. Any other word is left as it is.
+    pub fn respell<'a>(&self, word: &'a str, to: ColumnType) -> Result<Cow<'a, str>> {
+        let time = match self.args.formats.iter().find_map(|format| reformat(word, format)) {
+            Some(time) => Cow::Owned(time),
+            None if date_formats_of(word).next().is_none() => word.into(),
+            None => {
+                let flags = date_formats_of(word).map(|it| format!("--time-format '{it}'"));
+                let flags = Vec::from_iter(flags).join(" or ");
+                bail!("the file's other dates do not show how {word:?} is meant; add {flags}");
+            }
+        };
+        let zone = self.args.zone.as_ref().filter(|_| to == ColumnType::Timestamp);
+        let (Some((name, zone)), true) = (zone, names_no_zone(&time)) else { return Ok(time) };
+        let Some(micros) = parse_timestamp(&time) else { return Ok(time) };
+        let on_the_clock = Offset::UTC.to_datetime(Timestamp::from_microsecond(micros)?);
+        let instants = zone.to_ambiguous_timestamp(on_the_clock);
+        let instant = match (instants.offset(), self.args.repeated_hour) {
+            (AmbiguousOffset::Gap { .. }, _) => bail!(
+                "the clocks of {name} skip {word:?}; if the file has no summer time, give --zone an offset"
+            ),
+            (AmbiguousOffset::Fold { .. }, None) => bail!(
+                "the clocks of {name} show {word:?} twice; write its offset after it, or add --repeated-hour"
+            ),
+            (_, Some(RepeatedHour::Later)) => instants.later()?,
+            _ => instants.earlier()?,
+        };
+        Ok(instant.to_string().into())
+    }
+}
+
+/// Whether it begins with a date in any known order.
+pub fn may_be_time(word: &str) -> bool {
+    begins_year_first(word) || date_formats_of(word).next().is_some()
+}
+
+/// Whether it begins as the dates of ISO 8601 do.
+pub fn begins_year_first(word: &str) -> bool {
+    let shape = word.bytes().map(|byte| if byte.is_ascii_digit() { b'0' } else { byte });
+    shape.take(10).eq(*b"0000-00-00")
+}
+
+fn date_formats_of(word: &str) -> impl Iterator<Item = &'static str> {
+    let formats = if begins_year_first(word) { &[][..] } else { &DATE_FORMATS };
+    formats.iter().copied().filter(move |format| reformat(word, format).is_some())
+}
+
+/// Whether nothing but a time of day follows the date.
+fn names_no_zone(time: &str) -> bool {
+    let clock = time.get("2026-01-01".len()..).unwrap_or_default().to_ascii_uppercase();
+    let clock = clock.trim_end_matches("AM").trim_end_matches("PM");
+    clock.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b':' | b'.' | b' ' | b'T'))
+}
+
+/// A time in some format, written year first. A time of day may follow a format that has only a date.
+fn reformat(word: &str, format: &str) -> Option<String> {
+    if format == EPOCH_MILLISECONDS {
+        return Some(Timestamp::from_millisecond(word.parse().ok()?).ok()?.to_string());
+    }
+    let (parts, length) = BrokenDownTime::parse_prefix(format, word).ok()?;
+    let rest = word.get(length..).filter(|it| it.is_empty() || it.starts_with([' ', 'T']))?;
+    if let Ok(instant) = parts.to_timestamp() {
+        return rest.is_empty().then(|| instant.to_string());
+    }
+    // `%Y` also takes the two digits of 1/2/07, which do not mean the year 7.
+    let date = parts.to_date().ok().filter(|date| date.year() >= 1000)?;
+    Some(match parts.hour() {
+        Some(_) => format!("{date} {}{rest}", parts.to_time().ok()?),
+        None => format!("{date}{rest}"),
+    })
+}

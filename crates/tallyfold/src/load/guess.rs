@@ -1,0 +1,235 @@
+//! The types of a table that is made from a file.
+//!
+//! Parquet states its types. For text they are guessed from the opening rows, and never so that a
+//! later value would be quietly cut short: a fraction makes a double, not a decimal of some scale.
+//! Nor do a few odd values quietly make text of numbers or times, which would then sort wrongly.
+
+use anyhow::{Context, Result, bail};
+use arrow::datatypes::DataType;
+use tallyfold_ingest::parse_timestamp;
+use tallyfold_model::ColumnType;
+
+use super::{
+    content::{Content, Format, OPENING_BYTES},
+    dialect::{
+        Dialect, is_null_word,
+        numbers::may_be_number,
+        sample::{self, Cell, SampledColumn},
+        times::{begins_year_first, may_be_time},
+    },
+    parquet,
+};
+
+/// Holds any integer of 64 bits, such as a hash, which a double would round.
+const UNSIGNED: ColumnType = ColumnType::Decimal { precision: 20, scale: 0 };
+/// For longer ones in JSON, such as the serial of a SIM card.
+const WIDE: ColumnType = ColumnType::Decimal { precision: 38, scale: 0 };
+
+/// Each column's name and type, or why the user must say which it has.
+pub type Guesses = Vec<(String, Result<ColumnType>)>;
+
+/// A file's own columns, and then those of its folders.
+pub fn columns(content: &Content, dialect: &Dialect) -> Result<Guesses> {
+    let mut guesses: Guesses = match content {
+        Content::Parquet(file) => {
+            let schema = parquet::schema(file, dialect)?;
+            schema.fields().iter().map(|it| (it.name().clone(), stated(it.data_type()))).collect()
+        }
+        Content::Text { opening, .. } => {
+            // This stops well short of the opening's last row, which may be cut off.
+            let sample = sample::columns(opening, OPENING_BYTES / 2, dialect);
+            sample.iter().map(|column| (column.name.clone(), of_column(column, dialect))).collect()
+        }
+    };
+    for folder in dialect.folder_columns() {
+        let guess = folder.value.as_deref().map_or(ColumnType::Text, of_spelling);
+        guesses.push((folder.name.clone(), Ok(guess)));
+    }
+    Ok(guesses)
+}
+
+fn stated(data_type: &DataType) -> Result<ColumnType> {
+    use DataType::*;
+    Ok(match data_type {
+        Int8 | Int16 | UInt8 | UInt16 => ColumnType::Int,
+        UInt32 => ColumnType::BigInt,
+        UInt64 => UNSIGNED,
+        Float16 | Float32 => ColumnType::Double,
+        Null | Binary => ColumnType::Text,
+        Timestamp(..) => ColumnType::Timestamp,
+        other => ColumnType::from_arrow(other)
+            .with_context(|| format!("a table cannot hold values of type {other}"))?,
+    })
+}
+
+fn of_column(
+    SampledColumn { name, cells }: &SampledColumn,
+    dialect: &Dialect,
+) -> Result<ColumnType> {
+    let is_null = |word| is_null_word(word) || dialect.is_given_as_null(word);
+    let cells = Vec::from_iter(cells.iter().filter(|cell| !is_null(cell.text.trim_ascii())));
+    let types =
+        Vec::from_iter(cells.iter().map(|it| of_cell(it, dialect).unwrap_or(ColumnType::Text)));
+    match types.iter().copied().reduce(wider) {
+        Some(ColumnType::Double) if cells.iter().any(|cell| is_no_double(&cell.text)) => {
+            return Ok(ColumnType::Text);
+        }
+        Some(ColumnType::Text) => {}
+        guess => return Ok(guess.unwrap_or(ColumnType::Text)),
+    }
+    let typed = || cells.iter().zip(&types);
+    let is_value = |(cell, guess): &(&&Cell, &ColumnType)| {
+        let word = cell.text.trim_ascii();
+        let is_number = dialect.format == Format::Csv && may_be_number(word);
+        !matches!(guess, ColumnType::Text | ColumnType::Boolean) || is_number || may_be_time(word)
+    };
+    if cells.iter().any(|cell| !cell.is_json && is_code(cell.text.trim_ascii()))
+        || 2 * typed().filter(is_value).count() < cells.len()
+    {
+        return Ok(ColumnType::Text);
+    }
+    let is_text = typed().find(|(_, it)| **it == ColumnType::Text);
+    let odd = is_text.or_else(|| typed().find(|(_, it)| wider(**it, types[0]) == ColumnType::Text));
+    let (odd, _) = odd.expect("some value has made the column text");
+    let why = of_cell(odd, dialect).err().map_or_else(
+        || {
+            format!(
+                "{:?} would make text of what looks like numbers or times. Mend it, or say how it is \
+                 meant with --null, --decimal-comma, --decimal-point or --time-format",
+                odd.text.chars().take(60).collect::<String>()
+            )
+        },
+        |why| why.to_string(),
+    );
+    bail!("line {}: {why}.\nIf the column is text, add --type '{name}=TEXT'", odd.line)
+}
+
+fn of_cell(cell: &Cell, dialect: &Dialect) -> Result<ColumnType> {
+    let word = cell.text.trim_ascii();
+    let guess = match dialect.format {
+        _ if cell.is_json => return Ok(of_json(word)),
+        Format::Csv => of_spelling(&dialect.decimal_mark.respell(word)?),
+        _ => ColumnType::Text,
+    };
+    match guess {
+        ColumnType::Text => Ok(of_time(&dialect.times.respell(word, ColumnType::Date)?)),
+        guess => Ok(guess),
+    }
+}
+
+fn of_json(json: &str) -> ColumnType {
+    match json {
+        "true" | "false" => ColumnType::Boolean,
+        // Minus zero is whole, and yet a double.
+        "-0" => ColumnType::Double,
+        _ if json.parse::<i64>().is_ok() => ColumnType::BigInt,
+        _ if json.parse::<u64>().is_ok() => UNSIGNED,
+        _ if is_whole(json) => WIDE,
+        _ if json.parse::<f64>().is_ok() => ColumnType::Double,
+        _ => ColumnType::Text,
+    }
+}
+
+fn is_whole(word: &str) -> bool {
+    let digits = word.strip_prefix(['-', '+']).unwrap_or(word);
+    !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// A postcode, a telephone number or a long serial number would not survive being a number.
+fn is_code(word: &str) -> bool {
+    let unsigned = word.strip_prefix('-').unwrap_or(word);
+    let is_padded = matches!(unsigned.as_bytes(), [b'0', _, ..] | [b'+', ..]);
+    is_whole(word) && (is_padded || word.parse::<i64>().is_err())
+}
+
+/// Whether it is a whole number that a double would round. A double may have been written as its
+/// shortest digits and zeros, or with all its digits.
+fn is_no_double(value: &str) -> bool {
+    let word = value.trim_ascii();
+    let is_rounded = |near: f64| format!("{near}") != word && format!("{near:.0}") != word;
+    word.len() > f64::DIGITS as usize && is_whole(word) && word.parse().is_ok_and(is_rounded)
+}
+
+/// The type of a value as a batch spells it.
+fn of_spelling(word: &str) -> ColumnType {
+    // 01.10 may be a padded number or a section's, which only the user knows.
+    let is_padded = matches!(word.trim_start_matches('-').as_bytes(), [b'0', b'0'..=b'9', ..]);
+    match word {
+        _ if ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(word)) => {
+            ColumnType::Boolean
+        }
+        _ if is_code(word) => ColumnType::Text,
+        _ if is_whole(word) => ColumnType::BigInt,
+        _ if !is_padded && word.parse::<f64>().is_ok() => ColumnType::Double,
+        _ => of_time(word),
+    }
+}
+
+fn of_time(word: &str) -> ColumnType {
+    match word.len() {
+        _ if !begins_year_first(word) || parse_timestamp(word).is_none() => ColumnType::Text,
+        ..=10 => ColumnType::Date,
+        _ => ColumnType::Timestamp,
+    }
+}
+
+fn wider(one: ColumnType, other: ColumnType) -> ColumnType {
+    use ColumnType::{BigInt, Date, Double, Text, Timestamp};
+    match (one, other) {
+        _ if one == other => one,
+        (BigInt | UNSIGNED, BigInt | UNSIGNED) => UNSIGNED,
+        (BigInt | UNSIGNED | WIDE, BigInt | UNSIGNED | WIDE) => WIDE,
+        (BigInt | UNSIGNED | WIDE | Double, BigInt | UNSIGNED | WIDE | Double) => Double,
+        (Date | Timestamp, Date | Timestamp) => Timestamp,
+        _ => Text,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ColumnType::*;
+
+    use super::*;
+    use crate::load::input::Input;
+
+    fn guessed(text: &str) -> Vec<ColumnType> {
+        let input = Input::of_bytes(text.as_bytes()).unwrap();
+        let guesses = columns(&input.content, &input.dialect).unwrap();
+        guesses.into_iter().map(|(_, guess)| guess.unwrap()).collect()
+    }
+
+    #[test]
+    fn a_guess_fits_every_value_and_loses_nothing() {
+        let csv = "n,x,zip,serial,ok,day,at,none\n\
+            1,1,10115,1,true,2024-01-31,2024-01-31,\n\
+            -2,0.5,01067,98765432109876543210,FALSE,,2024-01-31T10:00:00+01:00,\n";
+        assert_eq!(guessed(csv), [BigInt, Double, Text, Text, Boolean, Date, Timestamp, Text]);
+        assert_eq!(guessed("\"\",a\n0,x\n"), [BigInt, Text]);
+        let ndjson =
+            "{\"z\": 1, \"a\": \"7\"}\n{\"z\": 1.5, \"at\": \"2024-01-31 10:00:00\"}\n{\"z";
+        assert_eq!(guessed(ndjson), [Double, Text, Timestamp]);
+        assert_eq!(guessed(&format!("{{\"id\": -1}}\n{{\"id\": {}}}\n", u64::MAX)), [UNSIGNED]);
+    }
+
+    #[test]
+    fn whole_numbers_of_over_64_bits_are_not_rounded() {
+        let serial = "{\"id\": 89014103211118510721}\n";
+        for (other, expected) in [("1", WIDE), ("-9223372036854775809", WIDE), ("0.5", Text)] {
+            assert_eq!(guessed(&format!("{serial}{{\"id\": {other} }}\n")), [expected]);
+        }
+    }
+
+    #[test]
+    fn a_fraction_makes_no_double_of_whole_numbers_that_one_would_round() {
+        for (whole, expected) in [
+            ("9007199254740993", Text),
+            ("-9007199254740993", Text),
+            ("9007199254740992", Double),
+            ("1152921504606846976", Double),
+            ("1152921504606847000", Double),
+        ] {
+            assert_eq!(guessed(&format!("id\n{whole}\n1.0\n")), [expected]);
+            assert_eq!(guessed(&format!("{{\"id\": 1.0}}\n{{\"id\": {whole}}}\n")), [expected]);
+        }
+    }
+}
