@@ -80,3 +80,9 @@ On real processes, in a debug build on a busy machine, with the third site as th
 | power loss; two workers of one partition, or a site and a worker, stay dead | | | | | | operator |
 | a site is dead for 70 s; a voter restarts | unaided | unaided | unaided | unaided | unaided | |
 | a site is frozen for 70 s; another dies; the first returns | operator | unaided | unaided | unaided | unaided | |
+
+## What is left
+
+Seed 4500005 failed, on the code that this page first described. After a spell of slow links, each voter restarts its ledger for half a second to shorten its lease, and in that half second one of three voters was frozen.
+The other two count as restarted, so they wait for the third or for the operator, and say so. Nothing is lost, but one fault has stopped the cluster.
+A replica that restarts only for its lease could stay sound and keep its incarnation number, since its process has seen all that it promised. That has not been built.
