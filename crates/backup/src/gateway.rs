@@ -116,18 +116,15 @@ impl Backups {
             let offsets = head.offsets(table.id);
             let kept_taken = self.ledger.identities_kept_taken(table.id).await?;
             let statuses = self.ledger.shards(table.id, head.snapshot)?;
-            let mut watermark = table.watermark;
-            if statuses.is_empty() {
-                // All may have expired just now, and no part will tell.
-                watermark = watermark.max(self.table_at(table.id, head.snapshot)?.1);
-            }
+            // A shard whose batches have all expired just now is not listed, and no part would tell.
+            self.table_at(table.id, head.snapshot)?;
             let (columns_changed_at, former_columns) = column_changes(table).unzip();
             tables.push(TableManifest {
                 id: table.id,
                 spec: table.spec.clone(),
                 former_columns,
                 columns_changed_at,
-                watermark,
+                watermark: table.watermark,
                 losses: table.real_losses().map(lost).collect(),
                 kept_taken,
                 offsets: offsets.iter().map(|(name, offset)| (name.clone(), offset.next)).collect(),
@@ -201,32 +198,26 @@ impl Backups {
     }
 
     /// Has a worker write a part. `Expired` if the snapshot can no longer be backed up.
-    ///
-    /// Batches that have expired since the snapshot are left out, so it also gives a watermark
-    /// above them.
-    pub async fn write_part(
-        &self,
-        mut request: PartRequest,
-    ) -> Result<(PartReply, RetentionWatermark)> {
+    pub async fn write_part(&self, mut request: PartRequest) -> Result<PartReply> {
         let PartRequest { snapshot, shard, .. } = request;
         if self.ledger.applied() < snapshot && self.ledger.newest().await? < snapshot {
             return Err(Error::new(Code::BadRequest, format!("there is no snapshot {snapshot}")));
         }
         let mut entries = self.entries_of(&request).await?;
-        let (table, watermark) = self.table_at(shard.table, snapshot)?;
-        end_at_column_change(&table, &mut entries, &mut request.existing);
         let statuses = self.ledger.shards(shard.table, snapshot)?;
+        // Neither listing has what has expired, so this check must come after both.
+        let table = self.table_at(shard.table, snapshot)?;
+        end_at_column_change(&table, &mut entries, &mut request.existing);
         let status = statuses.into_iter().find(|status| status.partition == shard.partition);
         let (Some(first), Some(status)) = (entries.first(), status) else {
-            return Ok((PartReply::NoBatches, watermark));
+            return Ok(PartReply::NoBatches);
         };
         let removals = self.ledger.removals(shard.table);
         let since_first = Span { after: Snapshot(first.snapshot.0 - 1), through: snapshot };
         let removed = removals.batches(shard.partition, since_first).await?;
         let state = removals.state().unwrap_or_default();
-        if snapshot < state.erasing {
-            return Err(overtaken(&table, "an erasure"));
-        }
+        // Tombstones expire with their batches, and an erasure forgets deletions.
+        self.table_at(shard.table, snapshot)?;
         let listed = |entry: Entry| ListedBatch {
             original: Original::of(&entry, removed.replacement_of(&entry)),
             entry,
@@ -237,7 +228,7 @@ impl Backups {
         let mut failure = Error::unavailable("it has no holder");
         for holder in self.holders(shard.partition) {
             match ask_holder(&self.net, holder, &task, PART_TIMEOUT).await {
-                Ok(reply) => return Ok((reply, watermark)),
+                Ok(reply) => return Ok(reply),
                 Err(error) if error.code == Code::BadRequest => return Err(error.at(holder)),
                 Err(error) => failure = Error::unavailable(format!("{holder}: {}", error.message)),
             }
@@ -245,9 +236,8 @@ impl Backups {
         Err(failure.at(format_args!("partition {}", shard.partition)))
     }
 
-    /// The table, unless it lacks batches that a restore of the snapshot would have to bring back.
-    /// With it comes a watermark above those that have expired since.
-    fn table_at(&self, id: TableId, snapshot: Snapshot) -> Result<(Table, RetentionWatermark)> {
+    /// The table, unless it no longer has every batch of the snapshot.
+    fn table_at(&self, id: TableId, snapshot: Snapshot) -> Result<Table> {
         let catalog = self.ledger.catalog();
         let dropped = || Error::new(Code::Expired, "a table has been dropped since the snapshot");
         let table = catalog.tables.get(&id).ok_or_else(dropped)?;
@@ -257,17 +247,10 @@ impl Backups {
         if table.losses.iter().any(|correction| snapshot < correction.snapshot()) {
             return Err(overtaken(table, "the correction of a replica"));
         }
-        if has_other_retention(table, snapshot)
-            && !self.ledger.lost(id, Span::through(snapshot))?.is_empty()
-        {
-            return Err(overtaken(table, "another retention"));
+        if !self.ledger.lost(id, Span::through(snapshot))?.is_empty() {
+            return Err(overtaken(table, "an expiry or an erasure"));
         }
-        let watermark = if has_other_retention(table, snapshot) {
-            RetentionWatermark::NONE
-        } else {
-            table.watermark
-        };
-        Ok((Table::clone(table), watermark))
+        Ok(Table::clone(table))
     }
 
     /// The batches that the part may have, in the order of their positions.
@@ -316,12 +299,6 @@ fn end_at_column_change(table: &Table, entries: &mut Vec<Entry>, existing: &mut 
         entries.retain(|entry| entry.snapshot <= change);
         existing.retain(|file| file.name.through.snapshot <= change);
     }
-}
-
-/// Whether a table's retention has been changed since a snapshot, even if only for a while.
-fn has_other_retention(table: &Table, snapshot: Snapshot) -> bool {
-    let mut later = table.history.alterations.iter().filter(|it| snapshot < it.snapshot);
-    later.any(|alteration| alteration.former_retention != table.spec.retention)
 }
 
 fn overtaken(table: &Table, cause: &str) -> Error {

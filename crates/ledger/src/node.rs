@@ -65,6 +65,8 @@ pub(crate) struct Node {
     pub damaged_log: Mutex<Option<Arc<Salvage>>>,
     /// Whether an operator has given up what lies beyond those holes.
     pub is_damage_accepted: AtomicBool,
+    /// See [`crate::Ledger::hold_for_backup`].
+    pub backup_hold_ends: Mutex<Option<tokio::time::Instant>>,
 }
 
 /// Lets go of an incarnation when dropped, and so of its files.
@@ -102,6 +104,7 @@ impl Node {
             revocations: Mutex::default(),
             interruption: watch::Sender::default(),
             damaged_log: Mutex::default(),
+            backup_hold_ends: Mutex::default(),
             is_damage_accepted: AtomicBool::new(false),
             has_just_founded: AtomicBool::new(false),
             dissent: SetOnce::new(),

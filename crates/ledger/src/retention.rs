@@ -9,6 +9,7 @@ use tallyfold_model::{Result, RetentionWatermark, Snapshot, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    Ledger,
     node::Node,
     rules::{Command, State},
     time::{self, Time},
@@ -20,6 +21,25 @@ const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 /// TTL buckets that cannot be split are tried again and again, so that may take only one part in so
 /// many of the time.
 const SPLITTING_ONE_PART_IN: u32 = 10;
+/// A hold lapses unless it is renewed within this time, so a backup that is killed leaves none behind.
+const HOLD_LEASE: Duration = Duration::from_secs(5);
+
+impl Ledger {
+    /// Lets no batch expire for a few seconds, should this replica lead, so that a backup finds all
+    /// those of its snapshot.
+    pub fn hold_for_backup(&self) {
+        *self.0.backup_hold_ends.lock() = Some(Instant::now() + HOLD_LEASE);
+    }
+
+    /// Whether such a hold lasts. No round of erasure should begin meanwhile.
+    pub fn is_held_for_backup(&self) -> bool {
+        is_held_for_backup(&self.0)
+    }
+}
+
+fn is_held_for_backup(node: &Node) -> bool {
+    *node.backup_hold_ends.lock() > Some(Instant::now())
+}
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.host.spawn(expire_and_purge(node.clone()));
@@ -30,7 +50,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 async fn expire_and_purge(node: Arc<Node>) {
     loop {
         sleep(LOOK_EVERY).await;
-        let due = |time| node.state(|state| due_at(state, time));
+        let due = |time| node.state(|state| due_at(state, time, is_held_for_backup(&node)));
         if *node.leader.borrow() == Some(node.config.me.id)
             && let Some(time) = time::agreed_if(&node, |time| !due(time).is_empty()).await
         {
@@ -40,12 +60,16 @@ async fn expire_and_purge(node: Arc<Node>) {
     }
 }
 
-fn due_at(state: &State, Time { steady_micros, retention_micros }: Time) -> Vec<Command> {
+fn due_at(
+    state: &State,
+    Time { steady_micros, retention_micros }: Time,
+    is_held: bool,
+) -> Vec<Command> {
     let mut due = Vec::new();
     for table in state.catalog.tables.values() {
         if table.is_due_for_purge(steady_micros) {
             due.push(Command::Purge(table.id, steady_micros));
-        } else if state.raised_limit(table, retention_micros).is_some() {
+        } else if !is_held && state.raised_limit(table, retention_micros).is_some() {
             due.push(Command::Expire(table.id, retention_micros));
         }
     }
@@ -59,6 +83,7 @@ async fn split_ttl_buckets(node: Arc<Node>) {
         took = Duration::ZERO;
         let held = |time: Time| node.state(|state| held_back(state, time.retention_micros));
         if *node.leader.borrow() == Some(node.config.me.id)
+            && !is_held_for_backup(&node)
             && let Some(time) = time::agreed_if(&node, |time| !held(time).is_empty()).await
         {
             let began = Instant::now();

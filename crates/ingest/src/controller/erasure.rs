@@ -10,51 +10,33 @@
 //! shown a clean folder or has been retired.
 //!
 //! A round ends the backup of every earlier snapshot. So that a backup can finish even if it takes longer
-//! than the time between rounds, it may put the next one on [hold](ErasureHold).
+//! than the time between rounds, it may put the next one on [hold](HoldErasure).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 use futures::future::{join, join_all};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{ErasureStep, Ledger, has_capacity_for};
 use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A round begins early once the deletions take one part in so many of what the ledger allows.
 const CROWDED_AT_ONE_IN: usize = 4;
-/// A hold lapses unless it is renewed within this time, so a backup that is killed leaves none behind.
-const HOLD_LEASE: Duration = Duration::from_secs(5);
 
-/// Asks a node that keeps the ledger to begin no round for a [`HOLD_LEASE`], should it lead.
+/// Asks a node that keeps the ledger to [hold back](Ledger::hold_for_backup) erasure and expiry.
 #[derive(Serialize, Deserialize)]
 pub struct HoldErasure;
 
 impl Request for HoldErasure {
     type Reply = ();
     const METHOD: Method = Method { id: 98, purpose: Purpose::Maintenance, cancellable: true };
-}
-
-/// When this node was last sent a [`HoldErasure`]. Cheap to clone.
-#[derive(Clone, Default)]
-pub struct ErasureHold(Arc<Mutex<Option<Instant>>>);
-
-impl ErasureHold {
-    pub fn renew(&self) {
-        *self.0.lock() = Some(Instant::now());
-    }
-
-    fn is_active(&self) -> bool {
-        self.0.lock().is_some_and(|renewed| renewed.elapsed() < HOLD_LEASE)
-    }
 }
 
 /// Tells every node that keeps the ledger, so that a hold outlasts a change of leader.
@@ -109,7 +91,7 @@ pub struct ErasureStatus {
 }
 
 /// Runs on every node that keeps the ledger, and acts only on its leader.
-pub async fn keep_erasing(net: Net, ledger: Ledger, hold: ErasureHold, within: Duration) {
+pub async fn keep_erasing(net: Net, ledger: Ledger, within: Duration) {
     let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
     loop {
         sleep(LOOK_EVERY).await;
@@ -117,19 +99,13 @@ pub async fn keep_erasing(net: Net, ledger: Ledger, hold: ErasureHold, within: D
             continue;
         }
         let tables = Vec::from_iter(ledger.catalog().tables.keys().copied());
-        let steps = tables.into_iter().map(|table| tend(&net, &ledger, &hold, table, wait_micros));
+        let steps = tables.into_iter().map(|table| tend(&net, &ledger, table, wait_micros));
         // Whatever fails or is late is found still to do at the next look.
         drop(timeout(ledger.stretched(STEP_TIMEOUT), join_all(steps)).await);
     }
 }
 
-async fn tend(
-    net: &Net,
-    ledger: &Ledger,
-    hold: &ErasureHold,
-    table: TableId,
-    wait_micros: i64,
-) -> Result<()> {
+async fn tend(net: &Net, ledger: &Ledger, table: TableId, wait_micros: i64) -> Result<()> {
     let removals = ledger.removals(table);
     let Some(state) = removals.state() else { return Ok(()) };
     let is_crowded = !has_capacity_for(&state.deletions, CROWDED_AT_ONE_IN);
@@ -137,7 +113,7 @@ async fn tend(
         None if state.erasing < removals.last() => {
             removals.erase(ErasureStep::Schedule(ledger.steady_micros().await)).await?
         }
-        Some(_) if hold.is_active() => {}
+        Some(_) if ledger.is_held_for_backup() => {}
         Some((through, since))
             if is_crowded || ledger.has_time_come(since.saturating_add(wait_micros)).await =>
         {

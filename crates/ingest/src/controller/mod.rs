@@ -71,9 +71,8 @@ impl PlacementController {
         net.serve_with(ledger.clone(), |ledger, _, correction::Correct(shard)| {
             correction::record(ledger, shard)
         });
-        let hold = erasure::ErasureHold::default();
-        net.serve_with(hold.clone(), |hold, _, erasure::HoldErasure| async move {
-            hold.renew();
+        net.serve_with(ledger.clone(), |ledger, _, erasure::HoldErasure| async move {
+            ledger.hold_for_backup();
             Ok(())
         });
         let has_quarantined = config.has_quarantined;
@@ -95,7 +94,6 @@ impl PlacementController {
         host.spawn(erasure::keep_erasing(
             controller.net.clone(),
             controller.ledger.clone(),
-            hold,
             config.erase_within,
         ));
         controller
@@ -109,7 +107,7 @@ impl PlacementController {
         table.is_some_and(|table| table.last_accepted_loss().is_some())
     }
 
-    /// Keeps new rounds of erasure from beginning for the next five seconds, as far as it can.
+    /// Holds back expiry and new rounds of erasure for the next five seconds, as far as it can.
     pub async fn hold_erasure(&self) {
         erasure::hold(&self.net, &self.ledger.layout()).await;
     }

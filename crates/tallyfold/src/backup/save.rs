@@ -14,7 +14,7 @@ use tallyfold_backup::{
     StoredManifest, TableManifest,
 };
 use tallyfold_client::Failure;
-use tallyfold_model::{Code, RetentionWatermark, Shard, Snapshot};
+use tallyfold_model::{Code, Shard, Snapshot};
 use tokio::time::sleep;
 
 use super::{admin::Admin, progress::Progress};
@@ -22,7 +22,7 @@ use crate::{connect, shell::show::count};
 
 /// A gateway may try three holders in turn.
 const PART_TIMEOUT: Duration = Duration::from_secs(960);
-/// An erasure, a loss, a correction or a shorter retention ends a snapshot's backup. The next try keeps all that it did not change.
+/// An erasure, a loss, a correction or an expiry ends a snapshot's backup. The next try keeps all that it did not change.
 const MOST_SNAPSHOTS: usize = 10;
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3);
 const HOLD_RENEWAL: Duration = Duration::from_secs(1);
@@ -94,7 +94,8 @@ struct Backup {
 }
 
 impl Backup {
-    /// Goes on with a newer snapshot. Erasure waits meanwhile, since it could overtake that one too.
+    /// Goes on with a newer snapshot. Erasure and expiry wait meanwhile, since they could overtake
+    /// that one too.
     async fn catch_up(&self, mut overtaken: anyhow::Error, jobs: usize) -> Result<Manifest> {
         // Without the hold, the backup is only more likely to be overtaken again.
         let hold = async || _ = self.admin.post("/v1/backup/hold-erasure", &(), HOLD_TIMEOUT).await;
@@ -142,19 +143,15 @@ impl Backup {
                 generation: manifest.generation,
             };
             let written = self.write_shard(request, existing, &progress).await;
-            let (parts, watermark) =
-                written.with_context(|| format!("table {}", table.spec.name))?;
+            let parts = written.with_context(|| format!("table {}", table.spec.name))?;
             // Removed rows are in the shard's size, and in no part.
             progress.advance(size.rows.saturating_sub(parts.iter().map(|it| it.file.rows).sum()));
-            anyhow::Ok((size.shard, (parts, watermark)))
+            anyhow::Ok((size.shard, parts))
         });
         let written: BTreeMap<_, _> = writing.buffer_unordered(jobs).try_collect().await?;
         for table in &mut manifest.tables {
-            for (_, (parts, watermark)) in
-                written.iter().filter(|(shard, _)| shard.table == table.id)
-            {
+            for (_, parts) in written.iter().filter(|(shard, _)| shard.table == table.id) {
                 table.parts.extend(parts.clone());
-                table.watermark = table.watermark.max(*watermark);
             }
         }
         Ok(manifest)
@@ -189,25 +186,23 @@ impl Backup {
         Ok(files)
     }
 
-    /// Also gives a watermark above the batches that expired before their turn.
     async fn write_shard(
         &self,
         mut request: PartRequest,
         existing: &[StoredFile],
         progress: &Progress,
-    ) -> Result<(Vec<Part>, RetentionWatermark)> {
-        let (mut parts, mut watermark) = (Vec::new(), RetentionWatermark::NONE);
+    ) -> Result<Vec<Part>> {
+        let mut parts = Vec::new();
         loop {
             request.existing = next_files(existing, request.shard, request.after).to_vec();
             let reply = self.admin.post("/v1/backup/parts", &request, PART_TIMEOUT).await?;
-            let (reply, risen) = serde_json::from_slice(&reply)?;
-            watermark = watermark.max(risen);
+            let reply = serde_json::from_slice(&reply)?;
             if let PartReply::Written(part) = &reply {
                 self.written_files.update(|files| files + 1);
                 self.written_bytes.update(|bytes| bytes + part.bytes);
             }
             request.after = match (reply, request.existing.first()) {
-                (PartReply::NoBatches, None) => return Ok((parts, watermark)),
+                (PartReply::NoBatches, None) => return Ok(parts),
                 (PartReply::NoBatches, Some(expired)) => expired.name.through,
                 (PartReply::Written(part) | PartReply::Kept(part), _) => {
                     progress.advance(part.file.rows);

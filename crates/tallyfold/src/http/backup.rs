@@ -23,10 +23,7 @@ pub async fn inventory(State(app): Shared) -> Reply<Json<Inventory>> {
     Ok(Json(within(TIMEOUT, Error::NO_LEDGER, app.node.front()?.backups.inventory()).await?))
 }
 
-pub async fn write_part(
-    State(app): Shared,
-    request: Request,
-) -> Reply<Json<(PartReply, RetentionWatermark)>> {
+pub async fn write_part(State(app): Shared, request: Request) -> Reply<Json<PartReply>> {
     let writing = app.node.front()?.backups.write_part(app.uploads.json(request).await?);
     Ok(Json(within(PART_TIMEOUT, "no worker has written the part", writing).await?))
 }

@@ -1,5 +1,6 @@
 //! `tallyfold backup` and `tallyfold restore`, between real clusters. S3 and DuckDB are in `tests/backup`.
 
+mod expiry;
 mod mishaps;
 mod renames;
 

@@ -1,0 +1,54 @@
+//! A backup of a table whose batches keep expiring.
+
+use std::{sync::mpsc, thread::sleep, time::Duration};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::{
+    harness::{Cluster, eventually, text},
+    relay::forging_relay,
+};
+
+const BATCHES: u64 = 120;
+
+#[tokio::test]
+async fn a_slow_backup_has_every_batch_of_its_snapshot() {
+    let (cluster, folder) = (Cluster::start(1), TempDir::new().unwrap());
+    cluster
+        .ask("CREATE TABLE t (ts TIMESTAMP) WITH (time_column = 'ts', retention = '2 seconds')")
+        .await;
+    let now = chrono::Utc::now();
+    for seq in 0..BATCHES {
+        let time = now + Duration::from_secs(seq);
+        // On a slow machine the first few may be too old.
+        let _ = cluster.put(0, seq, &format!("ts\n{}\n", time.to_rfc3339())).await;
+    }
+
+    // A batch is due each second, so one would expire between any inventory and its part.
+    let (note, inventories) = mpsc::channel();
+    let url = forging_relay(cluster.node(0).http, move |request, reply| {
+        if request.starts_with("GET /v1/backup ") && reply.starts_with(b"HTTP/1.1 200") {
+            let reply = text(reply);
+            let inventory: Value = reply.split_once("\r\n\r\n").unwrap().1.parse().unwrap();
+            note.send(inventory).unwrap();
+            sleep(Duration::from_millis(2200));
+        }
+        true
+    });
+    let mut backup = cluster.command(&["backup", "--url", &url, "--to"]);
+    let output = backup.arg(folder.path()).output().unwrap();
+    assert!(output.status.success(), "{}", text(&output.stderr));
+
+    let (said, last) = (text(&output.stdout), inventories.try_iter().last().unwrap());
+    let (snapshot, rows) = (&last["manifest"]["snapshot"], &last["shards"][0]["rows"]);
+    assert!(said.contains(&format!("snapshot {snapshot} is in")), "{said}");
+    assert!(said.contains(&format!("t: {rows} rows")), "the snapshot has {rows}: {said}");
+
+    let count = ["sql", "--format=csv", "-c", "SELECT count(*) FROM t"];
+    eventually("expiry went on", || {
+        let counted = text(&cluster.run(&count, b"").stdout);
+        let counted = counted.lines().last().and_then(|line| line.parse::<u64>().ok());
+        counted.is_some() && counted < rows.as_u64()
+    });
+}
