@@ -283,10 +283,15 @@ async fn a_batch_that_has_expired_since_the_backup_stays_out() {
 #[tokio::test]
 async fn a_batch_that_expires_during_the_backup_stays_out() {
     let (cluster, folder, batch) = expiring().await;
-    // Every inventory is the first, so the second backup is of a snapshot from before the expiry.
-    let mut inventory = None;
+    // Every inventory is the first, so the second backup begins with a snapshot from before the
+    // expiry. It is shown a newer one only once it has been told that this is gone.
+    let (mut inventory, mut is_overtaken) = (None, false);
     let url = forging_relay(cluster.node(0).http, move |request, reply| {
-        if request.starts_with("GET /v1/backup ") && reply.starts_with(b"HTTP/1.1 200") {
+        is_overtaken |= reply.starts_with(b"HTTP/1.1 410");
+        if request.starts_with("GET /v1/backup ")
+            && reply.starts_with(b"HTTP/1.1 200")
+            && !is_overtaken
+        {
             *reply = inventory.get_or_insert_with(|| reply.clone()).clone();
         }
         true
