@@ -16,7 +16,7 @@ One node of the absent site ends the wait too. If it has the true log, the ledge
 
 **The limit.** If nodes of every site answer, and all of them have been put back or never heard of the later batches, the ledger answers without those, and stops when a node returns that saw them.
 The smallest such story has four nodes: two voters go back, the third had lagged, and the only worker is away. That is also a sound cluster after a power loss with one worker dead, which must serve.
-It was the expected failure of this name, and `forgetting.rs` still tells it, up to the stop.
+`forgetting::no_snapshot_lacks_a_batch_whose_only_observer_is_away` tells it, and is still expected to fail. To excuse no single node would mend it, and would have clusters with one or two members that do not vote wait for any dead worker after a power loss.
 
 **Test.** The case above, and ledger/wait-for-a-site-has-an-end for the operator's steps. `absent_site` in the ledger's suite `cluster`, whose two tests fail without the fix, and a check of the model in `returning/amnesia.rs`.
 The simulation's `Relapse` used to leave this story out, and no longer does.

@@ -2,7 +2,8 @@
 //!
 //! Voters that restart together cannot tell a power loss from having been put back to older disks. Only a
 //! member that was not put back can tell them, so they must hear from enough members to be sure of one.
-//! What is left is a limit: if nearly all nodes of all sites go back together, none that answers knows.
+//! What is left is a limit: if every site answers, but only through nodes that went back or had
+//! lagged, nobody can notice until another returns.
 
 use std::collections::BTreeSet;
 
