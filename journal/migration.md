@@ -54,6 +54,25 @@ Every confirmed batch and removal was there, and a hundred retries each got thei
 | febcaf38, with TLS | 7 | 850 | 3.7 s |
 | 516628f | 4 | 628 | 4.0 s |
 
+One node with 3,000,000 rows took 10.2 s, also unoptimised. They take 4.2 MB before and after. No release build was timed.
+
+The case `migration-killed-at-any-step` held for kills at these changes to the disk.
+
+| folder | changes, about | killed at |
+| --- | --- | --- |
+| 54f7501 | 157 | each |
+| 516628f | 303 | every 5th |
+| febcaf38, with files of 516628f | 309 | every 17th |
+| febcaf38, four nodes | 627 | every 13th |
+
+## Keeping earlier releases out
+
+At first nothing did. The store's marker, which had done that, went with the old formats, and so did its test. Today's files seemed enough, since earlier releases refuse them.
+But a node that waits for a voter has moved its old files aside and written no new ones. An independent check started febcaf38 on seven such folders. It took them for empty, confirmed new batches, and offered the old ones to be given up. After that neither release could open the cluster.
+
+All three releases refuse a folder that has another name in `owner/` than their node's, before they read anything else. So a node now puts `a-release-of-format-5` there before its first other write.
+A marker in the store would have missed gateways and voters without rows, and would have needed a file in an old format.
+
 ## What is left
 
 - A worker that migrates for longer than `replace_after_ms` counts as dead, and its partitions are copied to workers that have finished. That costs time only.

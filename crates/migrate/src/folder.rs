@@ -46,17 +46,13 @@ pub fn move_old_parts(host: &Host, quarantined: &[Host]) -> Result<OldParts> {
             continue;
         }
         let moved = ledger::old_folder(name);
-        if host.list(&moved)?.is_empty() {
-            move_aside(host, &folder, &moved)?;
-        } else if ledger::is_empty(host, &folder)? {
-            // The earlier release has been started again in the midst of the migration.
-            remove(host, &folder)?;
-        } else {
+        if !host.list(&moved)?.is_empty() {
             let message = format!(
                 "both {folder} and {moved} are ledgers of an earlier release; move the older one away"
             );
             return Err(Error::new(Code::AlreadyExists, message));
         }
+        move_aside(host, &folder, &moved)?;
     }
     if manifests::are_old(host) && host.list(manifests::OLD_ROOT)?.is_empty() {
         move_aside(host, manifests::ROOT, manifests::OLD_ROOT)?;

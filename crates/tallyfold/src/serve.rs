@@ -30,6 +30,9 @@ use crate::{
 };
 
 const OWNER_FOLDER: &str = "owner";
+/// A second owner of every folder that this release has touched. Each release refuses owners that it does
+/// not know, so a change of format takes a new name, and goes on accepting this one.
+const THIS_RELEASE: &str = "a-release-of-format-5";
 /// Threads that may wait for the disk at once. They exist only while there is such work.
 const DISK_THREADS: usize = 16;
 pub const STACK_BYTES: usize = Planner::STACK_BYTES + (2 << 20);
@@ -189,13 +192,16 @@ async fn lock(folder: &Path) -> Result<()> {
 /// Refuses a folder that is another node's. A worker deletes the partitions that are not its own, so
 /// with disks or ids mixed up, a cluster would delete all its data. The owner's id is the name of an
 /// empty file, where no flipped bit of data can reach it.
+///
+/// This comes before any other write, since an earlier release would take a folder in the midst of its
+/// migration for an empty one.
 fn claim(host: &Host, me: NodeId) -> Result<()> {
-    let owners = host.list(OWNER_FOLDER)?;
-    if let Some(other) = owners.iter().find(|&owner| *owner != me.to_string()) {
+    let (owners, ours) = (host.list(OWNER_FOLDER)?, [me.to_string(), THIS_RELEASE.to_owned()]);
+    if let Some(other) = owners.iter().find(|owner| !ours.contains(owner)) {
         bail!("it holds the data of {other}, and this node is {me}");
     }
-    if owners.is_empty() {
-        host.create(&format!("{OWNER_FOLDER}/{me}"))?;
+    for owner in ours.iter().filter(|owner| !owners.contains(owner)) {
+        host.create(&format!("{OWNER_FOLDER}/{owner}"))?;
     }
     Ok(host.sync_folder(OWNER_FOLDER)?)
 }

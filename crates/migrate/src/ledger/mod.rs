@@ -14,7 +14,7 @@ mod tombstones;
 
 pub use self::{
     choice::Standing,
-    old_replica::{OldPairs, is_empty, is_old},
+    old_replica::{OldPairs, is_old},
 };
 
 /// With the id of the cluster, the name of an old replica within [`crate::folder::ROOT`].

@@ -60,11 +60,6 @@ pub fn is_old(host: &Host, folder: &str) -> bool {
     of_head.or_else(of_log).unwrap_or(false)
 }
 
-/// Whether the old replica in a folder has never had an entry. Blocks.
-pub fn is_empty(host: &Host, folder: &str) -> Result<bool> {
-    Ok(OldReplica::read(host, folder.into(), true)?.true_end.is_none())
-}
-
 impl OldReplica {
     /// Without its checkpoint a replica is still whole if its log has never been purged. Blocks.
     pub fn read(host: &Host, folder: String, trusts_checkpoint: bool) -> Result<Self> {

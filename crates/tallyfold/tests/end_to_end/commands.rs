@@ -54,6 +54,19 @@ async fn a_node_by_itself_is_a_whole_system_that_guards_its_folder() {
     assert!(text(&stranger.stderr).contains("it holds the data of n0, and this node is n1"));
 }
 
+#[test]
+fn a_release_leaves_its_name_among_the_owners_and_refuses_that_of_a_later_one() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(2).unwrap());
+    let running = Running(node(&folder, "data", port).spawn().unwrap());
+    eventually("it listens", || is_listening(http(port)));
+    drop(running);
+
+    let owner = |format| folder.path().join(format!("data/owner/a-release-of-format-{format}"));
+    std::fs::rename(owner(5), owner(6)).unwrap();
+    let refusal = node(&folder, "data", port).output().unwrap();
+    assert!(text(&refusal.stderr).contains("it holds the data of a-release-of-format-6"));
+}
+
 #[tokio::test]
 async fn nodes_started_one_by_one_become_a_cluster_only_once() {
     let (folder, base) = (TempDir::new().unwrap(), free_ports(3).unwrap());
