@@ -11,14 +11,15 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [baseline.md](baseline.md): The baseline
 - [benchmark.md](benchmark.md): Measuring bytes, and checking every answer
 - [bugs-found.md](bugs-found.md): Bugs found
+- [build-times.md](build-times.md): Where the build and CI spent their time
 - [busy-replicas.md](busy-replicas.md): A scan goes where there is room
 - [caches.md](caches.md): What can change each cache
 - [checking.md](checking.md): Reading what clients send
 - [compaction.md](compaction.md): Compaction in tiers, and a store whose memory does not grow
 - [console.md](console.md): The console
 - [copies.md](copies.md): Copies that carry only the news
-- [cost-of-the-fixes.md](cost-of-the-fixes.md): What the fixes cost the main job
 - [cost-of-saving.md](cost-of-saving.md): What it costs to save a reading, up to the log
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): What the fixes cost the main job
 - [cpu.md](cpu.md): Less CPU for a scan, and for a copy
 - [crowds.md](crowds.md): Crowds that ask nearly the same
 - [deleting-files.md](deleting-files.md): Every place that deletes
@@ -28,7 +29,9 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [exact-states.md](exact-states.md): Exact states: sums that no tree can change
 - [exceptions.md](exceptions.md): What became of the exceptions to the promises
 - [fault-tests.md](fault-tests.md): Testing the promises
+- [file-dialects.md](file-dialects.md): File dialects
 - [filters.md](filters.md): Who applies a filter
+- [first-matches-and-recursion.md](first-matches-and-recursion.md): LATERAL … LIMIT, WITH RECURSIVE, and statements that stand for several
 - [full-disks.md](full-disks.md): Real disks that fill up
 - [full-scale.md](full-scale.md): The full scale
 - [homes.md](homes.md): A batch enters at its replica
@@ -44,15 +47,19 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [many-groups.md](many-groups.md): Many groups
 - [memory.md](memory.md): One statement, all of a node's memory
 - [merge-tree.md](merge-tree.md): Partials, rollups and the merge tree
+- [migration.md](migration.md): One eager migration
+- [numerics.md](numerics.md): Computing with means in decimals
 - [other-workloads.md](other-workloads.md): Workloads that are not ours
 - [overload.md](overload.md): Why 600 nodes on one machine collapsed
 - [pairs-and-grouping-sets.md](pairs-and-grouping-sets.md): Aggregates of two columns, lists, and grouping sets in one pass
 - [parallel-scans.md](parallel-scans.md): One scan on many cores
+- [past-runs.md](past-runs.md): Runs up to febcaf38
 - [peers.md](peers.md): Measuring beside ClickHouse
 - [placement.md](placement.md): Which partition a batch goes to
 - [planner.md](planner.md): One planner and one cache
 - [postgres-wire.md](postgres-wire.md): The PostgreSQL wire
 - [processes.md](processes.md): A thousand processes on one machine, and none left behind
+- [real-traffic.md](real-traffic.md): Real traffic and a national fleet in the benchmark
 - [removals.md](removals.md): Removing batches and rows
 - [repair.md](repair.md): Keeping three copies
 - [repeated-queries.md](repeated-queries.md): Repeated queries
@@ -62,12 +69,15 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [sealing.md](sealing.md): Sealing: a ledger that forgets old batches
 - [security.md](security.md): Doors and keys
 - [segments.md](segments.md): Dense segments, and the scan over them
+- [session-zones.md](session-zones.md): The session's time zone
 - [shipping-files.md](shipping-files.md): Repair ships files
 - [shuffle.md](shuffle.md): Tree against shuffle
 - [sketches.md](sketches.md): Sketches: keeping 2%, 1% and 0.1%
+- [slow-and-cut-off-nodes.md](slow-and-cut-off-nodes.md): A slow leader, and a gateway that is cut off
 - [small-messages.md](small-messages.md): Small messages: fewer packets, and only their news
 - [sql.md](sql.md): SQL: how much of DataFusion to use
 - [standing-questions.md](standing-questions.md): Sending only what is new
+- [store-structure.md](store-structure.md): The parts of a shard
 - [store.md](store.md): The store, and the bytes in it
 - [streamed-rows.md](streamed-rows.md): Streamed rows, first rows and windows
 - [summaries-on-disk.md](summaries-on-disk.md): Summaries on disk
@@ -79,6 +89,8 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [time.md](time.md): Instants and wall-clock times
 - [transactions.md](transactions.md): Transactions
 - [transport.md](transport.md): Calls between nodes: our own framing, not gRPC
+- [trimmed-digests.md](trimmed-digests.md): Digests for trimmed batches
 - [vortex-or-pages.md](vortex-or-pages.md): Vortex, or our own pages
 - [what-the-ledger-deletes.md](what-the-ledger-deletes.md): What the ledger deletes
+- [who-votes.md](who-votes.md): Who votes
 - [writes.md](writes.md): Writing through SQL

@@ -284,14 +284,14 @@ The fuzzer speaks only HTTP, so a trial by hand found it. A session now keeps th
 
 ## By converting a golden folder
 
-The conversion of 0.1's segments had been written and never run. A [folder written by the old code](../crates/store/tests/store/upgrade) showed two faults, and reading that code a third.
+The conversion of 0.1's segments had been written and never run. A folder written by the old code showed two faults, and reading that code a third.
 
 **A node did not start if its log still had the batches of an old segment.** The flush after the first old segment took the name of the second, which was then found "damaged". The first golden folder missed this,
 because its writer was too calm: under load an entry reaches the log before its batch is flushed.
 
 **The cursor stopped at the first span that only the log vouched for.** Nothing after it was flushed, so the rest of a worker's history would have gone through its log and its memory.
 
-**The old binary deleted the new segments.** A segment's frames no longer depend on the folder's generation, so to old code they were not "of another version" but damaged. A [marker](../crates/store/src/format.rs) now lies where it looks for logs.
+**The old binary deleted the new segments.** A segment's frames no longer depend on the folder's generation, so to old code they were not "of another version" but damaged. A marker now lies where it looks for logs.
 
 ## By an independent check of the tiles
 

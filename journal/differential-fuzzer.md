@@ -3,7 +3,7 @@
 **The problem.** The planner and the caches were about to be rebuilt, and no test was aimed at how a cache fails. The random queries repeat one list of texts at rest, so two texts
 seldom differ in only one detail. The fault run repeats 32 fixed questions, and has no `now()`, retention, drop or PostgreSQL client. `medley` has more of that, but reaches into the query crate, and would be rewritten with it.
 
-**What was built.** [`bench --differential`](../docs/testing.md#the-differential-fuzzer) is a client of real processes. It extends the fault run's questions, evaluator and faults.
+**What was built.** [`bench --differential`](../docs/testing.md#under-faults) is a client of real processes. It extends the fault run's questions, evaluator and faults.
 
 | the judge could be | for | against |
 | --- | --- | --- |

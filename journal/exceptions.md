@@ -1,6 +1,6 @@
 # What became of the exceptions
 
-[The list of promises](../docs/promises.md#where-the-documents-take-something-back) ends with forty exceptions that the documents of `516628f` made.
+The documents of `516628f` made [forty exceptions](#the-exceptions-as-they-were-made) to the promises.
 Each is *gone* because its cause is, or is a *known issue* in the README, or stays as a *limit* for the reason given here. Names are those of the files in [bugs/](bugs).
 
 | | is | because |
@@ -45,3 +45,51 @@ Each is *gone* because its cause is, or is a *known issue* in the README, or sta
 | X38 | gone, but for a limit | `tools/load-similar-names`, `tools/load-renamed-file`, `tools/load-copy-after-truncate`. What remains is `tools/load-before-the-upgrade`. A file of the same name that begins with all the bytes of a loaded one cannot be told from that file, grown. Nor can half a line be told from a whole one, if the whole one was never loaded. |
 | X39 | gone, but for a limit | No wrong answer passes through a tie. What a tie decides is not checked, since that would mean a search of all orders, and `verify` then exits with 3. |
 | X40 | gone, but for limits | Strangers and greedy tokens give way: `safety/idle-connections-shut-out`, `safety/one-token-takes-all-connections`. No promise covers the rest. A node that holds the rows and the keys cannot be kept from them, and a volume can be encrypted. |
+
+## The exceptions as they were made
+
+These are the exceptions that the documents made at that commit. Each weakens the promise named beside it. Being written down does not make it right.
+Where the information is physically gone (marked *gone*), the promise that remains is that nobody is given a wrong answer in silence.
+
+| | exception | in | weakens |
+| --- | --- | --- | --- |
+| X1 | Two voters that lose synced data together, or several nodes restored at once, make the ledger forget confirmed batches, "and no node will notice". | guarantees, Limits | P1, P25, P43 |
+| X2 | A former voter that returns restored or wiped counts as one of those two, though `healthy` does not wait for it. | guarantees, Limits | P43, P50 |
+| X3 | A disk from when a node was the only voter serves alone, without the later batches, unless a seed answers as it starts. | guarantees, Limits | P2, P43 |
+| X4 | `healthy` knows of rot only once it is found, and one flipped bit costs a replica a whole tile or block. | guarantees, Limits | P1, P50 |
+| X5 | A shipped segment's rows are not hashed again, nor those of a batch that an erasure may have touched, so a wrong value can spread. | guarantees, Limits | P13 |
+| X6 | A batch whose every copy is destroyed is lost (*gone*). | guarantees, Limits | P1 |
+| X7 | A manifest whose every copy is destroyed leaves its batches unlistable and the cluster unhealthy; one flipped bit destroys a copy, and a replica that was dead at the sealing has none. | guarantees, Limits | P4, P7, P44 |
+| X8 | An epoch without a manifest is given up whole, even if some of its rows survive. | operations.md | P1, P49 |
+| X9 | After a give-up, a retry brings back a batch that was truncated, or retracted with its tombstone in a lost manifest. | guarantees, Limits; operations.md | P28, P31 |
+| X10 | After a give-up, other rows under a retracted identity are called a duplicate, and not refused. | operations.md | P5 |
+| X11 | `lost` and `given_up` also count batches that had been retracted or replaced. | operations.md | P49 |
+| X12 | With a lost manifest of tombstones, a table may be neither listed, verified nor backed up. | operations.md | P7, P44, P53 |
+| X13 | Given-up batches stay given up even if their rows come back; the record of them is not backed up, so a restored table's answers do not name them. | operations.md; backup.md | P1, P26, P49 |
+| X14 | A dropped table with destroyed batches keeps the cluster unhealthy, and the status does not name it. | operations.md | P44 |
+| X15 | A node on an older copy of its folder drops all batches from before the last erasure, so putting back all replicas of a partition loses them. | operations.md | P1, P43 |
+| X16 | If a partition's only replica starts on an older copy, its removed rows count again. | operations.md | P28, P32, P43 |
+| X17 | Not erased: backups, a retired node's folder, the log of statements, the ledger's ranges of `cluster_by` values and times, and fingerprints of keys. | operations.md | P32 |
+| X18 | An erasure may be late: it waits for a backup, an open transaction and a partition that lacks batches, and needs a third of its time to suffice. | guarantees 7; backup.md; operations.md | P32 |
+| X19 | A voter whose clock is slow when a table is dropped can shorten the time for `UNDROP`. | guarantees, Limits | P41, P47 |
+| X20 | Batches expire early if most voters' clocks and one row are ahead; `SET (retention)` and the purge of a dropped table trust the clocks alone. | guarantees, Limits | P1, P33, P41, P47 |
+| X21 | A new batch may be mistaken for a sealed one and get a 503 while a partition is out of reach; so do replays and listings of sealed batches. | guarantees | P46 (time only) |
+| X22 | With three voters and one down, restarting a second stops the cluster until the first is back. | guarantees, Limits | P44, P46 (time only) |
+| X23 | A gateway must reach the leader itself, and one whose disk is full serves nothing; round trips over 250 ms keep unseating the leader. | guarantees, Limits | P46 (time only) |
+| X24 | A cluster may have half its voters in one site and yet be `healthy`; a worker that is alone in its site is not replaced. | guarantees, Limits | P46, P50 |
+| X25 | A cluster of one or two nodes confirms on fewer copies, and one node alone cannot tell rot in its ledger's last record from a torn write. | guarantees, Limits | P1 |
+| X26 | Some memory is in no budget, and spilled sorts may take 100 GB of a gateway's disk. | guarantees, Limits; configuration.md | P45, P51 |
+| X27 | A `DELETE`'s count can miss rows that it removes, and a row on which its `WHERE` fails is kept without an error if it was not counted. | sql.md | P21, P28 |
+| X28 | A `DELETE` in a transaction also takes matching rows that others save before the `COMMIT`; a repeated `DELETE` or `TRUNCATE` takes those saved in between. | clients.md; guarantees | P21, P29 |
+| X29 | A lone change to the catalog over HTTP may have been made after a 503, which is not called an unknown outcome. | guarantees | P36 |
+| X30 | `REPEATABLE READ` looks tables up in the newest catalog, and `as_of` shows the present names. | clients.md; sql.md | P20, P38 |
+| X31 | In a partial answer with an outer join or `NOT EXISTS`, there may be rows that the complete answer has not. | sql.md | P27 |
+| X32 | Rows picked by an estimate are called exact, though the true value might have picked others. | sql.md | P23 |
+| X33 | After a longer retention is set, batches from before the old limit stay refused. | sql.md | P9 |
+| X34 | A streamed CSV or Arrow answer that fails is valid as far as it goes; only the missing last chunk tells. | http.md | P19, P26 |
+| X35 | A token that is limited to tables goes by name, so a rename changes what it reaches; a request that is running may outlast `revoke`. | operations.md; sql.md | P59 |
+| X36 | Kafka records whose offsets were filled anew after an unclean election are passed over in silence. | kafka.md | P55 |
+| X37 | If the table is altered between a batch's dead letters and its rows and the consumer dies, records may be dead letters twice, or in both tables. | kafka.md | P55 |
+| X38 | `load` takes a new file with an old one's name and first row for the old one, and a renamed file for a new one. | getting-started.md | P56 |
+| X39 | `verify` does not check answers in which rows tie in a window's order. | sql.md | P57 |
+| X40 | Nodes trust their peers; anyone who reaches a port can take all its connections; data is not encrypted on disk. | guarantees; operations.md; testing.md | P45, P58 |

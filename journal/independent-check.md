@@ -359,7 +359,7 @@ The last commit went through only three runs, those with removals, transactions,
 
 1. **Removed rows came back in complete answers** after an old copy of one worker's files was unpacked over its folder. The folder's newer mark of erasure vouched for the old segments, and `system.erasures` said that all was done. It is mended, and that run now passes.
 2. **Giving up took no account of retractions.** A late retry brought a retracted batch back, `missing` was too low, and a lost manifest of tombstones left the table unlistable. These are mended but for the cases that
-   [the operator's page](../docs/operations.md#giving-up-lost-batches) names. We saw one of those: a retry still brings a batch back if its tombstone was sealed and then destroyed. `given_up` still counts retracted batches, and the check now accepts that, since it is documented.
+   [the operator's page](../docs/runbooks.md#giving-up-lost-batches) names. We saw one of those: a retry still brings a batch back if its tombstone was sealed and then destroyed. `given_up` still counts retracted batches, and the check now accepts that, since it is documented.
 3. **A dropped table whose batches are destroyed keeps the cluster from being healthy**, and nothing names it. We inferred this from the counts of missing batches, and it is now documented.
 
 A leader that could not hear, a few seconds after other cuts, cost up to 1.4 s in the last such run, and one that was cut off cost 0.9 s. The guarantees give about 0.8 and 0.7 s, and longer on machines that have just been slow.
@@ -381,7 +381,7 @@ The check was wrong three times. It misread a backup's manifest, it took partial
 
 ## The twelfth check
 
-On 2 January 2027, while the bugs of `516628f` were being mended, an independent check ran [the history check](../tests/promises/history.py) against [the list of promises](../docs/promises.md), on fresh seeds.
+On 2 January 2027, while the bugs of `516628f` were being mended, an independent check ran [the history check](../tests/promises/history.py) against [the list of promises](../docs/guarantees.md), on fresh seeds.
 That list was held against the README and the guarantees of `516628f`. It has all that they promise of data and answers, and leaves out their figures of speed.
 
 There were 30 runs of nine processes, 17 of them with every fault and request: 603 faults, 152,502 confirmed writes and 260,093 recomputed answers. The machine had up to four times more work than cores.
@@ -477,7 +477,7 @@ In all four the ledger recovered without `accept-loss`, so they say nothing of t
 
 ## The thirteenth check
 
-Later on 2 January 2027 an independent check followed the last fixes, from `b7bce3e` on. [The list of promises](../docs/promises.md) demands word for word what it did when it was saved; only its notes on what the history check covers have grown.
+Later on 2 January 2027 an independent check followed the last fixes, from `b7bce3e` on. [The list of promises](../docs/guarantees.md) demands word for word what it did when it was saved; only its notes on what the history check covers have grown.
 The machine had three to nine times more work than cores. The judge has no list of known bugs, so it excuses none.
 
 The history check gained the requests and faults behind newer bugs:
@@ -597,7 +597,7 @@ Two changes since `516628f` had not been named, and were judged later by someone
 
 ## The fourteenth check
 
-On 2 January 2027 an independent check ran the history check on a release build of `36a12ea`, against the same [list of promises](../docs/promises.md). The seeds were drawn at random, and no fault or request was left out.
+On 2 January 2027 an independent check ran the history check on a release build of `36a12ea`, against the same [list of promises](../docs/guarantees.md). The seeds were drawn at random, and no fault or request was left out.
 Three ran at a time, on a machine with two to five times more work than cores. No seed was run twice.
 
 | seed | voters | faults | writes | answers | breaks |
@@ -675,7 +675,7 @@ Eight runs were planned. With up to six times more work than cores these took up
 
 ## The fifteenth check
 
-On 2 January 2027 an independent check ran the history check on a release build of `5e3f0b5`, against the same [list of promises](../docs/promises.md). The seeds were fresh, and no fault or request was left out.
+On 2 January 2027 an independent check ran the history check on a release build of `5e3f0b5`, against the same [list of promises](../docs/guarantees.md). The seeds were fresh, and no fault or request was left out.
 Three ran at a time, on a machine with up to two and a half times more work than cores. No seed was run twice.
 
 ### Changes to our own tests
@@ -819,7 +819,7 @@ and the ledger's log and checkpoint. It ran nothing on full or failing disks, an
 
 ## The sixteenth check
 
-On 2 January 2027 an independent check ran the history check on a release build of `7c05487`, against the same [list of promises](../docs/promises.md). The seeds were fresh, and no fault or request was left out.
+On 2 January 2027 an independent check ran the history check on a release build of `7c05487`, against the same [list of promises](../docs/guarantees.md). The seeds were fresh, and no fault or request was left out.
 Up to four ran at a time, at a load of up to about 150 on 32 cores. No seed was run twice. The cases were not run, and the nodes' logs were not searched for warnings.
 
 | seed | voters | faults | writes | answers | breaks |
@@ -922,7 +922,7 @@ On `e53d776`, seeds 27011061 and 27011062 broke nothing, over 33 faults each, 7,
 
 ## The seventeenth check
 
-On 2 January 2027 an independent check ran the history check on a release build of `9f05976`, against the same [list of promises](../docs/promises.md). The seeds were fresh, no fault or request was left out, and no limit was changed.
+On 2 January 2027 an independent check ran the history check on a release build of `9f05976`, against the same [list of promises](../docs/guarantees.md). The seeds were fresh, no fault or request was left out, and no limit was changed.
 Up to four ran at a time beside other work, on 32 cores. The last seed ran twice, side by side, to time the additions below. The cases were not run, and the nodes' logs were not searched for warnings.
 
 | seed | voters | secure | with the additions | load: mean, peak | seconds of faults | faults | writes | answers | breaks |
@@ -970,7 +970,7 @@ Still not among the faults and requests: slow links, rows that are wrong under t
 
 ## The eighteenth check
 
-On 2 January 2027 an independent check ran the history check on a release build of `1f79756`, against the same [list of promises](../docs/promises.md). The seeds were fresh, no fault or request was left out, and no seed was run twice.
+On 2 January 2027 an independent check ran the history check on a release build of `1f79756`, against the same [list of promises](../docs/guarantees.md). The seeds were fresh, no fault or request was left out, and no seed was run twice.
 Up to five ran at a time beside other work, on 32 cores. The cases were not run, and the nodes' logs were not searched for warnings.
 
 | seed | voters | secure | load: mean, peak | seconds of faults | faults | writes | answers | breaks |

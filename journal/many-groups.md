@@ -1,7 +1,7 @@
 # Many groups
 
-**The problem.** On the group-by questions of h2o's db-benchmark we took about 13 times as long as DuckDB. [A script](../docs/benchmark.md#beside-duckdb) now runs both, and
-[the results](../docs/performance.md#group-by-beside-duckdb) are from it. A profile over time showed three causes. Six nodes have two partitions, and a fold of 100,000 groups
+**The problem.** On the group-by questions of h2o's db-benchmark we took about 13 times as long as DuckDB. [A script](../crates/workload/README.md#beside-duckdb) now runs both, and
+[the results](past-runs.md#group-by-beside-duckdb) are from it. A profile over time showed three causes. Six nodes have two partitions, and a fold of 100,000 groups
 refused to fork, so two cores of eight worked. A row cost several dependent cache misses. And all that follows the scan ran on one core, with allocations for each group.
 
 These are CPU milliseconds of all nodes, for 10 million rows. The machine was busy with compilers throughout, so runs differ by a fifth.

@@ -68,7 +68,7 @@ Those cores are at the edge of what they carry, so the machine's other work deci
 245 and 303 ms against 156 and 860, and for writes 1.4 and 2.2 s against 0.2 and 4.2. It would need a third pool of threads and let queries starve writes, so it was left out.
 With two queues neither kind can starve the other. In the slowest of those runs 612 batches were refused and sent again, and no request failed.
 
-The gateways of the full scale used about half their cores, like the first case. So this may not be what slowed them: [lost packets](../docs/performance.md#failures-at-full-load) are the likelier cause there.
+The gateways of the full scale used about half their cores, like the first case. So this may not be what slowed them: [lost packets](past-runs.md#failures-at-full-load) are the likelier cause there.
 
 ## A site that comes back
 

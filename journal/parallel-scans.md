@@ -1,7 +1,7 @@
 # One scan on many cores
 
 **The problem.** A worker scanned its partition on one core. Over 125M rows Q5 took more than a second, and a restarted node nine for its rollup, however many cores stood idle.
-[On paper](../docs/performance.md#on-paper-35-days-and-10000-nodes), Q5 would miss its limit once six hours had gathered.
+[On paper](past-runs.md#on-paper-35-days-and-10000-nodes), Q5 would miss its limit once six hours had gathered.
 
 ## Options
 

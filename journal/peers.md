@@ -1,8 +1,8 @@
 # Measuring beside ClickHouse
 
 **The problem.** The documents compared Tallyfold with ClickHouse by figures from a script outside the repository, on other rows of the same distribution, and for bytes only.
-Nobody could repeat them, and they could not say whether a query that no cache helps is cheap. Now [one script](../docs/benchmark.md#beside-clickhouse) runs both engines, and
-[the results](../docs/performance.md#cpu-and-bytes-beside-clickhouse) are from it.
+Nobody could repeat them, and they could not say whether a query that no cache helps is cheap. Now [one script](../crates/workload/README.md#beside-clickhouse) runs both engines, and
+[the results](past-runs.md#cpu-and-bytes-beside-clickhouse) are from it.
 
 ## What is fair
 

@@ -86,7 +86,7 @@ A [removal](removals.md) goes the same way: it is a later record that readers ta
 
 ## Measured
 
-[The figures](../docs/performance.md#a-sealed-ledger) are in the document on performance. After a day of the deep scale a voter's ledger takes 6 to 7 MB, where it took 131 to 136.
+[The figures](past-runs.md#a-sealed-ledger) are in the document on performance. After a day of the deep scale a voter's ledger takes 6 to 7 MB, where it took 131 to 136.
 
 **The aim of 1 B for a counted batch is missed, at 1.19.** Its identity takes 0.02 B. The timeline takes 1.13, which is the entropy of what it holds: 4.7 bits for a number of rows that varies by chance, and 4.1 for the distance in snapshots.
 Only a weaker promise about partial answers would lower that. A million producers with eight batches each pay 0.9 B more for their blocks, and 0.7 for the tree's own slack.

@@ -18,7 +18,7 @@ beside a transaction's own rows, and again after inserts and deletes.
 
 That found [expressions of one name](bugs/sql/expressions-of-one-name.md), [keys of grouping sets in disguise](bugs/sql/rollup-of-a-constant.md), [an output that is named twice](bugs/sql/output-named-twice-in-sets.md),
 [an aggregate in an unused window](bugs/sql/aggregate-in-an-unused-window.md) and [a quoted constant in `nullif`](bugs/sql/quoted-constant-in-a-choice.md).
-What else differed is among the [differences of width and precision](../docs/sql.md#width-and-precision), but for two things:
+What else differed is among the [differences of width and precision](../docs/postgresql-differences.md#width-and-precision), but for two things:
 
 - PostgreSQL 15 drops the total's row of `SELECT DISTINCT … WHERE k = 0 GROUP BY ROLLUP (k)`, though it has that row without `DISTINCT`. Tallyfold keeps it.
 - `Africa/Casablanca` has another offset from 2027 on. Tallyfold has the zones' rules of release 2026f, and that PostgreSQL had those of 2025b.

@@ -71,4 +71,4 @@ Only the disassembly showed that our "vector" unpacking did its shifts one by on
 - A query that wants both a series' attribute and a tick's, such as `min(tariff), max(ts)`, takes one of them row by row, at about 5 ns.
 - Doubles have no stored totals, since their exact sums are long. They have no zone maps either.
 
-The figures are in [performance.md](../docs/performance.md#the-deep-scale).
+The figures are in [performance.md](past-runs.md#the-deep-scale).

@@ -1,4 +1,4 @@
-"""Runs clients against a cluster of real processes under faults, then judges what they saw against docs/promises.md.
+"""Runs clients against a cluster of real processes under faults, then judges what they saw against docs/guarantees.md.
 
     run history.py                       a new seed with all faults, in about five minutes
     run history.py --secure              the same over TLS, while tokens are made, used and revoked

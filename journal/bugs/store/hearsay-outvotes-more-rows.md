@@ -10,4 +10,4 @@
 
 An independent check tried to bring a sound replica into this dispute, by [random stories](overtaken-audit-corrects-nothing-wrong.md) in which the others emptied batches first or were marked as hearsay, and failed.
 
-**Cost.** Such a replica answers nobody, and the cluster is not healthy, until [an operator](../../../docs/operations.md#when-holders-differ) decides. The two others go on answering, since a holder that sees more rows elsewhere takes that for no contradiction.
+**Cost.** Such a replica answers nobody, and the cluster is not healthy, until an operator decides. The two others go on answering, since a holder that sees more rows elsewhere takes that for no contradiction.

@@ -8,4 +8,4 @@
 
 **Test.** `proofs::a_copy_that_was_taken_on_one_holders_word_does_not_outvote_another` in the stories of ingest, and `it_takes_two_witnesses_to_outvote_one` in `ingest/src/proof.rs`.
 
-**Cost.** The mark is for a whole shard and stays until its folder goes, so a later fault there may end in a dispute where a vote would have mended it. A dispute without a third witness needs [an operator](../../../docs/operations.md#when-holders-differ). Each side of it stops at its own next audit, so the others may answer for half a minute more. Copies that were taken before this fix have no mark. The reply to a fetch has a new field.
+**Cost.** The mark is for a whole shard and stays until its folder goes, so a later fault there may end in a dispute where a vote would have mended it. A dispute without a third witness needs an operator. Each side of it stops at its own next audit, so the others may answer for half a minute more. Copies that were taken before this fix have no mark. The reply to a fetch has a new field.

@@ -11,7 +11,7 @@ So all three answered without the row, and the only copies that had it were in f
 
 **Test.** In `proofs.rs` of ingest's stories: `one_holder_that_has_lost_a_row_keeps_no_right_copy_from_being_taken_back`, `a_copy_that_is_taken_back_against_one_holder_is_not_answered_until_that_is_decided` and `a_dispute_does_not_end_because_its_copy_came_after_the_audit_of_the_log`.
 
-**Cost.** None unless holders differ. Such a shard answers nobody until another holder agrees or two have outvoted it. If the batch is trimmed and each took it from its own store, [an operator decides](../../../docs/operations.md#when-holders-differ).
+**Cost.** None unless holders differ. Such a shard answers nobody until another holder agrees or two have outvoted it. If the batch is trimmed and each took it from its own store, an operator decides.
 A copy that lands in the midst of a round of audits may be answered until the next round.
 
 **Attack.** An independent check read it, and did not break it. The dispute is recorded before the copy is taken, and if that fails the copy is not taken.

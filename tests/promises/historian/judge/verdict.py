@@ -1,4 +1,4 @@
-"""The tally of observations for each promise, under its number in docs/promises.md."""
+"""The tally of observations for each promise, under its number in docs/guarantees.md."""
 import collections
 
 PROMISES = {
