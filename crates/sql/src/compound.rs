@@ -7,14 +7,17 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{self, CreateTableLikeKind, ObjectType},
 };
-use tallyfold_model::{Catalog, Right};
+use tallyfold_model::{Catalog, Right, time::SessionZone};
 
 use crate::{
     Clock, Planner, Statement,
     ddl::relation_name,
-    error::{bad_sql, carry},
+    error::{bad_sql, carry, unsupported},
+    names::Names,
     plain_view, quoted_name,
     syntax::{self, sql_of},
+    types::{is_numeric, is_wall_clock},
+    typing,
 };
 
 /// `CREATE TABLE … AS query` and `CREATE TABLE … (LIKE table)`, which take their columns from elsewhere.
@@ -29,6 +32,7 @@ pub(crate) fn create_table(
         _ if create.if_not_exists && catalog.has_name(&name) => return Ok(Statement::Nothing),
         (Some(query), None) if create.columns.is_empty() => {
             let select = sql_of(&query);
+            require_types_of_columns(query.clone(), catalog, clock)?;
             let columns = planner.select(query, catalog, clock)?.columns;
             let names = Vec::from_iter(columns.iter().map(|column| quoted_name(&column.name)));
             let insert =
@@ -59,6 +63,22 @@ pub(crate) fn create_table(
     create.columns = listed.columns;
     let parts = [sql_of(&ast::Statement::CreateTable(create))].into_iter().chain(insert);
     Ok(Statement::Several(Right::Admin, parts.collect()))
+}
+
+/// Fails if a query has a value that a table's column could hold only with another meaning.
+fn require_types_of_columns(query: Box<ast::Query>, catalog: &Catalog, clock: Clock) -> Result<()> {
+    let plan = Names::new(catalog, None, Some(clock)).plan(query)?;
+    for (position, own) in (1..).zip(typing::typed_with_kinds(plan, Some(clock))?.1) {
+        let advice = if is_numeric(&own) {
+            "is a NUMERIC without a scale; cast it to DECIMAL(p,s) or to DOUBLE PRECISION"
+        } else if is_wall_clock(&own) && clock.zone != SessionZone::UTC {
+            "is a wall-clock time, and a table holds instants; cast it to TIMESTAMPTZ or to DATE"
+        } else {
+            continue;
+        };
+        return Err(unsupported(format!("column {position} of the query {advice}")));
+    }
+    Ok(())
 }
 
 /// A `DROP` of several, or one with `CASCADE`, which first drops the views that read them.

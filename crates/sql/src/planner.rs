@@ -223,7 +223,7 @@ impl Planner {
         let mut query = Query::new(typed, readings, self.session().map_err(crate::error::carry)?)?;
         for (column, sql_type) in query.columns.iter_mut().zip(sql_types) {
             if holds(&sql_type, is_wall_clock) {
-                column.sql_type = sql_type;
+                column.sql_type = crate::types::as_shown(&sql_type);
             }
         }
         query.relations = names.relations.take();

@@ -77,10 +77,13 @@ pub fn opened(plan: &LogicalPlan) -> Result<(LogicalPlan, Range<usize>)> {
         && let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
             (limit.get_skip_type()?, limit.get_fetch_type()?)
     {
-        return Ok((
-            with_sort_keys(&limit.input)?,
-            skip..skip.saturating_add(fetch.unwrap_or(usize::MAX)),
-        ));
+        let rows = with_sort_keys(&limit.input)?;
+        let is_sorted = rows.schema().fields().len() > limit.input.schema().fields().len();
+        anyhow::ensure!(
+            is_sorted || !rows.exists(|step| Ok(matches!(step, LogicalPlan::RecursiveQuery(_))))?,
+            "this query cannot be verified: its recursion may not end without its LIMIT"
+        );
+        return Ok((rows, skip..skip.saturating_add(fetch.unwrap_or(usize::MAX))));
     }
     Ok((with_sort_keys(plan)?, 0..usize::MAX))
 }

@@ -148,7 +148,9 @@ fn attributes(names: &Names, system: &System) -> Result<RecordBatch> {
             Names::new(names.catalog, None, names.clock).plan(syntax::parse_query(select)?)?;
         let (plan, sql_types) = typing::typed_with_kinds(plan, names.clock)?;
         let fields = plan.schema().fields().iter().map(shown).zip(sql_types);
-        Ok(fields.map(|(field, sql_type)| field.with_data_type(sql_type)).collect())
+        Ok(fields
+            .map(|(field, sql_type)| field.with_data_type(crate::types::as_shown(&sql_type)))
+            .collect())
     };
     for view in names.catalog.views.values() {
         add(view_oid(view.id), columns_of(&view.select)?);

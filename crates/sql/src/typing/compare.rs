@@ -197,7 +197,7 @@ impl Typer<'_> {
     pub(super) fn in_subquery(&self, mut among: InSubquery) -> Result<Expr> {
         let rows = among.subquery.subquery.clone();
         let listed = Expr::from(rows.schema().qualified_field(0));
-        let theirs = Typer::of(rows.schema());
+        let theirs = Typer { schema: rows.schema(), clock: self.clock };
         let sample = Expr::Literal(ScalarValue::Null, None);
         let sample = scalar::cast(sample, &crate::types::canonical(&theirs.type_of(&listed)?))?;
         let mut both = [*among.expr, sample];

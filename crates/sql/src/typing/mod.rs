@@ -42,6 +42,7 @@ pub(crate) use erase::relabel;
 use expr::is_quoted;
 pub(crate) use expr::{PROPERTIES, Typer, compile, fold, guarded_logic, may_fail};
 pub(crate) use numeric::is_costly;
+use tallyfold_model::time::SessionZone;
 pub(crate) use time::{are_wall_clock, reads_clock};
 pub(crate) use window::by_order as windows_by_order;
 
@@ -60,17 +61,17 @@ pub(crate) fn typed(plan: LogicalPlan, clock: Option<Clock>) -> Result<LogicalPl
     typed_with_kinds(plan, clock).map(|(plan, _)| plan)
 }
 
-/// The same, with the types of its columns from when wall-clock times still had one of their own.
+/// The same, with the types of its columns from when wall-clock times and numerics had their own.
 pub(crate) fn typed_with_kinds(
     plan: LogicalPlan,
     clock: Option<Clock>,
 ) -> Result<(LogicalPlan, Vec<DataType>)> {
     let plan = uses::marked(plan)?;
     let run = |pass: &Pass| -> Result<_> {
-        let plan = numeric::shown(typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?)?;
+        let plan = typed_within(plan.clone(), &DFSchema::empty(), pass, clock)?;
         let fields = plan.schema().fields().iter();
         let types = fields.map(|field| crate::types::canonical(field.data_type())).collect();
-        Ok((crate::joins::without_laterals(erase::erase(plan)?)?, types))
+        Ok((crate::joins::without_laterals(erase::erase(numeric::shown(plan)?)?)?, types))
     };
     let pass = Pass {
         shared_time: TIMESTAMP,
@@ -116,7 +117,9 @@ fn typed_within(
         clock = clock.map(|clock| clock.within_view(kind == 1));
     }
     if let LogicalPlan::RecursiveQuery(query) = plan {
-        return recursion::typed_recursion(query, |term| typed_within(term, outer, pass, clock));
+        return recursion::typed_recursion(query, clock, |term| {
+            typed_within(term, outer, pass, clock)
+        });
     }
     let within = |rows: &DFSchema| {
         let mut visible = rows.clone();
@@ -153,6 +156,9 @@ fn typed_within(
     {
         let times = using::shared_with(join, &wall_clock(), &TIMESTAMP)?;
         if !times.is_empty() {
+            if clock.is_some_and(|it| it.zone != SessionZone::UTC) {
+                return Err(using::kinds_differ());
+            }
             using::share_as(join, &times, &pass.shared_time)?;
             pass.shares_times.set(true);
         }
@@ -218,7 +224,7 @@ fn typed_node(mut node: LogicalPlan, clock: Option<Clock>) -> Result<LogicalPlan
                 widen_first_side(&mut join, &typer)?;
             }
             let schema = merge_schema(&[&join.left, &join.right]);
-            let typer = Typer::of(&schema);
+            let typer = Typer { schema: &schema, clock };
             let shares_columns = using::shares_columns(&join);
             // DataFusion demands that the keys of a `USING` are bare columns.
             join.join_constraint = JoinConstraint::On;
@@ -254,7 +260,7 @@ fn typed_node(mut node: LogicalPlan, clock: Option<Clock>) -> Result<LogicalPlan
             typer.grouped_by_length(lists::with_total_orders(aggregate, &typer)?)
         }
         LogicalPlan::Window(window) => window::by_order(window),
-        LogicalPlan::Union(union) => typed_union(union),
+        LogicalPlan::Union(union) => typed_union(union, clock),
         LogicalPlan::Values(values) => typed_values(values, &typer),
         other => other.recompute_schema(),
     }
@@ -299,7 +305,7 @@ fn retyped(schema: &DFSchema, types: &[DataType]) -> Result<DFSchemaRef> {
     Ok(Arc::new(DFSchema::new_with_metadata(fields.collect(), Default::default())?))
 }
 
-fn typed_union(union: Union) -> Result<LogicalPlan> {
+fn typed_union(union: Union, clock: Option<Clock>) -> Result<LogicalPlan> {
     let mut columns = vec![Vec::new(); union.inputs.len()];
     let mut types = Vec::new();
     for at in 0..union.schema.fields().len() {
@@ -323,7 +329,7 @@ fn typed_union(union: Union) -> Result<LogicalPlan> {
             let schema = union.inputs[branch].schema();
             let is_read_anew = are_quoted[branch] && shared != DataType::Utf8;
             let value = if is_read_anew { sample } else { schema.qualified_field(at).into() };
-            columns[branch].push(Typer::of(schema).convert(value, &shared)?);
+            columns[branch].push(Typer { schema, clock }.convert(value, &shared)?);
         }
         types.push(shared);
     }

@@ -15,6 +15,7 @@ use datafusion::{
 
 use super::{Typer, intervals::holds_interval, is_quoted, renamed, retyped, sample};
 use crate::{
+    Clock,
     error::{bad_sql, unsupported},
     joins::{columns_of, is_correlated},
     recursion::{WorkTable, at_gateway, with_work_table},
@@ -24,6 +25,7 @@ use crate::{
 /// `typed` types one term.
 pub(super) fn typed_recursion(
     query: RecursiveQuery,
+    clock: Option<Clock>,
     typed: impl Fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
     let RecursiveQuery { name, static_term, recursive_term, is_distinct, .. } = query;
@@ -75,7 +77,7 @@ pub(super) fn typed_recursion(
         return Err(unsupported("a recursive \"UNION\" takes no intervals; use UNION ALL"));
     }
     let converted = |rows: LogicalPlan| {
-        let typer = Typer::of(rows.schema());
+        let typer = Typer { schema: rows.schema(), clock };
         let columns = columns_of(rows.schema()).into_iter().zip(&types).map(|(column, to)| {
             let value = typer.convert(column, to)?;
             if is_distinct { typer.comparable(value) } else { Ok(value) }

@@ -12,7 +12,7 @@ use datafusion::{
         NullEquality,
         tree_node::{TreeNode, TreeNodeRecursion},
     },
-    error::Result,
+    error::{DataFusionError, Result},
     logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, Operator, utils::merge_schema},
 };
 
@@ -73,9 +73,13 @@ pub(super) fn check_alike(one: &LogicalPlan, other: &LogicalPlan) -> Result<()> 
     if computed(one)? == computed(other)? {
         return Ok(());
     }
-    Err(unsupported(
+    Err(kinds_differ())
+}
+
+pub(super) fn kinds_differ() -> DataFusionError {
+    unsupported(
         "\"USING\" makes one column of a wall-clock time and an instant, and it matters here which that is; write ON",
-    ))
+    )
 }
 
 /// Demands the same with either width of integer in its shared columns. A sum of `INT` is an integer,

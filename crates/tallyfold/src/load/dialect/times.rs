@@ -46,7 +46,11 @@ enum RepeatedHour {
     Later,
 }
 
-fn zone_named(name: &str) -> Result<(String, TimeZone), jiff::Error> {
+fn zone_named(name: &str) -> Result<(String, TimeZone)> {
+    // POSIX counts such an offset westwards, and most people eastwards.
+    if name.starts_with(char::is_alphabetic) && name.ends_with(|it: char| it.is_ascii_digit()) {
+        bail!("it may be east or west; write an offset alone, such as +02:00 for the east");
+    }
     Ok((name.into(), DateTimeParser::new().parse_time_zone(name)?))
 }
 

@@ -77,6 +77,7 @@ async fn a_zone_is_applied_and_its_repeated_hour_is_not_guessed() {
     let cluster = Cluster::start(1);
     let (csv, zone) = (b"ts\n2025-07-01 12:00\n2025-10-26 02:30\n", "--zone=Europe/Berlin");
     cluster.ask("CREATE TABLE t (ts TIMESTAMP)").await;
+    says(load(&cluster, "a.csv", csv, &["--zone=UTC+2"]).unwrap_err(), "east or west");
     says(load(&cluster, "a.csv", csv, &[zone]).unwrap_err(), "--repeated-hour");
     load(&cluster, "a.csv", csv, &[zone, "--repeated-hour=later"]).unwrap();
     let times = cluster.rows("SELECT ts FROM t ORDER BY 1").await;

@@ -19,6 +19,7 @@ async fn a_table_is_made_from_a_query_whole_or_not_at_all() {
 
     let mut client = Client::ready(&cluster);
     assert_eq!(client.ask("CREATE TABLE broken AS SELECT 1 / n AS x FROM t"), "22012 Z");
+    assert_eq!(client.ask("CREATE TABLE means AS SELECT round(avg(n), 2) FROM t"), "0A000 Z");
     assert_eq!(client.ask("CREATE TABLE t AS SELECT 1 AS n"), "42P07 Z");
     assert_eq!(client.ask("BEGIN; CREATE TABLE undone AS (SELECT * FROM t); ROLLBACK"), "C C C Z");
     assert_eq!(client.ask("CREATE TABLE copy (LIKE t); INSERT INTO copy SELECT * FROM t"), "C C Z");

@@ -89,3 +89,19 @@ fn a_view_means_the_same_to_all_or_is_refused() {
     // As in PostgreSQL, the constant was fixed when the view was made, and the cast is the reader's.
     assert_eq!(client.ask("SELECT day FROM early"), "T 2018-10-28 C Z");
 }
+
+#[test]
+fn a_date_is_local_midnight_wherever_it_meets_an_instant() {
+    let cluster = Cluster::start(1);
+    let mut client = in_zurich(&cluster);
+    let midnight = "SELECT ts - interval '30 minutes' AS day FROM t";
+    for rows in [
+        format!("({midnight}) m WHERE day IN (SELECT day FROM t)"),
+        format!("({midnight}) m JOIN t USING (day)"),
+        format!("({midnight} UNION SELECT day FROM t) m"),
+        format!("({midnight} INTERSECT SELECT day::timestamp FROM t) m"),
+    ] {
+        assert_eq!(client.ask(&format!("SELECT count(*) FROM {rows}")), "T 1 C Z", "{rows}");
+    }
+    assert_eq!(client.ask("CREATE TABLE local AS SELECT ts::timestamp FROM t"), "0A000 Z");
+}
