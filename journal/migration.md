@@ -73,8 +73,14 @@ But a node that waits for a voter has moved its old files aside and written no n
 All three releases refuse a folder that has another name in `owner/` than their node's, before they read anything else. So a node now puts `a-release-of-format-5` there before its first other write.
 A marker in the store would have missed gateways and voters without rows, and would have needed a file in an old format.
 
+## One old file among new ones
+
+The store at first refused it, as it refuses a later format. The same check put back one segment or log from before the upgrade, and the node then stopped at every start, though its peers had all the rows.
+Such a file now counts as damaged, and its batches are fetched again.
+
 ## What is left
 
+- A single old file that is put back among the ledger's new ones still stops that node, until the file or the replica's folder is moved away.
 - A worker that migrates for longer than `replace_after_ms` counts as dead, and its partitions are copied to workers that have finished. That costs time only.
 - An old file that is damaged beyond its parity on every holder is kept, but its pages are not patched from the other holders' copies, as the running store would.
 - `Step::Delete` and `Step::DropPlainView`, the first anchor's care for old tables, and retries of Parquet with cut `INT96` times are still in the running system. The last is needed for as long as such a batch is retained.

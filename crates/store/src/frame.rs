@@ -51,12 +51,13 @@ impl Framing {
     }
 
     /// The payload of the frame with which `bytes` start, or `None` if there is no sound one. A
-    /// sound frame of another version is an error: it is not damage, and must not be written over.
+    /// sound frame of a later version is an error: it is not damage, and must not be written over.
+    /// One of an earlier version has been put back since the migration, and counts as damage.
     pub fn payload(self, bytes: &[u8], offset: u64) -> Result<Option<&[u8]>> {
         let body = self.size(bytes, offset).and_then(|size| bytes.get(HEADER_BYTES..size));
         match body.filter(|body| crc32c(body) == word(bytes, 1)) {
             Some([version, payload @ ..]) if *version == self.version => Ok(Some(payload)),
-            Some([other, ..]) => Err(Error::new(
+            Some([other, ..]) if *other > self.version => Err(Error::new(
                 Code::Unsupported,
                 format!(
                     "it is in format {other}, and this version reads only format {}",
@@ -97,9 +98,10 @@ mod tests {
     }
 
     #[test]
-    fn another_version_is_refused_but_a_damaged_version_is_only_damage() {
+    fn a_later_version_is_refused_but_a_damaged_or_earlier_one_is_only_damage() {
         let (framing, mut frame) = (Framing::new("a", VERSION), Vec::new());
         framing.append(&mut frame, 0, &[]);
+        assert_eq!(Framing::new("a", VERSION + 1).payload(&frame, 0), Ok(None));
         frame[HEADER_BYTES] = VERSION + 1;
         assert_eq!(framing.payload(&frame, 0), Ok(None));
         frame[4..8].copy_from_slice(&crc32c(&[VERSION + 1]).to_le_bytes());

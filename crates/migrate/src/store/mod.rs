@@ -104,7 +104,7 @@ fn list_old_batches(host: &Host, shard: Shard, span: Span) -> Result<Vec<Batch>>
 
 /// Moves a store out of the node's way if some of its files are of an earlier release and none is of this
 /// one, and says whether one awaits its migration. A single old file among today's is left for the store
-/// to refuse: nothing can verify it any more. Blocks.
+/// to quarantine: nothing can verify it any more. Blocks.
 pub fn move_old_store(host: &Host) -> Result<bool> {
     folder::remove(host, MARKER_FOLDER)?;
     let names = host.list("")?;

@@ -160,16 +160,23 @@ async fn a_segment_from_before_an_erasure_is_outvoted_in_the_migration_and_refus
     eventually("it has fetched the batch", || !kept.exists());
 
     cluster.local.command(&["down"]).unwrap();
-    for node in [1, 2] {
-        fs::remove_dir_all(cluster.node(node).data_dir.join("shards")).unwrap();
-    }
+    let empty_the_others = || {
+        for node in [1, 2] {
+            fs::remove_dir_all(cluster.node(node).data_dir.join("shards")).unwrap();
+        }
+    };
+    empty_the_others();
     cluster.local.up().unwrap();
     assert_eq!(cluster.rows("SELECT count(*), max(v) FROM t").await, json!([[700, 699]]));
 
     cluster.local.command(&["down"]).unwrap();
     put_back().unwrap();
-    let failure = format!("{:#}", cluster.local.up().unwrap_err());
-    assert!(failure.contains("0-8.segment") && failure.contains("format 3"), "{failure}");
+    empty_the_others();
+    cluster.local.up().unwrap();
+    let sql = "SELECT count(*), max(v) FROM t WHERE v % 2 = 1";
+    let request = QueryRequest { timeout_ms: Some(5000), ..QueryRequest::new(sql) };
+    assert!(refusal(cluster.client(0).ask(&request).await).status >= 503);
+    assert!(is_listening(cluster.node(0).http));
 }
 
 #[tokio::test]

@@ -7,9 +7,7 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 use history::{BATCHES, FOLLOWED, History, histories};
 use tallyfold_codec::{Reader, digest};
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
-use tallyfold_model::{
-    Code, KeySet, Member, NodeId, Result, Roles, Snapshot, Span, Table, TableId,
-};
+use tallyfold_model::{KeySet, Member, NodeId, Result, Roles, Snapshot, Span, Table, TableId};
 use tallyfold_net::MemoryNetwork;
 use tallyfold_store::{Scan, Store, StoreConfig, Wanted};
 use tokio::{runtime::Runtime, time::timeout};
@@ -169,23 +167,16 @@ fn a_damaged_old_file_costs_only_some_of_its_own_batches_which_a_peer_then_gives
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_file_that_is_put_among_the_new_ones_is_refused_and_left_alone() {
+async fn an_old_file_that_is_put_among_the_new_ones_counts_as_damaged_and_is_kept() {
     let machine = MemoryMachine::new(0).restart_from(golden());
     open(&machine).await.unwrap();
     for (path, old) in golden().files.into_iter().filter(|it| it.0.starts_with("shards/1-")) {
         let mut image = machine.image();
         image.files.insert(path.clone(), old.clone());
         let machine = MemoryMachine::new(0).restart_from(image);
-        match try_open(&machine).await {
-            Err(refusal) => {
-                assert!(refusal.code == Code::Unsupported && refusal.message.contains(&path))
-            }
-            // The checksums of a segment of release 0.1 take in another path, so it counts as damaged.
-            Ok(store) => {
-                assert!(path.ends_with(".segment"));
-                assert_eq!(lost(&store, &HISTORIES[0]).await.len(), 8);
-            }
-        }
+        let store = try_open(&machine).await.unwrap();
+        let overwritten = if path.ends_with(".segment") { 8 } else { 0 };
+        assert_eq!(lost(&store, &HISTORIES[0]).await.len(), overwritten);
         assert_eq!(machine.image().files[&path], old);
     }
 }
