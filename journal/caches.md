@@ -6,6 +6,8 @@ memory, and all of a gateway's caches could move a query past a change of the ca
 The rows of a table can change by a new batch, a removal, a rising floor, a loss and an erasure. A replica that finds wrong rows records a [*correction*](bugs/store/outvoted-value-stays-cached.md), which counts as a loss. A table's meaning can change by DDL. An answer can also
 depend on the clock, on the asker's token, on an open transaction and on the partitions that are out of reach. No function is volatile, and a table's id is never used again.
 
+[One function](shard-changes.md) says what a change to the rows means for any of these.
+
 ## On a gateway
 
 A statement *may cache* unless it has `cache` off, `as_of` or a pinned snapshot, or its transaction has written. Otherwise it neither reads nor fills

@@ -28,7 +28,7 @@ impl Ledger {
             let state = &view.head.state;
             state.statuses(shard.table).map(drop)?;
             let mut changes = view.removals_in(shard, span)?;
-            if state.status(shard).is_none_or(|it| it.key_spans.may_have(span, keys)) {
+            if state.shards.of(shard).is_none_or(|it| it.key_spans.may_have(span, keys)) {
                 changes.extend(view.appends_in(shard, span, most_batches)?);
             }
             Ok(changes)
@@ -47,7 +47,7 @@ impl View {
 
     fn removals_in(&self, shard: Shard, span: Span) -> Result<Vec<ShardChange>> {
         let state = &self.head.state;
-        let removals = state.removals(shard.table);
+        let removals = state.removals.of(shard.table);
         let Some(removals) = removals.filter(|_| span.after < state.last_removal(shard.table))
         else {
             return Ok(Vec::new());

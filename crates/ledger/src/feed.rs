@@ -220,11 +220,11 @@ pub(crate) fn serve(node: &Arc<Node>) {
 
 fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
     let state = &view.head.state;
-    Some(state.catalog.version.max(state.layout.version)) > follow.seen
-        || Some(state.removals_version()) > follow.seen
-        || held(&state.layout, worker, &follow.cursor).any(|(partition, after)| {
+    Some(state.definitions.catalog.version.max(state.membership.layout.version)) > follow.seen
+        || Some(state.removals.version()) > follow.seen
+        || held(&state.membership.layout, worker, &follow.cursor).any(|(partition, after)| {
             let retracted = state.retracted.changed_shards(partition, after);
-            state.changed_shards(partition, after).chain(retracted).next().is_some()
+            state.shards.changed_shards(partition, after).chain(retracted).next().is_some()
         })
         || unlisted(view, worker, follow).next().is_some()
 }
@@ -232,7 +232,8 @@ fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
 /// The shards that have closed epochs of which a worker has not heard, each with their span.
 fn unlisted(view: &View, worker: NodeId, follow: &Follow) -> impl Iterator<Item = (Shard, Span)> {
     let state = &view.head.state;
-    let shards = held(&state.layout, worker, &follow.cursor).flat_map(|(id, _)| state.seals_in(id));
+    let shards = held(&state.membership.layout, worker, &follow.cursor)
+        .flat_map(|(id, _)| state.seals.in_partition(id));
     let spans = shards.map(|(shard, seals)| {
         let after = follow.listed.get(&shard).copied().unwrap_or_default();
         (shard, Span { after, through: seals.closed })
@@ -245,13 +246,13 @@ fn epochs(view: &View, shard: Shard, mut span: Span) -> Result<Epochs> {
     let mut epochs: Vec<_> = epochs.collect::<Result<_>>()?;
     let beyond = epochs.drain(PAGE_EPOCHS.min(epochs.len())..).next();
     span.through = beyond.map_or(span.through, |next| next.span.after);
-    let sealed = view.head.state.seals(shard).sealed;
+    let sealed = view.head.state.seals.of(shard).sealed;
     Ok(Epochs { shard, span, epochs, sealed, is_cut: beyond.is_some() })
 }
 
 fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
     let (state, through) = (&view.head.state, view.head.snapshot());
-    let held: Vec<_> = held(&state.layout, worker, &follow.cursor).collect();
+    let held: Vec<_> = held(&state.membership.layout, worker, &follow.cursor).collect();
     let mut all_news = BTreeMap::new();
     for &(partition, after) in &held {
         let news = news(view, partition, after, PAGE_BYTES.div_ceil(held.len()))?;
@@ -260,16 +261,19 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
         }
     }
     let is_new = |version| Some(version) > follow.seen;
-    let removals = state.removals.iter().filter(|(_, removals)| is_new(removals.version));
-    let needs_timeline_ids = is_new(state.catalog.version) || removals.clone().next().is_some();
+    let removals = state.removals.by_table.iter().filter(|(_, removals)| is_new(removals.version));
+    let needs_timeline_ids =
+        is_new(state.definitions.catalog.version) || removals.clone().next().is_some();
     Ok(Page {
         through,
         log_position: state.timeline_ids.newest(),
         timeline_ids: needs_timeline_ids.then(|| state.timeline_ids.clone()),
         removals: removals.map(|(&table, removals)| (table, removals.clone())).collect(),
-        catalog: is_new(state.catalog.version).then(|| state.catalog.clone()),
-        layout: is_new(state.layout.version)
-            .then(|| Amendment::since(follow.seen, &state.layout, &state.stamps)),
+        catalog: is_new(state.definitions.catalog.version)
+            .then(|| state.definitions.catalog.clone()),
+        layout: is_new(state.membership.layout.version).then(|| {
+            Amendment::since(follow.seen, &state.membership.layout, &state.membership.stamps)
+        }),
         fences: is_new(state.fences.version).then(|| state.fences.clone()),
         news: all_news,
         epochs: unlisted(view, worker, follow)
@@ -283,8 +287,8 @@ fn news(view: &View, partition: PartitionId, after: Snapshot, limit_bytes: usize
     let state = &view.head.state;
     let rest = |news: &News| Span { after, through: news.cut.unwrap_or(view.head.snapshot()) };
     let mut news = News::default();
-    for shard in state.changed_shards(partition, after) {
-        let sealed = state.seals(shard).sealed;
+    for shard in state.shards.changed_shards(partition, after) {
+        let sealed = state.seals.of(shard).sealed;
         news.sealed.extend((after < sealed).then_some((shard.table, sealed)));
         let entries = view.entries(shard, rest(&news), limit_bytes, bytes_of)?;
         news.entries.extend(entries.into_iter().map(|entry| (shard.table, entry)));

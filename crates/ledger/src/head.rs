@@ -16,12 +16,12 @@ pub struct LedgerHead {
 impl LedgerHead {
     /// The tables and views.
     pub fn catalog(&self) -> &Arc<Catalog> {
-        &self.state.catalog
+        &self.state.definitions.catalog
     }
 
     /// The offsets of a table's producers.
     pub fn offsets(&self, table: TableId) -> Offsets {
-        self.state.offsets.get(&table).cloned().unwrap_or_default()
+        self.state.offsets.0.get(&table).cloned().unwrap_or_default()
     }
 
     /// What a table that is restored from this snapshot inherits of a loss, if its size is known. No
@@ -32,7 +32,7 @@ impl LedgerHead {
             Loss::Inherited { rows, .. } => return rows.clone(),
             Loss::Forgotten { .. } | Loss::Correction { .. } => return None,
         };
-        let status = self.state.status(Shard { table, partition: loss.partition });
+        let status = self.state.shards.of(Shard { table, partition: loss.partition });
         let last = loss
             .zone_map
             .times
@@ -46,7 +46,7 @@ impl LedgerHead {
 
     /// The last removal from a table that workers have been told to erase.
     pub fn erasing(&self, table: TableId) -> Snapshot {
-        self.state.removals(table).map_or(Snapshot::EMPTY, |removals| removals.erasing)
+        self.state.removals.of(table).map_or(Snapshot::EMPTY, |removals| removals.erasing)
     }
 
     /// The snapshot of a table's last removal, or the empty one.

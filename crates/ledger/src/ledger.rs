@@ -26,8 +26,8 @@ use crate::{
     node::Node,
     retention,
     rules::{
-        Change, Command, Done, Finding, State, Stream, are_settled, founding_layout, overtaken,
-        taken, unexpected,
+        Change, Command, Done, Finding, MembershipChange, State, Stream, TokenChange, are_settled,
+        founding_layout, overtaken, taken, unexpected,
     },
     sealing, tails,
     ticks::{self, Lane, Ticks},
@@ -247,7 +247,7 @@ impl Ledger {
 
     /// The tables and views.
     pub fn catalog(&self) -> Arc<Catalog> {
-        self.0.state(|state| state.catalog.clone())
+        self.0.state(|state| state.definitions.catalog.clone())
     }
 
     /// The newest time in any batch that a table has had, if it was made before the upgrade to format 4.
@@ -258,7 +258,7 @@ impl Ledger {
             .iter()
             .any(|&it| offsets.contains_key(it));
         self.0.state(|state| {
-            let newest = state.newest_time(table);
+            let newest = state.shards.newest_time(table.id);
             if is_noted {
                 return newest.or(Some(table.watermark.0));
             }
@@ -268,7 +268,7 @@ impl Ledger {
 
     /// The nodes and partitions.
     pub fn layout(&self) -> Arc<Layout> {
-        self.0.state(|state| state.layout.clone())
+        self.0.state(|state| state.membership.layout.clone())
     }
 
     /// The writers that may still commit.
@@ -278,7 +278,7 @@ impl Ledger {
 
     /// The tokens that clients may use.
     pub fn tokens(&self) -> Arc<BTreeMap<TokenHash, Token>> {
-        self.0.state(|state| state.tokens.clone())
+        self.0.state(|state| state.tokens.by_hash.clone())
     }
 
     /// The leader, unless this replica has not heard from one lately.
@@ -353,7 +353,8 @@ impl Ledger {
     pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<ZoneMap>> {
         self.0.state(|state| {
             let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
-            let erased = state.removals(table).filter(|removals| span.through < removals.erasing);
+            let erased =
+                state.removals.of(table).filter(|removals| span.through < removals.erasing);
             let erased = erased.map(|_| ZoneMap::EVERYTHING);
             Ok(expired.chain(state.given_up_since(table, span)).chain(erased).collect())
         })
@@ -403,18 +404,20 @@ impl Ledger {
 
     /// The snapshot at which an epoch of a partition was last closed.
     pub fn last_closing(&self, partition: PartitionId) -> Snapshot {
-        let last = |state: &State| state.seals_in(partition).map(|(_, it)| it.closed_at).max();
+        let last =
+            |state: &State| state.seals.in_partition(partition).map(|(_, it)| it.closed_at).max();
         self.0.state(last).unwrap_or_default()
     }
 
     /// The snapshot through which a shard's batches are sealed.
     pub fn sealed(&self, shard: Shard) -> Snapshot {
-        self.0.state(|state| state.seals(shard).sealed)
+        self.0.state(|state| state.seals.of(shard).sealed)
     }
 
     /// The newest snapshot that is sealed in any shard.
     pub fn horizon(&self) -> Snapshot {
-        let newest = |state: &State| state.shards.keys().map(|&table| state.horizon(table)).max();
+        let newest =
+            |state: &State| state.shards.0.keys().map(|&table| state.seals.horizon(table)).max();
         self.0.state(newest).unwrap_or_default()
     }
 
@@ -517,7 +520,7 @@ impl Ledger {
 
     /// The offsets of a table's producers.
     pub fn offsets(&self, table: TableId) -> Offsets {
-        self.0.state(|state| state.offsets.get(&table).cloned().unwrap_or_default())
+        self.0.state(|state| state.offsets.0.get(&table).cloned().unwrap_or_default())
     }
 
     /// Moves a producer's offset. `Conflict` if it is at neither end of the move.
@@ -635,7 +638,7 @@ impl Ledger {
 
     /// How far most voters' wall clocks were lately ahead of the time that retention goes by.
     pub fn clock_gap_micros(&self) -> i64 {
-        self.0.state(|state| state.clock.as_ref().map_or(0, |clock| clock.gap_micros()))
+        self.0.state(|state| state.time.clock.as_ref().map_or(0, |clock| clock.gap_micros()))
     }
 
     /// Has retention go on from this time, in microseconds since 1970.
@@ -651,33 +654,33 @@ impl Ledger {
 
     /// Records a token, unless its name is taken.
     pub async fn add_token(&self, hash: TokenHash, token: Token) -> Result<Snapshot> {
-        self.change(Change::AddToken(hash, token)).await
+        self.change(Change::Token(TokenChange::Add(hash, token))).await
     }
 
     /// Forgets the token that has this name. After a long run of revocations it first waits some seconds.
     pub async fn revoke_token(&self, name: String) -> Result<Snapshot> {
         self.0.rest_from_revocations().await;
-        self.change(Change::RevokeToken(name)).await
+        self.change(Change::Token(TokenChange::Revoke(name))).await
     }
 
     /// Marks a node as retiring. It loses its vote, and once removed it can never join again.
     pub async fn retire(&self, node: NodeId) -> Result<Snapshot> {
-        self.change(Change::Retire(node)).await
+        self.change(Change::Membership(MembershipChange::Retire(node))).await
     }
 
     /// The same, but `Conflict` unless three workers and three replicas of the ledger would remain.
     pub async fn retire_if_spare(&self, node: NodeId) -> Result<Snapshot> {
-        self.change(Change::RetireIfSpare(node)).await
+        self.change(Change::Membership(MembershipChange::RetireIfSpare(node))).await
     }
 
     /// Whether a node has left for good.
     pub fn has_retired(&self, node: NodeId) -> bool {
-        self.0.state(|state| state.has_retired(node))
+        self.0.state(|state| state.membership.has_retired(node))
     }
 
     /// Removes a node that holds no partition. Unless it was retiring, it rejoins if it returns.
     pub async fn remove(&self, node: NodeId) -> Result<Snapshot> {
-        self.change(Change::Remove(node)).await
+        self.change(Change::Membership(MembershipChange::Remove(node))).await
     }
 
     /// Makes a partition. `Conflict` if the id is taken.
@@ -686,7 +689,8 @@ impl Ledger {
         partition: PartitionId,
         replicas: Vec<NodeId>,
     ) -> Result<Snapshot> {
-        self.change(Change::AddPartition { partition, replicas }).await
+        self.change(Change::Membership(MembershipChange::AddPartition { partition, replicas }))
+            .await
     }
 
     /// Begins a new epoch, in which `from` is leaving and `to` is a replica. `Conflict` if the
@@ -698,7 +702,8 @@ impl Ledger {
         from: Option<NodeId>,
         to: Option<NodeId>,
     ) -> Result<Snapshot> {
-        self.change(Change::Replace { partition, epoch, from, to }).await
+        self.change(Change::Membership(MembershipChange::Replace { partition, epoch, from, to }))
+            .await
     }
 
     /// Lets a leaving node delete its copies. `Conflict` if the partition is no longer at `epoch`.
@@ -708,7 +713,7 @@ impl Ledger {
         epoch: Snapshot,
         node: NodeId,
     ) -> Result<Snapshot> {
-        self.change(Change::Release { partition, epoch, node }).await
+        self.change(Change::Membership(MembershipChange::Release { partition, epoch, node })).await
     }
 
     /// Tells a worker where the replicas are, in case all that it knows of have gone.
@@ -736,10 +741,15 @@ impl Ledger {
             }
         {
             let peer = member.peer.clone();
-            self.once(Change::CheckedMove { node: member.id, peer, seen: layout.version }).await?;
+            self.once(Change::Membership(MembershipChange::Move {
+                node: member.id,
+                peer,
+                seen: layout.version,
+            }))
+            .await?;
             tracing::info!(node = %member.id, from = known.peer, to = member.peer, "a node has moved");
         }
-        if self.0.state(|state| state.has_member(&member))? {
+        if self.0.state(|state| state.membership.has_member(&member))? {
             // An operator has given it the role, or the ledger has forgotten its promotion.
             if would_vote && !member.roles.ledger {
                 self.command(Command::Promote(member.id)).await?;
@@ -749,7 +759,7 @@ impl Ledger {
         if member.id != self.0.config.me.id && self.layout().members.len() == 1 {
             consensus::check_seeds_for_growth(&self.0).await?;
         }
-        self.once(Change::Join(member)).await.map(drop)
+        self.once(Change::Membership(MembershipChange::Join(member))).await.map(drop)
     }
 
     async fn change(&self, change: Change) -> Result<Snapshot> {
@@ -800,7 +810,7 @@ async fn stay_a_member(node: Arc<Node>) {
             joined = outcome.is_ok();
             if joined
                 && node.config.seeds.is_empty()
-                && node.state(|state| state.layout.members.len()) > 1
+                && node.state(|state| state.membership.layout.members.len()) > 1
             {
                 tracing::error!(
                     "give this node seeds, or it founds another cluster if it loses its disk"

@@ -198,15 +198,15 @@ impl Node {
             Ok((_, current)) => std::mem::replace(current, view.clone()),
             Err(_) => return,
         };
-        let moved = before.head.state.layout.version != state.layout.version;
+        let moved = before.head.state.membership.layout.version != state.membership.layout.version;
         let reshaped = moved
-            || before.head.state.catalog.version != state.catalog.version
-            || before.head.state.removals_version() != state.removals_version();
+            || before.head.state.definitions.catalog.version != state.definitions.catalog.version
+            || before.head.state.removals.version() != state.removals.version();
         if furthest.0 < snapshot {
-            if furthest.1.layout.version != state.layout.version {
-                self.cluster.learn(&state.layout);
+            if furthest.1.membership.layout.version != state.membership.layout.version {
+                self.cluster.learn(&state.membership.layout);
             }
-            if furthest.1.last_revocation != state.last_revocation {
+            if furthest.1.tokens.last_revocation != state.tokens.last_revocation {
                 let mut run = self.revocations.lock();
                 *run = Some(Revocations::after(*run));
             }
@@ -216,7 +216,8 @@ impl Node {
         // The bells come first, so that whoever finds the snapshot applied can wait for its pages.
         match grown.filter(|_| !reshaped) {
             Some(grown) => {
-                let partitions = grown.iter().filter_map(|id| state.layout.partitions.get(id));
+                let partitions =
+                    grown.iter().filter_map(|id| state.membership.layout.partitions.get(id));
                 self.bells.ring(partitions.flat_map(|partition| partition.holders()));
             }
             None => self.bells.ring_all(),

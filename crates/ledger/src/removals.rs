@@ -64,7 +64,7 @@ impl TableRemovals {
 
     /// The deletions, and how far erasure has come. `None` if nothing was ever removed.
     pub fn state(&self) -> Option<Arc<Removals>> {
-        self.node.state(|state| state.removals(self.table).cloned())
+        self.node.state(|state| state.removals.of(self.table).cloned())
     }
 
     /// The oldest snapshot that erasure has left readable.
@@ -201,7 +201,9 @@ impl TableRemovals {
                 amount -= view.retracted_amount(shard, truncated)?;
                 amount += view.amount(shard, Snapshot(truncated.0 - 1))?;
             }
-            let Some(table) = view.head.state.table(self.table) else { return Ok(amount) };
+            let Some(table) = view.head.state.definitions.table(self.table) else {
+                return Ok(amount);
+            };
             for loss in table.losses_in(partition).filter(|loss| loss.snapshot <= at) {
                 // The truncation may have come between the listing of the loss and its record.
                 let both = match loss.touches(Span { after: truncated.previous(), through: at }) {
@@ -241,7 +243,7 @@ impl TableRemovals {
     /// Has the ledger forget a shard's other `cluster_by` values, before an erasure is finished.
     pub async fn narrow_keys(&self, remaining: RemainingKeys) -> Result<()> {
         let RemainingKeys { shard, erased, keys } = &remaining;
-        let known = self.node.state(|state| state.status(*shard).map(|it| it.key_spans.clone()));
+        let known = self.node.state(|state| state.shards.of(*shard).map(|it| it.key_spans.clone()));
         if known.is_some_and(|known| known.narrowed(*erased, *erased, keys) != known) {
             self.submit(Command::NarrowKeys(remaining)).await?;
         }
@@ -266,12 +268,12 @@ impl TableRemovals {
     }
 
     fn truncation_of(&self, batch: &Entry) -> Option<Snapshot> {
-        self.node.state(|state| state.truncation_after(self.table, batch.snapshot))
+        self.node.state(|state| state.removals.truncation_after(self.table, batch.snapshot))
     }
 
     /// Whether some tombstone may have expired or been lost, here or before a backup.
     fn may_have_forgotten(&self) -> bool {
-        let table = self.node.state(|state| state.table(self.table).cloned());
+        let table = self.node.state(|state| state.definitions.table(self.table).cloned());
         table.is_some_and(|table| {
             table.watermark != RetentionWatermark::NONE
                 || table.real_losses().any(|it| !it.is_of_unknown_size())

@@ -66,7 +66,7 @@ fn due_at(
     is_held: bool,
 ) -> Vec<Command> {
     let mut due = Vec::new();
-    for table in state.catalog.tables.values() {
+    for table in state.definitions.catalog.tables.values() {
         if table.is_due_for_purge(steady_micros) {
             due.push(Command::Purge(table.id, steady_micros));
         } else if !is_held && state.raised_limit(table, retention_micros).is_some() {
@@ -98,7 +98,7 @@ async fn split_ttl_buckets(node: Arc<Node>) {
 
 /// The tables whose limits wait in front of a TTL bucket that is only partly due.
 fn held_back(state: &State, now: i64) -> Vec<TableId> {
-    let held = state.catalog.tables.values().filter(|table| {
+    let held = state.definitions.catalog.tables.values().filter(|table| {
         let due = table
             .spec
             .retention
@@ -112,7 +112,11 @@ async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
     let reader = node.clone();
     let count = move || {
         reader.read_view(Snapshot::EMPTY, |view| {
-            view.head.state.table(table).map_or(Ok(None), |table| view.split(table, now))
+            view.head
+                .state
+                .definitions
+                .table(table)
+                .map_or(Ok(None), |table| view.split(table, now))
         })
     };
     if let Some(split) = node.host.io(count).await? {
@@ -130,7 +134,7 @@ async fn sweep(node: Arc<Node>) {
         let (Ok(incarnation), Ok(view)) = (node.incarnation(), node.view()) else { continue };
         node.reserve_space().await;
         incarnation.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;
-        if let Some(through) = view.head.state.log_erasing() {
+        if let Some(through) = view.head.state.removals.log_erasing() {
             incarnation.erase_log(through).await;
         }
         let replica = incarnation.replica.clone();

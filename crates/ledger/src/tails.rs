@@ -59,11 +59,11 @@ async fn differs(node: &Arc<Node>, worker: NodeId, compare: &Compare) -> Result<
     if entries.iter().any(|entry| was_never_fed(state, worker, shard, entry)) {
         return Ok(true);
     }
-    if state.table(shard.table).is_none() {
+    if state.definitions.table(shard.table).is_none() {
         return Ok(false);
     }
     let known = Span { through: span.through.min(compare.newest), ..span };
-    let open = Span { after: span.after.max(state.seals(shard).sealed), ..known };
+    let open = Span { after: span.after.max(state.seals.of(shard).sealed), ..known };
     let is_open = |it: &Entry| open.contains(it.snapshot) && state.counts(shard, it);
     let is_sealed = open != known && !entries.iter().any(is_open);
     drop(view);
@@ -80,32 +80,38 @@ async fn differs(node: &Arc<Node>, worker: NodeId, compare: &Compare) -> Result<
 /// Whether a batch is of a shard that this ledger did not give the worker at that time. The worker would
 /// delete such a shard as one that it has been released from.
 fn was_never_fed(state: &State, worker: NodeId, shard: Shard, entry: &Entry) -> bool {
-    let Some(partition) = state.layout.partitions.get(&shard.partition) else { return true };
-    let placed = state.stamps.partitions.get(&shard.partition);
+    let Some(partition) = state.membership.layout.partitions.get(&shard.partition) else {
+        return true;
+    };
+    let placed = state.membership.stamps.partitions.get(&shard.partition);
     let is_after_release =
         !partition.is_held_by(worker) && placed.is_some_and(|&at| at < entry.snapshot);
-    let is_after_drop =
-        state.table(shard.table).is_none() && state.catalog.version < entry.snapshot;
+    let is_after_drop = state.definitions.table(shard.table).is_none()
+        && state.definitions.catalog.version < entry.snapshot;
     was_never_a_table(state, shard.table) || is_after_release || is_after_drop
 }
 
 /// Tables and views take their ids from one count.
 fn was_never_a_table(state: &State, TableId(id): TableId) -> bool {
-    state.names_made <= id
-        || state.catalog.views.contains_key(&ViewId(id))
-        || state.catalog.plain_views.values().any(|view| view.id == ViewId(id))
+    state.definitions.names_made <= id
+        || state.definitions.catalog.views.contains_key(&ViewId(id))
+        || state.definitions.catalog.plain_views.values().any(|view| view.id == ViewId(id))
 }
 
 fn sealed_part_differs(view: &View, tail: &Tail) -> Result<bool> {
     let (state, shard) = (&view.head.state, tail.shard);
-    let is_sealed = |it: &&Entry| it.snapshot <= state.seals(shard).sealed;
+    let is_sealed = |it: &&Entry| it.snapshot <= state.seals.of(shard).sealed;
     let counted = tail.entries.iter().filter(is_sealed).filter(|it| state.counts(shard, it));
     let mut unmatched = Vec::from_iter(counted);
     for epoch in view.with_manifests(shard, view.sealed_epochs(shard, tail.span)) {
         let epoch = epoch?;
         let timeline = view.timeline(shard, &epoch)?;
         unmatched.retain(|entry| !timeline.has(entry));
-        if state.table(shard.table).is_some_and(|table| lacks_any(tail, table, &timeline)) {
+        if state
+            .definitions
+            .table(shard.table)
+            .is_some_and(|table| lacks_any(tail, table, &timeline))
+        {
             return Ok(true);
         }
     }

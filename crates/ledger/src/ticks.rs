@@ -299,10 +299,10 @@ impl Node {
                 sleep(RETRY_PAUSE).await;
                 return Err(stopped);
             }
-            let last_revocation = self.state(|state| state.last_revocation);
+            let last_revocation = self.state(|state| state.tokens.last_revocation);
             // After that, so that no revocation falls between the two.
             if let Ok(Some(token)) = TOKEN.try_with(|it| *it)
-                && !self.state(|state| state.tokens.contains_key(&token))
+                && !self.state(|state| state.tokens.by_hash.contains_key(&token))
             {
                 // It is no refusal: an earlier try may have taken effect, or this replica may lag.
                 return Err(unavailable("the token is unknown here, or has been revoked"));
@@ -342,7 +342,9 @@ pub(crate) fn serve(node: &Arc<Node>) {
                 node.hear_observer(sender, seen).await.map_err(unavailable)?;
             }
             // The log would turn these away too, but with the whole tick of others that they join.
-            if !commands.is_empty() && last_revocation < node.state(|state| state.last_revocation) {
+            if !commands.is_empty()
+                && last_revocation < node.state(|state| state.tokens.last_revocation)
+            {
                 return Err(overtaken_by_revocation());
             }
             if let Urgency::Bypassing = urgency {
@@ -412,8 +414,8 @@ async fn run_regular(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
         (jobs, was_full) = fill_tick(first, &mut queue);
 
         // A cluster of one sends no bytes, and has none to save.
-        let is_crowded =
-            (overlaps || jobs.len() > 1) && node.state(|state| state.layout.members.len()) > 1;
+        let is_crowded = (overlaps || jobs.len() > 1)
+            && node.state(|state| state.membership.layout.members.len()) > 1;
         group_commit.lock().note_tick(Instant::now(), jobs.len(), is_crowded);
         let sender = node.clone();
         node.host.spawn(async move {

@@ -55,7 +55,7 @@ async fn keep_anchored(node: Arc<Node>) {
     loop {
         sleep(LOOK_EVERY).await;
         let is_leader = *node.leader.borrow() == Some(me);
-        let is_due = match (node.state(|state| state.clock.clone()), own_time(&node)) {
+        let is_due = match (node.state(|state| state.time.clock.clone()), own_time(&node)) {
             (Some(clock), Some(now)) => is_leader && is_stale(&node, &clock, now).await,
             (Some(_), None) => {
                 node.incarnation()
@@ -77,11 +77,12 @@ async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
     // The others are asked only on some cue, of which this machine's clock may be the wrong one.
     let has_cue = clock.has_missed_a_jump(now.steady_micros, own_wall_micros)
         || clock.is_ahead_of(now.steady_micros, own_wall_micros)
-        || node.state(|state| state.rows_bear_out(now.steady_micros));
+        || node.state(|state| state.time.rows_bear_out(now.steady_micros, &state.shards));
     let is_news = |Anchor { steady_micros, wall_micros, latest_wall_micros, .. }| {
         clock.has_missed_a_jump(steady_micros, wall_micros)
             || clock.is_ahead_of(steady_micros, latest_wall_micros)
-            || node.state(|state| state.is_doubt_over(steady_micros, wall_micros))
+            || node
+                .state(|state| state.time.is_doubt_over(steady_micros, wall_micros, &state.shards))
     };
     now.steady_micros.saturating_sub(clock.anchored_micros) >= ANCHOR_EVERY_MICROS
         || has_cue && poll(node).await.is_ok_and(|(anchor, _)| is_news(anchor))
@@ -89,7 +90,7 @@ async fn is_stale(node: &Node, clock: &Clock, now: Time) -> bool {
 
 /// The time by this machine alone, if it has an offset. It only tells when to ask the voters.
 fn own_time(node: &Node) -> Option<Time> {
-    let clock = node.state(|state| state.clock.clone())?;
+    let clock = node.state(|state| state.time.clock.clone())?;
     let steady_micros = clock.read(node.config.me.id, &node.host.uptime())?;
     let retention_micros = clock.retention_time(steady_micros);
     Some(Time { steady_micros, retention_micros })
@@ -141,7 +142,7 @@ async fn poll(node: &Node) -> Result<(Anchor, Time)> {
         }
     };
     let _ = timeout(node.stretched(STRAGGLERS_TIMEOUT), stragglers).await;
-    let clock = node.state(|state| state.clock.clone());
+    let clock = node.state(|state| state.time.clock.clone());
     agree(clock.as_deref(), &answers, voters.len())
         .ok_or_else(|| Error::unavailable("too few voters tell the time"))
 }

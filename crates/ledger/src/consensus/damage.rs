@@ -76,7 +76,7 @@ pub(super) async fn read_disk(
     };
     if salvage.missing().is_some() {
         *node.damaged_log.lock() = Some(Arc::new(salvage.clone()));
-        view.iter().for_each(|view| node.cluster.learn(&view.head.state.layout));
+        view.iter().for_each(|view| node.cluster.learn(&view.head.state.membership.layout));
     }
     let deadline = Instant::now() + PATIENCE;
     while let Some(missing) = salvage.missing() {

@@ -146,7 +146,8 @@ pub(super) fn serve(node: &Arc<Node>) {
         let accepted = timeout(APPEAL_TIMEOUT, accept(&node, &incarnation, missing)).await;
         let state = node.state(Clone::clone);
         if state.timeline_ids.has_accepted_a_loss() {
-            let workers = state.layout.members.values().filter(|member| member.roles.worker);
+            let workers =
+                state.membership.layout.members.values().filter(|member| member.roles.worker);
             let tell =
                 |id| node.cluster.call(id, LossAccepted(state.timeline_ids.clone()), WAIT_FOR_ALL);
             join_all(workers.map(|worker| tell(worker.id))).await;
@@ -199,7 +200,7 @@ async fn foresee(node: &Node) -> Result<Prospect> {
     let head = node.suspect_index(node.host.io(move || view.foresee(entries)).await)?;
     let prospect = Prospect {
         last: head.applied,
-        layout: head.state.layout,
+        layout: head.state.membership.layout,
         timeline_ids: head.state.timeline_ids,
     };
     Ok(known.insert(prospect).clone())

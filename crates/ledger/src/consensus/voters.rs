@@ -44,7 +44,7 @@ pub(super) async fn tend(node: &Node, incarnation: &Incarnation) {
             let fresh = node.view().ok().filter(|view| {
                 view.head.applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
             });
-            if let Some(layout) = fresh.map(|view| view.head.state.layout.clone()) {
+            if let Some(layout) = fresh.map(|view| view.head.state.membership.layout.clone()) {
                 let step = take_step(node, incarnation, &layout, &metrics, since);
                 // If it fails, the next look finds it still to do.
                 let _ = timeout(CHANGE_TIMEOUT, step).await;

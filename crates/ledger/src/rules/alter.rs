@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Alteration, Result, RetentionWatermark, Snapshot, TableId, TableSpec, View};
 
-use super::{State, transaction::conflict};
+use super::{catalog::Definitions, refusals::conflict};
 
 /// A table's new declaration, with all that it was worked out from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct AlterTable {
     pub views: Vec<(String, String, String)>,
 }
 
-impl State {
+impl Definitions {
     pub(super) fn alter_table(
         &mut self,
         at: Snapshot,

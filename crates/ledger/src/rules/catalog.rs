@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Catalog, Code, Error, History, PlainView, Result, RetentionWatermark, Snapshot, Table, TableId,
     TableSpec, View, ViewId,
 };
 
-use super::{State, transaction::conflict};
+use super::refusals::{conflict, dropped};
 
 /// Each worker and each sandbox is sent the whole catalog, in one message.
 const MOST_DECLARED_BYTES: usize = 64 << 20;
@@ -44,11 +45,25 @@ fn memory_bytes(catalog: &Catalog, counts: fn(&Table) -> bool) -> u64 {
     bytes as u64
 }
 
-pub(super) fn dropped(table: TableId) -> Error {
-    Error::new(Code::UnknownTable, format!("table {table} has been dropped"))
+/// The tables and views, and the ids that they have used up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Definitions {
+    pub catalog: Arc<Catalog>,
+    /// How many tables and views were ever made: the next one's id.
+    pub names_made: u32,
 }
 
-impl State {
+impl Definitions {
+    /// A table, unless it has been dropped.
+    pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.catalog.tables.get(&id)
+    }
+
+    /// The watermark of a table; none if it has been dropped.
+    pub fn watermark(&self, table: TableId) -> RetentionWatermark {
+        self.table(table).map_or(RetentionWatermark::NONE, |table| table.watermark)
+    }
+
     pub(super) fn create_table(
         &mut self,
         at: Snapshot,
@@ -65,15 +80,6 @@ impl State {
         let catalog = self.catalog_mut(at);
         catalog.tables.remove(&table);
         catalog.views.retain(|_, view| view.table != table);
-        self.shards.remove(&table);
-        self.retracted.0.remove(&table);
-        self.seals.remove(&table);
-        self.homes.remove(&table);
-        self.offsets.remove(&table);
-        self.removals.remove(&table);
-        self.truncations.remove(&table);
-        self.kept_taken.remove(&table);
-        self.last_discard = at;
     }
 
     pub(super) fn create_view(
@@ -177,6 +183,47 @@ impl State {
         };
         let changed = names.iter().find(has_changed);
         changed.map_or(Ok(()), |name| Err(conflict(format!("changed what {name:?} stands for"))))
+    }
+
+    /// Fails if a table is there under another name.
+    pub(super) fn require_named(&self, id: TableId, name: &str) -> Result<()> {
+        match self.catalog.tables.get(&id).is_some_and(|table| table.spec.name != name) {
+            true => Err(conflict(format!("renamed the table {name:?}"))),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn require_visible(&self, id: TableId, name: &str) -> Result<&Table> {
+        let table = self.catalog.tables.get(&id).filter(|table| table.is_visible());
+        table
+            .map(Arc::as_ref)
+            .ok_or_else(|| conflict(format!("dropped the table that {name:?} stands for")))
+    }
+
+    pub(super) fn require_unaltered(
+        &self,
+        id: TableId,
+        alterations: usize,
+        name: &str,
+    ) -> Result<&Table> {
+        let table = self.require_visible(id, name)?;
+        match table.history.alterations.len() == alterations {
+            true => Ok(table),
+            false => Err(conflict(format!("altered the table {:?}", table.spec.name))),
+        }
+    }
+
+    pub(super) fn require_free(&self, name: &str) -> Result<()> {
+        match self.catalog.has_name(name) {
+            true => Err(conflict(format!("created {name:?}"))),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn amend_tables(&mut self, at: Snapshot, amend: impl Fn(&Table) -> Option<Table>) {
+        for table in self.catalog.clone().tables.values().filter_map(|table| amend(table)) {
+            self.catalog_mut(at).tables.insert(table.id, Arc::new(table));
+        }
     }
 
     pub(super) fn catalog_mut(&mut self, at: Snapshot) -> &mut Catalog {

@@ -13,9 +13,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Uptime;
-use tallyfold_model::{Hidden, NodeId, RetentionWatermark, Snapshot, Table, TimeSpan};
+use tallyfold_model::{Hidden, Layout, NodeId, RetentionWatermark, Snapshot, Table, TimeSpan};
 
-use super::State;
+use super::{catalog::Definitions, tallies::Tallies};
 
 /// A voter whose reading is further than this from the others' gets a new offset. Its machine was
 /// suspended, say, or put back from an image.
@@ -86,8 +86,22 @@ impl Clock {
     }
 }
 
-impl State {
-    pub(super) fn anchor(&mut self, at: Snapshot, anchor: Anchor) {
+/// The rules of the ledger's time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timekeeper {
+    /// Present from the first anchor on.
+    pub clock: Option<Arc<Clock>>,
+}
+
+impl Timekeeper {
+    pub(super) fn anchor(
+        &mut self,
+        at: Snapshot,
+        anchor: Anchor,
+        layout: &Layout,
+        shards: &Tallies,
+        definitions: &mut Definitions,
+    ) {
         let Anchor { basis, steady_micros, wall_micros, latest_wall_micros, offsets } = anchor;
         let is_current = basis == self.clock.as_ref().map(|clock| clock.version);
         // Two voters may both try to begin the time, and only the first does.
@@ -101,60 +115,77 @@ impl State {
         }
         if is_current && !offsets.is_empty() {
             clock.version = at;
-            clock.offsets.retain(|voter, _| self.layout.members.contains_key(voter));
+            clock.offsets.retain(|voter, _| layout.members.contains_key(voter));
             clock.offsets.extend(offsets.into_iter().map(|(voter, boot, it)| (voter, (boot, it))));
         }
         if clock.anchored_micros > steady_micros {
             return;
         }
         if basis.is_none() {
-            self.take_over_from_format_3(at, steady_micros);
-        } else if self.is_doubt_over(steady_micros, wall_micros) {
+            self.take_over_from_format_3(at, steady_micros, shards, definitions);
+        } else if self.is_doubt_over(steady_micros, wall_micros, shards) {
             Arc::make_mut(self.clock.get_or_insert_default()).doubt_micros = 0;
         } else {
-            self.put_time_back(at, steady_micros, latest_wall_micros);
+            self.put_time_back(at, steady_micros, latest_wall_micros, definitions);
         }
     }
 
-    fn put_time_back(&mut self, at: Snapshot, steady_micros: i64, wall_micros: i64) {
+    fn put_time_back(
+        &mut self,
+        at: Snapshot,
+        steady_micros: i64,
+        wall_micros: i64,
+        definitions: &mut Definitions,
+    ) {
         let clock = Arc::make_mut(self.clock.get_or_insert_default());
         if clock.is_ahead_of(steady_micros, wall_micros) {
             clock.doubt_micros = clock.undoubted_time(steady_micros).saturating_sub(wall_micros);
             // No row can show which clocks were right, and to refuse a good batch loses it.
-            self.lower_limits(at);
+            self.lower_limits(at, definitions);
         }
     }
 
     /// Whether an anchor with these times would take back the putting back of the time.
-    pub fn is_doubt_over(&self, steady_micros: i64, wall_micros: i64) -> bool {
+    pub fn is_doubt_over(&self, steady_micros: i64, wall_micros: i64, shards: &Tallies) -> bool {
         let is_near = |clock: &Arc<Clock>| {
             wall_micros.abs_diff(clock.undoubted_time(steady_micros)) <= DOUBT_MICROS as u64
         };
-        self.clock.as_ref().is_some_and(is_near) && self.rows_bear_out(steady_micros)
+        self.clock.as_ref().is_some_and(is_near) && self.rows_bear_out(steady_micros, shards)
     }
 
     /// Whether the time has been put back, and some table has a row about as new as it would be.
-    pub fn rows_bear_out(&self, steady_micros: i64) -> bool {
+    pub fn rows_bear_out(&self, steady_micros: i64, shards: &Tallies) -> bool {
         let Some(clock) = self.clock.as_ref().filter(|it| it.doubt_micros > 0) else {
             return false;
         };
         let oldest = clock.undoubted_time(steady_micros).saturating_sub(DOUBT_MICROS);
-        self.catalog.tables.values().any(|table| self.newest_time(table) >= Some(oldest))
+        shards.0.keys().any(|&table| shards.newest_time(table) >= Some(oldest))
     }
 
     /// Only an upgraded ledger has tables that are older than its time. The clocks may be wrong just
     /// now, so retention goes on from what those tables show, and a dropped one is kept another day.
-    fn take_over_from_format_3(&mut self, at: Snapshot, steady_micros: i64) {
-        let shown = self.catalog.tables.values().filter_map(|table| {
+    fn take_over_from_format_3(
+        &mut self,
+        at: Snapshot,
+        steady_micros: i64,
+        shards: &Tallies,
+        definitions: &mut Definitions,
+    ) {
+        let shown = definitions.catalog.tables.values().filter_map(|table| {
             let due = table.watermark.due(table.spec.retention?);
             Some(
-                self.newest_time(table)?
+                shards
+                    .newest_time(table.id)?
                     .clamp(due, due.saturating_add(RetentionWatermark::LONGEST_STEP_MICROS)),
             )
         });
-        self.correct_time(at, shown.fold(steady_micros, i64::min).saturating_sub(steady_micros));
+        self.correct_time(
+            at,
+            shown.fold(steady_micros, i64::min).saturating_sub(steady_micros),
+            definitions,
+        );
         let earliest = steady_micros.saturating_add(TimeSpan::MICROS_PER_DAY);
-        self.amend_tables(at, |table| {
+        definitions.amend_tables(at, |table| {
             let hidden = table.history.hidden.as_deref()?;
             let purge_at_micros = hidden.purge_at_micros.max(earliest);
             let mut table = table.clone();
@@ -164,32 +195,26 @@ impl State {
     }
 
     /// Sets the time that retention goes by.
-    pub(super) fn correct_time(&mut self, at: Snapshot, correction_micros: i64) {
+    pub(super) fn correct_time(
+        &mut self,
+        at: Snapshot,
+        correction_micros: i64,
+        definitions: &mut Definitions,
+    ) {
         let clock = Arc::make_mut(self.clock.get_or_insert_default());
         clock.correction_micros = correction_micros;
         clock.doubt_micros = 0;
-        self.lower_limits(at);
+        self.lower_limits(at, definitions);
     }
 
     /// Brings down the limits that a later time had raised.
-    fn lower_limits(&mut self, at: Snapshot) {
+    fn lower_limits(&self, at: Snapshot, definitions: &mut Definitions) {
         let Some(clock) = &self.clock else { return };
         let time = clock.retention_time(clock.anchored_micros);
-        self.amend_tables(at, |table| {
+        definitions.amend_tables(at, |table| {
             let limit = RetentionWatermark::at(time, table.spec.retention?).max(table.watermark);
             (limit < table.limit).then(|| Table { limit, ..table.clone() })
         });
-    }
-
-    fn amend_tables(&mut self, at: Snapshot, amend: impl Fn(&Table) -> Option<Table>) {
-        for table in self.catalog.clone().tables.values().filter_map(|table| amend(table)) {
-            self.catalog_mut(at).tables.insert(table.id, Arc::new(table));
-        }
-    }
-
-    /// The newest time in any batch that a table has had.
-    pub fn newest_time(&self, table: &Table) -> Option<i64> {
-        self.statuses(table.id).ok()?.filter_map(|status| Some(status.zone_map.times?.last)).max()
     }
 
     /// When a grace period begins. Its sender has just anchored the time, unless its command is from

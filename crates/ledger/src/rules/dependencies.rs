@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Result, Snapshot, ViewId};
 
-use super::transaction::conflict;
+use super::refusals::conflict;
 
 /// What some statements have found in the committed catalog, about plain views.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

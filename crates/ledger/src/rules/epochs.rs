@@ -15,11 +15,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Digest, PartitionId, Result, RetentionWatermark, Shard, Snapshot, Span, Table, TableId,
-    TimeSpan,
+    Digest, PartitionId, RetentionWatermark, Shard, Snapshot, Span, Table, TableId, TimeSpan,
 };
 
-use super::{Records, State};
+use super::catalog::Definitions;
 
 /// What the ledger keeps of a closed epoch. Its size does not depend on the number of batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,79 +102,72 @@ pub struct TableSeals {
     next_horizon: Snapshot,
 }
 
-impl State {
-    pub fn seals(&self, shard: Shard) -> Seals {
-        let table = self.seals.get(&shard.table);
+/// How far each shard of each table has been closed and sealed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sealing(pub BTreeMap<TableId, Arc<TableSeals>>);
+
+impl Sealing {
+    pub fn of(&self, shard: Shard) -> Seals {
+        let table = self.0.get(&shard.table);
         table.and_then(|table| table.shards.get(&shard.partition)).copied().unwrap_or_default()
     }
 
     /// The shards of one partition that have a closed epoch.
-    pub fn seals_in(&self, partition: PartitionId) -> impl Iterator<Item = (Shard, Seals)> {
-        self.seals.iter().filter_map(move |(&table, seals)| {
+    pub fn in_partition(&self, partition: PartitionId) -> impl Iterator<Item = (Shard, Seals)> {
+        self.0.iter().filter_map(move |(&table, seals)| {
             Some((Shard { table, partition }, *seals.shards.get(&partition)?))
         })
     }
 
     /// The snapshot after which every batch of a table still has its record.
     pub fn horizon(&self, table: TableId) -> Snapshot {
-        self.seals.get(&table).map_or(Snapshot::EMPTY, |seals| seals.horizon)
+        self.0.get(&table).map_or(Snapshot::EMPTY, |seals| seals.horizon)
     }
 
     /// See [`TableSeals::next_horizon`].
     pub fn next_horizon(&self, table: TableId) -> Snapshot {
-        self.seals.get(&table).map_or(Snapshot::EMPTY, |seals| seals.next_horizon)
+        self.0.get(&table).map_or(Snapshot::EMPTY, |seals| seals.next_horizon)
     }
 
-    /// About how many batches are in no closed epoch.
-    pub fn open_batches(&self) -> u64 {
-        let open = self.shards.iter().flat_map(|(&table, statuses)| {
-            statuses.values().map(move |status| {
-                let closed =
-                    self.seals(Shard { table, partition: status.partition }).closed_batches;
-                status.batches_ever().saturating_sub(closed).min(status.batches)
-            })
-        });
-        open.sum()
-    }
-
-    /// Does nothing unless the epoch is the shard's next, and was listed under the present
-    /// watermark. Under an older watermark it might have records that some replica has already
-    /// swept away.
-    pub(super) fn close(&mut self, at: Snapshot, closing: Closing, records: &mut impl Records) {
-        let Closing { shard, epoch, .. } = closing;
-        let table = self.table(shard.table);
-        let is_next = epoch.span.after == self.seals(shard).closed && !epoch.span.is_empty();
+    /// Closes an epoch if it is the shard's next and was listed under the present watermark, and says
+    /// whether it was. Under an older one it might have records that some replica has swept away.
+    pub(super) fn close(
+        &mut self,
+        at: Snapshot,
+        closing: &Closing,
+        definitions: &Definitions,
+    ) -> bool {
+        let Closing { shard, epoch, .. } = *closing;
+        let table = definitions.table(shard.table);
+        let is_next = epoch.span.after == self.of(shard).closed && !epoch.span.is_empty();
         if !is_next || table.is_none_or(|table| table.watermark != epoch.watermark) {
-            return;
+            return false;
         }
-        let table = Arc::make_mut(self.seals.entry(shard.table).or_default());
+        let table = Arc::make_mut(self.0.entry(shard.table).or_default());
         table.next_horizon = table.next_horizon.max(epoch.span.through);
         let seals = table.shards.entry(shard.partition).or_default();
         seals.closed = epoch.span.through;
         seals.closed_batches = epoch.total_batches;
         seals.closed_at = at;
-        records.close(closing);
+        true
     }
 
-    /// Fails only if `records` cannot be read.
-    pub(super) fn reseal(&self, resealing: Resealing, records: &mut impl Records) -> Result<()> {
-        let Resealing { shard, epoch, .. } = resealing;
-        let is_live = self.table(shard.table).is_some_and(|table| !epoch.is_below(table.watermark));
-        match is_live && epoch.span.through <= self.seals(shard).sealed {
-            true => records.reseal(resealing),
-            false => Ok(()),
-        }
+    pub(super) fn may_reseal(&self, resealing: &Resealing, definitions: &Definitions) -> bool {
+        let Resealing { shard, epoch, .. } = *resealing;
+        let is_live =
+            definitions.table(shard.table).is_some_and(|table| !epoch.is_below(table.watermark));
+        is_live && epoch.span.through <= self.of(shard).sealed
     }
 
-    /// Seals the closed epochs that end by a snapshot.
-    pub(super) fn seal(&mut self, at: Snapshot, shard: Shard, through: Snapshot) {
-        let seals = self.seals(shard);
+    /// Seals the closed epochs that end by a snapshot, and says whether there were any.
+    pub(super) fn seal(&mut self, shard: Shard, through: Snapshot) -> bool {
+        let seals = self.of(shard);
         if through <= seals.sealed || seals.closed < through {
-            return;
+            return false;
         }
-        let table = Arc::make_mut(self.seals.entry(shard.table).or_default());
+        let table = Arc::make_mut(self.0.entry(shard.table).or_default());
         table.shards.insert(shard.partition, Seals { sealed: through, ..seals });
         table.horizon = table.horizon.max(through);
-        self.last_discard = at;
+        true
     }
 }

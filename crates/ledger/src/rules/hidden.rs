@@ -10,7 +10,7 @@ use tallyfold_model::{
     TableSpec,
 };
 
-use super::{State, transaction::conflict};
+use super::{catalog::Definitions, refusals::conflict};
 
 /// A transaction that creates a table and fills it must commit within this time.
 const RESERVED_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -20,7 +20,7 @@ fn hidden(reason: HiddenReason, since: Snapshot, now_micros: i64, kept: Duration
     Arc::new(Hidden { reason, since, purge_at_micros: now_micros.saturating_add(kept_micros) })
 }
 
-impl State {
+impl Definitions {
     /// Hides a table, which must exist, and takes its views along.
     pub(super) fn soft_drop(
         &mut self,
@@ -30,7 +30,6 @@ impl State {
         grace: Duration,
     ) {
         let views = self.catalog.views_of(id).cloned().collect();
-        let now_micros = self.start_of_grace(now_micros);
         let last_number = self.catalog.tables.values().map(|it| it.history.drop_number).max();
         let drop_number = last_number.map_or(0, |last| last + 1);
         let catalog = self.catalog_mut(at);
@@ -74,7 +73,6 @@ impl State {
 
     fn reserve_table(&mut self, at: Snapshot, spec: TableSpec, now_micros: i64) -> TableId {
         let id = TableId(self.next_id());
-        let now_micros = self.start_of_grace(now_micros);
         let hidden = Some(hidden(HiddenReason::Reserved, at, now_micros, RESERVED_FOR));
         let history = History { hidden, ..History::default() };
         let table = Table { history, ..Table::new(id, at, TableSpec { retention: None, ..spec }) };
@@ -106,12 +104,5 @@ impl State {
         let absence =
             |hidden: Arc<Hidden>| Span { after: before(hidden.since), through: before(at) };
         history.absences.extend(history.hidden.take().map(absence));
-    }
-
-    /// Deletes a hidden table for good, if its time is up.
-    pub(super) fn purge(&mut self, at: Snapshot, id: TableId, now_micros: i64) {
-        if self.catalog.tables.get(&id).is_some_and(|table| table.is_due_for_purge(now_micros)) {
-            self.drop_table(at, id);
-        }
     }
 }

@@ -3,20 +3,16 @@
 //! Records and manifests never change, so they keep nothing of a batch's values, not even a hash: there
 //! are so few meters or customers that a hash names one. The values are only in the state, as each
 //! shard's [`KeySpans`]. Before an erasure ends, the shard's holders list the values that its older
-//! rows still have, and the ledger [narrows](State::narrow_keys) its own list to those.
-
-use std::sync::Arc;
+//! rows still have, and the ledger [narrows](KeySpans::narrowed) its own list to those.
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{ClusterKey, KeySet, Loss, Shard, Snapshot, Span, Table, TableId};
-
-use super::State;
+use tallyfold_model::{ClusterKey, KeySet, Shard, Snapshot, Span};
 
 /// For each `cluster_by` value of a shard, the snapshots from its first batch to its last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeySpans {
-    listed: SharedMap<ClusterKey, Span>,
+    pub(super) listed: SharedMap<ClusterKey, Span>,
     /// The batches of this span may have other values too, which were too many or too long to list.
     unlisted: Option<Span>,
     /// When a value was last forgotten. An earlier snapshot may have had rows with it.
@@ -102,51 +98,6 @@ impl KeySpans {
 
 fn hull(one: Span, other: Span) -> Span {
     Span { after: one.after.min(other.after), through: one.through.max(other.through) }
-}
-
-impl State {
-    /// Does nothing once that erasure has ended, since a later one may have taken some of the values.
-    pub(super) fn narrow_keys(&mut self, at: Snapshot, remaining: RemainingKeys) {
-        let RemainingKeys { shard, erased, keys } = remaining;
-        if !self.removals(shard.table).is_some_and(|it| it.erased < erased && erased <= it.erasing)
-        {
-            return;
-        }
-        let statuses = self.shards.get_mut(&shard.table).map(Arc::make_mut);
-        let Some(status) = statuses.and_then(|it| it.get_mut(&shard.partition)) else { return };
-        status.key_spans = status.key_spans.narrowed(at, erased, &keys);
-        Arc::make_mut(&mut status.zone_map).keys = status.key_spans.during(Span::through(at));
-    }
-
-    /// Takes the values that no shard lists any more out of the rest of a table's state, at the end of
-    /// an erasure. A loss keeps those that the erasure cannot have `removed`, since its answers name them.
-    pub fn forget_unlisted_keys(&mut self, at: Snapshot, id: TableId, removed: &KeySet) {
-        let statuses = self.shards.get(&id).cloned().unwrap_or_default();
-        if let Some(homes) = self.homes.get_mut(&id) {
-            let listed = statuses.values().flat_map(|status| status.key_spans.listed.keys());
-            homes.keep_only_values(&self.layout, listed);
-        }
-        let is_erased = |key: &ClusterKey| {
-            removed.may_have(key)
-                && !statuses.values().any(|it| it.key_spans.listed.contains_key(key))
-        };
-        let mut table = Table::clone(&self.catalog.tables[&id]);
-        for loss in &mut table.losses {
-            let zone_map = match loss {
-                Loss::Batches(lost) => &mut Arc::make_mut(lost).zone_map,
-                Loss::Inherited { rows: Some(lost), .. } => &mut lost.zone_map,
-                Loss::Inherited { .. } | Loss::Forgotten { .. } | Loss::Correction { .. } => {
-                    continue;
-                }
-            };
-            if zone_map.keys.values().is_some_and(|keys| keys.iter().any(is_erased)) {
-                zone_map.keys = KeySet::Any;
-            }
-        }
-        if table.losses != self.catalog.tables[&id].losses {
-            self.catalog_mut(at).tables.insert(id, Arc::new(table));
-        }
-    }
 }
 
 #[cfg(test)]

@@ -7,11 +7,13 @@
 //!
 //! An offset belongs to its table and not to any batch. It outlives retention and `TRUNCATE`.
 
+use std::collections::BTreeMap;
+
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Code, Error, Result, Snapshot, TableId};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, TableId};
 
-use super::{Commit, Done, Outcome, Records, State, catalog::dropped};
+use super::refusals::dropped;
 
 /// They are part of every checkpoint.
 const MOST_OFFSETS_OF_A_TABLE: usize = 65_536;
@@ -54,55 +56,42 @@ pub(crate) fn wrong_offset(producer: &str, from: u64, actual: u64) -> Error {
     Error::new(Code::Conflict, message)
 }
 
-impl State {
-    /// Commits a batch only if its producer is at the offset `from`, and moves that to the batch's seq.
-    pub(super) fn commit_from_offset(
+/// The offsets of every table's producers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ProducerOffsets(pub BTreeMap<TableId, Offsets>);
+
+impl ProducerOffsets {
+    pub(super) fn advance(
         &mut self,
         at: Snapshot,
-        commit: Commit,
-        checked: Snapshot,
-        from: u64,
-        records: &mut impl Records,
-    ) -> Result<Result<Done>> {
-        let table = commit.shard.table;
-        let batch = commit.batch.clone();
-        if batch.seq <= from {
-            let rule = "a batch's seq is the offset after it, and so must be above from_offset";
-            return Ok(Err(Error::new(Code::BadRequest, rule)));
-        }
-        match self.offset_to_move(table, &batch.producer) {
-            Ok(actual) if actual == from => {}
-            Ok(actual) => return Ok(Ok(Done::WrongOffset { from, actual })),
-            Err(error) => return Ok(Err(error)),
-        }
-        let done = self.commit(at, commit, checked, records)?;
-        if done == Ok(Done::Commit(Outcome::Saved(at))) {
-            self.set_offset(at, table, batch.producer, batch.seq);
-        }
-        Ok(done)
-    }
-
-    pub(super) fn advance(&mut self, at: Snapshot, advance: Advance) -> Result<Done> {
+        advance: Advance,
+        catalog: &Catalog,
+    ) -> Result<()> {
         let Advance { table, producer, from, to } = advance;
         if to < from {
             return Err(Error::new(Code::BadRequest, "an offset cannot go back"));
         }
         // An offset that is already there is most likely the work of an earlier try.
-        let actual = self.offset_to_move(table, &producer)?;
+        let actual = self.offset_to_move(table, &producer, catalog)?;
         if actual != from && actual != to {
             return Err(wrong_offset(&producer, from, actual));
         }
         self.set_offset(at, table, producer, to);
-        Ok(Done::Changed(at))
+        Ok(())
     }
 
     /// The same for a transaction, whose rows would count twice if a second try went through.
-    pub(super) fn advance_once(&mut self, at: Snapshot, advance: Advance) -> Result<()> {
+    pub(super) fn advance_once(
+        &mut self,
+        at: Snapshot,
+        advance: Advance,
+        catalog: &Catalog,
+    ) -> Result<()> {
         let Advance { table, producer, from, to } = advance;
         if to <= from {
             return Err(Error::new(Code::BadRequest, "rows must move their producer's offset on"));
         }
-        match self.offset_to_move(table, &producer)? {
+        match self.offset_to_move(table, &producer, catalog)? {
             actual if actual == from => self.set_offset(at, table, producer, to),
             actual => return Err(wrong_offset(&producer, from, actual)),
         }
@@ -110,9 +99,14 @@ impl State {
     }
 
     /// A producer's offset, unless the table is gone or has no space for a new producer.
-    fn offset_to_move(&self, table: TableId, producer: &str) -> Result<u64> {
-        self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
-        let Some(offsets) = self.offsets.get(&table) else { return Ok(0) };
+    pub(super) fn offset_to_move(
+        &self,
+        table: TableId,
+        producer: &str,
+        catalog: &Catalog,
+    ) -> Result<u64> {
+        catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
+        let Some(offsets) = self.0.get(&table) else { return Ok(0) };
         match offsets.get(producer) {
             Some(offset) => Ok(offset.next),
             None if offsets.size() < MOST_OFFSETS_OF_A_TABLE => Ok(0),
@@ -123,7 +117,7 @@ impl State {
         }
     }
 
-    fn set_offset(&mut self, at: Snapshot, table: TableId, producer: String, next: u64) {
-        self.offsets.entry(table).or_default().insert_mut(producer, Offset { next, snapshot: at });
+    pub(super) fn set_offset(&mut self, at: Snapshot, table: TableId, producer: String, next: u64) {
+        self.0.entry(table).or_default().insert_mut(producer, Offset { next, snapshot: at });
     }
 }

@@ -5,7 +5,7 @@ use tallyfold_model::{
     BatchId, Entry, PartitionId, Result, Shard, Snapshot, TableId, TimeSpan, Tombstone,
 };
 
-use super::{Closing, Resealing};
+use super::epochs::{Closing, Resealing};
 
 /// What a shard has a sequence of: the entries of its batches, or its tombstones.
 pub trait Recorded: Clone + Serialize + DeserializeOwned {

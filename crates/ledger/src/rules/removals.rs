@@ -1,14 +1,16 @@
 //! Deleting rows, and the steps in which all removed rows are erased.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Code, Deletion, Error, KeySet, PartitionId, Predicate, Removals, Result, Shard, Snapshot, Span,
-    TableId,
+    Code, Deletion, Error, Predicate, Removals, Result, Snapshot, Span, TableId,
 };
 
-use super::State;
+use super::step::CountedRows;
 
 /// Each deletion that awaits its erasure is a condition of every scan of older rows.
 const MOST_DELETIONS: usize = 1024;
@@ -42,26 +44,27 @@ pub enum ErasureStep {
     },
 }
 
-impl State {
-    pub fn removals(&self, table: TableId) -> Option<&Arc<Removals>> {
-        self.removals.get(&table)
-    }
+/// The deletions of each table from which anything was ever removed, and how far erasure has come.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RemovalHistory {
+    pub by_table: BTreeMap<TableId, Arc<Removals>>,
+    /// The snapshots of each table's erased truncations, which the retraction of a batch names.
+    pub truncations: BTreeMap<TableId, Arc<BTreeSet<Snapshot>>>,
+}
 
-    /// The snapshot of a table's last removal, or the empty one.
-    pub fn last_removal(&self, table: TableId) -> Snapshot {
-        let Some(removals) = self.removals(table) else { return Snapshot::EMPTY };
-        let deleted = removals.deletions.last().map_or(removals.erased, |last| last.snapshot);
-        deleted.max(self.retracted.last_in(table))
+impl RemovalHistory {
+    pub fn of(&self, table: TableId) -> Option<&Arc<Removals>> {
+        self.by_table.get(&table)
     }
 
     /// The last snapshot at which a table was truncated.
     pub fn last_truncation(&self, table: TableId) -> Snapshot {
-        self.removals(table).map_or(Snapshot::EMPTY, |it| it.last_truncation(it.version))
+        self.of(table).map_or(Snapshot::EMPTY, |it| it.last_truncation(it.version))
     }
 
     /// The first `TRUNCATE` after a snapshot.
     pub fn truncation_after(&self, table: TableId, batch: Snapshot) -> Option<Snapshot> {
-        let removals = self.removals(table)?;
+        let removals = self.of(table)?;
         let earlier = self.truncations.get(&table).into_iter().flat_map(|it| it.range(batch..));
         let waiting = removals.deletions.iter().filter(|deletion| deletion.predicate.is_none());
         let mut all = earlier.chain([&removals.truncated]).chain(waiting.map(|it| &it.snapshot));
@@ -69,18 +72,22 @@ impl State {
     }
 
     /// The last snapshot at which any table's [`Removals`] changed.
-    pub fn removals_version(&self) -> Snapshot {
-        self.removals.values().map(|removals| removals.version).max().unwrap_or_default()
+    pub fn version(&self) -> Snapshot {
+        self.by_table.values().map(|removals| removals.version).max().unwrap_or_default()
     }
 
     /// The last [`Removals::log_erasing`] of any table.
     pub fn log_erasing(&self) -> Option<Snapshot> {
-        self.removals.values().filter_map(|removals| removals.log_erasing).max()
+        self.by_table.values().filter_map(|removals| removals.log_erasing).max()
     }
 
-    /// Whether a table's erasures must also take its `cluster_by` values out of the ledger.
-    pub fn erases_keys(&self, table: TableId) -> bool {
-        self.table(table).is_some_and(|it| it.spec.cluster_by.is_some())
+    /// Whether a deletion since their count may have taken some of these rows.
+    pub(super) fn may_have_deleted(&self, rows: &CountedRows) -> bool {
+        let Some(removals) = self.of(rows.id) else { return false };
+        let mut later = removals.deletions.iter().filter(|it| rows.through < it.snapshot);
+        rows.through < removals.erased
+            || later
+                .any(|it| it.predicate.as_ref().is_none_or(|it| it.may_overlap(&rows.predicate)))
     }
 
     /// Removes the rows that match a predicate from the batches through a snapshot, or else all the
@@ -91,10 +98,7 @@ impl State {
         table: TableId,
         rows: Option<(Predicate, Snapshot)>,
     ) -> Result<()> {
-        if !self.shards.contains_key(&table) {
-            return Ok(());
-        }
-        let deletions = &mut self.removals_mut(at, table).deletions;
+        let deletions = &mut self.of_mut(at, table).deletions;
         let (predicate, through) = rows.unzip();
         let through = through.unwrap_or(at.previous());
         deletions.push(Arc::new(Deletion { snapshot: at, through, predicate }));
@@ -105,73 +109,9 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn erase(&mut self, at: Snapshot, table: TableId, step: ErasureStep) {
-        let Some(removals) = self.removals(table) else { return };
-        let last = self.last_removal(table);
-        let scheduled = removals.scheduled.map(|(through, _)| through);
-        let is_erasing = removals.erased < removals.erasing;
-        match step {
-            ErasureStep::Schedule(time) if scheduled.is_none() && removals.erasing < last => {
-                self.removals_mut(at, table).scheduled = Some((last, time));
-            }
-            // A worker that is away must not keep the others from erasing later removals.
-            ErasureStep::Begin(through) if scheduled == Some(through) => {
-                let removals = self.removals_mut(at, table);
-                removals.scheduled = None;
-                removals.erasing = through;
-                removals.erasing_since = at;
-            }
-            ErasureStep::Finish { through, layout }
-            | ErasureStep::FinishAtHolders { through, layout }
-                if is_erasing
-                    && (removals.erased..=removals.erasing).contains(&through)
-                    && layout == self.layout.version =>
-            {
-                self.remember_truncations(table, through);
-                let erases_keys = self.erases_keys(table);
-                if erases_keys {
-                    self.forget_unlisted_keys(at, table, &self.keys_removed(table, through));
-                }
-                let has_later_tombstones = through < self.retracted.last_in(table);
-                let removals = self.removals_mut(at, table);
-                if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
-                    removals.forgotten_at = Some(at);
-                }
-                let left_some_out = matches!(step, ErasureStep::FinishAtHolders { .. });
-                if erases_keys || left_some_out || removals.forgotten_at == Some(at) {
-                    removals.lingering_after.get_or_insert(removals.erased);
-                    removals.log_erasing = Some(at);
-                }
-                removals.truncated = removals.last_truncation(through);
-                removals.deletions.retain(|deletion| through < deletion.snapshot);
-                removals.tombstones_after =
-                    removals.tombstones_after.max(Some(through)).filter(|_| has_later_tombstones);
-                removals.erased = through;
-                self.last_discard = at;
-            }
-            ErasureStep::Confirm(through)
-                if removals.lingering_after.is_some() && removals.log_erasing <= Some(through) =>
-            {
-                self.removals_mut(at, table).lingering_after = None;
-            }
-            _ => {}
-        }
-    }
-
-    /// The `cluster_by` values of which the unerased removals through a snapshot may take the last row.
-    fn keys_removed(&self, id: TableId, through: Snapshot) -> KeySet {
-        let removals = &self.removals[&id];
-        let deleted = removals.deletions_in(Span::through(through)).map(|it| it.zone_map().keys);
-        // A tombstone does not say which values its batch had.
-        let retracted = (removals.erased < self.retracted.last_in(id)).then_some(KeySet::Any);
-        let mut removed = KeySet::default();
-        deleted.chain(retracted).for_each(|keys| removed.include(&keys));
-        removed
-    }
-
     /// Notes the truncations through a snapshot, before their deletions are forgotten.
-    fn remember_truncations(&mut self, table: TableId, through: Snapshot) {
-        let Some(removals) = self.removals.get(&table) else { return };
+    pub(super) fn remember_truncations(&mut self, table: TableId, through: Snapshot) {
+        let Some(removals) = self.by_table.get(&table) else { return };
         let ending = removals.deletions_in(Span::through(through));
         for truncation in ending.filter(|deletion| deletion.predicate.is_none()) {
             let known = Arc::make_mut(self.truncations.entry(table).or_default());
@@ -179,21 +119,8 @@ impl State {
         }
     }
 
-    /// A snapshot through `at` after which nothing was removed from a shard, and its workers heard
-    /// nothing about an erasure.
-    pub fn removals_changed(
-        &self,
-        table: TableId,
-        partition: PartitionId,
-        at: Snapshot,
-    ) -> Snapshot {
-        let Some(removals) = self.removals(table) else { return Snapshot::EMPTY };
-        let tombstones = self.retracted.of(Shard { table, partition });
-        tombstones.map_or(Snapshot::EMPTY, |it| it.changed).max(removals.version).min(at)
-    }
-
-    pub(super) fn removals_mut(&mut self, at: Snapshot, table: TableId) -> &mut Removals {
-        let removals = Arc::make_mut(self.removals.entry(table).or_default());
+    pub(super) fn of_mut(&mut self, at: Snapshot, table: TableId) -> &mut Removals {
+        let removals = Arc::make_mut(self.by_table.entry(table).or_default());
         removals.version = at;
         removals
     }

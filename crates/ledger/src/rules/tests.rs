@@ -1,8 +1,10 @@
 //! Stories of commands that come twice, or late.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use tallyfold_model::*;
 
-use super::*;
+use super::{answers::REMEMBERED_CHANGES, *};
 
 impl Records for Vec<(Shard, Record)> {
     fn find(
@@ -200,7 +202,7 @@ fn a_late_drop_spares_a_newer_table_and_a_late_create_revives_nothing() {
     let second = story.command(create());
     let answer = story.apply(second.clone());
     story.change(transact(&[Step::DropTable { id: TableId(0), name: "t".into() }])).unwrap_err();
-    assert_eq!(story.state.catalog.table("t").unwrap().id, TableId(1));
+    assert_eq!(story.state.definitions.catalog.table("t").unwrap().id, TableId(1));
 
     story.change(transact(&[Step::DropTable { id: TableId(1), name: "t".into() }])).unwrap();
     assert_eq!(story.apply(second.clone()), answer);
@@ -208,7 +210,7 @@ fn a_late_drop_spares_a_newer_table_and_a_late_create_revives_nothing() {
         story.change(transact(&[])).unwrap();
     }
     assert_eq!(story.apply(second).unwrap_err().code, Code::Unavailable);
-    assert!(story.state.catalog.tables.is_empty());
+    assert!(story.state.definitions.catalog.tables.is_empty());
 }
 
 #[test]
@@ -226,7 +228,7 @@ fn a_transaction_with_one_invalid_step_changes_nothing() {
     ] {
         let steps = [drop_table(TableId(0)), Step::CreateTable(spec("t")), invalid];
         assert_eq!(story.change(transact(&steps)).unwrap_err().code, Code::SerializationFailure);
-        assert_eq!(story.state.catalog, before.catalog);
+        assert_eq!(story.state.definitions.catalog, before.definitions.catalog);
         assert_eq!(story.state.shards, before.shards);
     }
 }
@@ -236,7 +238,7 @@ fn pending_ids_become_real_ones_once_whatever_was_created_meanwhile() {
     let mut story = Story::new();
     let mut open = Transaction::from(Step::CreateTable(spec("a")));
     open.push(Step::CreateTable(spec("b"))).unwrap();
-    let seen = open.applied_to(story.state.catalog.clone()).unwrap();
+    let seen = open.applied_to(story.state.definitions.catalog.clone()).unwrap();
     open.push(create_view("of_b", seen.table("b").unwrap().id)).unwrap();
     open.push(Step::DropTable { id: seen.table("a").unwrap().id, name: "a".into() }).unwrap();
     story.change(transact(&[Step::CreateTable(spec("rival"))])).unwrap();
@@ -245,7 +247,7 @@ fn pending_ids_become_real_ones_once_whatever_was_created_meanwhile() {
     let answer = story.apply(commit.clone());
     assert_eq!(answer, Ok(Done::Changed(story.at)));
     assert_eq!(story.apply(commit), answer);
-    let catalog = &story.state.catalog;
+    let catalog = &story.state.definitions.catalog;
     let names = Vec::from_iter(catalog.tables.values().map(|table| &table.spec.name));
     assert_eq!(names, ["t", "rival", "b"]);
     assert_eq!(catalog.view("of_b").unwrap().table, catalog.table("b").unwrap().id);
@@ -275,13 +277,13 @@ fn a_transaction_counts_all_its_batches_once_or_none() {
     let fenced = Commit { attempt: attempt(9, 1), ..commit(1) };
     for bad in [stale, fenced] {
         assert_eq!(story.change(with(bad)).unwrap_err().code, Code::SerializationFailure);
-        assert!(story.records.is_empty() && story.state.shards.is_empty());
-        assert!(!story.state.catalog.has_name("u"));
+        assert!(story.records.is_empty() && story.state.shards.0.is_empty());
+        assert!(!story.state.definitions.catalog.has_name("u"));
     }
     let command = story.command(with(commit(1)));
     assert_eq!(story.apply(command.clone()), story.apply(command));
     let snapshots = Vec::from_iter(story.records.iter().map(|(_, record)| record.entry.snapshot));
-    assert_eq!(snapshots, [story.state.catalog.table("u").unwrap().created; 2]);
+    assert_eq!(snapshots, [story.state.definitions.catalog.table("u").unwrap().created; 2]);
 }
 
 #[test]
@@ -302,17 +304,31 @@ fn a_batch_that_was_read_before_an_alter_is_stale() {
 fn a_partition_moves_by_epochs() {
     let mut story = Story::new();
     let (partition, old) = (PartitionId(0), Snapshot::EMPTY);
-    let replace =
-        Change::Replace { partition, epoch: old, from: Some(NodeId(4)), to: Some(NodeId(7)) };
+    let replace = Change::Membership(MembershipChange::Replace {
+        partition,
+        epoch: old,
+        from: Some(NodeId(4)),
+        to: Some(NodeId(7)),
+    });
     story.change(replace.clone()).unwrap();
     let epoch = story.at;
     assert_eq!(story.commit(1, 0, 0), Outcome::Stale);
     assert!(story.change(replace).is_err());
-    assert!(story.change(Change::Release { partition, epoch: old, node: NodeId(4) }).is_err());
-    assert_eq!(story.state.layout.partitions[&partition].leaving, [NodeId(4)]);
-    assert!(story.change(Change::Remove(NodeId(4))).is_err());
-    story.change(Change::Release { partition, epoch, node: NodeId(4) }).unwrap();
-    story.change(Change::Remove(NodeId(4))).unwrap();
+    assert!(
+        story
+            .change(Change::Membership(MembershipChange::Release {
+                partition,
+                epoch: old,
+                node: NodeId(4)
+            }))
+            .is_err()
+    );
+    assert_eq!(story.state.membership.layout.partitions[&partition].leaving, [NodeId(4)]);
+    assert!(story.change(Change::Membership(MembershipChange::Remove(NodeId(4)))).is_err());
+    story
+        .change(Change::Membership(MembershipChange::Release { partition, epoch, node: NodeId(4) }))
+        .unwrap();
+    story.change(Change::Membership(MembershipChange::Remove(NodeId(4)))).unwrap();
 }
 
 #[test]
@@ -370,7 +386,7 @@ fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
     let old = Change::Transact { steps, staged: Staged::default(), now_micros: Some(100 * DAY) };
     story.change(old).unwrap();
     // In format 3 a table's watermark was its limit.
-    let limit = story.state.catalog.tables[&TableId(1)].limit;
+    let limit = story.state.definitions.catalog.tables[&TableId(1)].limit;
     story.state.expire_below(story.at, TableId(1), limit, limit);
     let mut batch = commit(1, 0, 7);
     batch.shard.table = TableId(1);
@@ -386,8 +402,8 @@ fn an_upgrade_under_fast_clocks_expires_and_purges_nothing() {
         offsets: Vec::new(),
     };
     story.apply(Command::Anchor(first)).unwrap();
-    assert_eq!(story.state.clock.as_ref().unwrap().gap_micros(), 400 * DAY);
-    assert!(!story.state.catalog.tables[&TableId(0)].is_due_for_purge(wrong + DAY - 1));
+    assert_eq!(story.state.time.clock.as_ref().unwrap().gap_micros(), 400 * DAY);
+    assert!(!story.state.definitions.catalog.tables[&TableId(0)].is_due_for_purge(wrong + DAY - 1));
 }
 
 #[test]
@@ -416,8 +432,8 @@ fn a_transaction_that_never_commits_leaves_its_table_for_a_day() {
     for (now, is_kept) in [(TimeSpan::MICROS_PER_DAY - 1, true), (TimeSpan::MICROS_PER_DAY, false)]
     {
         story.apply(Command::Purge(id, now)).unwrap();
-        assert_eq!(story.state.table(id).is_some(), is_kept);
-        assert!(!story.state.catalog.has_name("u"));
+        assert_eq!(story.state.definitions.table(id).is_some(), is_kept);
+        assert!(!story.state.definitions.catalog.has_name("u"));
     }
 }
 
@@ -427,13 +443,13 @@ fn a_transaction_that_never_commits_leaves_its_table_for_a_day() {
 fn no_ttl_bucket_begins_below_the_watermark_and_no_split_takes_what_is_not_there() {
     let mut story = Story::new();
     let watermark = RetentionWatermark(7_000_000);
-    let table = story.state.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
+    let table = story.state.definitions.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
     Arc::make_mut(table).watermark = watermark;
     let times = Some(TimeSpan { first: 0, last: 9_000_000 });
     let commit = Commit { zone_map: ZoneMap { times, ..ZoneMap::default() }, ..commit(1, 1, 1) };
     let shard = commit.shard;
     story.apply(unchecked(commit)).unwrap();
-    let status = story.state.status(shard).unwrap().clone();
+    let status = story.state.shards.of(shard).unwrap().clone();
     assert_eq!(status.ttl_bucket_around(RetentionWatermark(9_000_000)), watermark);
 
     let forgotten = TtlBuckets::from([(watermark, Tally::of_batch(story.at, 2, 9_000_000))]);
@@ -444,7 +460,7 @@ fn no_ttl_bucket_begins_below_the_watermark_and_no_split_takes_what_is_not_there
             LossTtlBuckets::new(),
         ))
         .unwrap();
-    assert_eq!(story.state.status(shard), Some(&status));
+    assert_eq!(story.state.shards.of(shard), Some(&status));
 }
 
 /// A loss tallies the batches of both under the wider.
@@ -452,12 +468,13 @@ fn no_ttl_bucket_begins_below_the_watermark_and_no_split_takes_what_is_not_there
 fn a_ttl_bucket_ends_with_the_narrower_one_that_begins_in_it() {
     let mut story = Story::new();
     for (seq, retention, last) in [(1, None, 100_000_000), (2, Some(3600), 110_000_000)] {
-        let table = story.state.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
+        let table =
+            story.state.definitions.catalog_mut(story.at).tables.get_mut(&TableId(0)).unwrap();
         Arc::make_mut(table).spec.retention = retention.map(std::time::Duration::from_secs);
         let zone_map = ZoneMap { times: Some(TimeSpan { first: 0, last }), ..ZoneMap::default() };
         story.apply(unchecked(Commit { zone_map, ..commit(seq, seq, 1) })).unwrap();
     }
-    let status = story.state.status(commit(1, 1, 1).shard).unwrap();
+    let status = story.state.shards.of(commit(1, 1, 1).shard).unwrap();
     assert_eq!(status.ttl_bucket_around(RetentionWatermark(60_000_000)), RetentionWatermark(0));
     assert_eq!(
         status.end_of_ttl_bucket(RetentionWatermark(0)),
@@ -482,12 +499,12 @@ fn two_histories_that_have_erased_different_rows_leave_the_same_ledger() {
     assert_ne!(written(&histories[0]), written(&histories[1]));
 
     for story in &mut histories {
-        let (through, layout) = (story.at, story.state.layout.version);
+        let (through, layout) = (story.at, story.state.membership.layout.version);
         let finish = ErasureStep::Finish { through, layout };
         for step in [ErasureStep::Schedule(0), ErasureStep::Begin(through), finish] {
             story.apply(Command::Erase(id, step)).unwrap();
         }
-        assert_eq!(story.state.removals(id).unwrap().erased, through);
+        assert_eq!(story.state.removals.of(id).unwrap().erased, through);
     }
     assert_eq!(written(&histories[0]), written(&histories[1]));
 }

@@ -1,18 +1,37 @@
 //! The tokens that clients may use, each known only by its hash.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Result, Snapshot, Token, TokenHash};
-
-use super::State;
 
 /// They are part of every checkpoint.
 const MOST_TOKENS: usize = 10_000;
 const LONGEST_NAME_BYTES: usize = 64;
 const LONGEST_SCOPE_BYTES: usize = 8 << 10;
 
-impl State {
-    pub(super) fn add_token(&mut self, hash: TokenHash, token: Token) -> Result<()> {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tokens {
+    pub by_hash: Arc<BTreeMap<TokenHash, Token>>,
+    /// When a token was last revoked.
+    pub last_revocation: Snapshot,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TokenChange {
+    Add(TokenHash, Token),
+    Revoke(String),
+}
+
+impl Tokens {
+    pub(super) fn apply(&mut self, at: Snapshot, change: TokenChange) -> Result<()> {
+        match change {
+            TokenChange::Add(hash, token) => self.add(hash, token),
+            TokenChange::Revoke(name) => self.revoke(at, &name),
+        }
+    }
+
+    fn add(&mut self, hash: TokenHash, token: Token) -> Result<()> {
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
         let name = &token.name;
         if !name.starts_with(char::is_alphanumeric)
@@ -29,21 +48,21 @@ impl State {
                 format!("the names of a token's tables have up to {LONGEST_SCOPE_BYTES} bytes");
             return Err(Error::new(Code::TooLarge, rule));
         }
-        if self.tokens.values().any(|other| other.name == *name) {
+        if self.by_hash.values().any(|other| other.name == *name) {
             return Err(Error::new(Code::AlreadyExists, format!("there is a token {name:?}")));
         }
-        if self.tokens.len() >= MOST_TOKENS {
+        if self.by_hash.len() >= MOST_TOKENS {
             return Err(Error::new(Code::TooLarge, format!("there are {MOST_TOKENS} tokens")));
         }
-        Arc::make_mut(&mut self.tokens).insert(hash, token);
+        Arc::make_mut(&mut self.by_hash).insert(hash, token);
         Ok(())
     }
 
-    pub(super) fn revoke_token(&mut self, at: Snapshot, name: &str) -> Result<()> {
-        let found = self.tokens.iter().find(|(_, token)| token.name == name);
+    fn revoke(&mut self, at: Snapshot, name: &str) -> Result<()> {
+        let found = self.by_hash.iter().find(|(_, token)| token.name == name);
         let unknown = || Error::new(Code::BadRequest, format!("there is no token {name:?}"));
         let hash = *found.ok_or_else(unknown)?.0;
-        Arc::make_mut(&mut self.tokens).remove(&hash);
+        Arc::make_mut(&mut self.by_hash).remove(&hash);
         self.last_revocation = at;
         Ok(())
     }

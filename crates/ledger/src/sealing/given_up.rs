@@ -67,7 +67,9 @@ impl Node {
     }
 
     fn has_losses(&self, table: TableId) -> bool {
-        self.state(|state| state.table(table).is_some_and(|it| it.real_losses().next().is_some()))
+        self.state(|state| {
+            state.definitions.table(table).is_some_and(|it| it.real_losses().next().is_some())
+        })
     }
 }
 
@@ -76,7 +78,9 @@ impl View {
     fn after_loss(&self, commit: &Commit, lost: Option<&Entry>) -> Result<AfterLoss> {
         let (state, table, batch) = (&self.head.state, commit.shard.table, &commit.batch);
 
-        if let Some(lost) = lost.filter(|it| state.truncation_after(table, it.snapshot).is_some()) {
+        if let Some(lost) =
+            lost.filter(|it| state.removals.truncation_after(table, it.snapshot).is_some())
+        {
             return Ok(AfterLoss::Decided(commit.verdict_beside(lost)));
         }
         let may_be_removed = match lost {
@@ -98,7 +102,8 @@ impl View {
         let state = &self.head.state;
         let mut kept =
             state.kept_taken.get(&id).map(|it| IdentitySet::clone(it)).unwrap_or_default();
-        let Some(table) = state.table(id).filter(|_| state.removals(id).is_some()) else {
+        let Some(table) = state.definitions.table(id).filter(|_| state.removals.of(id).is_some())
+        else {
             return Ok(kept);
         };
         // A sealed record moves to the filter, so in this order it cannot be missed.
@@ -129,8 +134,8 @@ impl View {
     /// Whether a `TRUNCATE` or a `DELETE` may have taken rows of a batch with this snapshot.
     fn may_be_removed(&self, table: TableId, batch: Snapshot, zone_map: &ZoneMap) -> bool {
         let state = &self.head.state;
-        state.truncation_after(table, batch).is_some()
-            || state.removals(table).is_some_and(|it| it.may_have_matched(batch, zone_map))
+        state.removals.truncation_after(table, batch).is_some()
+            || state.removals.of(table).is_some_and(|it| it.may_have_matched(batch, zone_map))
     }
 
     /// Whether a loss may have taken a sealed record from some place, of a batch
@@ -140,7 +145,13 @@ impl View {
         id: TableId,
         Whereabouts { partition, span }: Whereabouts,
     ) -> bool {
-        let losses = self.head.state.table(id).into_iter().flat_map(|table| table.lost_batches());
+        let losses = self
+            .head
+            .state
+            .definitions
+            .table(id)
+            .into_iter()
+            .flat_map(|table| table.lost_batches());
         let mut losses = losses.filter(|loss| partition.is_none_or(|it| it == loss.partition));
 
         losses.any(|loss| loss.touches(span))

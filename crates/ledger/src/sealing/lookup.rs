@@ -51,7 +51,7 @@ impl View {
     }
 
     fn is_sought(&self, sought: Sought, shard: Shard, entry: &Entry) -> bool {
-        let Some(table) = self.head.state.table(shard.table) else { return false };
+        let Some(table) = self.head.state.definitions.table(shard.table) else { return false };
         let is_retained = !table.watermark.is_above(entry.zone_map.times);
         match sought {
             Sought::Taken => self.counts(shard, entry),
@@ -69,11 +69,11 @@ impl View {
         }
         let state = &self.head.state;
         let mut candidates = Vec::new();
-        if state.horizon(table) == Snapshot::EMPTY {
+        if state.seals.horizon(table) == Snapshot::EMPTY {
             return Ok(Trace::Candidates(candidates));
         }
         for whereabouts in self.identities(table).look_up(batch)? {
-            let partitions = state.layout.partitions.keys().copied();
+            let partitions = state.membership.layout.partitions.keys().copied();
             for partition in partitions.filter(|&it| whereabouts.partition.is_none_or(|p| p == it))
             {
                 let shard = Shard { table, partition };
@@ -112,7 +112,7 @@ impl Node {
     /// The tombstone with this identity. It keeps that taken even if its batch is given up.
     pub async fn find_tombstone(&self, table: TableId, batch: &BatchId) -> Option<Tombstone> {
         let find = |view: &Arc<View>| {
-            let retained = view.head.state.table(table).map(|table| table.watermark);
+            let retained = view.head.state.definitions.table(table).map(|table| table.watermark);
             view.find(table, batch, |_, it: &Tombstone| {
                 retained.is_some_and(|at| !at.is_above(it.times))
             })
@@ -204,8 +204,9 @@ impl Node {
     ) -> Result<T> {
         loop {
             let (node, read) = (self.clone(), read.clone());
-            let read =
-                move || node.read_view(at.max(node.state(|state| state.catalog.version)), read);
+            let read = move || {
+                node.read_view(at.max(node.state(|state| state.definitions.catalog.version)), read)
+            };
             let outcome = self.host.io(read).await;
             if outcome.is_ok() || self.view().is_ok() || !self.is_back_soon().await {
                 return outcome;
@@ -237,7 +238,7 @@ impl Node {
                 let found = entries.into_iter().find(|entry| view.is_sought(sought, shard, entry));
                 ready((is_complete || found.is_some()).then_some(found))
             };
-            let holders = self.cluster.holders(&view.head.state.layout, shard);
+            let holders = self.cluster.holders(&view.head.state.membership.layout, shard);
             let found = self.cluster.ask_any(holders, Search(shard, ids, batch.clone()), accept);
             let place = format!("batch {batch} may be sealed in partition {}", shard.partition);
             let found = found.await.map_err(|error| error.at(place))?;
@@ -269,7 +270,7 @@ impl Node {
                 (_, Page::Entries(entries)) => return Ok(entries),
                 (view, Page::Sealed(epoch)) => (view, epoch),
             };
-            let holders = self.cluster.holders(&view.head.state.layout, shard);
+            let holders = self.cluster.holders(&view.head.state.membership.layout, shard);
             let fetched =
                 self.cluster.fetch_manifest(holders, ReadManifest(shard, (&epoch).into()), epoch);
             let place = format!("epoch {} of partition {} is sealed", epoch.span, shard.partition);

@@ -176,9 +176,10 @@ impl Node {
         let mut lost = Lost::default();
         lost.loss.partition = shard.partition;
         let first = self.view()?;
-        let end = first.head.state.status(shard).map_or(Snapshot::EMPTY, |status| status.changed);
+        let end =
+            first.head.state.shards.of(shard).map_or(Snapshot::EMPTY, |status| status.changed);
         lost.loss.snapshot = first.head.snapshot();
-        lost.truncated = first.head.state.last_truncation(table.id);
+        lost.truncated = first.head.state.removals.last_truncation(table.id);
 
         let mut rest = Span::through(end);
         while !rest.is_empty() {
@@ -187,7 +188,7 @@ impl Node {
                 break;
             }
             let (view, span, epoch) = self.read_view(end, |view| view.next_stretch(shard, rest))?;
-            let holders = self.cluster.holders(&view.head.state.layout, shard);
+            let holders = self.cluster.holders(&view.head.state.membership.layout, shard);
             let heard = Inventories::of(&holders, |it| take_inventory(it, span, false)).await;
             if span.through <= heard.followed() {
                 rest.after = heard.followed();
@@ -195,8 +196,9 @@ impl Node {
             }
             let files_quarantined = heard.heard.iter().map(|it| it.files_quarantined).sum();
             lost.files_quarantined = lost.files_quarantined.max(files_quarantined);
-            let workers = may_have_quarantined(&view.head.state.layout, table);
-            let keepers = self.cluster.manifest_keepers(&view.head.state.layout, table, shard);
+            let workers = may_have_quarantined(&view.head.state.membership.layout, table);
+            let keepers =
+                self.cluster.manifest_keepers(&view.head.state.membership.layout, table, shard);
             let listing = self.entries_anywhere(&view, shard, span, epoch, &keepers).await?;
             let Listing::Whole(entries) = listing else { continue };
             rest.after = span.through;
@@ -237,22 +239,23 @@ impl Node {
         }
         self.add_tombstones(table, &mut lost)?;
         // By the second they would be too many for the catalog.
-        let status = first.head.state.status(shard).cloned().unwrap_or_default();
+        let status = first.head.state.shards.of(shard).cloned().unwrap_or_default();
         for ttl_buckets in [&mut lost.loss.ttl_buckets, &mut lost.loss.removed] {
             for (outlasts, amount) in std::mem::take(ttl_buckets) {
                 *ttl_buckets.entry(status.ttl_bucket_around(outlasts)).or_default() += amount;
             }
         }
         // A batch may have moved to a new holder, and left an old one, behind the inventories' backs.
-        let partition =
-            |view: &View| view.head.state.layout.partitions.get(&shard.partition).cloned();
+        let partition = |view: &View| {
+            view.head.state.membership.layout.partitions.get(&shard.partition).cloned()
+        };
         if partition(&first) != partition(&*self.view()?) {
             return Err(Error::unavailable(format!(
                 "partition {} is on the move",
                 shard.partition
             )));
         }
-        if let Some(status) = first.head.state.status(shard) {
+        if let Some(status) = first.head.state.shards.of(shard) {
             let LostBatches { spans, singles, zone_map, .. } = &mut lost.loss;
             let singles = singles.keys().map(|&(at, _)| Span { after: at.previous(), through: at });
             zone_map.keys = KeySet::default();
@@ -291,9 +294,11 @@ impl Node {
         epoch: Option<Epoch>,
         holders: &[NodeId],
     ) -> Result<Listing> {
-        let Some(epoch) = epoch.filter(|it| it.span.through <= view.head.state.seals(shard).sealed)
+        let Some(epoch) =
+            epoch.filter(|it| it.span.through <= view.head.state.seals.of(shard).sealed)
         else {
-            let read = |view: &Arc<View>| match span.after < view.head.state.seals(shard).sealed {
+            let read = |view: &Arc<View>| match span.after < view.head.state.seals.of(shard).sealed
+            {
                 true => Ok(Listing::Overtaken),
                 false => Ok(Listing::Whole(Some(view.entries(shard, span, usize::MAX, |_| 1)?))),
             };
@@ -329,7 +334,7 @@ impl View {
         span: Span,
     ) -> Result<(Arc<Self>, Span, Option<Epoch>)> {
         let epoch = self.with_manifests(shard, self.epochs(shard, span)).next().transpose()?;
-        let open = Span { after: span.after.max(self.head.state.seals(shard).closed), ..span };
+        let open = Span { after: span.after.max(self.head.state.seals.of(shard).closed), ..span };
         Ok((self.clone(), epoch.map_or(open, |epoch| epoch.span), epoch))
     }
 }

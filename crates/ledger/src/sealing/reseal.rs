@@ -35,7 +35,11 @@ impl Node {
         take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
     ) -> Result<()> {
         let (layout, sealed, table) = self.state(|state| {
-            (state.layout.clone(), state.seals(shard).sealed, state.table(shard.table).cloned())
+            (
+                state.membership.layout.clone(),
+                state.seals.of(shard).sealed,
+                state.definitions.table(shard.table).cloned(),
+            )
         });
         if sealed == Snapshot::EMPTY {
             return Ok(());
@@ -55,7 +59,9 @@ impl Node {
         while !rest.is_empty() {
             let (view, span, epoch) = self.read_view(sealed, |it| it.next_stretch(shard, rest))?;
             rest.after = span.through;
-            let (Some(epoch), Some(table)) = (epoch, view.head.state.table(shard.table)) else {
+            let (Some(epoch), Some(table)) =
+                (epoch, view.head.state.definitions.table(shard.table))
+            else {
                 break;
             };
             if view.resealing(shard, span.through)?.is_some() {

@@ -114,10 +114,10 @@ impl Sealer {
         let node = &self.node;
         let (view, pending) = node
             .read_view(Snapshot::EMPTY, |view| Ok((view.clone(), view.pending_epochs(shard)?)))?;
-        let seals = view.head.state.seals(shard);
+        let seals = view.head.state.seals.of(shard);
         let mut through = seals.closed;
         if !pending.is_empty() {
-            let partition = view.head.state.layout.partitions.get(&shard.partition);
+            let partition = view.head.state.membership.layout.partitions.get(&shard.partition);
             let Some(partition) = partition else { return Ok(()) };
             let ask = async |holder| (holder, self.verification(holder, shard, &pending).await);
             let verifications = BTreeMap::from_iter(join_all(partition.holders().map(ask)).await);
@@ -152,12 +152,12 @@ impl Sealer {
 }
 
 fn shards_with_work(state: &State, epoch_batches: u64) -> Vec<Shard> {
-    let shards = state.shards.iter().flat_map(|(&table, statuses)| {
+    let shards = state.shards.0.iter().flat_map(|(&table, statuses)| {
         statuses.keys().map(move |&partition| Shard { table, partition })
     });
 
     let has_work = |&shard: &Shard| {
-        let seals = state.seals(shard);
+        let seals = state.seals.of(shard);
         seals.sealed < seals.closed
             || closable_through(state, shard, seals.closed_batches, epoch_batches).is_some()
     };
@@ -167,7 +167,7 @@ fn shards_with_work(state: &State, epoch_batches: u64) -> Vec<Shard> {
 /// The running count of a shard's batches through which its next epoch may go, if that is due. The
 /// newest half epoch stays open, so that retries and fresh caches seldom have to ask a worker.
 fn closable_through(state: &State, shard: Shard, closed: u64, epoch_batches: u64) -> Option<u64> {
-    let status = state.status(shard)?;
+    let status = state.shards.of(shard)?;
     let kept_open = epoch_batches / 2;
     let last = status.batches_ever().saturating_sub(kept_open);
     (status.batches > kept_open && last.saturating_sub(closed) >= epoch_batches).then_some(last)
@@ -176,7 +176,7 @@ fn closable_through(state: &State, shard: Shard, closed: u64, epoch_batches: u64
 impl View {
     /// The epochs that are closed and not sealed, and need a manifest.
     pub(crate) fn pending_epochs(&self, shard: Shard) -> Result<Vec<Epoch>> {
-        let seals = self.head.state.seals(shard);
+        let seals = self.head.state.seals.of(shard);
         let span = Span { after: seals.sealed, through: seals.closed };
         self.with_manifests(shard, self.epochs(shard, span)).collect()
     }
@@ -184,7 +184,7 @@ impl View {
     /// The next epochs of a shard that are due.
     fn closings(&self, shard: Shard, epoch_batches: u64) -> Result<Vec<Closing>> {
         let state = &self.head.state;
-        let mut seals = state.seals(shard);
+        let mut seals = state.seals.of(shard);
         let mut closings = Vec::new();
         for _ in self.pending_epochs(shard)?.len()..MOST_PENDING {
             let Some(last) = closable_through(state, shard, seals.closed_batches, epoch_batches)
@@ -226,7 +226,7 @@ pub(crate) fn closing(
     after: Snapshot,
     records: &[Record],
 ) -> Option<Closing> {
-    let table = state.table(shard.table)?;
+    let table = state.definitions.table(shard.table)?;
     let last = records.last()?;
     let entries = || records.iter().map(|record| &record.entry);
     let marks = Vec::from_iter(entries().map(|entry| Mark::of(table, entry)));

@@ -20,8 +20,9 @@ struct Totals {
 impl View {
     /// The closed epochs that overlap a span, oldest first, unless all their batches have expired.
     pub fn epochs(&self, shard: Shard, span: Span) -> impl Iterator<Item = Result<Epoch>> + use<> {
-        let watermark = self.head.state.watermark(shard.table);
-        let span = Span { through: span.through.min(self.head.state.seals(shard).closed), ..span };
+        let watermark = self.head.state.definitions.watermark(shard.table);
+        let span =
+            Span { through: span.through.min(self.head.state.seals.of(shard).closed), ..span };
         let has_expired = move |epoch: &Epoch| epoch.is_below(watermark);
         self.all_epochs(shard, span.after)
             .take_while(move |epoch| {
@@ -36,7 +37,7 @@ impl View {
         shard: Shard,
         span: Span,
     ) -> impl Iterator<Item = Result<Epoch>> + use<> {
-        let sealed = self.head.state.seals(shard).sealed;
+        let sealed = self.head.state.seals.of(shard).sealed;
         self.epochs(shard, Span { through: span.through.min(sealed), ..span })
     }
 
@@ -46,7 +47,7 @@ impl View {
         shard: Shard,
         epochs: impl Iterator<Item = Result<Epoch>>,
     ) -> impl Iterator<Item = Result<Epoch>> {
-        let table = self.head.state.table(shard.table);
+        let table = self.head.state.definitions.table(shard.table);
         let is_gone = move |it: &Epoch| !table.is_some_and(|t| it.needs_manifest(t, shard));
         epochs.filter(move |epoch| !epoch.as_ref().is_ok_and(is_gone))
     }
@@ -57,7 +58,7 @@ impl View {
         shard: Shard,
         after: Snapshot,
     ) -> impl Iterator<Item = Result<Epoch>> + use<> {
-        let closed = self.head.state.seals(shard).closed;
+        let closed = self.head.state.seals.of(shard).closed;
         let key = |snapshot: Snapshot| keys::epoch(shard, Snapshot(snapshot.0 + 1));
         let pairs = (after < closed).then(|| self.index.range(key(after)..key(closed)));
         pairs.into_iter().flatten().map(|pair| decode(&pair?.1))
@@ -76,7 +77,7 @@ impl View {
 
     /// The batches of an epoch that lie in a span and have not expired.
     pub fn count_in(&self, shard: Shard, epoch: &Epoch, span: Span) -> Result<Amount> {
-        let watermark = self.head.state.watermark(shard.table);
+        let watermark = self.head.state.definitions.watermark(shard.table);
         let is_within = span.after <= epoch.span.after && epoch.span.through <= span.through;
         if is_within && watermark <= epoch.first_expiry {
             return Ok(Amount { batches: epoch.batches, rows: epoch.rows });
@@ -109,14 +110,15 @@ impl View {
         let then = |now: &ShardStatus| {
             let then = self.look_back(Shard { table, partition: now.partition }, now, at)?;
             let changed = then.changed.max(state.removals_changed(table, now.partition, at));
-            Ok(ShardStatus { changed, ..then }.without_losses(&state.catalog.tables[&table], at))
+            Ok(ShardStatus { changed, ..then }
+                .without_losses(&state.definitions.catalog.tables[&table], at))
         };
         let mut shards = state.statuses(table)?.map(then).collect::<Result<Vec<_>>>()?;
         shards.retain(|status| status.batches > 0);
         // A worker answers only once it has followed a shard this far, and so knows all its columns.
-        let altered = state.catalog.tables[&table].history.last_altered_through(at);
+        let altered = state.definitions.catalog.tables[&table].history.last_altered_through(at);
         // An erasure may have taken values out of the zone maps, of which that snapshot had rows.
-        let is_narrowed = state.removals(table).is_some_and(|removals| at < removals.erasing);
+        let is_narrowed = state.removals.of(table).is_some_and(|removals| at < removals.erasing);
         for status in &mut shards {
             status.changed = status.changed.max(altered);
             if is_narrowed {
@@ -143,7 +145,7 @@ impl View {
 
     /// How many records a shard had at a snapshot that have not expired since, and their rows.
     pub fn amount(&self, shard: Shard, at: Snapshot) -> Result<Amount> {
-        let Some(now) = self.head.state.status(shard) else { return Ok(Amount::default()) };
+        let Some(now) = self.head.state.shards.of(shard) else { return Ok(Amount::default()) };
         let ShardStatus { batches, rows, .. } = self.look_back(shard, now, at)?;
         Ok(Amount { batches, rows })
     }
@@ -185,8 +187,8 @@ impl View {
             let snapshot = record.entry.snapshot;
             return Ok(Some(Totals { snapshot, batches: record.batches, rows: record.rows }));
         }
-        let watermark = self.head.state.watermark(shard.table);
-        let through = at.min(self.head.state.seals(shard).sealed);
+        let watermark = self.head.state.definitions.watermark(shard.table);
+        let through = at.min(self.head.state.seals.of(shard).sealed);
         let just_there = Span { after: Snapshot(through.0.saturating_sub(1)), through };
         let earlier = keys::epoch(shard, Snapshot::EMPTY)..keys::epoch(shard, through);
         let earlier = self.index.range(earlier).rev().map(|pair| decode::<Epoch>(&pair?.1));

@@ -145,7 +145,7 @@ fn seal(view: &mut View, open: &mut Open, shard: Shard, at: Snapshot) -> usize {
     let last = own[EPOCH_BATCHES - 1].entry.snapshot;
     let records = Vec::from_iter(own.drain(..own.partition_point(|it| it.entry.snapshot <= last)));
     let state = &mut view.head.state;
-    let closing = closing(state, shard, state.seals(shard).closed, &records).unwrap();
+    let closing = closing(state, shard, state.seals.of(shard).closed, &records).unwrap();
     for command in [Command::Close(closing.clone()), Command::Seal(shard, last)] {
         state.apply(at, command, open).unwrap().unwrap();
     }
@@ -166,7 +166,7 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
     let folder = host.list("ledger").unwrap().into_iter().find(|it| !it.contains('.')).unwrap();
     let replica = Replica::new(host, storage, format!("ledger/{folder}"));
     let mut view = replica.load().unwrap().unwrap();
-    let layout = Arc::make_mut(&mut view.head.state.layout);
+    let layout = Arc::make_mut(&mut view.head.state.membership.layout);
     let first = layout.partitions[&PartitionId(0)].clone();
     layout.partitions.extend((1..PARTITIONS).map(|id| (PartitionId(id), first.clone())));
 

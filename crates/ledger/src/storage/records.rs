@@ -138,8 +138,8 @@ impl View {
         shard: Shard,
         span: Span,
     ) -> impl DoubleEndedIterator<Item = Result<Record>> + use<> {
-        let watermark = self.head.state.watermark(shard.table);
-        let span = Span { after: span.after.max(self.head.state.seals(shard).sealed), ..span };
+        let watermark = self.head.state.definitions.watermark(shard.table);
+        let span = Span { after: span.after.max(self.head.state.seals.of(shard).sealed), ..span };
         let has_expired = move |record: &Record| watermark.is_above(record.entry.zone_map.times);
         self.records(shard, span).filter(move |record| !record.as_ref().is_ok_and(has_expired))
     }

@@ -60,15 +60,15 @@ impl Sweeper {
         }
         let state = &view.head.state;
         let mut budget = BUDGET_RECORDS;
-        for table in state.unused_table_ids() {
+        for table in state.definitions.unused_table_ids() {
             let pairs = view.index.range(keys::of_table(table)).take(budget);
             let writes: Writes = pairs.map(|pair| Ok((pair?.0, None))).collect::<Result<_>>()?;
             budget -= writes.len();
             view.index.write(writes)?;
         }
-        self.tables.retain(|table, _| state.shards.contains_key(table));
+        self.tables.retain(|table, _| state.shards.0.contains_key(table));
         let mut is_folded = true;
-        for (&table, statuses) in &state.shards {
+        for (&table, statuses) in &state.shards.0 {
             let progress = self.tables.entry(table).or_default();
             for (&partition, status) in statuses.iter() {
                 let shard = Shard { table, partition };
@@ -116,8 +116,8 @@ impl ShardSweep<'_> {
         if self.progress.expiry >= status.ages.last_expiry || *self.budget == 0 {
             return Ok(0);
         }
-        let watermark = view.head.state.watermark(shard.table);
-        let closed = view.head.state.seals(shard).closed;
+        let watermark = view.head.state.definitions.watermark(shard.table);
+        let closed = view.head.state.seals.of(shard).closed;
         let open = view.records(shard, Span { after: closed, through: status.ages.expired.last });
         let is_live = |record: &Record| !watermark.is_above(record.entry.zone_map.times);
         let mut expired = open.filter(|record| !record.as_ref().is_ok_and(is_live)).fuse();
@@ -152,7 +152,7 @@ impl ShardSweep<'_> {
         if self.progress.tombstone_expiry >= ages.last_expiry {
             return Ok(());
         }
-        let watermark = view.head.state.watermark(shard.table);
+        let watermark = view.head.state.definitions.watermark(shard.table);
         let is_live = |record: &Record<Tombstone>| !watermark.is_above(record.entry.times);
         let all = view.sequence(shard, Span::through(ages.expired.last));
         let mut expired = all.filter(|record| !record.as_ref().is_ok_and(is_live)).fuse();
@@ -168,11 +168,11 @@ impl ShardSweep<'_> {
     /// Says how many blocks of the filter it has written.
     fn delete_sealed(&mut self) -> Result<usize> {
         let Self { view, shard, .. } = *self;
-        let sealed = view.head.state.seals(shard).sealed;
+        let sealed = view.head.state.seals.of(shard).sealed;
         if self.progress.sealed >= sealed {
             return Ok(0);
         }
-        let watermark = view.head.state.watermark(shard.table);
+        let watermark = view.head.state.definitions.watermark(shard.table);
         let span = Span { after: self.progress.sealed, through: sealed };
         let mut records = view.records(shard, span).fuse();
         let mut blocks = 0;

@@ -23,7 +23,7 @@ impl View {
         shard: Shard,
         span: Span,
     ) -> impl DoubleEndedIterator<Item = Result<Record<Tombstone>>> + use<> {
-        let watermark = self.head.state.watermark(shard.table);
+        let watermark = self.head.state.definitions.watermark(shard.table);
         let has_expired = move |record: &Record<Tombstone>| watermark.is_above(record.entry.times);
         self.sequence(shard, span).filter(move |record| !record.as_ref().is_ok_and(has_expired))
     }

@@ -94,7 +94,7 @@ impl View {
             }
         }
         for record in
-            self.records(shard, Span { after: self.head.state.seals(shard).closed, ..all })
+            self.records(shard, Span { after: self.head.state.seals.of(shard).closed, ..all })
         {
             let mark = Mark::of(table, &record?.entry);
             if is_within(&mark) {

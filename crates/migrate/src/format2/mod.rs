@@ -43,10 +43,10 @@ impl From<State> for format3::State {
 
 /// Release 0.1 kept no TTL buckets for a table without a retention, which can now be given one.
 pub fn enrol_unlimited_tables(view: &mut storage::View) -> Result<()> {
-    let catalog = view.head.state.catalog.clone();
+    let catalog = view.head.state.definitions.catalog.clone();
     let mut shards = view.head.state.shards.clone();
     for table in catalog.tables.values().filter(|table| table.spec.retention.is_none()) {
-        let Some(statuses) = shards.get_mut(&table.id) else { continue };
+        let Some(statuses) = shards.0.get_mut(&table.id) else { continue };
         for (&partition, status) in Arc::make_mut(statuses) {
             let shard = Shard { table: table.id, partition };
             for record in view.records(shard, Span::through(view.head.snapshot())) {

@@ -11,7 +11,7 @@ use tallyfold_model::{Snapshot, Table, TableId};
 
 /// Adds to a state's history of names all that may have happened through the snapshot `until`.
 pub fn reconstruct(state: &mut State, until: Snapshot) {
-    let catalog = state.catalog.clone();
+    let catalog = state.definitions.catalog.clone();
     let last_altered = |table: &Table| {
         table.history.alterations.iter().map(|it| it.snapshot).rfind(|&at| at <= until)
     };
@@ -30,7 +30,8 @@ pub fn reconstruct(state: &mut State, until: Snapshot) {
             dropped_names.extend(views.iter().map(|view| &*view.name).chain([&*table.spec.name]));
         }
     }
-    let rivals = Vec::from_iter((0..state.names_made).filter(|id| !accounted_for.contains(id)));
+    let rivals =
+        Vec::from_iter((0..state.definitions.names_made).filter(|id| !accounted_for.contains(id)));
 
     let mut names = catalog.names.clone();
     let mut note = |name: &str, holder: u32, passed: Snapshot, rivals_below: u32| {
@@ -52,6 +53,6 @@ pub fn reconstruct(state: &mut State, until: Snapshot) {
         note(name, id, next_table.map_or(catalog.version, |(_, it)| it.created).min(until), id);
     }
     if names != catalog.names {
-        Arc::make_mut(&mut state.catalog).names = names;
+        Arc::make_mut(&mut state.definitions.catalog).names = names;
     }
 }

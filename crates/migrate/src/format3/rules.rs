@@ -22,12 +22,12 @@ pub fn apply(view: &mut View, log_id: LogId, mut command: Command) -> Result<boo
         Command::CheckedCommit { commit, checked }
         | Command::CommitWith { commit, checked, .. }
         | Command::Replace { commit, checked, .. }
-            if state.horizon(commit.shard.table) <= *checked =>
+            if state.seals.horizon(commit.shard.table) <= *checked =>
         {
             *checked = EVERYTHING;
         }
         Command::Once { basis, change: Change::Transact { steps, staged, now_micros }, .. }
-            if state.forgotten <= *basis =>
+            if state.answers.forgotten <= *basis =>
         {
             // The identities of a transaction's batches were not checked.
             *basis = EVERYTHING;
@@ -47,8 +47,10 @@ pub fn apply(view: &mut View, log_id: LogId, mut command: Command) -> Result<boo
 
     // Revocations were not noted, and a new table's watermark was its limit.
     let state = &mut view.head.state;
-    state.last_revocation = Snapshot::EMPTY;
-    for table in state.catalog.clone().tables.values().filter(|it| it.watermark < it.limit) {
+    state.tokens.last_revocation = Snapshot::EMPTY;
+    for table in
+        state.definitions.catalog.clone().tables.values().filter(|it| it.watermark < it.limit)
+    {
         state.expire_below(Snapshot(log_id.index), table.id, table.limit, table.limit);
     }
     let mut refusals = answers.into_iter().flatten().filter_map(Result::err);
@@ -57,9 +59,9 @@ pub fn apply(view: &mut View, log_id: LogId, mut command: Command) -> Result<boo
 
 /// The watermark rose with the limit, and neither waited for the TTL buckets of tombstones.
 fn expire(state: &mut State, at: Snapshot, id: TableId, now: i64) {
-    let shards = state.shards.get(&id).map(|batches| (id, batches.clone())).into_iter().collect();
-    let without_tombstones = State { catalog: state.catalog.clone(), shards, ..State::default() };
-    let table = state.catalog.tables.get(&id).filter(|table| table.history.last_altered() < at);
+    let without_tombstones = State { retracted: Default::default(), ..state.clone() };
+    let table =
+        state.definitions.catalog.tables.get(&id).filter(|table| table.history.last_altered() < at);
     if let Some(limit) = table.and_then(|table| without_tombstones.raised_limit(table, now)) {
         state.expire_below(at, id, limit, limit);
     }
@@ -79,8 +81,13 @@ fn amend_steps(
         }
         let table = |id: TableId| {
             let created =
-                id.0.checked_sub(FIRST_PENDING_ID).map(|nth| TableId(before.names_made + nth));
-            draft.catalog.tables.get(&staged.reserved.get(&id).copied().or(created).unwrap_or(id))
+                id.0.checked_sub(FIRST_PENDING_ID)
+                    .map(|nth| TableId(before.definitions.names_made + nth));
+            draft
+                .definitions
+                .catalog
+                .tables
+                .get(&staged.reserved.get(&id).copied().or(created).unwrap_or(id))
         };
         match &mut steps[nth] {
             // A table did not have to have kept its name.
@@ -93,7 +100,7 @@ fn amend_steps(
             Step::AlterTable(alter) => {
                 let naming = table(alter.id)
                     .into_iter()
-                    .flat_map(|it| draft.catalog.plain_views_naming(&it.spec.name));
+                    .flat_map(|it| draft.definitions.catalog.plain_views_naming(&it.spec.name));
                 alter.views.extend(
                     naming.map(|(name, it)| (name.clone(), it.select.clone(), it.select.clone())),
                 );
@@ -152,12 +159,12 @@ mod tests {
     async fn a_watermark_rises_with_the_limit_though_no_batch_expires() {
         let mut view = with_table();
         assert_eq!(
-            view.head.state.watermark(TableId(0)),
+            view.head.state.definitions.watermark(TableId(0)),
             RetentionWatermark::at(9 * DAY, RETENTION)
         );
         replay(&mut view, Command::Expire(TableId(0), 12 * DAY));
         assert_eq!(
-            view.head.state.watermark(TableId(0)),
+            view.head.state.definitions.watermark(TableId(0)),
             RetentionWatermark::at(12 * DAY, RETENTION)
         );
     }
@@ -170,9 +177,12 @@ mod tests {
             let old = postcard::from_bytes::<crate::format4::Command>(
                 &[&[once, basis, basis], bytes].concat(),
             );
-            let command = old.unwrap().convert(&view.head.state.catalog);
+            let command = old.unwrap().convert(&view.head.state.definitions.catalog);
             replay(&mut view, command);
-            (view.head.state.catalog.tables.len(), view.head.state.catalog.views.len())
+            (
+                view.head.state.definitions.catalog.tables.len(),
+                view.head.state.definitions.catalog.views.len(),
+            )
         };
         let create_table = b"\0\x01u\0\0\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\0";
         assert_eq!(change(create_table), (2, 0), "CREATE TABLE u");
@@ -185,6 +195,6 @@ mod tests {
     async fn a_table_is_dropped_under_a_name_that_it_no_longer_has() {
         let mut view = with_table();
         transact(&mut view, Step::DropTable { id: TableId(0), name: "former".into() });
-        assert!(view.head.state.catalog.tables.is_empty());
+        assert!(view.head.state.definitions.catalog.tables.is_empty());
     }
 }

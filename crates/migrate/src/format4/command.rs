@@ -171,22 +171,36 @@ impl Change {
                 only(Step::CreateView { name, table, alterations: 0, select }, None)
             }
             Self::DropView(id) => only(Step::DropView { id, name: String::new() }, None),
-            Self::AddToken(hash, token) => rules::Change::AddToken(hash, token),
-            Self::RevokeToken(name) => rules::Change::RevokeToken(name),
+            Self::AddToken(hash, token) => {
+                rules::Change::Token(rules::TokenChange::Add(hash, token))
+            }
+            Self::RevokeToken(name) => rules::Change::Token(rules::TokenChange::Revoke(name)),
             Self::OpenWriter(node) => {
                 rules::Change::ReplaceWriter { node, seen: Some(WriterId(u64::MAX)) }
             }
-            Self::Join(member) => rules::Change::Join(member),
-            Self::Retire(node) => rules::Change::Retire(node),
-            Self::Remove(node) => rules::Change::Remove(node),
+            Self::Join(member) => rules::Change::Membership(rules::MembershipChange::Join(member)),
+            Self::Retire(node) => rules::Change::Membership(rules::MembershipChange::Retire(node)),
+            Self::Remove(node) => rules::Change::Membership(rules::MembershipChange::Remove(node)),
             Self::AddPartition { partition, replicas } => {
-                rules::Change::AddPartition { partition, replicas }
+                rules::Change::Membership(rules::MembershipChange::AddPartition {
+                    partition,
+                    replicas,
+                })
             }
             Self::Replace { partition, epoch, from, to } => {
-                rules::Change::Replace { partition, epoch, from, to }
+                rules::Change::Membership(rules::MembershipChange::Replace {
+                    partition,
+                    epoch,
+                    from,
+                    to,
+                })
             }
             Self::Release { partition, epoch, node } => {
-                rules::Change::Release { partition, epoch, node }
+                rules::Change::Membership(rules::MembershipChange::Release {
+                    partition,
+                    epoch,
+                    node,
+                })
             }
             Self::Transact { steps, staged, now_micros } => {
                 rules::Change::Transact { steps, staged: staged.into(), now_micros }
@@ -200,10 +214,14 @@ impl Change {
             Self::CorrectTime { correction_micros } => {
                 rules::Change::CorrectTime { correction_micros }
             }
-            Self::RetireIfSpare(node) => rules::Change::RetireIfSpare(node),
-            Self::Move { node, peer } => {
-                rules::Change::CheckedMove { node, peer, seen: EVERYTHING }
+            Self::RetireIfSpare(node) => {
+                rules::Change::Membership(rules::MembershipChange::RetireIfSpare(node))
             }
+            Self::Move { node, peer } => rules::Change::Membership(rules::MembershipChange::Move {
+                node,
+                peer,
+                seen: EVERYTHING,
+            }),
             Self::ReplaceWriter { node, seen } => rules::Change::ReplaceWriter { node, seen },
             Self::CheckedGiveUp { table, known, losses, checked } => {
                 let losses = losses.into_iter().map(Into::into).collect();
@@ -216,7 +234,7 @@ impl Change {
                 rules::Change::ReserveTableWithin { spec, now_micros, catalog_bytes }
             }
             Self::CheckedMove { node, peer, seen } => {
-                rules::Change::CheckedMove { node, peer, seen }
+                rules::Change::Membership(rules::MembershipChange::Move { node, peer, seen })
             }
         }
     }

@@ -52,35 +52,39 @@ impl From<State> for rules::State {
             };
             old.iter().map(|(&partition, status)| (partition, convert(status.clone()))).collect()
         };
-        let (mut shards, mut retracted) = (BTreeMap::new(), rules::Retracted::default());
+        let (mut shards, mut retracted) = (rules::Tallies::default(), rules::Tallies::default());
         for (&id, old) in &old.shards {
             match owner_of_tombstones(id) {
                 Some(table) => retracted.0.insert(table, Arc::new(statuses(id, old))),
-                None => shards.insert(id, Arc::new(statuses(id, old))),
+                None => shards.0.insert(id, Arc::new(statuses(id, old))),
             };
         }
         Self {
-            catalog: Arc::new(old.catalog.into()),
-            layout: old.layout,
-            stamps: old.stamps,
+            definitions: rules::Definitions {
+                catalog: Arc::new(old.catalog.into()),
+                names_made: old.names_made,
+            },
+            membership: rules::Membership {
+                layout: old.layout,
+                stamps: old.stamps,
+                retired: old.retired,
+            },
             fences: old.fences,
-            tokens: old.tokens,
+            tokens: rules::Tokens { by_hash: old.tokens, last_revocation: old.last_revocation },
             shards,
             retracted,
             homes: old.homes,
-            last_discard: old.last_discard,
-            names_made: old.names_made,
-            retired: old.retired,
-            answers: old.answers,
-            forgotten: old.forgotten,
-            seals: old.seals,
-            offsets: old.offsets,
-            removals: old.removals,
-            truncations: old.truncations,
-            kept_taken: old.kept_taken,
-            last_revocation: old.last_revocation,
-            clock: old.clock,
+            seals: rules::Sealing(old.seals),
+            offsets: rules::ProducerOffsets(old.offsets),
+            removals: rules::RemovalHistory {
+                by_table: old.removals,
+                truncations: old.truncations,
+            },
+            answers: rules::Answers { latest: old.answers, forgotten: old.forgotten },
+            time: rules::Timekeeper { clock: old.clock },
             timeline_ids: old.timeline_ids,
+            kept_taken: old.kept_taken,
+            last_discard: old.last_discard,
             last_split: old.last_split,
         }
     }

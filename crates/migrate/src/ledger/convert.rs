@@ -92,7 +92,7 @@ fn replay(
             is_upgraded |= old.iter().any(|command| matches!(command, format4::Command::Upgrade));
             let convert = |it: format4::Command| match tombstones.ends(&it) {
                 true => format4::NOTHING,
-                false => it.convert(&view.head.state.catalog),
+                false => it.convert(&view.head.state.definitions.catalog),
             };
             let mut new = Vec::from_iter(old.into_iter().map(convert));
             if !is_upgraded {
@@ -113,17 +113,17 @@ fn replay(
 /// of them all, and format 3 even the values. Where any may be left, all go until the next erasure.
 fn forget_erased_keys(head: &mut Head, upgraded_checkpoint: Option<&rules::State>) {
     let (at, state) = (head.snapshot(), &mut head.state);
-    for (table, removals) in state.removals.clone() {
+    for (table, removals) in state.removals.by_table.clone() {
         if !state.erases_keys(table) {
             continue;
         }
         let were_hashed = removals.erased == Snapshot::EMPTY
             || upgraded_checkpoint
-                .and_then(|it| it.removals(table))
+                .and_then(|it| it.removals.of(table))
                 .is_some_and(|then| then.erased == removals.erased);
         // Nothing says which values came only after a removal that awaits its erasure.
         let may_stay = were_hashed && state.last_removal(table) <= removals.erased;
-        let statuses = state.shards.get_mut(&table).filter(|_| !may_stay);
+        let statuses = state.shards.0.get_mut(&table).filter(|_| !may_stay);
         for status in statuses.into_iter().flat_map(|it| Arc::make_mut(it).values_mut()) {
             status.key_spans = rules::KeySpans::default();
             status.key_spans.add(Span::through(at), &KeySet::Any);

@@ -101,10 +101,11 @@ impl Migration {
     pub(super) async fn restate_epochs(self: &Arc<Self>, converted: &mut View) -> Result<()> {
         let view = Arc::new(converted.clone());
         let state = &view.head.state;
-        let partitions = state.layout.partitions.keys();
-        let shards = Vec::from_iter(partitions.flat_map(|&it| state.seals_in(it)).map(|it| it.0));
+        let partitions = state.membership.layout.partitions.keys();
+        let shards =
+            Vec::from_iter(partitions.flat_map(|&it| state.seals.in_partition(it)).map(|it| it.0));
         for shard in shards {
-            let Some(table) = state.table(shard.table) else { continue };
+            let Some(table) = state.definitions.table(shard.table) else { continue };
             let reader = view.clone();
             let list =
                 move || reader.all_epochs(shard, Snapshot::EMPTY).collect::<Result<Vec<_>>>();
@@ -112,7 +113,9 @@ impl Migration {
                 let (reader, writer) = (view.clone(), view.clone());
                 let mut old = self.host.io(move || OldEpoch::read(&reader, shard, epoch)).await?;
                 if old.entries.is_none() && epoch.needs_manifest(table, shard) {
-                    if let Some(entries) = self.fetch_manifest(&state.layout, shard, &epoch).await {
+                    if let Some(entries) =
+                        self.fetch_manifest(&state.membership.layout, shard, &epoch).await
+                    {
                         old.take(entries);
                     } else {
                         let orphaned = self.list_from_stores(&view, table, &mut old).await?;

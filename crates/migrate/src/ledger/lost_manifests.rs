@@ -45,7 +45,7 @@ impl Migration {
         let lists = self.lists_of_holders(view, shard, span).await;
         let lacks_seqs = lists.iter().flatten().any(|batch| !batch.is_entry_whole);
         let mut verified = lists.iter().find_map(|list| old.verify(list));
-        let seals = view.head.state.seals(shard);
+        let seals = view.head.state.seals.of(shard);
         if verified.is_none() && lacks_seqs && seals.closed_batches <= MOST_GUESSED_BATCHES {
             let sealed = identities(view, shard, Span::through(seals.sealed))?;
             let whole = self.lists_of_holders(view, shard, Span::through(seals.sealed)).await;
@@ -74,7 +74,7 @@ impl Migration {
     }
 
     async fn lists_of_holders(&self, view: &View, shard: Shard, span: Span) -> Vec<Vec<Batch>> {
-        let partition = view.head.state.layout.partitions.get(&shard.partition);
+        let partition = view.head.state.membership.layout.partitions.get(&shard.partition);
         let mut absent = BTreeSet::from_iter(partition.into_iter().flat_map(|it| it.holders()));
         let mut lists = Vec::new();
         loop {

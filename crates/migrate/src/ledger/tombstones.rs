@@ -124,7 +124,7 @@ impl Migration {
         let mut has_lost_some = false;
         for ((shard, _), (epoch, kept)) in std::mem::take(&mut tombstones.epochs) {
             let state = &view.head.state;
-            let table = owner_of_tombstones(shard.table).and_then(|it| state.table(it));
+            let table = owner_of_tombstones(shard.table).and_then(|it| state.definitions.table(it));
             let Some(table) = table.filter(|it| !epoch.is_below(it.watermark)) else { continue };
             let lost = Obstacle::Doubt(format!(
                 "no node has the list of some retractions from {:?}, so those batches would count again",
@@ -132,7 +132,7 @@ impl Migration {
             ));
             let mut entries = kept.and_then(|it| format4::manifest::verify(epoch.digest, &it));
             while entries.is_none() {
-                entries = self.fetch_manifest(&state.layout, shard, &epoch).await;
+                entries = self.fetch_manifest(&state.membership.layout, shard, &epoch).await;
                 if entries.is_none() && self.progress.may_pass(lost.clone()).await {
                     has_lost_some = true;
                     break;

@@ -20,10 +20,9 @@ use std::{
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{ClusterKey, KeySet, Layout, PartitionId, Result, TableId, ZoneMap};
+use tallyfold_model::{ClusterKey, KeySet, Layout, PartitionId, ZoneMap};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{State, catalog::dropped};
 use crate::storage::encode;
 
 /// Beyond this many streams in a table, the lightest are forgotten. They claim again if they return.
@@ -117,7 +116,7 @@ impl Homes {
     }
 
     /// Gives a stream a home, unless it has one. `rows` are those of its first batch.
-    fn claim(&mut self, layout: &Layout, stream: Stream, rows: u32) {
+    pub(super) fn claim(&mut self, layout: &Layout, stream: Stream, rows: u32) {
         if self.streams.contains_key(&stream) {
             return;
         }
@@ -243,20 +242,5 @@ impl Homes {
         if self.period.is_over(layout.partitions.len()) {
             self.review(layout);
         }
-    }
-}
-
-impl State {
-    pub(super) fn claim_home(
-        &mut self,
-        table: TableId,
-        stream: Stream,
-        seq: u64,
-        rows: u32,
-    ) -> Result<Option<PartitionId>> {
-        self.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
-        let homes = self.homes.entry(table).or_default();
-        homes.claim(&self.layout, stream, rows);
-        Ok(homes.find(stream, seq))
     }
 }

@@ -2,17 +2,81 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use tallyfold_model::{
     Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result, Roles, Snapshot,
 };
 
-use super::{State, voter_set::FEWEST_SAFE_VOTERS};
+use super::{amendment::Stamps, voter_set::FEWEST_SAFE_VOTERS};
 
 fn conflict(message: String) -> Error {
     Error::new(Code::Conflict, message)
 }
 
-impl State {
+/// Which nodes belong to the cluster, and which partitions they hold.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Membership {
+    pub layout: Arc<Layout>,
+    pub stamps: Arc<Stamps>,
+    /// Nodes that left for good.
+    pub retired: Arc<BTreeSet<NodeId>>,
+}
+
+/// The log stores these by position, so a new variant goes last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MembershipChange {
+    Join(Member),
+    Retire(NodeId),
+    /// Retires a node only if enough others would be left.
+    RetireIfSpare(NodeId),
+    Remove(NodeId),
+    /// Gives a node another address. The sender has found it gone from its address in the layout of `seen`.
+    Move {
+        node: NodeId,
+        peer: String,
+        seen: Snapshot,
+    },
+    AddPartition {
+        partition: PartitionId,
+        replicas: Vec<NodeId>,
+    },
+    Replace {
+        partition: PartitionId,
+        epoch: Snapshot,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+    },
+    Release {
+        partition: PartitionId,
+        epoch: Snapshot,
+        node: NodeId,
+    },
+}
+
+impl Membership {
+    pub(super) fn apply(&mut self, at: Snapshot, change: MembershipChange) -> Result<()> {
+        match change {
+            MembershipChange::Join(member) => self.join(at, member),
+            MembershipChange::Retire(node) => self.retire(at, node),
+            MembershipChange::RetireIfSpare(node) => {
+                self.require_successors(node).and_then(|()| self.retire(at, node))
+            }
+            MembershipChange::Remove(node) => self.remove(at, node),
+            MembershipChange::Move { node, peer, seen } => {
+                self.require_unmoved(node, &peer, seen).map(|()| self.move_member(at, node, peer))
+            }
+            MembershipChange::AddPartition { partition, replicas } => {
+                self.add_partition(at, partition, replicas)
+            }
+            MembershipChange::Replace { partition, epoch, from, to } => {
+                self.replace_replica(at, partition, epoch, from, to)
+            }
+            MembershipChange::Release { partition, epoch, node } => {
+                self.release(at, partition, epoch, node)
+            }
+        }
+    }
+
     /// Whether the node is a member just as it describes itself, or why it can never be one.
     pub fn has_member(&self, member: &Member) -> Result<bool> {
         let id = member.id;
@@ -43,7 +107,7 @@ impl State {
         }
     }
 
-    pub(super) fn join(&mut self, at: Snapshot, member: Member) -> Result<()> {
+    fn join(&mut self, at: Snapshot, member: Member) -> Result<()> {
         if !self.has_member(&member)? {
             self.set_member(at, member.id, Some(member));
         }
@@ -51,7 +115,7 @@ impl State {
     }
 
     /// A move may have been held up, and must not undo a later one. A node that still waits asks again.
-    pub(super) fn require_unmoved(&self, node: NodeId, to: &str, seen: Snapshot) -> Result<()> {
+    fn require_unmoved(&self, node: NodeId, to: &str, seen: Snapshot) -> Result<()> {
         let is_there = self.layout.members.get(&node).is_some_and(|member| member.peer == to);
         if !is_there && self.stamps.members.get(&node) > Some(&seen) {
             return Err(Error::unavailable(format!("{node} has changed since it asked to move")));
@@ -59,7 +123,7 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn move_member(&mut self, at: Snapshot, node: NodeId, peer: String) {
+    fn move_member(&mut self, at: Snapshot, node: NodeId, peer: String) {
         if let Some(member) = self.layout.members.get(&node).cloned() {
             self.set_member(at, node, Some(Member { peer, ..member }));
         }
@@ -72,7 +136,7 @@ impl State {
         }
     }
 
-    pub(super) fn retire(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
+    fn retire(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
         let member = self.layout.members.get(&node).cloned();
         let member = member
             .ok_or_else(|| Error::new(Code::BadRequest, format!("{node} is not a member")))?;
@@ -82,7 +146,7 @@ impl State {
     }
 
     /// Fails if the cluster would be left with too few copies of its rows or of the ledger.
-    pub(super) fn require_successors(&self, node: NodeId) -> Result<()> {
+    fn require_successors(&self, node: NodeId) -> Result<()> {
         let members = &self.layout.members;
         let require = |has_role: fn(Roles) -> bool, fewest, what| {
             let staying = members.values().filter(|m| has_role(m.roles) && !m.retiring);
@@ -104,7 +168,7 @@ impl State {
         self.retired.contains(&node)
     }
 
-    pub(super) fn remove(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
+    fn remove(&mut self, at: Snapshot, node: NodeId) -> Result<()> {
         if let Some((id, _)) = self.layout.partitions.iter().find(|(_, it)| it.is_held_by(node)) {
             return Err(conflict(format!("{node} still holds partition {id}")));
         }
@@ -112,11 +176,10 @@ impl State {
         if self.set_member(at, node, None).is_some_and(|member| member.retiring) {
             Arc::make_mut(&mut self.retired).insert(node);
         }
-        Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
         Ok(())
     }
 
-    pub(super) fn add_partition(
+    fn add_partition(
         &mut self,
         at: Snapshot,
         id: PartitionId,
@@ -128,7 +191,7 @@ impl State {
         self.place(at, id, Partition { epoch: at, replicas, leaving: Vec::new() })
     }
 
-    pub(super) fn replace_replica(
+    fn replace_replica(
         &mut self,
         at: Snapshot,
         id: PartitionId,
@@ -147,7 +210,7 @@ impl State {
         self.place(at, id, Partition { epoch: at, replicas, leaving })
     }
 
-    pub(super) fn release(
+    fn release(
         &mut self,
         at: Snapshot,
         id: PartitionId,

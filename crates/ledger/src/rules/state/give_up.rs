@@ -11,13 +11,12 @@ use tallyfold_model::{
     Code, Error, Loss, Result, Shard, Snapshot, Span, Table, TableId, Tombstone, ZoneMap,
 };
 
-use super::{Records, ShardStatus, State, catalog::dropped};
+use super::State;
 use crate::IdentitySet;
-
-/// What a give-up is told that a retraction has overtaken.
-pub(crate) fn overtaken() -> Error {
-    Error::unavailable("a lost batch has just been retracted")
-}
+use crate::rules::{
+    records::Records,
+    refusals::{dropped, overtaken},
+};
 
 impl State {
     /// `last_loss` is the table's last when these were listed, and each has the snapshot at which that was.
@@ -28,7 +27,7 @@ impl State {
         last_loss: Option<Snapshot>,
         losses: Vec<Loss>,
     ) -> Result<()> {
-        let table = self.catalog.tables.get(&id).ok_or_else(|| dropped(id))?;
+        let table = self.definitions.catalog.tables.get(&id).ok_or_else(|| dropped(id))?;
         if table.generation().last_loss != last_loss {
             return Err(Error::new(Code::Conflict, "other batches have been given up meanwhile"));
         }
@@ -40,7 +39,7 @@ impl State {
         }
         let mut table = Table::clone(table);
         table.losses.extend(losses.into_iter().map(|loss| loss.recorded_at(at)));
-        self.catalog_mut(at).tables.insert(id, Arc::new(table));
+        self.definitions.catalog_mut(at).tables.insert(id, Arc::new(table));
         Ok(())
     }
 
@@ -68,47 +67,31 @@ impl State {
 
     /// Has every table name the forgotten entries, since any may have had batches or removals in them.
     pub fn give_up_forgotten(&mut self, at: Snapshot) {
-        for table in self.catalog_mut(at).tables.values_mut() {
+        for table in self.definitions.catalog_mut(at).tables.values_mut() {
             Arc::make_mut(table).losses.push(Loss::Forgotten { snapshot: at });
         }
     }
 
     pub fn keep_taken(&mut self, table: TableId, identities: &IdentitySet) {
-        if self.catalog.tables.contains_key(&table) {
+        if self.definitions.catalog.tables.contains_key(&table) {
             Arc::make_mut(self.kept_taken.entry(table).or_default()).include(identities);
         }
     }
 
     /// The snapshot of a table's last loss. The sender of a commit must have seen it.
     pub(super) fn last_loss(&self, table: TableId) -> Snapshot {
-        self.table(table).and_then(|table| table.generation().last_loss).unwrap_or_default()
-    }
-
-    /// As much as a sender need claim to have checked, if it has looked an identity up in this state.
-    /// It seldom changes, so that it costs next to nothing on the wire.
-    pub fn enough_checked(&self, table: TableId) -> Snapshot {
-        self.next_horizon(table).max(self.last_loss(table))
+        self.definitions
+            .table(table)
+            .and_then(|table| table.generation().last_loss)
+            .unwrap_or_default()
     }
 
     /// A zone map of all that a span held at its end, if some of that has been given up since.
     /// Workers can no longer tell what such a snapshot held, so no part of it can be read.
     pub fn given_up_since(&self, table: TableId, span: Span) -> Option<ZoneMap> {
-        let mut losses = self.catalog.tables.get(&table)?.lost_batches();
+        let mut losses = self.definitions.catalog.tables.get(&table)?.lost_batches();
         losses
             .any(|it| span.through < it.snapshot && it.touches(span))
             .then_some(ZoneMap::EVERYTHING)
-    }
-}
-
-impl ShardStatus {
-    /// Takes off the batches that had been given up by a snapshot.
-    pub(crate) fn without_losses(mut self, table: &Table, at: Snapshot) -> Self {
-        for loss in table.losses_in(self.partition).filter(|loss| loss.snapshot <= at) {
-            let amount = loss.amount(table.watermark);
-            self.batches -= amount.batches;
-            self.rows -= amount.rows;
-            self.changed = self.changed.max(loss.snapshot);
-        }
-        self
     }
 }

@@ -1,0 +1,192 @@
+//! What the log is made of, and what each command answers.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{
+    Amount, Attempt, Code, Error, Layout, Loss, NodeId, PartitionId, RetentionWatermark, Shard,
+    Snapshot, TableId, TableSpec, Tombstone, WriterId,
+};
+
+use super::{
+    clock::Anchor,
+    commit::{Clause, Commit, Outcome},
+    epochs::{Closing, Resealing},
+    homes::Stream,
+    keys::RemainingKeys,
+    membership::MembershipChange,
+    offsets::Advance,
+    removals::ErasureStep,
+    staged::Staged,
+    step::Step,
+    tallies::TtlBuckets,
+    timeline_ids::{Appeal, TimelineId},
+    tokens::{TokenChange, Tokens},
+};
+use crate::IdentitySet;
+
+/// What the log is made of. It stores these by position, so a new variant goes last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    FenceWriter(WriterId),
+    Found(Arc<Layout>),
+    /// Says that this time has come, for a table's retention.
+    Expire(TableId, i64),
+    /// `basis` is a snapshot from before the change was first sent. The sender has found no batch
+    /// through it that has the identity of a [staged](Staged) one.
+    Once {
+        nonce: u64,
+        basis: Snapshot,
+        change: Change,
+    },
+    /// Asks where a batch should go, when its stream has no home yet.
+    Claim {
+        table: TableId,
+        stream: Stream,
+        seq: u64,
+        rows: u32,
+    },
+    /// The sender has found no batch with this identity that counts, through the snapshot `checked`.
+    CheckedCommit {
+        commit: Commit,
+        checked: Snapshot,
+    },
+    Close(Closing),
+    /// Seals a shard's closed epochs through a snapshot.
+    Seal(Shard, Snapshot),
+    /// A [`Self::CheckedCommit`] with a clause.
+    CommitWith {
+        commit: Commit,
+        checked: Snapshot,
+        clause: Clause,
+    },
+    Advance(Advance),
+    /// Says that this time has come, for a hidden table's grace period.
+    Purge(TableId, i64),
+    Retract(Retraction),
+    /// A `CheckedCommit` and a `Retract`, of which both take effect or neither.
+    Replace {
+        commit: Commit,
+        checked: Snapshot,
+        retraction: Retraction,
+    },
+    Erase(TableId, ErasureStep),
+    Anchor(Anchor),
+    /// Comes before the first commands of a leader.
+    TimelineId(TimelineId),
+    Appeal(Appeal),
+    /// Fences a writer's attempts below this one, but for those with these serials.
+    FenceAround(Attempt, BTreeSet<u64>),
+    Reseal(Resealing),
+    /// See [`super::State::kept_taken`].
+    KeepTaken(TableId, IdentitySet),
+    /// Ends its entry if a token has been revoked since this snapshot: the later commands get no answers.
+    UnlessRevokedSince(Snapshot),
+    /// A split, with which some of the table's losses get other TTL buckets too.
+    SplitWithLosses(Split, LossTtlBuckets),
+    /// Gives a member the role `ledger`.
+    Promote(NodeId),
+    NarrowKeys(RemainingKeys),
+}
+
+/// A command that would do harm if it took effect twice.
+///
+/// The log stores these by position, so a new variant goes last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Token(TokenChange),
+    Membership(MembershipChange),
+    Transact {
+        steps: Vec<Step>,
+        staged: Staged,
+        now_micros: Option<i64>,
+    },
+    CorrectTime {
+        correction_micros: i64,
+    },
+
+    ReplaceWriter {
+        node: NodeId,
+        seen: Option<WriterId>,
+    },
+    /// Gives batches up. The sender has found no new tombstone of those batches through `checked`.
+    CheckedGiveUp {
+        table: TableId,
+        last_loss: Option<Snapshot>,
+        losses: Vec<Loss>,
+        checked: Snapshot,
+    },
+    ReserveTableWithin {
+        spec: TableSpec,
+        now_micros: i64,
+        catalog_bytes: u64,
+    },
+}
+
+/// A request that a batch stop counting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retraction {
+    /// Where the batch is.
+    pub shard: Shard,
+    pub tombstone: Tombstone,
+}
+
+/// A request to tally some batches of a table in narrower TTL buckets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Split {
+    pub table: TableId,
+    /// The snapshot at which they were counted.
+    pub basis: Snapshot,
+    /// For some shards, the TTL buckets of their batches as they were then and as they are to be.
+    pub shards: Vec<(Shard, TtlBuckets, TtlBuckets)>,
+    /// The same of their retracted batches.
+    pub retracted: Vec<(Shard, TtlBuckets, TtlBuckets)>,
+}
+
+/// All the TTL buckets of some of a table's losses, by their places in its list.
+pub type LossTtlBuckets = BTreeMap<usize, BTreeMap<RetentionWatermark, Amount>>;
+
+/// What a command answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Done {
+    Commit(Outcome),
+    Changed(Snapshot),
+    Writer(WriterId),
+    Home(Option<PartitionId>),
+    /// What the sender looked up is out of date: batches were sealed or removed since, or a writer opened.
+    CheckAgain,
+    /// The producer is not at the offset that the commit begins at.
+    WrongOffset {
+        from: u64,
+        actual: u64,
+    },
+    Reserved(TableId),
+}
+
+pub(crate) fn unexpected(done: Done) -> Error {
+    Error::new(Code::Internal, format!("the ledger answered {done:?} to another kind of command"))
+}
+
+impl Command {
+    pub(super) fn may_add_batches(&self) -> bool {
+        matches!(
+            self,
+            Self::CheckedCommit { .. }
+                | Self::CommitWith { .. }
+                | Self::Replace { .. }
+                | Self::Once { change: Change::Transact { .. }, .. }
+        )
+    }
+
+    pub(super) fn ends_entry(&self, tokens: &Tokens) -> bool {
+        matches!(self, Self::UnlessRevokedSince(known) if *known < tokens.last_revocation)
+    }
+
+    pub(super) fn truncates(&self) -> bool {
+        let Self::Once { change: Change::Transact { steps, .. }, .. } = self else { return false };
+        steps.iter().any(|step| matches!(step, Step::Truncate { .. }))
+    }
+}

@@ -1,0 +1,212 @@
+//! Hands each command of the log to its rule.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyfold_model::{Code, Error, Result, Snapshot, TableId};
+
+use super::State;
+use crate::rules::{
+    command::{Change, Command, Done},
+    commit::Clause,
+    membership::MembershipChange,
+    records::Records,
+};
+
+impl State {
+    /// Carries out the commands of the log entry `at`, and gives their answers in the same order.
+    ///
+    /// None of them has been answered, so they may take effect in any order. Truncations go first,
+    /// since they fail after a batch of their own entry, which a busy table would always have.
+    pub fn apply_entry(
+        &mut self,
+        at: Snapshot,
+        mut commands: Vec<Command>,
+        records: &mut impl Records,
+    ) -> Result<Vec<Result<Done>>> {
+        if let Some(last) = commands.iter().position(|command| command.ends_entry(&self.tokens)) {
+            commands.truncate(last + 1);
+        }
+        let mut commands = Vec::from_iter(commands.into_iter().enumerate());
+        // What the leader has put at the head of the entry stays there.
+        let first = commands.iter().position(|(_, command)| command.may_add_batches());
+        if let Some(first) = first {
+            commands[first..].sort_by_cached_key(|(_, command)| !command.truncates());
+        }
+        let apply = |(nth, command)| Ok((nth, self.apply(at, command, records)?));
+        let answers: BTreeMap<_, _> = commands.into_iter().map(apply).collect::<Result<_>>()?;
+        Ok(answers.into_values().collect())
+    }
+
+    /// Carries out one command of the log entry `at`. The inner result is the command's answer, the
+    /// same on every replica; the outer fails only if `records` cannot be read.
+    pub fn apply(
+        &mut self,
+        at: Snapshot,
+        command: Command,
+        records: &mut impl Records,
+    ) -> Result<Result<Done>> {
+        match (&command, self.timeline_ids.check()) {
+            (Command::Appeal(_), _) => {}
+            (_, Err(stopped)) => return Ok(Err(stopped)),
+            (Command::TimelineId(timeline_id), Ok(())) => {
+                self.timeline_ids.extend(at, Some(*timeline_id))
+            }
+            (_, Ok(())) => self.timeline_ids.extend(at, None),
+        }
+        match command {
+            Command::TimelineId(_) | Command::UnlessRevokedSince(_) => {}
+            Command::Appeal(appeal) => {
+                let was_stopped = self.timeline_ids.check().is_err();
+                self.timeline_ids.hear(at, appeal);
+                if was_stopped && self.timeline_ids.check().is_ok() {
+                    self.give_up_forgotten(at);
+                }
+            }
+            Command::CheckedCommit { commit, checked } => {
+                return self.commit(at, commit, checked, records);
+            }
+            Command::CommitWith { commit, checked, clause: Clause::FromOffset(from) } => {
+                return self.commit_from_offset(at, commit, checked, from, records);
+            }
+            Command::CommitWith { clause: Clause::Replaces(_), .. } => {
+                return Ok(Err(Error::new(Code::Internal, "the replaced batch was not looked up")));
+            }
+            Command::Advance(advance) => {
+                let advanced = self.offsets.advance(at, advance, &self.definitions.catalog);
+                return Ok(advanced.map(|()| Done::Changed(at)));
+            }
+            Command::Retract(retraction) => return self.retract(at, retraction, records).map(Ok),
+            Command::Replace { commit, checked, retraction } => {
+                return self.replace(at, (commit, checked), retraction, records);
+            }
+            Command::Erase(table, step) => self.erase(at, table, step),
+            Command::NarrowKeys(remaining) => self.narrow_keys(at, remaining),
+            Command::Close(closing) => {
+                if self.seals.close(at, &closing, &self.definitions) {
+                    records.close(closing);
+                }
+            }
+            Command::KeepTaken(table, identities) => self.keep_taken(table, &identities),
+            Command::Reseal(resealing) => {
+                if self.seals.may_reseal(&resealing, &self.definitions) {
+                    records.reseal(resealing)?;
+                }
+            }
+            Command::Seal(shard, through) => {
+                if self.seals.seal(shard, through) {
+                    self.last_discard = at;
+                }
+            }
+            Command::Once { nonce, basis, change } => {
+                return self.once(at, nonce, basis, change, records);
+            }
+            Command::Claim { table, stream, seq, rows } => {
+                return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
+            }
+            Command::FenceAround(attempt, spared) => {
+                Arc::make_mut(&mut self.fences).raise(at, attempt, spared)
+            }
+            Command::FenceWriter(writer) => {
+                Arc::make_mut(&mut self.fences).close(at, |open, _| open == writer);
+            }
+            Command::Expire(table, now) => self.expire(at, table, now),
+            Command::SplitWithLosses(split, losses) => self.split(at, split, losses),
+            Command::Purge(table, now) => self.purge(at, table, now),
+            Command::Anchor(anchor) => {
+                let layout = &self.membership.layout;
+                self.time.anchor(at, anchor, layout, &self.shards, &mut self.definitions);
+            }
+            Command::Promote(node) => self.membership.promote(at, node),
+            Command::Found(layout) => self.membership.found(at, Arc::unwrap_or_clone(layout)),
+        }
+        Ok(Ok(Done::Changed(at)))
+    }
+
+    fn once(
+        &mut self,
+        at: Snapshot,
+        nonce: u64,
+        basis: Snapshot,
+        change: Change,
+        records: &mut impl Records,
+    ) -> Result<Result<Done>> {
+        if let Some(answer) = self.answers.recall(nonce, basis) {
+            return Ok(answer);
+        }
+        let is_admitted = match &change {
+            Change::Transact { staged, .. } => {
+                // The horizon only rises, so a repetition gets this answer too.
+                if self.has_sealed_since(staged, basis) {
+                    return Ok(Ok(Done::CheckAgain));
+                }
+                self.check_identities(staged, records)?
+            }
+            Change::CheckedGiveUp { table, losses, checked, .. } => {
+                self.check_tombstones(*table, losses, *checked, records)?
+            }
+            _ => Ok(()),
+        };
+        let result = is_admitted.and_then(|()| self.change(at, change, records));
+        self.answers.remember(at, nonce, result.clone());
+        Ok(result)
+    }
+
+    fn change(&mut self, at: Snapshot, change: Change, records: &mut impl Records) -> Result<Done> {
+        match change {
+            Change::Token(change) => self.tokens.apply(at, change)?,
+            // It may be from a request that was given up, or from the node's last incarnation.
+            Change::ReplaceWriter { node, seen } if self.fences.writer_of(node) > seen => {
+                return Ok(Done::CheckAgain);
+            }
+            Change::ReplaceWriter { node, .. } => {
+                return Ok(Done::Writer(Arc::make_mut(&mut self.fences).open(at, node)));
+            }
+            Change::Membership(change @ MembershipChange::Remove(node)) => {
+                self.membership.apply(at, change)?;
+                Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
+            }
+            Change::Membership(change) => self.membership.apply(at, change)?,
+            Change::Transact { steps, staged, now_micros } => {
+                self.transact(at, &steps, staged, now_micros, records)?;
+            }
+            Change::ReserveTableWithin { spec, now_micros, catalog_bytes } => {
+                let now_micros = self.time.start_of_grace(now_micros);
+                let reserved = self.definitions.reserve_within(at, spec, now_micros, catalog_bytes);
+                return reserved.map(Done::Reserved);
+            }
+            Change::CorrectTime { correction_micros } => {
+                self.time.correct_time(at, correction_micros, &mut self.definitions)
+            }
+            Change::CheckedGiveUp { table, last_loss, losses, .. } => {
+                self.give_up(at, table, last_loss, losses)?
+            }
+        }
+        Ok(Done::Changed(at))
+    }
+
+    /// Deletes a hidden table for good, if its time is up.
+    pub(super) fn purge(&mut self, at: Snapshot, id: TableId, now_micros: i64) {
+        if self
+            .definitions
+            .catalog
+            .tables
+            .get(&id)
+            .is_some_and(|table| table.is_due_for_purge(now_micros))
+        {
+            self.drop_table(at, id);
+        }
+    }
+
+    pub(super) fn drop_table(&mut self, at: Snapshot, table: TableId) {
+        self.definitions.drop_table(at, table);
+        self.shards.0.remove(&table);
+        self.retracted.0.remove(&table);
+        self.seals.0.remove(&table);
+        self.homes.remove(&table);
+        self.offsets.0.remove(&table);
+        self.removals.by_table.remove(&table);
+        self.removals.truncations.remove(&table);
+        self.kept_taken.remove(&table);
+        self.last_discard = at;
+    }
+}

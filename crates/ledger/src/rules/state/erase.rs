@@ -1,0 +1,147 @@
+//! The steps in which removed rows are erased.
+
+use std::sync::Arc;
+
+use tallyfold_model::{
+    ClusterKey, KeySet, Loss, PartitionId, Shard, Snapshot, Span, Table, TableId,
+};
+
+use super::State;
+use crate::rules::{keys::RemainingKeys, removals::ErasureStep};
+
+impl State {
+    /// The snapshot of a table's last removal, or the empty one.
+    pub fn last_removal(&self, table: TableId) -> Snapshot {
+        let Some(removals) = self.removals.of(table) else { return Snapshot::EMPTY };
+        let deleted = removals.deletions.last().map_or(removals.erased, |last| last.snapshot);
+        deleted.max(self.retracted.last_in(table))
+    }
+
+    /// A snapshot through `at` after which nothing was removed from a shard, and its workers heard
+    /// nothing about an erasure.
+    pub fn removals_changed(
+        &self,
+        table: TableId,
+        partition: PartitionId,
+        at: Snapshot,
+    ) -> Snapshot {
+        let Some(removals) = self.removals.of(table) else { return Snapshot::EMPTY };
+        let tombstones = self.retracted.of(Shard { table, partition });
+        tombstones.map_or(Snapshot::EMPTY, |it| it.changed).max(removals.version).min(at)
+    }
+
+    /// Whether a table's erasures must also take its `cluster_by` values out of the ledger.
+    pub fn erases_keys(&self, table: TableId) -> bool {
+        self.definitions.table(table).is_some_and(|it| it.spec.cluster_by.is_some())
+    }
+
+    pub(super) fn erase(&mut self, at: Snapshot, table: TableId, step: ErasureStep) {
+        let Some(removals) = self.removals.of(table) else { return };
+        let last = self.last_removal(table);
+        let scheduled = removals.scheduled.map(|(through, _)| through);
+        let is_erasing = removals.erased < removals.erasing;
+        match step {
+            ErasureStep::Schedule(time) if scheduled.is_none() && removals.erasing < last => {
+                self.removals.of_mut(at, table).scheduled = Some((last, time));
+            }
+            // A worker that is away must not keep the others from erasing later removals.
+            ErasureStep::Begin(through) if scheduled == Some(through) => {
+                let removals = self.removals.of_mut(at, table);
+                removals.scheduled = None;
+                removals.erasing = through;
+                removals.erasing_since = at;
+            }
+            ErasureStep::Finish { through, layout }
+            | ErasureStep::FinishAtHolders { through, layout }
+                if is_erasing
+                    && (removals.erased..=removals.erasing).contains(&through)
+                    && layout == self.membership.layout.version =>
+            {
+                self.removals.remember_truncations(table, through);
+                let erases_keys = self.erases_keys(table);
+                if erases_keys {
+                    self.forget_unlisted_keys(at, table, &self.keys_removed(table, through));
+                }
+                let has_later_tombstones = through < self.retracted.last_in(table);
+                let removals = self.removals.of_mut(at, table);
+                if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
+                    removals.forgotten_at = Some(at);
+                }
+                let left_some_out = matches!(step, ErasureStep::FinishAtHolders { .. });
+                if erases_keys || left_some_out || removals.forgotten_at == Some(at) {
+                    removals.lingering_after.get_or_insert(removals.erased);
+                    removals.log_erasing = Some(at);
+                }
+                removals.truncated = removals.last_truncation(through);
+                removals.deletions.retain(|deletion| through < deletion.snapshot);
+                removals.tombstones_after =
+                    removals.tombstones_after.max(Some(through)).filter(|_| has_later_tombstones);
+                removals.erased = through;
+                self.last_discard = at;
+            }
+            ErasureStep::Confirm(through)
+                if removals.lingering_after.is_some() && removals.log_erasing <= Some(through) =>
+            {
+                self.removals.of_mut(at, table).lingering_after = None;
+            }
+            _ => {}
+        }
+    }
+
+    /// The `cluster_by` values of which the unerased removals through a snapshot may take the last row.
+    fn keys_removed(&self, id: TableId, through: Snapshot) -> KeySet {
+        let removals = &self.removals.by_table[&id];
+        let deleted = removals.deletions_in(Span::through(through)).map(|it| it.zone_map().keys);
+        // A tombstone does not say which values its batch had.
+        let retracted = (removals.erased < self.retracted.last_in(id)).then_some(KeySet::Any);
+        let mut removed = KeySet::default();
+        deleted.chain(retracted).for_each(|keys| removed.include(&keys));
+        removed
+    }
+
+    /// Does nothing once that erasure has ended, since a later one may have taken some of the values.
+    pub(super) fn narrow_keys(&mut self, at: Snapshot, remaining: RemainingKeys) {
+        let RemainingKeys { shard, erased, keys } = remaining;
+        if !self
+            .removals
+            .of(shard.table)
+            .is_some_and(|it| it.erased < erased && erased <= it.erasing)
+        {
+            return;
+        }
+        let statuses = self.shards.0.get_mut(&shard.table).map(Arc::make_mut);
+        let Some(status) = statuses.and_then(|it| it.get_mut(&shard.partition)) else { return };
+        status.key_spans = status.key_spans.narrowed(at, erased, &keys);
+        Arc::make_mut(&mut status.zone_map).keys = status.key_spans.during(Span::through(at));
+    }
+
+    /// Takes the values that no shard lists any more out of the rest of a table's state, at the end of
+    /// an erasure. A loss keeps those that the erasure cannot have `removed`, since its answers name them.
+    pub fn forget_unlisted_keys(&mut self, at: Snapshot, id: TableId, removed: &KeySet) {
+        let statuses = self.shards.0.get(&id).cloned().unwrap_or_default();
+        if let Some(homes) = self.homes.get_mut(&id) {
+            let listed = statuses.values().flat_map(|status| status.key_spans.listed.keys());
+            homes.keep_only_values(&self.membership.layout, listed);
+        }
+        let is_erased = |key: &ClusterKey| {
+            removed.may_have(key)
+                && !statuses.values().any(|it| it.key_spans.listed.contains_key(key))
+        };
+        let mut table = Table::clone(&self.definitions.catalog.tables[&id]);
+        for loss in &mut table.losses {
+            let zone_map = match loss {
+                Loss::Batches(lost) => &mut Arc::make_mut(lost).zone_map,
+                Loss::Inherited { rows: Some(lost), .. } => &mut lost.zone_map,
+                Loss::Inherited { .. } | Loss::Forgotten { .. } | Loss::Correction { .. } => {
+                    continue;
+                }
+            };
+            if zone_map.keys.values().is_some_and(|keys| keys.iter().any(is_erased)) {
+                zone_map.keys = KeySet::Any;
+            }
+        }
+        if table.losses != self.definitions.catalog.tables[&id].losses {
+            self.definitions.catalog_mut(at).tables.insert(id, Arc::new(table));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! What a rising watermark takes away.
+//!
+//! One step may expire millions of batches, and applying the log must not stop to read them. So a
+//! shard's batches are tallied as they arrive, in *TTL buckets* that will expire together, and a
+//! step only subtracts tallies. The records stay where they are, unseen, until they are swept.
+//!
+//! A table without a retention has TTL buckets too, one for each day, since it may be given one.
+//! After its retention has shrunk, a table has TTL buckets that are wider than the watermark's new
+//! steps. The watermark never cuts a tally in two, so it waits in front of such a TTL bucket until
+//! the leader has counted its batches again, and has it [split](Split).
+
+use std::{sync::Arc, time::Duration};
+
+use tallyfold_model::{
+    Alteration, Code, Error, Loss, Result, RetentionWatermark, Snapshot, Table, TableId,
+};
+
+use super::State;
+use crate::rules::{
+    command::{LossTtlBuckets, Split},
+    tallies::{ShardStatus, Tally, TtlBuckets},
+};
+
+impl State {
+    /// Where a table's limit belongs at the time `now`, if that is above where it is.
+    pub fn raised_limit(&self, table: &Table, now: i64) -> Option<RetentionWatermark> {
+        let mut limit = RetentionWatermark::at(now, table.spec.retention?);
+        while limit > table.limit {
+            let statuses = self.statuses(table.id).ok()?.chain(self.retracted.in_table(table.id));
+            let below = statuses.flat_map(|status| status.ages.ttl_buckets.range(..limit));
+            let cut = below.filter(|(_, ttl_bucket)| limit.0 <= ttl_bucket.newest_time);
+            match cut.map(|(&outlasts, _)| outlasts).min() {
+                Some(outlasts) => limit = outlasts,
+                None => return Some(limit),
+            }
+        }
+        None
+    }
+
+    /// Raises a table's limit to where it belongs at the time `now`, and its watermark past the
+    /// batches below that.
+    pub(super) fn expire(&mut self, at: Snapshot, id: TableId, now: i64) {
+        // The batches of an alteration's own snapshot are tallied by the steps from before it.
+        let table =
+            self.definitions.catalog.tables.get(&id).filter(|it| it.history.last_altered() < at);
+        let Some(table) = table else { return };
+        let Some(limit) = self.raised_limit(table, now) else { return };
+        self.expire_below(at, id, self.watermark_past_batches(table, limit), limit);
+    }
+
+    /// Gives a table, which must exist, a limit and a watermark that cut none of its TTL buckets.
+    pub fn expire_below(
+        &mut self,
+        at: Snapshot,
+        id: TableId,
+        watermark: RetentionWatermark,
+        limit: RetentionWatermark,
+    ) {
+        let table = Arc::new(Table {
+            watermark,
+            limit,
+            ..Table::clone(&self.definitions.catalog.tables[&id])
+        });
+        self.definitions.catalog_mut(at).tables.insert(id, table);
+        let statuses = self.shards.0.get_mut(&id).into_iter().chain(self.retracted.0.get_mut(&id));
+        for status in statuses.flat_map(|statuses| Arc::make_mut(statuses).values_mut()) {
+            if status.expire(at, watermark) {
+                self.last_discard = at;
+            }
+        }
+    }
+
+    /// Does nothing unless all that has happened to the TTL buckets since they were counted is that
+    /// batches have joined them. Losses go by TTL buckets too, so a new one counts as a change.
+    pub(super) fn split(&mut self, at: Snapshot, split: Split, losses: LossTtlBuckets) {
+        let Split { table, basis, shards, retracted } = split;
+        let is_unchanged = |status: Option<&ShardStatus>, wide: &TtlBuckets| {
+            let Some(ShardStatus { ages, .. }) = status else { return false };
+            let is_there = |(watermark, then): (_, &Tally)| {
+                let now = ages.ttl_buckets.get(watermark).copied().unwrap_or_default();
+                then.batches <= now.batches && then.rows <= now.rows
+            };
+            ages.last_expiry <= basis && wide.iter().all(is_there)
+        };
+        if basis < self.last_split.max(self.last_loss(table))
+            || !shards.iter().all(|(shard, wide, _)| is_unchanged(self.shards.of(*shard), wide))
+            || !retracted
+                .iter()
+                .all(|(shard, wide, _)| is_unchanged(self.retracted.of(*shard), wide))
+        {
+            return;
+        }
+        self.last_split = at;
+        for (nth, ttl_buckets) in losses {
+            let table = self.definitions.catalog_mut(at).tables.get_mut(&table).map(Arc::make_mut);
+            if let Some(Loss::Batches(loss)) = table.and_then(|table| table.losses.get_mut(nth)) {
+                Arc::make_mut(loss).ttl_buckets = ttl_buckets;
+            }
+        }
+        for (shard, wide, narrow) in shards {
+            self.shards.of_mut(shard).split(wide, narrow);
+        }
+        for (shard, wide, narrow) in retracted {
+            self.retracted.of_mut(shard).split(wide, narrow);
+        }
+    }
+
+    /// The lowest watermark under which the same batches have expired as under `limit`.
+    fn watermark_past_batches(
+        &self,
+        table: &Table,
+        limit: RetentionWatermark,
+    ) -> RetentionWatermark {
+        let statuses = self.statuses(table.id).into_iter().flatten();
+        let due = statuses.flat_map(|status| status.ages.ttl_buckets.range(..limit));
+        let newest =
+            due.map(|(_, ttl_bucket)| ttl_bucket.newest_time).max().zip(table.spec.retention);
+        let past =
+            newest.map(|(time, retention)| RetentionWatermark::over(time, retention).min(limit));
+        table.watermark.max(past.unwrap_or(RetentionWatermark::NONE))
+    }
+
+    /// Raises a watermark without any batch expiring, or fails.
+    pub(super) fn inherit_watermark(
+        &mut self,
+        at: Snapshot,
+        mut table: Table,
+        watermark: RetentionWatermark,
+    ) -> Result<()> {
+        if watermark <= table.watermark {
+            return Ok(());
+        }
+        let is_at_step = table
+            .spec
+            .retention
+            .is_some_and(|kept| RetentionWatermark::under(watermark.0, kept) == watermark);
+        let is_in_the_way = |status: &ShardStatus| match is_at_step {
+            true => status.ages.ttl_buckets.range(..watermark).next().is_some(),
+            false => status.batches > 0,
+        };
+        if self.statuses(table.id)?.any(is_in_the_way) {
+            let message = format!("{:?} has batches that this floor could cut", table.spec.name);
+            return Err(Error::new(Code::Conflict, message));
+        }
+        if !is_at_step {
+            // Only another retention leaves a watermark between two steps, so it is recorded as
+            // left by one.
+            let unchanged = Alteration::between(&table.spec, &table.spec, at, watermark);
+            let alteration = Alteration { former_retention: Some(Duration::ZERO), ..unchanged };
+            table.history.alterations.push(Arc::new(alteration));
+        }
+        table.watermark = watermark;
+        table.limit = table.limit.max(watermark);
+        self.definitions.catalog_mut(at).tables.insert(table.id, Arc::new(table));
+        Ok(())
+    }
+}

@@ -1,0 +1,282 @@
+//! Takes all the steps of a transaction, or none.
+
+use std::collections::BTreeMap;
+
+use tallyfold_model::{Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId, ViewId};
+
+use super::State;
+use crate::rules::{
+    alter::AlterTable,
+    commit::Commit,
+    records::{Record, Records},
+    refusals::{conflict, too_old},
+    staged::{Staged, taken, unusable},
+    step::{CountedRows, FIRST_PENDING_ID, Step},
+};
+
+impl State {
+    /// Takes all the steps and counts all the batches, or does nothing. `now_micros` is given if a
+    /// step [needs it](Step::needs_clock).
+    pub(super) fn transact(
+        &mut self,
+        at: Snapshot,
+        steps: &[Step],
+        staged: Staged,
+        now_micros: Option<i64>,
+        records: &mut impl Records,
+    ) -> Result<()> {
+        steps.iter().try_for_each(|step| self.check_removal(at, step))?;
+        let mut draft = self.clone();
+        draft.take_steps(at, steps, &staged.reserved, now_micros)?;
+        draft.definitions.require_space(&self.definitions.catalog)?;
+        draft.definitions.note_ddl(at, &self.definitions.catalog);
+        for (shard, record) in draft.count_staged(at, staged.commits)? {
+            records.add(shard, record);
+        }
+        *self = draft;
+        Ok(())
+    }
+
+    pub fn take_steps(
+        &mut self,
+        at: Snapshot,
+        steps: &[Step],
+        reserved: &BTreeMap<TableId, TableId>,
+        now_micros: Option<i64>,
+    ) -> Result<()> {
+        // Each step that creates something takes the next id, so pending ids map to ids in order.
+        let first_id = self.definitions.names_made;
+        let resolve = |id: u32| match (reserved.get(&TableId(id)), id.checked_sub(FIRST_PENDING_ID))
+        {
+            (Some(reserved), _) => reserved.0,
+            (None, Some(nth)) => first_id.saturating_add(nth),
+            (None, None) => id,
+        };
+        let before = self.definitions.catalog.clone();
+        for step in steps.iter().cloned() {
+            if let Some((id, name)) = step.target() {
+                self.definitions.require_named(TableId(resolve(id.0)), name)?;
+            }
+            match step {
+                Step::CreateTable(spec) => {
+                    self.definitions.require_free(&spec.name)?;
+                    let limit = now_micros.zip(spec.retention);
+                    let limit = limit.map_or(RetentionWatermark::NONE, |(now, kept)| {
+                        RetentionWatermark::at(now, kept)
+                    });
+                    match reserved
+                        .get(&TableId(FIRST_PENDING_ID + (self.definitions.names_made - first_id)))
+                    {
+                        Some(&id) => {
+                            self.definitions.next_id();
+                            self.definitions.create_reserved(at, id, spec, limit)?;
+                        }
+                        None => self.definitions.create_table(at, spec, limit)?,
+                    }
+                }
+                Step::DropTable { id, name } => {
+                    let id = TableId(resolve(id.0));
+                    if !self.definitions.catalog.tables.contains_key(&id) {
+                        return Err(conflict(format!("dropped the table {name:?}")));
+                    }
+                    self.drop_table(at, id);
+                }
+                Step::SoftDropTable { id, name, grace } => {
+                    let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
+                    let now_micros = self.time.start_of_grace(now_micros.unwrap_or(i64::MAX));
+                    self.definitions.soft_drop(at, id, now_micros, grace);
+                }
+                Step::UndropTable { id, name } => {
+                    self.definitions.undrop(at, TableId(resolve(id.0)), &name)?
+                }
+                Step::AlterTable(alter) => {
+                    let id = TableId(resolve(alter.id.0));
+                    self.definitions.alter_table(at, AlterTable { id, ..alter }, now_micros)?;
+                }
+                Step::Unchanged { id, name, since } => {
+                    if self.has_changed(id, since) {
+                        return Err(conflict(format!("changed the rows of {name:?}")));
+                    }
+                }
+                Step::NoLoss { id, name, since } => {
+                    if since < self.last_loss(id) {
+                        return Err(conflict(format!("given up or corrected rows of {name:?}")));
+                    }
+                }
+                Step::SameNames { names, since } => {
+                    self.definitions.require_same_names(&names, since)?
+                }
+                Step::SameDependencies(dependencies) => {
+                    dependencies.check(&self.definitions.catalog)?
+                }
+                // Nobody can drop the tables that abandoned transactions have reserved.
+                Step::CatalogWithin(bytes) => {
+                    self.definitions.require_memory(&before, bytes, |table| {
+                        table.history.hidden.is_none() || table.dropped_views().is_some()
+                    })?
+                }
+                Step::Insert { id, name } => {
+                    self.definitions.require_visible(TableId(resolve(id.0)), &name)?;
+                }
+                Step::CreateView { name, table, alterations, select } => {
+                    let table = self
+                        .definitions
+                        .require_unaltered(TableId(resolve(table.0)), alterations, &name)?
+                        .id;
+                    self.definitions.require_free(&name)?;
+                    self.definitions.create_view(at, name, table, select)?;
+                }
+                Step::Delete { id, name, predicate } => {
+                    let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
+                    self.delete(at, id, predicate.map(|it| (it, at.previous())))?;
+                }
+                Step::DeleteCounted(CountedRows { id, name, predicate, are_all, through }) => {
+                    let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
+                    let truncates = are_all && !self.has_batches_after(id, through);
+                    self.delete(at, id, (!truncates).then_some((predicate, through)))?;
+                }
+                Step::Truncate { id, name, .. } => {
+                    let id = self.definitions.require_visible(TableId(resolve(id.0)), &name)?.id;
+                    self.delete(at, id, None)?;
+                }
+                Step::DropView { id, name } => {
+                    let id = ViewId(resolve(id.0));
+                    if self.definitions.catalog.views.contains_key(&id) {
+                        self.definitions.drop_view(at, id);
+                    } else if self
+                        .definitions
+                        .catalog_mut(at)
+                        .plain_views
+                        .remove(&name)
+                        .is_none_or(|it| it.id != id)
+                    {
+                        return Err(conflict(format!("dropped the view {name:?}")));
+                    }
+                }
+                Step::CreatePlainView { name, select, or_replace } => {
+                    if or_replace {
+                        self.definitions.catalog_mut(at).plain_views.remove(&name);
+                    }
+                    self.definitions.require_free(&name)?;
+                    self.definitions.create_plain_view(at, name, select)?;
+                }
+                Step::Advance { advance, name, alterations } => {
+                    self.definitions.require_unaltered(advance.table, alterations, &name)?;
+                    self.offsets.advance_once(at, advance, &self.definitions.catalog)?;
+                }
+                Step::InheritWatermark { id, name, watermark } => {
+                    let table = self.definitions.require_visible(id, &name)?.clone();
+                    self.inherit_watermark(at, table, watermark)?;
+                }
+                Step::DropPlainView(name) => {
+                    if self.definitions.catalog_mut(at).plain_views.remove(&name).is_none() {
+                        return Err(conflict(format!("dropped the view {name:?}")));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails a removal that would take other rows than its statement saw.
+    fn check_removal(&self, at: Snapshot, step: &Step) -> Result<()> {
+        match step {
+            Step::DeleteCounted(rows) if self.removals.may_have_deleted(rows) => {
+                Err(conflict(format!("deleted rows from {:?}", rows.name)))
+            }
+            // A truncation spares its own snapshot, which an earlier command of the entry may share.
+            Step::Truncate { id, name, since }
+                if self.has_batches_after(*id, since.unwrap_or(at.previous())) =>
+            {
+                let mut error = conflict(format!("added rows to {name:?}"));
+                error.message += "; unlike TRUNCATE, DELETE can leave such rows where they are";
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn has_batches_after(&self, id: TableId, snapshot: Snapshot) -> bool {
+        self.statuses(id).is_ok_and(|mut all| all.any(|status| status.changed > snapshot))
+    }
+
+    /// Whether a table has gained or lost rows since a snapshot, or has been dropped.
+    fn has_changed(&self, id: TableId, since: Snapshot) -> bool {
+        self.was_written_since(id, since)
+            || self.statuses(id).is_ok_and(|mut all| all.any(|it| it.ages.last_expiry > since))
+    }
+
+    /// The same, leaving the rows aside that have expired.
+    pub fn was_written_since(&self, id: TableId, since: Snapshot) -> bool {
+        let hidden = self
+            .definitions
+            .catalog
+            .tables
+            .get(&id)
+            .and_then(|table| table.history.hidden.as_ref());
+        hidden.is_some_and(|hidden| hidden.since > since)
+            || self.last_removal(id) > since
+            || self.statuses(id).map_or(true, |mut all| all.any(|it| it.changed > since))
+    }
+
+    /// Refuses a transaction's batches if another writer has used one of their identities. The outer
+    /// result fails only if `records` cannot be read.
+    pub(super) fn check_identities(
+        &self,
+        staged: &Staged,
+        records: &impl Records,
+    ) -> Result<Result<()>> {
+        for Commit { shard, batch, .. } in &staged.commits {
+            if self.find_open(shard.table, batch, records)?.is_some() {
+                return Ok(Err(taken(batch)));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Whether a batch from after `checked` may have been sealed under one of their identities.
+    pub(super) fn has_sealed_since(&self, staged: &Staged, checked: Snapshot) -> bool {
+        staged.commits.iter().any(|commit| checked < self.seals.horizon(commit.shard.table))
+    }
+
+    /// Counts a transaction's batches, after its steps, and gives their records.
+    pub(super) fn count_staged(
+        &mut self,
+        at: Snapshot,
+        commits: Vec<Commit>,
+    ) -> Result<Vec<(Shard, Record)>> {
+        let mut records = Vec::new();
+        for commit in commits {
+            // The steps have shown that the table existed, so this transaction has purged it.
+            let Some(table) = self.definitions.catalog.tables.get(&commit.shard.table).cloned()
+            else {
+                continue;
+            };
+            if table.limit.is_above(commit.zone_map.times) {
+                return Err(too_old(&table));
+            }
+            if !self.fences.admits(commit.attempt) {
+                return Err(unusable("its gateway was taken for dead"));
+            }
+            let partition = self.membership.layout.partitions.get(&commit.shard.partition);
+            if partition.is_none_or(|partition| partition.epoch != commit.epoch) {
+                return Err(unusable("a partition has moved to other workers"));
+            }
+            records.push((commit.shard, self.count_batch(at, &table, commit)));
+        }
+        Ok(records)
+    }
+
+    /// Nothing is recorded for a table that has never had a batch.
+    fn delete(
+        &mut self,
+        at: Snapshot,
+        table: TableId,
+        rows: Option<(Predicate, Snapshot)>,
+    ) -> Result<()> {
+        match self.shards.0.contains_key(&table) {
+            true => self.removals.delete(at, table, rows),
+            false => Ok(()),
+        }
+    }
+}
