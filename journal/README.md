@@ -70,6 +70,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [security.md](security.md): Doors and keys
 - [segments.md](segments.md): Dense segments, and the scan over them
 - [session-zones.md](session-zones.md): The session's time zone
+- [shard-changes.md](shard-changes.md): One type for a change to a shard
 - [shipping-files.md](shipping-files.md): Repair ships files
 - [shuffle.md](shuffle.md): Tree against shuffle
 - [sketches.md](sketches.md): Sketches: keeping 2%, 1% and 0.1%

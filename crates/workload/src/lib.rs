@@ -10,5 +10,3 @@ pub mod faults;
 pub mod greedy;
 pub mod meters;
 pub mod postgres;
-
-pub use tallyfold_client as client;

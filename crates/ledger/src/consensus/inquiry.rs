@@ -1,13 +1,13 @@
 //! A voter that has restarted makes sure that the ledger has forgotten nothing, before it takes part.
 //!
 //! If enough voters have kept running, they [vouch](super::returning::is_vouched_for) for its
-//! floor. That is any ordinary restart, and costs no time. Otherwise several disks may be old, so
+//! target. That is any ordinary restart, and costs no time. Otherwise several disks may be old, so
 //! it asks every member what it has [seen](crate::high_water_mark), and stays suspect until
-//! [enough](are_enough) have answered and the floor has all that they saw. Old disks thus elect
+//! [enough](are_enough) have answered and the target has all that they saw. Old disks thus elect
 //! nobody and write nothing, and the ledger goes on by itself when a voter with the true log
 //! returns. Only an operator can end the wait otherwise.
 //!
-//! A bare majority of the voters has no floor yet, and waits for another voter. That wait is announced
+//! A bare majority of the voters has no target yet, and waits for another voter. That wait is announced
 //! and ended in the same way.
 //!
 //! An observer that comes later is heard when it comes, and stops the ledger by an entry of the
@@ -337,7 +337,7 @@ pub(super) struct Inquiry {
 
 /// How a voter may go on, once its inquiry has ended.
 struct Clearance {
-    floor: Option<LogId>,
+    target: Option<LogId>,
     /// If some replica may have another history, how many losses the ledger has then accepted.
     leap_past_losses: Option<u32>,
 }
@@ -351,29 +351,29 @@ impl Inquiry {
         incarnation: &Incarnation,
         reports: &BTreeMap<NodeId, Report>,
     ) {
-        if let Some((floor, unheard)) = awaited_by_majority(node.config.me.id, reports)
+        if let Some((target, unheard)) = awaited_by_majority(node.config.me.id, reports)
             && self.began.get_or_insert_with(Instant::now).elapsed() >= PATIENCE
             && !incarnation.may_go_on.load(Relaxed)
         {
-            self.hear_members(node, incarnation, reports, floor, &unheard).await;
+            self.hear_members(node, incarnation, reports, target, &unheard).await;
         }
     }
 
-    /// Takes a poll's verdict, and gives the ballot and the floor with which this voter may return.
+    /// Takes a poll's verdict, and gives the ballot and the target with which this voter may return.
     pub async fn clear(
         &mut self,
         node: &Node,
         incarnation: &Incarnation,
         reports: &BTreeMap<NodeId, Report>,
         ballot: Ballot,
-        floor: Option<LogId>,
+        target: Option<LogId>,
     ) -> Option<(Ballot, Option<LogId>)> {
-        let Clearance { floor, leap_past_losses } =
-            self.hear_members(node, incarnation, reports, floor, &BTreeSet::new()).await?;
-        let Some(losses) = leap_past_losses else { return Some((ballot, floor)) };
+        let Clearance { target, leap_past_losses } =
+            self.hear_members(node, incarnation, reports, target, &BTreeSet::new()).await?;
+        let Some(losses) = leap_past_losses else { return Some((ballot, target)) };
         let next = leap(ballot.term, losses, node.host.wall_clock_micros());
         let term = *self.leap.get_or_insert(next);
-        Some((ballot.max(Ballot { term, node_id: node.config.me.id }), floor))
+        Some((ballot.max(Ballot { term, node_id: node.config.me.id }), target))
     }
 
     /// Asks the members once more. While it must wait for any, or for `unheard_voters`, it tells all
@@ -383,18 +383,18 @@ impl Inquiry {
         node: &Node,
         incarnation: &Incarnation,
         reports: &BTreeMap<NodeId, Report>,
-        floor: Option<LogId>,
+        target: Option<LogId>,
         unheard_voters: &BTreeSet<NodeId>,
     ) -> Option<Clearance> {
         let me = node.config.me.id;
         let began = *self.began.get_or_insert_with(Instant::now);
-        let holders = reports.iter().filter(|(_, report)| report.last == floor);
+        let holders = reports.iter().filter(|(_, report)| report.last == target);
         let (&holder, report) = holders.max_by_key(|&(&holder, _)| holder == me)?;
         let prospect = node.cluster.call(holder, Foresee, APPEAL_TIMEOUT).await.ok();
-        let Prospect { last, layout, timeline_ids } = prospect.filter(|it| it.last >= floor)?;
+        let Prospect { last, layout, timeline_ids } = prospect.filter(|it| it.last >= target)?;
         node.cluster.learn(&layout);
 
-        // Only what was seen before the poll must be in the floor. The ledger may be in service.
+        // Only what was seen before the poll must be in the target. The ledger may be in service.
         let missing = self.lacking_in(&timeline_ids);
         self.ask(node, incarnation, &layout).await;
         let lacks = self.lacking_in(&timeline_ids).is_some();
@@ -434,7 +434,7 @@ impl Inquiry {
         let may_fork = lacks || silent.iter().any(|id| layout.members[id].roles.keeps_ledger());
         let accepted = self.seen.values().map(|seen| seen.losses).max().unwrap_or(0);
         let losses = accepted.saturating_add(lacks.into());
-        Some(Clearance { floor: last, leap_past_losses: may_fork.then_some(losses) })
+        Some(Clearance { target: last, leap_past_losses: may_fork.then_some(losses) })
     }
 
     fn lacking_in(&self, timeline_ids: &TimelineHistory) -> Option<Testimony> {

@@ -7,7 +7,7 @@
 //! 2. Its former self may have acknowledged an entry that so far only a leader holds. So those it
 //!    hears must all have reached one ballot, which shuts out earlier leaders, and that ballot's
 //!    owner must be among them. If the owner is silent, it moves them to a new ballot of its own.
-//! 3. It takes that ballot, and the best log among the voters becomes its *floor*. Until its own log is
+//! 3. It takes that ballot, and the best log among the voters becomes its *target*. Until its own log is
 //!    as good, it does not campaign, and votes only for a candidate whose log is.
 //!
 //! Its former self may also have voted for a candidate that nobody else has heard of yet. The
@@ -18,7 +18,7 @@
 //! observer: it hears out whoever answers, and [`super::sole_voter`] sees to it that somebody does.
 //!
 //! Otherwise this holds while one voter at a time has lost anything, or while those that have lost nothing
-//! [vouch](is_vouched_for) for the floor. If they do not, an `inquiry` follows. Two models in the tests
+//! [vouch](is_vouched_for) for the target. If they do not, an `inquiry` follows. Two models in the tests
 //! check it.
 //!
 //! Step 1 asks for more than a majority where the voters are odd in number: two of three must hear from the
@@ -85,7 +85,7 @@ pub(super) enum Verdict {
     /// Ask again, and have them take this ballot first.
     Raise(Ballot),
     /// Take the ballot, and take part.
-    Return { ballot: Ballot, floor: Option<LogId> },
+    Return { ballot: Ballot, target: Option<LogId> },
 }
 
 /// The report with the best log, unless even that names no voters.
@@ -119,7 +119,7 @@ pub(super) fn judge(me: NodeId, reports: &BTreeMap<NodeId, Report>, own_disk: Ow
         return Verdict::Wait;
     }
     // Any report may be left out, as if it had not come. The log of one that cannot lead, such as a
-    // leader that has just lost its vote, could set a floor that no candidate ever reaches.
+    // leader that has just lost its vote, could set a target that no candidate ever reaches.
     let mut voting = reports.clone();
     voting.retain(|&node, _| best.names(node) || node == me);
     // Their own logs may still name voters that have left. But the best log ends that change only once
@@ -187,14 +187,14 @@ fn weigh(
         let ballot = Ballot { term: top.term + 1, node_id: me };
         // A sole voter has nobody to move but itself.
         if is_alone(me, reports) {
-            Verdict::Return { ballot, floor: best.last }
+            Verdict::Return { ballot, target: best.last }
         } else {
             Verdict::Raise(ballot)
         }
     } else if !enough(&|report| report.ballot == Some(top)) {
         Verdict::Raise(top)
     } else {
-        Verdict::Return { ballot: top, floor: best.last }
+        Verdict::Return { ballot: top, target: best.last }
     }
 }
 

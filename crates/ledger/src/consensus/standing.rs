@@ -25,7 +25,7 @@ use super::{
 use crate::{cluster::message, node::Node};
 
 const PAUSE_MS: u64 = 100;
-/// The log that set the floor may never be committed, so a replica that stays below it asks again.
+/// The log that set the target may never be committed, so a replica that stays below it asks again.
 const REPOLL_AFTER: Duration = Duration::from_secs(1);
 
 /// Long enough for a raised ballot to be synced.
@@ -58,7 +58,9 @@ impl Incarnation {
     pub(super) fn may_vote_for(&self, last: Option<LogId>) -> Result<()> {
         self.may_follow()?;
         match *self.standing.lock() {
-            Standing::Behind(floor) if last < floor => Err(Error::unavailable("still catching up")),
+            Standing::Behind(target) if last < target => {
+                Err(Error::unavailable("still catching up"))
+            }
             _ => Ok(()),
         }
     }
@@ -79,14 +81,14 @@ impl Incarnation {
         Ok(())
     }
 
-    /// Takes a ballot and a floor, and says whether it soon reaches that.
-    async fn catch_up(&self, ballot: Ballot, floor: Option<LogId>) -> Result<bool> {
+    /// Takes a ballot and a target, and says whether it soon reaches that.
+    async fn catch_up(&self, ballot: Ballot, target: Option<LogId>) -> Result<bool> {
         self.raise(ballot).await?;
         if self.log.ballot() < Some(ballot) {
             return Ok(false);
         }
-        *self.standing.lock() = Standing::Behind(floor);
-        Ok(timeout(REPOLL_AFTER, self.log.synced(floor)).await.is_ok())
+        *self.standing.lock() = Standing::Behind(target);
+        Ok(timeout(REPOLL_AFTER, self.log.synced(target)).await.is_ok())
     }
 
     async fn report(&self, node: &Node) -> Result<Polled> {
@@ -228,18 +230,18 @@ pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<
                     continue;
                 }
             }
-            Verdict::Return { floor, .. }
-                if floor <= incarnation.log.last()
+            Verdict::Return { target, .. }
+                if target <= incarnation.log.last()
                     && !has_listened(node, incarnation, began).await? => {}
-            Verdict::Return { ballot, floor } => {
+            Verdict::Return { ballot, target } => {
                 let cleared = match unvouched {
                     Some(reports) => {
-                        inquiry.clear(node, incarnation, &reports, ballot, floor).await
+                        inquiry.clear(node, incarnation, &reports, ballot, target).await
                     }
-                    None => Some((ballot, floor)),
+                    None => Some((ballot, target)),
                 };
-                if let Some((ballot, floor)) = cleared
-                    && incarnation.catch_up(ballot, floor).await?
+                if let Some((ballot, target)) = cleared
+                    && incarnation.catch_up(ballot, target).await?
                 {
                     break;
                 }

@@ -17,7 +17,7 @@ enum Voter {
     Suspect {
         has_entry: bool,
     },
-    /// It lacks the entry, and has it as its floor.
+    /// It lacks the entry, and has it as its target.
     Behind,
     Sound {
         has_entry: bool,
@@ -62,8 +62,8 @@ struct Amnesia {
 }
 
 impl Amnesia {
-    /// The floor with which a voter returns: whether that has the entry.
-    fn floor(&self, world: &[Voter], voter: usize, heard: u32) -> Option<bool> {
+    /// The target with which a voter returns: whether that has the entry.
+    fn target(&self, world: &[Voter], voter: usize, heard: u32) -> Option<bool> {
         let me = NodeId(voter as u32);
         let ballot = Ballot { term: 1, node_id: me };
         let end = |has_entry: bool| Some(LogId::new(ballot, has_entry.into()));
@@ -77,10 +77,10 @@ impl Amnesia {
                 .then_some((node, Report { ballot: Some(ballot), last, voters, remembers }))
         };
         let reports = voters.iter().zip(world).filter_map(report).collect();
-        let Verdict::Return { floor, .. } = judge(me, &reports, OwnDisk::Suspect) else {
+        let Verdict::Return { target, .. } = judge(me, &reports, OwnDisk::Suspect) else {
             return None;
         };
-        let has_entry = floor == end(true);
+        let has_entry = target == end(true);
 
         let silent =
             Vec::from_iter(self.layout.members.keys().copied().filter(|&it| !is_heard(it)));
@@ -129,7 +129,7 @@ impl Model for Amnesia {
             }
             Step::Return { voter, heard } => {
                 let has_entry = world[voter].has_entry();
-                let is_behind = self.floor(world, voter, heard)? && !has_entry;
+                let is_behind = self.target(world, voter, heard)? && !has_entry;
                 next[voter] = if is_behind { Voter::Behind } else { Voter::Sound { has_entry } };
             }
             Step::CatchUp(voter) => next[voter] = Voter::Sound { has_entry: true },

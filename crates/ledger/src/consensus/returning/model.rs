@@ -95,7 +95,7 @@ enum Stage {
         raise: Option<Rank>,
     },
     Back {
-        floor: End,
+        target: End,
     },
 }
 
@@ -135,7 +135,7 @@ pub enum Rule {
     Whole,
     None,
     NoRaise,
-    NoFloor,
+    NoTarget,
     AskOnce,
     NoJoint,
     /// An operator has the voter trust its disk, which has in fact lost nothing.
@@ -199,11 +199,11 @@ impl Raft {
     }
 
     /// The worst log that a voter may vote for, or `None` while it may do nothing at all.
-    fn floor(&self, world: &World, voter: usize) -> Option<End> {
+    fn target(&self, world: &World, voter: usize) -> Option<End> {
         let own = world.last(world.voters[voter].disk.log);
         match world.stage {
             Stage::Polling { .. } if voter == self.forgetful => None,
-            Stage::Back { floor } if voter == self.forgetful => Some(floor.max(own)),
+            Stage::Back { target } if voter == self.forgetful => Some(target.max(own)),
             _ => Some(own),
         }
     }
@@ -243,13 +243,14 @@ impl Raft {
     fn may_campaign(&self, world: &World, replica: usize) -> bool {
         let Voter { role, disk, .. } = world.voters[replica];
         let last = world.last(disk.log);
-        self.floor(world, replica) == Some(last) && (role, last.1) != (VoterRole::Joins, Phase::Old)
+        self.target(world, replica) == Some(last)
+            && (role, last.1) != (VoterRole::Joins, Phase::Old)
     }
 
     /// Whether a replica would win, if it campaigned now under a ballot above all others.
     fn could_win(&self, world: &World, replica: usize) -> bool {
         let last = world.last(world.voters[replica].disk.log);
-        let grants = |voter| self.floor(world, voter).is_some_and(|floor| floor <= last);
+        let grants = |voter| self.target(world, voter).is_some_and(|target| target <= last);
         self.may_campaign(world, replica) && world.quorum(last.1, |voter, _| grants(voter))
     }
 
@@ -268,7 +269,7 @@ impl Raft {
             Step::Vote { candidate, voter } => {
                 let (rank, campaign) = (world.rank(candidate), world.campaigns[candidate]);
                 only_if(campaign.term > 0 && rank >= world.voters[voter].disk.ballot)?;
-                only_if(world.last(campaign.log) >= self.floor(world, voter)?)?;
+                only_if(world.last(campaign.log) >= self.target(world, voter)?)?;
                 let again = self.rule == Rule::AskOnce || world.is_backed(candidate, 1);
                 let Voter { disk, votes, .. } = &mut world.voters[voter];
                 disk.ballot = rank;
@@ -283,7 +284,7 @@ impl Raft {
             Step::Append { leader, voter, through } => {
                 let (ballot, mut log) = (world.rank(leader), world.campaigns[leader].log);
                 only_if(ballot >= world.voters[voter].disk.ballot)?;
-                self.floor(world, voter)?;
+                self.target(world, voter)?;
                 let Voter { disk, acknowledged, .. } = &mut world.voters[voter];
                 log[leader] = disk.log[leader].max(Some(through));
                 *disk = Disk { ballot, log };
@@ -320,7 +321,7 @@ impl Raft {
                     campaign.abandoned = true;
                 }
                 world.stage = match self.rule {
-                    Rule::None => Stage::Back { floor: End::default() },
+                    Rule::None => Stage::Back { target: End::default() },
                     _ => Stage::Polling { raise: None },
                 };
             }
@@ -342,8 +343,8 @@ impl Raft {
                 let rank = |ballot: Ballot| (ballot.term as u8, ballot.node_id.0 as u8);
                 let reports = || world.voters.iter().filter_map(|voter| voter.reported);
                 let end = |id: LogId| (rank(id.leader_id), PHASES[id.index as usize]);
-                let (ballot, floor) = match self.verdict(world) {
-                    Verdict::Return { ballot, floor } => (rank(ballot), end(floor?)),
+                let (ballot, target) = match self.verdict(world) {
+                    Verdict::Return { ballot, target } => (rank(ballot), end(target?)),
                     Verdict::Raise(_) if self.rule == Rule::NoRaise => (
                         reports().map(|disk| disk.ballot).max()?,
                         reports().map(|disk| world.last(disk.log)).max()?,
@@ -356,8 +357,8 @@ impl Raft {
                     }
                     _ => return None,
                 };
-                let floor = if self.rule == Rule::NoFloor { End::default() } else { floor };
-                world.stage = Stage::Back { floor };
+                let target = if self.rule == Rule::NoTarget { End::default() } else { target };
+                world.stage = Stage::Back { target };
                 world.voters[me].disk.ballot = world.voters[me].disk.ballot.max(ballot);
                 world.voters.iter_mut().for_each(|voter| voter.reported = None);
             }
@@ -436,7 +437,8 @@ impl Model for Raft {
             })
         };
         let carries_on = |raft: &Self, world: &World| {
-            let caught_up = matches!(world.stage, Stage::Back { floor } if floor > End::default());
+            let caught_up =
+                matches!(world.stage, Stage::Back { target } if target > End::default());
             caught_up && world.campaigns.iter().all(|it| it.committed == Some(raft.goal()))
         };
         vec![

@@ -116,7 +116,7 @@ fn a_sole_voter_that_gains_others_may_be_wiped_but_not_rolled_back_out_of_their_
 fn a_commit_is_lost_without_the_rule_or_any_part_of_it() {
     for (roles, rule) in [
         ("===", Rule::None),
-        ("===", Rule::NoFloor),
+        ("===", Rule::NoTarget),
         ("=====", Rule::NoRaise),
         ("=====", Rule::AskOnce),
         ("===-", Rule::None),
@@ -170,7 +170,7 @@ fn after_a_leader_left(voters: &[u32], ballot: Ballot) -> BTreeMap<NodeId, Repor
 #[test]
 fn a_leader_that_has_lost_its_vote_is_shut_out_and_sets_no_floor() {
     let [former, own] = [(1, 9), (2, 0)].map(|(term, id)| Ballot { term, node_id: NodeId(id) });
-    let back = Verdict::Return { ballot: own, floor: Some(LogId::new(former, 7)) };
+    let back = Verdict::Return { ballot: own, target: Some(LogId::new(former, 7)) };
     assert_eq!(
         judge(NodeId(0), &after_a_leader_left(&[0, 1, 2], former), Suspect),
         Verdict::Raise(own)
@@ -198,6 +198,6 @@ fn the_end_of_a_change_that_no_voter_holds_sets_no_floor() {
             (NodeId(2), report(None, &[])),
         ]);
         reports.insert(NodeId(holder), report(at(8), &[&[0, 2]]));
-        assert_eq!(judge(NodeId(2), &reports, Suspect), Verdict::Return { ballot, floor: at(7) });
+        assert_eq!(judge(NodeId(2), &reports, Suspect), Verdict::Return { ballot, target: at(7) });
     }
 }
