@@ -7,7 +7,7 @@ import subprocess
 
 import pyarrow as pa
 import pyarrow.parquet as parquet
-from lab import BINARY, Cluster
+from lab import Cluster
 
 from ..queries import EVERY_COLUMN, census, sql_of
 from ..rows import TABLES, TABLES_WITH_REMOVALS, body_of, first_names
@@ -28,7 +28,7 @@ class Archivist(Client):
     def run_command(self, *words):
         """What it said if it failed, and else None."""
         try:
-            done = subprocess.run([BINARY, *map(str, words)], capture_output=True, text=True, timeout=COMMAND_S)
+            done = subprocess.run([self.stage.binary, *map(str, words)], capture_output=True, text=True, timeout=COMMAND_S)
         except subprocess.TimeoutExpired:
             return f"it did not end in {COMMAND_S} s"
         return f"{done.returncode}: {done.stderr.strip()[-600:]}" if done.returncode else None

@@ -1,8 +1,6 @@
 """Clients that run `tallyfold load` and `tallyfold verify` under the faults, and kill them now and then."""
 import subprocess
 
-from lab import BINARY
-
 from .client import Client
 
 COMMAND_S = 15
@@ -19,7 +17,7 @@ class ToolUser(Client):
         """Its event, whose `exit` is None if it was killed."""
         with self.record.timed("tool", verb=verb, exit=None, printed="") as event:
             try:
-                done = subprocess.run(list(map(str, [BINARY, verb, *words, *self.access_words()])), capture_output=True, text=True, timeout=patience_s)
+                done = subprocess.run(list(map(str, [self.stage.binary, verb, *words, *self.access_words()])), capture_output=True, text=True, timeout=patience_s)
                 event.update(exit=done.returncode, printed=done.stdout[-1000:] + done.stderr[-600:])
             except subprocess.TimeoutExpired:
                 pass
