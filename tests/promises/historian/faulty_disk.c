@@ -15,7 +15,7 @@
 #define TICK_MS 5
 
 /* stage.py has the same fields, and says what they mean. */
-static volatile struct { unsigned failing_percent, failed_reads, held_percent, held_ms, salt, held_syncs, syncs_to_live, has_crashed; } *dial;
+static volatile struct { unsigned failing_percent, failed_reads, held_percent, held_ms, salt, holds_only_logs, held_syncs, syncs_to_live, has_crashed; } *dial;
 static const char *folder;
 static ssize_t (*real_read)(int, void *, size_t);
 static ssize_t (*real_pread64)(int, void *, size_t, off64_t);
@@ -45,9 +45,9 @@ static int fails(int fd) {
     return 1;
 }
 
-/* Nodes that have the same salt hold back the same files. */
 static int is_held(const char *name) {
     unsigned hash = dial->salt;
+    if (dial->holds_only_logs && !strstr(name, "/log/")) return 0;
     while (*name) hash = (hash ^ *name++) * 16777619;
     return (hash >> 8) % 100 < dial->held_percent;
 }
