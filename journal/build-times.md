@@ -69,3 +69,7 @@ The outside suites take 204 s one after another, so running them side by side sa
 
 **Nextest was not taken.** CI must run the README's command anyway, and all executables but four now end within seconds.
 **Nor do the outside suites run beside `cargo test`.** That would save 81 s, but they have real clocks, and it takes every core.
+
+## On an idle machine
+
+One cold release build each, on another machine of 32 AMD EPYC cores: `febcaf38` took 551 s, and `39d35c82` took 377 s. So the mark of five minutes is missed, and the estimate of 210 to 270 s was too low.

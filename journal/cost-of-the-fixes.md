@@ -114,3 +114,20 @@ The bytes rose by 3.3 KB/s. The medians of their parts rose by 1.6 for queries, 
 
 The host was quiet but for the last run of `1f79756`. Pair by pair, the nodes' CPU rose by 27%, 30% and 31%.
 `910ab17` did not run beside them, so these runs do not show how much of the step from 26% to 31% is due to the fixes after it.
+
+## From febcaf38 to 39d35c82
+
+The two ran in turn on an otherwise idle machine of 32 AMD EPYC cores: `tallyfold bench --scale small --phases everything --seconds 60`, with the seeds 910001 to 910003. All six runs count.
+
+| | `febcaf38` | `39d35c82` |
+| --- | --- | --- |
+| all bytes, KB/s | 199.6, 200.8, 199.5 | 196.8, 198.2, 198.2 |
+| cores in use | 2.30, 2.72, 2.43 | 2.09, 2.21, 2.17 |
+| memory of the mean node, MB | 126, 125, 126 | 120, 123, 121 |
+| a stored row, B | 1.93, 1.93, 1.96 | 1.96, 1.94, 1.94 |
+| p99 of writes, ms | 51.4, 54.1, 52.2 | 50.7, 51.3, 51.1 |
+| the slowest write | 62, 81, 78 | 79, 129, 84 |
+| p99 of the slowest dashboard | 54.5, 60.2, 55.8 | 54.8, 54.6, 55.7 |
+| p99 of Q5 | 104, 108, 110 | 103, 110, 101 |
+
+The gain in CPU is within the older commit's own range. The slowest write is slower in all three pairs, which was not traced.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
-use tallyfold_model::{Entry, Member, Result, Shard, Snapshot, Span, Table};
+use tallyfold_model::{Entry, Error, Member, Result, Shard, Snapshot, Span, Table};
 use tokio::time::sleep;
 
 use self::old_rows::OldRows;
@@ -34,6 +34,8 @@ const OLD_ROOT: &str = "shards-migrating";
 /// An empty file in a store that has been migrated. Without it, an old segment that is put back in the
 /// place of the only new one would pass for a whole old store.
 const MIGRATED: &str = "migrated";
+/// A file that a worker writes before its first table, and that no earlier release has.
+const LINEAGE: &str = "lineage";
 /// The beginnings of the names of what has been worked out from rows, and is made again.
 const CACHES: [&str; 2] = ["directories", "delta-bases"];
 const PAGE_ENTRIES: usize = 8192;
@@ -111,16 +113,7 @@ pub fn move_old_store(host: &Host) -> Result<bool> {
     if names.iter().any(|name| name == OLD_ROOT) {
         return Ok(true);
     }
-    if host.list(FORMER_ROOT)?.iter().any(|name| name == MIGRATED) {
-        return Ok(false);
-    }
-    let files = |folder: String| {
-        let files = host.list(&format!("{FORMER_ROOT}/{folder}")).unwrap_or_default();
-        let has_rows = |file: &String| file.ends_with(".log") || file.ends_with(".segment");
-        files.into_iter().filter(has_rows).map(move |file| format!("{folder}/{file}"))
-    };
-    let files = old::folders(host, FORMER_ROOT)?.into_values().flatten().flat_map(files);
-    if !folder::are_all_old(files.filter_map(|name| old::is_old_file(host, &name))) {
+    if !is_old(host)? {
         return Ok(false);
     }
     for cache in names.iter().filter(|name| CACHES.iter().any(|it| name.starts_with(it))) {
@@ -128,6 +121,32 @@ pub fn move_old_store(host: &Host) -> Result<bool> {
     }
     host.rename(FORMER_ROOT, OLD_ROOT)?;
     Ok(host.sync_folder("").map(|()| true)?)
+}
+
+/// It fails if reads that have failed leave that in doubt: once today's store has written a file among
+/// the old ones, they would never be migrated.
+fn is_old(host: &Host) -> Result<bool> {
+    let names = host.list(FORMER_ROOT)?;
+    if names.iter().any(|name| name == MIGRATED) {
+        return Ok(false);
+    }
+    let (mut has_old_file, mut failure) = (false, None);
+    for folder in old::folders(host, FORMER_ROOT)?.into_values().flatten() {
+        let path = format!("{FORMER_ROOT}/{folder}");
+        let mut note = |error| failure = Some(Error::from(error).at(&path));
+        let files = host.list(&path).map_err(&mut note).unwrap_or_default();
+        for file in files.iter().filter(|it| it.ends_with(".log") || it.ends_with(".segment")) {
+            match old::is_old_file(host, &format!("{folder}/{file}")) {
+                Ok(Some(false)) => return Ok(false),
+                Ok(is_old) => has_old_file |= is_old.is_some(),
+                Err(error) => note(error),
+            }
+        }
+    }
+    match failure {
+        Some(error) if !has_old_file && !names.iter().any(|name| name == LINEAGE) => Err(error),
+        _ => Ok(has_old_file),
+    }
 }
 
 impl Migration {

@@ -54,13 +54,20 @@ pub fn folders(host: &Host, root: &str) -> Result<BTreeMap<Shard, Vec<String>>> 
 }
 
 /// Whether an earlier release has written a log or a segment, unless its first frame is damaged.
-pub fn is_old_file(host: &Host, name: &str) -> Option<bool> {
-    let file = host.open(&format!("{FORMER_ROOT}/{name}")).ok()?;
-    let header = file.read_at(0, HEADER_BYTES).ok()?;
-    [log::framing(name), segment::framing(name)].into_iter().find_map(|framing| {
-        let frame = file.read_at(0, framing.size(&header, 0)?).ok()?;
-        framing.payload(&frame, 0).transpose().map(|payload| payload.is_ok())
-    })
+pub fn is_old_file(host: &Host, name: &str) -> std::io::Result<Option<bool>> {
+    let file = host.open(&format!("{FORMER_ROOT}/{name}"))?;
+    let size = file.size()?;
+    let first = |bytes: usize| (bytes as u64 <= size).then(|| file.read_at(0, bytes)).transpose();
+    let Some(header) = first(HEADER_BYTES)? else { return Ok(None) };
+    for framing in [log::framing(name), segment::framing(name)] {
+        if let Some(bytes) = framing.size(&header, 0)
+            && let Some(frame) = first(bytes)?
+            && let Some(payload) = framing.payload(&frame, 0).transpose()
+        {
+            return Ok(Some(payload.is_ok()));
+        }
+    }
+    Ok(None)
 }
 
 /// All that a shard's files say, short of its segments' lists and rows.

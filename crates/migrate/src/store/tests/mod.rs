@@ -110,6 +110,18 @@ async fn every_batch_of_an_old_folder_comes_back() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_store_that_cannot_be_read_at_the_first_start_is_migrated_at_the_next() {
+    let machine = MemoryMachine::new(0).restart_from(golden());
+    machine.fail_reads(Some("shards/"));
+    assert!(open(&machine).await.is_none(), "it was taken for a store of this release");
+    machine.fail_reads(None);
+    let store = try_open(&machine.restart()).await.unwrap();
+    for history in &*HISTORIES {
+        assert_whole(&store, history).await;
+    }
+}
+
 #[test]
 fn a_power_loss_a_kill_or_an_error_at_any_step_of_the_conversion_loses_nothing() {
     let story = async |steps: u64, seed: u64| {
