@@ -33,6 +33,8 @@ These were seen and left:
 | `e5906c52` | `--seed 810136 --zone Australia/Lord_Howe`, 240 s | 9,283 agree, 4 differ: the `OFFSET` and the zone |
 | `be762897` | `--seed 930417 --zone America/Santiago`, 180 s | 7,014 agree, 2 differ: the `OFFSET` |
 | a debug build with `02bf98b3` | `--seed 551903`, 120 s | 1,346 agree, none differs |
+| `d8c44dd7` | `--seed 264871`, 240 s | 8,885 agree, none differs |
+| a debug build with the fixes | seed 810136 again, 240 s | 2,528 agree, none differs; it got only a quarter as far |
 | `e5906c52` | 180 statements in three sessions of different zones: caches, prepared statements, parameters, views, `COPY` | three of the breaks. A read after a `DELETE` in one transaction is refused, as documented, which spoilt the later comparisons. |
 | `e5906c52` | 128 statements: first matches, recursion, decimals and compound statements against views, `ALTER` and `verify` | the endless `verify`, and the doubles again |
 | `be762897`, and a debug build as old | 75 statements, twice | void in part: both lacked `02bf98b3` |
@@ -45,6 +47,10 @@ These were seen and left:
 | `be762897` | 17 statements with the new SQL, under two tokens that are limited to tables | nothing leaks |
 | `febcaf38`, then the new loader | 19 sets of files, loaded again, grown, and with other flags | no row counts twice; `febcaf38` had refused two of them |
 | the new loader | 41 files as programs save them, and 24 loads with zones, folders and changing headers | right or refused, but for what is listed above |
+| `d8c44dd7` | the first 261 cases, stopped for a newer build | 256 hold. Three are open bugs, and two are the new cases, before their fix. |
+| `e026fff2` | all 363 cases | 358 hold. The other five are the open bugs. |
+| `e026fff2` | the 16 cases of the known bugs, as they were | all hold |
+| `e026fff2` | the 84 tables and views, the names and types but for `bench` and the flags, and the 19 and 41 loads, again | as before; `verify` refuses the endless recursion |
 
 Not compared were the JSON of partial answers, of lost batches and of `bench --faults`, and the metrics of `tallyfold kafka`. `time_bucket` was not held against TimescaleDB.
 
