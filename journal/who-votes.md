@@ -58,6 +58,7 @@ The stories and some 600 seeds had passed with that order.
 
 The model of Raft has gained the changes from three to six and from six to five (with `LEDGER_THOROUGH=1`), and the operator's word: a voter that trusts its disk loses no commit if the disk is sound
 (3 and 5 voters, and two changes; up to 308,000 states), and does lose one if it is old. So that cannot be automatic.
+Three to six holds, in 5.9 and 19 million states. The searches of six to five were stopped unfinished, in a debug build; [earlier ones](returning-voter.md#the-model) held.
 
 ## Ending the waits
 
