@@ -68,12 +68,13 @@ def crash_while_migrating(nemesis, crashes):
                 stage.kill(node)
                 stage.crippled.remove(node)
                 stage.turn_dial(node, failing_percent=0)
-                stage.ballast(node).unlink(missing_ok=True)
             if node in stage.down:
                 if "has finished" not in (steps := STEP.findall(stage.log(node)[log_start:])):
                     crashes.append(f"{harm}: {node} {steps[-1] if steps else 'begins'}")
                 if stage.has_disks and chance.random() < 0.5:
                     stage.lose_power(node)
+            if harm == "full-disk":
+                stage.unfill(node)
         # The ledger needs all its voters at once, so ever fewer die.
         spared = [node for node in doomed if chance.random() < 0.15 or "has finished" in STEP.findall(stage.log(node))]
         for node in spared if turn + 1 < CRASH_ROUNDS else list(doomed):
