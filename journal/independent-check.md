@@ -1135,3 +1135,100 @@ With [the smaller shares](bugs/safety/budgets-add-up-to-more.md), whose file has
 | `910ab17` | 5 to 8 | **passed**: at most 1,043 ms for a statement, 113 ms for an acknowledgement, 139 ms for a dashboard, 548 MiB and 0.7 cores |
 | `7c05487`, with the former shares, beside that run | the same | **failed** for one statement, after which the nodes used 1.5 cores. That was not traced |
 | `53097fe` | about 3 to 10, beside a build on six cores | **failed** for 2 of 259 statements, after which the nodes used just over the 0.8 cores that are allowed. That was not traced, and the run was not repeated. Otherwise at most 1,054 ms for a statement, 83 ms for an acknowledgement, 140 ms for a dashboard and 544 MiB |
+
+## Faults, after the move to format 5
+
+This check covers the changes since `febcaf38`. Its author wrote none of them.
+
+### What they promise
+
+| promise | how it was judged |
+| --- | --- |
+| A follower that votes acknowledges nothing that it has not synced (P1). | the new fault `held-syncs` |
+| Earlier folders open whole, also if the migration is killed or loses power; a whole old folder that is put back is migrated again (P52, P65). | the new `--upgrade-from`, and `old-disk` after it; only from `febcaf38` |
+| A release refuses a folder that it does not know (P52). | `upgrades/earlier-release-runs-amid-a-migration` |
+| A throttled leader hands over within seconds, and the others serve (P46). | the new fault `slow`; in seed 830771 it had handed over four times of four |
+| Workers are promoted, votes move from a dead site, and no command lets half of the voters or fewer go on. | histories that are founded with three voters; the new fault `long-cut`. They judge answers and service, not who votes. |
+| A ledger that has forgotten gives no answer, and `accept-loss` ends that (P43). | `amnesia` |
+| Trimmed batches stay right through erasures that two replicas agree on, and erased names leave all folders (P28, P29, P32). | every history with a short `erase_within_ms` |
+| The new types for tombstones, losses and cached results change no answer (P16, P17, P28, P31, P49). | the histories from `be762897` on |
+| Backups have one snapshot, and restores keep identities (P53, P54). | the histories, but not for the table whose columns change |
+| After a joint restart the ledger waits for an absent site, and says so. | only by reading the tests |
+| A cut-off gateway refuses within seconds; erasures go on without a replaced worker; no hash of an erased key is left; a wrong value under a good checksum is found. | not judged here; the authors' cases cover them |
+
+### The new faults
+
+- **`upgrade`.** The history begins on the earlier binary, with its tools. The leader or a site may be cut off first, so that the logs differ. All nodes are killed or lose power, and start on the new binary.
+  Most then die at their n-th sync, up to twelve times, and half of those deaths also lose what was not synced. Some starts meet a full disk or failing reads. The clients never stop.
+- **`held-syncs`** delays the syncs of some files and not of others. Then only the leader syncs its log, the others vote, the power fails, and the leader's disk may be lost.
+  Its first version picked files at random, which seldom holds both followers' logs and not their votes. Seeds 820117 and 830771 ran with that.
+- **`slow`** lets nodes run a tenth of the time, or delays each of their syncs by 300 ms.
+- **`long-cut`** cuts a site off for 70 s, restarts it, and keeps sending it `accept-loss`. In seed 850911 all 18 such commands were refused. It runs only if named, and has no planted error.
+
+Six new planted errors were all caught, in the records of 820117 and 830771. The better evidence is real: `held-syncs` loses a confirmed batch on `febcaf38`, and none with the same seed on `be762897`.
+
+### Runs
+
+The machine had 32 cores. The load is that at the start and at the end. One more start of seed 820117 failed at once, by a mistake in the new code of the check.
+
+| commit | seed | options | load | faults | writes | answers | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `e5906c52` | 810231 |  | 94, 141 | 33 | 6,789 | 9,121 | none; P32 not judged |
+| `e5906c52` | 810452 | `--secure` | 94, 89 | 35 | 8,065 | 12,387 | **P32**: an erasure was late (4 below) |
+| `e5906c52` | 820117 | `--upgrade-from febcaf38 --upgrade-after 30 --seconds 50 --faults kill,slow,held-syncs,old-disk` | 104, 115 | 6 | 1,551 | 2,295 | none |
+| `e5906c52` | 820342 | `--secure --upgrade-from febcaf38 --upgrade-after 70 --seconds 60 --faults kill,lag,damaged-disk,old-files,old-disk,two-old-disks,slow,rot,destroy,amnesia` | 88, 133 | 8 | 1,527 | 3,229 | **P45**, and so P32: a node did not start (2 below) |
+| `e5906c52` | 820563 | `--nodes 4 --upgrade-from febcaf38 --upgrade-after 25 --seconds 10 --faults none` | 199, 143 | 1 | 1,214 | 2,116 | none; P32 not judged |
+| `e5906c52` | 830771 | `--seconds 240 --faults power,power:all,held-syncs,slow,slow:leader` | 146, 105 | 12 | 2,434 | 3,597 | none |
+| `febcaf38` | 840118 | `--nodes 3 --seconds 150 --faults held-syncs --without backups` | 120, 93 | 11 | 1,787 | 3,493 | **a confirmed batch is lost**, as that release is known to allow |
+| `be762897` | 840118 | `--nodes 3 --seconds 240 --faults held-syncs --without backups` | 126, 97 | 14 | 2,924 | 4,450 | none |
+| `be762897` | 820784 | `--upgrade-from febcaf38 --upgrade-after 70 --seconds 100 --faults kill,lag,old-disk,cut,slow,destroy,amnesia --set erase_within_ms=9000 --set epoch_batches=4` | 86, 72 | 17 | 4,233 | 6,590 | none |
+| `be762897` | 850911 | `--nodes 3 --seconds 150 --faults long-cut,power:all` | 86, 147 | 3 | 2,174 | 3,897 | none; P32 not judged |
+| `be762897` | 850346 | `--nodes 6 --upgrade-from febcaf38 --upgrade-after 20 --seconds 130 --faults long-cut,membership` | 110, 78 | 6 | 3,668 | 8,651 | none |
+| `d8c44dd7` | 810673 | `--secure --set erase_within_ms=3000` | 53, 71 | 38 | 8,603 | 16,318 | none |
+| `d8c44dd7` | 830994 | `--nodes 5 --seconds 150 --faults power,power:all,held-syncs,failing-disk --upgrade-from febcaf38 --upgrade-after 15` | 53, 59 | 18 | 3,290 | 5,864 | none |
+| `e026fff2` | 860127 | `--upgrade-from febcaf38 --upgrade-after 30` | 86, 47 | 40 | 9,189 | 14,457 | **P45**, by a mistake of the check (below) |
+| `e026fff2` | 860238 | `--secure --seconds 270` | 68, 89 | 19 | 4,281 | 8,326 | **P32**: an erasure was late (5 below) |
+| `e026fff2` | 860349 | `--seconds 90 --faults power,power:all,held-syncs,failing-disk,failing-reads` | 86, 56 | 10 | 2,557 | 4,774 | none |
+| `e026fff2` | 860450 |  | 57, 38 | 36 | 7,729 | 12,633 | none |
+| `e026fff2` | 860127 | `--upgrade-from febcaf38 --upgrade-after 30 --seconds 1 --without destroy,amnesia` | 37, 11 | 5 | 1,653 | 3,241 | none |
+
+Four small clusters were also upgraded to `e5906c52` and compared: with given-up batches, with lost ones, with a dead worker that had been replaced, and with two emptied disks. All gave the right replies.
+
+### What broke
+
+The cases are in `tests/promises/upgrades/`. They need `EARLIER`, the binary of `febcaf38`, so they are not among those that `run` picks by itself.
+
+1. **The earlier release ran on folders in the midst of their migration** (`earlier-release-runs-amid-a-migration`). It took them for empty, confirmed new batches, and offered to give up the old ones. The new release then did not start.
+   The test that old code refuses a new folder had been deleted with the store's marker. Mended in `795394cf`; the case holds on `e026fff2`.
+2. **One old file in a migrated store kept its node from ever starting** (`old-file-stops-a-migrated-node`). Mended in `63bc051c`; the case holds on `e026fff2`.
+   By its author's reading, one old file among the ledger's still stops that node.
+3. **A store whose reads fail at the first start is never migrated, and its batches are lost** (`reads-fail-at-the-first-start`). `move_old_store` takes a file that it cannot read for one that is not old.
+   The store opens and writes a log, and from then on it passes for current. A sole node lists all 60 confirmed batches as lost, though their file is sound. Before `63bc051c` it exited at each start instead.
+   The same fault in `ledger`, `manifests` or `witness` does no harm. Mended in `efd45fe9`; the case holds on a debug build with that change. No history has run on it.
+   We first let the reads of the whole folder fail, at seven rates, and wrongly took this for safe. No history found it.
+4. **An erasure was late**, in seed 810452. The check waits 18 s there. The last round began after 4 s, the rewrites took 8 s, and the six voters took 6 s more to erase their logs; two had yet to.
+   It was done when the check next asked. The load was about 145. Seed 27011009 above was alike, and 810673 held with the same 3 s. That the load is the cause is not proven.
+5. **Another was late**, in seed 860238, and this one stood still. All three holders of one shard made no progress for 19 s and then finished together, too late for the voters to erase their logs within the check's 24 s.
+   That looks like a timer. The table had been dropped and undropped under saves 32 s earlier. An erasure waits for uncommitted copies, and a writer is used for 20 s and fenced within 10 more, as in `febcaf38`.
+   That cause is from reading only. Neither late erasure has a case.
+
+The P45 of seed 860127 was the check's own: it freed a full disk without a sync and then cut the power, which filled the disk again. It now syncs. The later run of that seed is shorter, and took another course.
+
+### Changes to fault tests
+
+These are as strict as what they replace: `d4cfe716`, `f4a3d819`, `d7f9210e`, `859b6ce4`, `322e35d8`, `9a3c1966`, `fa0ef758`, `8625ca38`, `68e0595c`, `63bc051c`, `0842092b`, and `load/again.rs` in `a3d98942`.
+In `7773753b` the simulation asks both gateways for 25 s before the operator's command, and the ledger's test asks before and after a minute.
+The tests that went with `6fa5688d` were about votes among holders. Their successors demand the right rows even where no other holder is within reach.
+The deleted unit tests of format 3's rules were compared only by name.
+
+These were looser:
+
+| change | what went | outcome |
+| --- | --- | --- |
+| the migration of stores | the test that old code refuses a new folder | it hid break 1 |
+| `7773753b` | the expected failure of an absent sole observer, which is not mended | put back in `39d35c82` |
+| `35812c36` | `ledger/ledger-from-before-the-upgrade`: trimmed rows come back after a ledger of format 3 is put back | they no longer do, and the table is refused; now a stated limit |
+| `35812c36` | answers `as_of` a snapshot before an `ALTER` of format 3; the repair of a lost old manifest without an operator | refusals, by design |
+| `3422a5fc` | a replay by a name that has passed to another column is a duplicate | only from new backups; from older ones it gets a 409, which is a stated limit |
+| `be762897` | a backup of a table that was restored from an older backup repeats its losses | it now compares the conversion with itself, but the counts before that still bind it |
+| `9fa29ec7` | a table of bare means holds decimals | they are doubles, by design |
