@@ -35,6 +35,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [full-disks.md](full-disks.md): Real disks that fill up
 - [full-scale.md](full-scale.md): The full scale
 - [homes.md](homes.md): A batch enters at its replica
+- [independent-check-of-pairs.md](independent-check-of-pairs.md): An independent check of new features against old ones
 - [independent-check.md](independent-check.md): An independent check
 - [isolation.md](isolation.md): Where greedy statements run
 - [joins.md](joins.md): Joins that leave the large table where it is
