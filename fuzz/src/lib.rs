@@ -23,6 +23,7 @@ pub fn table() -> TableSpec {
         cluster_by: None,
         retention: None,
         placement: Default::default(),
+        primary_key: None,
     }
 }
 

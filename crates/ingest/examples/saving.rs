@@ -122,6 +122,7 @@ fn table() -> TableSpec {
         cluster_by: Some(1),
         retention: None,
         placement: Default::default(),
+        primary_key: None,
     }
 }
 

@@ -8,7 +8,7 @@ use arrow::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, PrimaryKey, Result};
 
 /// The types that a table's column can have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,9 +120,24 @@ pub struct TableSpec {
     pub retention: Option<Duration>,
     /// How batches are spread.
     pub placement: Placement,
+    /// With one, at most one row counts for each key.
+    pub primary_key: Option<PrimaryKey>,
 }
 
 impl TableSpec {
+    /// A table with no key and no options.
+    pub fn plain(name: impl Into<String>, columns: Vec<Column>) -> Self {
+        Self {
+            name: name.into(),
+            columns,
+            time_column: None,
+            cluster_by: None,
+            retention: None,
+            placement: Placement::default(),
+            primary_key: None,
+        }
+    }
+
     /// The name of the time column, if there is one.
     pub fn time_column_name(&self) -> Option<&str> {
         self.time_column.map(|at| self.columns[at].name.as_str())

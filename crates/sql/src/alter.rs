@@ -102,7 +102,7 @@ fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Resu
                     }
                 }
             }
-            ddl::check_retention(spec)?;
+            ddl::check_options(spec)?;
         }
         _ => return Err(unsupported(WHAT_CAN_BE_DONE)),
     }

@@ -18,14 +18,15 @@ use crate::{
     cut::cut,
     error::{bad_sql, suggestion, unsupported},
     expand::call_of,
-    scalar,
+    primary_key, scalar,
     syntax::{name_of, parts_of},
     type_name, types,
 };
 
 const MOST_COLUMNS: usize = 1600;
-const LONGEST_NAME_BYTES: usize = 63;
-const OPTIONS: [&str; 4] = ["time_column", "cluster_by", "retention", "placement"];
+pub(crate) const LONGEST_NAME_BYTES: usize = 63;
+const OPTIONS: [&str; 5] =
+    ["time_column", "cluster_by", "retention", "placement", "version_column"];
 
 /// The name of a table or a view.
 pub(crate) fn relation_name(name: &ast::ObjectName) -> Result<String> {
@@ -55,11 +56,12 @@ pub(crate) fn table_spec(create: &ast::CreateTable) -> Result<TableSpec> {
     let understood = CreateTableBuilder::new(create.name.clone())
         .if_not_exists(create.if_not_exists)
         .columns(create.columns.clone())
+        .constraints(create.constraints.clone())
         .table_options(create.table_options.clone());
     if understood.build().to_string() != create.to_string() {
         return Err(unsupported(
-            "CREATE TABLE takes a list of columns and WITH (options), and nothing else: no keys, \
-             constraints, temporary tables or files",
+            "CREATE TABLE takes columns, a PRIMARY KEY and WITH (options), and nothing else: no \
+             temporary tables or files",
         ));
     }
     check_width(create.columns.len())?;
@@ -68,16 +70,8 @@ pub(crate) fn table_spec(create: &ast::CreateTable) -> Result<TableSpec> {
     if let Some(twice) = columns.iter().find(|column| !names.insert(&column.name)) {
         return Err(bad_sql(format!("there are two columns called \"{}\"", twice.name)));
     }
-    let name = relation_name(&create.name)?;
-    let placement = Placement::default();
-    let mut spec = TableSpec {
-        name,
-        columns,
-        time_column: None,
-        cluster_by: None,
-        retention: None,
-        placement,
-    };
+    let mut spec = TableSpec::plain(relation_name(&create.name)?, columns);
+    primary_key::declare(create, &mut spec)?;
     let options = match &create.table_options {
         CreateTableOptions::None => &[][..],
         CreateTableOptions::With(options) => options,
@@ -91,7 +85,7 @@ pub(crate) fn table_spec(create: &ast::CreateTable) -> Result<TableSpec> {
             return Err(bad_sql(format!("the option \"{key}\" is given twice")));
         }
     }
-    check_retention(&spec).map(|()| spec)
+    check_options(&spec).map(|()| spec)
 }
 
 pub(crate) fn check_width(columns: usize) -> Result<()> {
@@ -101,11 +95,11 @@ pub(crate) fn check_width(columns: usize) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn check_retention(spec: &TableSpec) -> Result<()> {
+pub(crate) fn check_options(spec: &TableSpec) -> Result<()> {
     if spec.retention.is_some() && spec.time_column.is_none() {
         return Err(bad_sql("\"retention\" needs a time_column to go by"));
     }
-    Ok(())
+    primary_key::check_options(spec)
 }
 
 pub(crate) fn column_position(spec: &TableSpec, name: &str) -> Result<usize> {
@@ -127,8 +121,9 @@ pub(crate) fn column(definition: &ast::ColumnDef) -> Result<Column> {
         match &option.option {
             ColumnOption::NotNull => nullable = false,
             ColumnOption::Null => {}
+            ColumnOption::PrimaryKey(_) => nullable = false,
             other => {
-                let rule = "the only constraint is NOT NULL";
+                let rule = "the only constraints are PRIMARY KEY and NOT NULL";
                 return Err(unsupported(format!(
                     "the column \"{name}\" cannot have {other}: {rule}"
                 )));
@@ -182,6 +177,10 @@ pub(crate) fn set_option(spec: &mut TableSpec, key: &str, value: &str) -> Result
             }
             (at, _) => spec.cluster_by = Some(at),
         },
+        "version_column" => {
+            let (at, _) = find()?;
+            primary_key::set_version_column(spec, at)?;
+        }
         "retention" if value.eq_ignore_ascii_case("forever") => spec.retention = None,
         "retention" => {
             let refuse = || {

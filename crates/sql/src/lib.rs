@@ -56,6 +56,7 @@ mod peers;
 mod pipeline;
 mod plain_view;
 mod planner;
+mod primary_key;
 mod program;
 mod pruning;
 mod pushdown;

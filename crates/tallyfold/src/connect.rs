@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use tallyfold_client::{Client, Credentials, Failure, Table, TableColumn};
-use tallyfold_model::{Column, ColumnType, Placement, TableSpec};
+use tallyfold_model::{Column, ColumnType, TableSpec};
 
 pub const USUAL_URL: &str = "http://127.0.0.1:7001";
 pub const IN_DOUBT: &str = "The statement may or may not take effect. Look before you repeat it.";
@@ -96,13 +96,7 @@ fn spec_of(table: &Table) -> Result<TableSpec> {
         let column_type = column_type.with_context(|| format!("unknown type {sql_type}"))?;
         Ok(Column { name: name.clone(), column_type, nullable: *nullable })
     };
-    Ok(plain_table(&table.name, table.columns.iter().map(column).collect::<Result<_>>()?))
-}
-
-/// A table with no options.
-pub fn plain_table(name: &str, columns: Vec<Column>) -> TableSpec {
-    let (name, placement) = (name.into(), Placement::default());
-    TableSpec { name, columns, time_column: None, cluster_by: None, retention: None, placement }
+    Ok(TableSpec::plain(&table.name, table.columns.iter().map(column).collect::<Result<_>>()?))
 }
 
 fn type_named(name: &str) -> Option<ColumnType> {

@@ -261,6 +261,7 @@ mod tests {
             cluster_by: None,
             retention: None,
             placement: Placement::Packed,
+            primary_key: None,
         };
         Table::new(TableId(0), Snapshot::EMPTY, spec)
     }

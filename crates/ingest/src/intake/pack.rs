@@ -93,6 +93,7 @@ mod tests {
             cluster_by: None,
             retention: None,
             placement: Placement::Scattered,
+            primary_key: None,
         };
         let table = Table::new(TableId(1), Snapshot(1), spec);
         let body = format!("c0\n{}", "7\n".repeat(rows)).into();

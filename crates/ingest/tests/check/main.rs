@@ -52,6 +52,7 @@ fn table(columns: &[(&str, ColumnType)]) -> TableSpec {
         cluster_by: None,
         retention: None,
         placement: Default::default(),
+        primary_key: None,
     }
 }
 

@@ -62,6 +62,7 @@ pub fn table_of(column: &str) -> TableSpec {
         cluster_by: None,
         retention: None,
         placement: Placement::Scattered,
+        primary_key: None,
     }
 }
 

@@ -128,6 +128,7 @@ fn spec(name: &str) -> TableSpec {
         cluster_by: None,
         retention: None,
         placement: Placement::Packed,
+        primary_key: None,
     }
 }
 

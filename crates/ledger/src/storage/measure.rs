@@ -262,6 +262,7 @@ fn sealed_history() {
             cluster_by: None,
             retention: Some(Duration::from_secs(35 * 86_400)),
             placement: Placement::Scattered,
+            primary_key: None,
         };
         let scratch = TableSpec { name: "scratch".into(), ..spec.clone() };
         ledgers[0].transact(Step::CreateTable(spec).into()).await.unwrap();

@@ -59,6 +59,7 @@ impl Story {
             cluster_by: None,
             retention: None,
             placement: Placement::Scattered,
+            primary_key: None,
         };
         ledger.transact(Step::CreateTable(spec).into()).await.unwrap();
         let shard = Shard { table: TableId(0), partition: PartitionId(0) };

@@ -74,6 +74,7 @@ pub fn table(name: &str) -> TableSpec {
         cluster_by: None,
         retention: None,
         placement: Placement::Packed,
+        primary_key: None,
     }
 }
 

@@ -11,10 +11,14 @@ use fjall::{Database, KeyspaceCreateOptions};
 use serde::Deserialize;
 use tallyfold_ledger::storage::{self, blame};
 use tallyfold_model::{
-    Error, Result, RetentionWatermark, Shard, Snapshot, Span, TableId, TableSpec, View, ViewId,
+    Error, Result, RetentionWatermark, Shard, Snapshot, Span, TableId, View, ViewId,
 };
 
-use crate::{format3, format4::index::SYNCED, ledger::OldPairs};
+use crate::{
+    format3,
+    format4::{TableSpec, index::SYNCED},
+    ledger::OldPairs,
+};
 
 #[derive(Deserialize)]
 pub struct State {

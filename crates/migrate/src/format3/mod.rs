@@ -12,11 +12,10 @@ use serde::Deserialize;
 use tallyfold_ledger::rules::{Answer, Homes, Offsets, Stamps, TableSeals};
 use tallyfold_model::{
     self as model, Alteration, Hidden, Layout, NodeId, PartitionId, PlainView, Predicate,
-    RetentionWatermark, Snapshot, Span, TableId, TableSpec, Token, TokenHash, View, ViewId,
-    WriterId,
+    RetentionWatermark, Snapshot, Span, TableId, Token, TokenHash, View, ViewId, WriterId,
 };
 
-use crate::format4::{self, Loss, ShardStatus};
+use crate::format4::{self, Loss, ShardStatus, TableSpec};
 
 #[derive(Deserialize)]
 pub struct State {

@@ -149,8 +149,13 @@ mod tests {
         let mut view = replica.empty_view().unwrap();
         let (columns, time_column, cluster_by) = Default::default();
         let (retention, placement) = (Some(RETENTION), Placement::Packed);
-        let spec =
-            TableSpec { name: "t".into(), columns, time_column, cluster_by, retention, placement };
+        let spec = TableSpec {
+            time_column,
+            cluster_by,
+            retention,
+            placement,
+            ..TableSpec::plain("t", columns)
+        };
         transact(&mut view, Step::CreateTable(spec));
         view
     }

@@ -1,11 +1,11 @@
 //! The tables and views.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use tallyfold_model::{
-    self as model, History, NameHistory, PlainView, RetentionWatermark, Snapshot, TableId,
-    TableSpec, View, ViewId,
+    self as model, Column, History, NameHistory, Placement, PlainView, RetentionWatermark,
+    Snapshot, TableId, View, ViewId,
 };
 
 use super::Loss;
@@ -33,6 +33,23 @@ pub struct Table {
     pub history: History,
 }
 
+#[derive(Deserialize)]
+pub struct TableSpec {
+    name: String,
+    columns: Vec<Column>,
+    time_column: Option<usize>,
+    cluster_by: Option<usize>,
+    pub retention: Option<Duration>,
+    placement: Placement,
+}
+
+impl From<TableSpec> for model::TableSpec {
+    fn from(old: TableSpec) -> Self {
+        let TableSpec { name, columns, time_column, cluster_by, retention, placement } = old;
+        Self { time_column, cluster_by, retention, placement, ..Self::plain(name, columns) }
+    }
+}
+
 impl From<Catalog> for model::Catalog {
     fn from(old: Catalog) -> Self {
         let Catalog { version, last_ddl, names, tables, views, plain_views, .. } = old;
@@ -44,6 +61,6 @@ impl From<Catalog> for model::Catalog {
 impl From<Table> for model::Table {
     fn from(Table { id, created, spec, watermark, limit, losses, history }: Table) -> Self {
         let losses = losses.into_iter().map(Into::into).collect();
-        Self { id, created, spec, watermark, limit, losses, history }
+        Self { id, created, spec: spec.into(), watermark, limit, losses, history }
     }
 }

@@ -10,18 +10,19 @@ use tallyfold_ledger::{
     IdentitySet,
     rules::{
         self, Advance, Anchor, Appeal, Clause, Closing, ErasureStep, LossTtlBuckets, Resealing,
-        Step, Stream, TimelineId, TtlBuckets,
+        Stream, TimelineId, TtlBuckets,
     },
 };
 use tallyfold_model::{
     Attempt, Catalog, Layout, Member, NodeId, PartitionId, RetentionWatermark, Shard, Snapshot,
-    TableId, TableSpec, Token, TokenHash, ViewId, WriterId,
+    TableId, Token, TokenHash, ViewId, WriterId,
 };
 
 use super::{
-    Loss,
+    Loss, TableSpec,
     entry::{Commit, Entry},
     owner_of_tombstones,
+    step::Step,
 };
 
 /// It has no effect, but its entry still counts as one with commands, as nodes may have seen it.
@@ -156,8 +157,8 @@ impl Change {
     /// Today's form, given the catalog from before its entry of the log.
     pub fn convert(self, catalog: &Catalog) -> rules::Change {
         // Release 0.1 had no transactions. The rules of format 3 go by no name in a drop.
-        let only = |step, now_micros| rules::Change::Transact {
-            steps: vec![step],
+        let only = |step: Step, now_micros| rules::Change::Transact {
+            steps: vec![step.into()],
             staged: Default::default(),
             now_micros,
         };
@@ -203,14 +204,17 @@ impl Change {
                 })
             }
             Self::Transact { steps, staged, now_micros } => {
+                let steps = steps.into_iter().map(Into::into).collect();
                 rules::Change::Transact { steps, staged: staged.into(), now_micros }
             }
             Self::GiveUp { table, known, losses } => {
                 Self::CheckedGiveUp { table, known, losses, checked: EVERYTHING }.convert(catalog)
             }
-            Self::ReserveTable { spec, now_micros } => {
-                rules::Change::ReserveTableWithin { spec, now_micros, catalog_bytes: u64::MAX }
-            }
+            Self::ReserveTable { spec, now_micros } => rules::Change::ReserveTableWithin {
+                spec: spec.into(),
+                now_micros,
+                catalog_bytes: u64::MAX,
+            },
             Self::CorrectTime { correction_micros } => {
                 rules::Change::CorrectTime { correction_micros }
             }
@@ -231,7 +235,7 @@ impl Change {
                 rules::Change::CheckedGiveUp { table, last_loss, losses, checked }
             }
             Self::ReserveTableWithin { spec, now_micros, catalog_bytes } => {
-                rules::Change::ReserveTableWithin { spec, now_micros, catalog_bytes }
+                rules::Change::ReserveTableWithin { spec: spec.into(), now_micros, catalog_bytes }
             }
             Self::CheckedMove { node, peer, seen } => {
                 rules::Change::Membership(rules::MembershipChange::Move { node, peer, seen })

@@ -9,6 +9,7 @@ mod entry;
 pub mod index;
 pub mod manifest;
 mod state;
+mod step;
 pub mod store;
 mod timeline;
 mod zone_map;
@@ -20,7 +21,7 @@ use tallyfold_ledger::storage::frame::{self, Salt};
 use tallyfold_model::TableId;
 
 pub use self::{
-    catalog::{Catalog, Table},
+    catalog::{Catalog, Table, TableSpec},
     command::{Command, EVERYTHING, NOTHING},
     entry::Entry,
     state::State,

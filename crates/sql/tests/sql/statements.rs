@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
-use tallyfold_model::{Code, Placement, View, ViewId};
+use tallyfold_model::{Code, Placement, PrimaryKey, View, ViewId};
 use tallyfold_sql::{InsertSource, Statement, Subject, System, quoted};
 
 use crate::harness::Database;
@@ -31,6 +31,40 @@ fn a_table_has_its_types_and_options() {
         (spec.retention, spec.placement),
         (Some(Duration::from_hours(35 * 24)), Placement::Scattered)
     );
+}
+
+#[test]
+fn a_primary_key_is_declared_in_either_place_and_takes_no_null() {
+    let declared = |sql: &str| match Database::new().plan(sql) {
+        Ok(Statement::CreateTable { spec, .. }) => spec,
+        other => panic!("{other:?}"),
+    };
+    let spec = declared(
+        "CREATE TABLE t (ts TIMESTAMP, v INT, m TEXT, CONSTRAINT k PRIMARY KEY (m, TS)) \
+         WITH (version_column = 'v', retention = '1 day', time_column = 'ts')",
+    );
+    let key = PrimaryKey { name: "k".into(), columns: vec![2, 0], version_column: Some(1) };
+    assert_eq!((spec.series_key(), spec.key_time_column()), (Some(vec![2]), Some(0)));
+    assert_eq!(Vec::from_iter(spec.columns.iter().map(|it| it.nullable)), [false, true, false]);
+    assert_eq!(spec.primary_key, Some(key));
+    let key = PrimaryKey { name: "t_pkey".into(), columns: vec![1], version_column: None };
+    assert_eq!(declared("CREATE TABLE t (a INT, b INT PRIMARY KEY)").primary_key, Some(key));
+
+    for refused in [
+        "(a INT PRIMARY KEY, b INT PRIMARY KEY)",
+        "(a INT PRIMARY KEY, PRIMARY KEY (a))",
+        "(a INT, PRIMARY KEY (a, a))",
+        "(a INT, PRIMARY KEY (b))",
+        "(a INT, PRIMARY KEY (a DESC))",
+        "(a INT, PRIMARY KEY (a + 1))",
+        "(a INT) WITH (version_column = 'a')",
+        "(a INT PRIMARY KEY) WITH (version_column = 'a')",
+        "(a INT PRIMARY KEY, b TEXT) WITH (version_column = 'b')",
+        "(a INT PRIMARY KEY) WITH (placement = 'scattered')",
+        "(a INT PRIMARY KEY, b DATE) WITH (time_column = 'b', retention = '1 day')",
+    ] {
+        assert!(Database::new().plan(&format!("CREATE TABLE t {refused}")).is_err(), "{refused}");
+    }
 }
 
 #[test]
@@ -165,7 +199,7 @@ fn no_option_of_a_table_or_a_column_is_ignored() {
     let database = Database::new();
     let options = "AUTO_INCREMENT; AUTOINCREMENT; ASC; DESC; ON UPDATE; GENERATED; AS; SRID; IDENTITY; \
         GENERATED ALWAYS AS; GENERATED ALWAYS AS IDENTITY; GENERATED ALWAYS AS (1) STORED; INVISIBLE; \
-        NULL NOT NULL; NOT NULL NULL; NULL AUTO_INCREMENT; DESC AS; DEFAULT 1; UNIQUE; PRIMARY KEY; KEY; \
+        NULL NOT NULL; NOT NULL NULL; NULL AUTO_INCREMENT; DESC AS; DEFAULT 1; UNIQUE; NULL PRIMARY KEY; KEY; \
         CHECK (a > 0); REFERENCES r; COLLATE \"C\"; CHARACTER SET utf8; COMMENT 'x'; UNSIGNED";
     for option in options.split("; ") {
         for sql in [

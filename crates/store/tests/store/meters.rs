@@ -114,6 +114,7 @@ pub fn table() -> TableSpec {
         cluster_by: Some(1),
         retention: None,
         placement: Placement::Packed,
+        primary_key: None,
     }
 }
 

@@ -24,7 +24,7 @@ pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
         format!("{} {}{constraint}", identifier(name), column.column_type)
     };
 
-    let first = &history[0];
+    let (first, key) = (&history[0], spec.primary_key.as_ref());
     let placement = match spec.placement {
         Placement::Packed => "packed",
         Placement::Scattered => "scattered",
@@ -38,10 +38,17 @@ pub fn table(table: &TableManifest, temporary: &str) -> Vec<String> {
         ("time_column", spec.time_column.and_then(|at| first.get(at).cloned())),
         ("cluster_by", spec.cluster_by.and_then(|at| first.get(at).cloned())),
         ("retention", retention),
+        ("version_column", key.and_then(|key| first.get(key.version_column?).cloned())),
     ];
     let option = |(key, value): (_, Option<String>)| Some(format!("{key} = {}", quoted(&value?)));
     let options = Vec::from_iter(options.into_iter().filter_map(option)).join(", ");
-    let columns = Vec::from_iter(first.iter().zip(&spec.columns).map(declared)).join(", ");
+    let constraint = key.map(|key| {
+        let columns = key.columns.iter().filter_map(|&at| first.get(at)).map(|it| identifier(it));
+        let columns = Vec::from_iter(columns).join(", ");
+        format!("CONSTRAINT {} PRIMARY KEY ({columns})", identifier(&key.name))
+    });
+    let columns = first.iter().zip(&spec.columns).map(declared).chain(constraint);
+    let columns = Vec::from_iter(columns).join(", ");
     let mut statements = vec![format!("CREATE TABLE {name} ({columns}) WITH ({options})")];
 
     for [before, after] in history.array_windows() {

@@ -176,15 +176,14 @@ fn text_of(record: &ConsumerRecord) -> &[u8] {
 #[cfg(test)]
 mod tests {
     use arrow::{array::AsArray, datatypes::Int32Type};
-    use tallyfold_model::{Column, ColumnType};
+    use tallyfold_model::{Column, ColumnType, TableSpec};
 
     use super::*;
-    use crate::connect::plain_table;
 
     fn decoder(format: RecordFormat, columns: Option<Vec<String>>) -> Result<Decoder> {
         let n = Column { name: "n".into(), column_type: ColumnType::Int, nullable: false };
         let note = Column { name: "note".into(), column_type: ColumnType::Text, nullable: true };
-        let spec = plain_table("t", vec![n, note]);
+        let spec = TableSpec::plain("t", vec![n, note]);
         Decoder::new(KnownTable { spec, version: String::new(), has_times: false }, format, columns)
     }
 

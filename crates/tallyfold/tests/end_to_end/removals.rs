@@ -170,6 +170,7 @@ async fn numbers_in(folder: &Path) -> Vec<i64> {
         cluster_by: None,
         retention: None,
         placement: Placement::Packed,
+        primary_key: None,
     };
     let schema = spec.arrow_schema();
     store.verify_by(Box::new(move |id| Some(Table::new(id, Snapshot::EMPTY, spec.clone()).into())));

@@ -75,6 +75,7 @@ fn history(
         cluster_by: None,
         retention: None,
         placement: Placement::Packed,
+        primary_key: None,
     };
     let batches = (1..=BATCHES).map(|serial| {
         // Some batches are empty, some are late, and some have no time.

@@ -26,6 +26,7 @@ fn table() -> Table {
         cluster_by: None,
         retention: Some(Duration::from_secs(7 * 24 * 3600)),
         placement: Placement::Packed,
+        primary_key: None,
     };
     Table::new(SHARD.table, Snapshot::EMPTY, spec)
 }

@@ -1,0 +1,118 @@
+//! The `PRIMARY KEY` of a `CREATE TABLE`, and the options that go with it.
+
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{self, ColumnOption, PrimaryKeyConstraint, TableConstraint},
+};
+use tallyfold_model::{ColumnType, Placement, PrimaryKey, TableSpec};
+
+use crate::{
+    ddl::{LONGEST_NAME_BYTES, checked_name, column_position},
+    error::{bad_sql, unsupported},
+    syntax::name_of,
+};
+
+/// PostgreSQL has the same limit.
+const MOST_KEY_COLUMNS: usize = 32;
+
+/// Gives a table the key that is declared beside one of its columns or after them all.
+pub(crate) fn declare(create: &ast::CreateTable, spec: &mut TableSpec) -> Result<()> {
+    let mut keys = Vec::new();
+    for (at, column) in create.columns.iter().enumerate() {
+        for option in &column.options {
+            if let ColumnOption::PrimaryKey(key) = &option.option {
+                keys.push((option.name.as_ref(), key, vec![at]));
+            }
+        }
+    }
+    for constraint in &create.constraints {
+        let TableConstraint::PrimaryKey(key) = constraint else {
+            return Err(unsupported(format!(
+                "a table cannot have {constraint}: the only constraints are PRIMARY KEY and NOT NULL"
+            )));
+        };
+        let columns = key.columns.iter().map(|column| key_column(spec, column));
+        keys.push((key.name.as_ref(), key, columns.collect::<Result<_>>()?));
+    }
+    if keys.len() > 1 {
+        return Err(bad_sql("a table has at most one PRIMARY KEY"));
+    }
+    let Some((name, key, columns)) = keys.pop() else { return Ok(()) };
+    let PrimaryKeyConstraint { index_name, index_type, index_options, characteristics, .. } = key;
+    if index_name.is_some()
+        || index_type.is_some()
+        || !index_options.is_empty()
+        || characteristics.is_some()
+    {
+        return Err(unsupported("a PRIMARY KEY takes a name and columns, and nothing else"));
+    }
+    if !(1..=MOST_KEY_COLUMNS).contains(&columns.len()) {
+        return Err(bad_sql(format!("a PRIMARY KEY has 1 to {MOST_KEY_COLUMNS} columns")));
+    }
+    for (nth, &at) in columns.iter().enumerate() {
+        let column = &mut spec.columns[at];
+        let refuse = |why| format!("the column \"{}\" of the PRIMARY KEY {why}", column.name);
+        if columns[..nth].contains(&at) {
+            return Err(bad_sql(refuse("is named twice")));
+        }
+        if column.column_type == ColumnType::Double {
+            return Err(unsupported(refuse("cannot be a DOUBLE PRECISION; use a DECIMAL")));
+        }
+        column.nullable = false;
+    }
+    let name =
+        name.map_or_else(|| Ok(default_name(&spec.name)), |it| checked_name(&name_of(it)))?;
+    spec.primary_key = Some(PrimaryKey { name, columns, version_column: None });
+    Ok(())
+}
+
+fn key_column(spec: &TableSpec, column: &ast::IndexColumn) -> Result<usize> {
+    match &column.column.expr {
+        ast::Expr::Identifier(name) if *column == name.clone().into() => {
+            column_position(spec, &name_of(name))
+        }
+        _ => Err(bad_sql(format!("a PRIMARY KEY lists the names of columns, not {column}"))),
+    }
+}
+
+fn default_name(table: &str) -> String {
+    const SUFFIX: &str = "_pkey";
+    format!("{}{SUFFIX}", &table[..table.floor_char_boundary(LONGEST_NAME_BYTES - SUFFIX.len())])
+}
+
+/// Makes a column the one whose greatest value wins.
+pub(crate) fn set_version_column(spec: &mut TableSpec, at: usize) -> Result<()> {
+    let refuse = |why: &str| Err(bad_sql(format!("\"version_column\" {why}")));
+    let Some(key) = &mut spec.primary_key else { return refuse("needs a PRIMARY KEY") };
+    if key.columns.contains(&at) {
+        return refuse("cannot be part of the PRIMARY KEY");
+    }
+    if let other @ (ColumnType::Boolean | ColumnType::Double | ColumnType::Text) =
+        spec.columns[at].column_type
+    {
+        return refuse(&format!(
+            "must be an integer, a DECIMAL, a DATE or a TIMESTAMP, not {other}"
+        ));
+    }
+    key.version_column = Some(at);
+    Ok(())
+}
+
+/// Refuses the options that a keyed table cannot have.
+pub(crate) fn check_options(spec: &TableSpec) -> Result<()> {
+    if spec.primary_key.is_none() {
+        return Ok(());
+    }
+    if spec.retention.is_some() && spec.key_time_column().is_none() {
+        return Err(bad_sql(
+            "\"retention\" needs the time_column in the PRIMARY KEY, or a row that was replaced \
+             could outlast the one that replaced it",
+        ));
+    }
+    if spec.placement == Placement::Scattered {
+        return Err(bad_sql(
+            "a table with a PRIMARY KEY cannot be 'scattered', since the rows of one key must meet",
+        ));
+    }
+    Ok(())
+}
