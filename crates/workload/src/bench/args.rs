@@ -254,6 +254,13 @@ impl Args {
                 "the hot spot cannot move in the variant `kafka`"
             );
         }
+        if self.variant.is_keyed() {
+            ensure!(self.scale != Scale::Deep, "the scale `deep` has no keyed variant");
+            ensure!(
+                self.hot_spot_moves.is_none() && self.replaced_percent.is_none(),
+                "in a keyed variant the hot spot cannot move, and no batches are replaced"
+            );
+        }
         let recording = self.values.as_deref().map(Recording::read).transpose()?;
         Ok(Fleet::new(size, self.variant, self.seed, present_s).replaying(recording))
     }

@@ -35,6 +35,7 @@ pub enum Source {
     Backfill,
     CatchUp,
     Corrections,
+    Editor,
     Dashboards,
     Analysts,
     Lookups,
@@ -157,7 +158,11 @@ impl Driver {
             Source::Dashboards => Some(self.mix.lock().dashboard(&self.feed.schedule(), now_s())),
             Source::Analysts => Some(self.mix.lock().ad_hoc()),
             Source::Lookups => Some(self.mix.lock().lookup(self.feed.fleet())),
-            Source::Collectors | Source::Backfill | Source::CatchUp | Source::Corrections => None,
+            Source::Collectors
+            | Source::Backfill
+            | Source::CatchUp
+            | Source::Corrections
+            | Source::Editor => None,
         };
         let write = match source {
             Source::Backfill => Request::Backfill,
@@ -173,17 +178,22 @@ impl Driver {
         };
         match query {
             Some(query) => self.ask(query, due, self.cache, self.timeout).await,
-            None => self.write(request, due).await,
+            None => self.write(source, request, due).await,
         }
     }
 
-    async fn write(&self, request: Request, due: Instant) -> Timing {
-        let delivery = match request {
-            Request::Backfill => self.feed.schedule().backfill(now_s()),
-            Request::CatchUp => {
+    async fn write(&self, source: Source, request: Request, due: Instant) -> Timing {
+        let delivery = match source {
+            Source::Editor => {
+                self.feed.schedule().edit(now_s()).expect("the variant has an editor")
+            }
+            Source::Backfill => self.feed.schedule().backfill(now_s()),
+            Source::CatchUp => {
                 self.feed.schedule().catch_up(now_s()).expect("its stream ends in time")
             }
-            Request::Replace => self.feed.schedule().correction().expect("enough were saved first"),
+            Source::Corrections => {
+                self.feed.schedule().correction().expect("enough were saved first")
+            }
             _ => self.feed.schedule().live(now_s()),
         };
         let acknowledged = |receipt: &_| self.record.lock().acknowledged(receipt);

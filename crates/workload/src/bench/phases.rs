@@ -63,7 +63,7 @@ impl<'a> Run<'a> {
             notes.push(format!("The readings were replayed from {}.", path.display()));
         }
         if matches!(args.scale, Scale::Regional | Scale::National) {
-            notes.push("The table had no key and no corrections, and the sites no regions.".into());
+            notes.push("The sites had no regions.".into());
         }
         if team.share.count > 1 {
             notes.push(format!("{} processes shared the load.", team.share.count));
@@ -82,7 +82,9 @@ impl<'a> Run<'a> {
         let dashboards = (Source::Dashboards, own_pace(dashboards_per_s));
         let analysts = (Source::Analysts, own_pace(self.args.ad_hoc_per_s()));
         let lookups = (Source::Lookups, own_pace(size.lookups_per_s));
-        let everything = [readings, dashboards, analysts, lookups].into_iter();
+        let edits = self.driver.feed.schedule().edits_per_s();
+        let edits = edits.map(|per_s| (Source::Editor, Pace::PerSecond(per_s)));
+        let everything = [readings, dashboards, analysts, lookups].into_iter().chain(edits);
         let backfill = (Source::Backfill, Pace::PerSecond(2.0 * batches_per_s));
 
         let streams = match phase {
@@ -98,7 +100,7 @@ impl<'a> Run<'a> {
                 self.measured.push(measured);
                 return Ok(());
             }
-            Phase::Ingest | Phase::Rollup => vec![readings],
+            Phase::Ingest | Phase::Rollup => Vec::from_iter([readings].into_iter().chain(edits)),
             Phase::Everything => everything.chain(self.prepare_corrections().await?).collect(),
             Phase::Backfill => everything.chain([backfill]).collect(),
             Phase::CatchUp => {

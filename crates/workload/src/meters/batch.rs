@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// All that is needed to make a batch's rows, now or later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    /// Who sends it: a collector, or a partition of the topic.
+    /// Who sends it: a collector, a partition of the topic, or an editor, whose batches have no rounds.
     pub producer: u32,
     /// Its number among that producer's.
     pub seq: u32,
@@ -21,6 +21,13 @@ impl Batch {
     /// The producer as the cluster knows it.
     pub fn producer_name(&self) -> String {
         format!("c{}", self.producer)
+    }
+
+    /// The part of it that is read at one of its times.
+    pub fn round_at(&self, time_s: i64) -> Self {
+        let earlier = self.rounds.times_s().take_while(|&other_s| other_s < time_s).count();
+        let rounds = Rounds { first_s: time_s, count: 1, ..self.rounds };
+        Self { rounds, rounds_before: self.rounds_before + earlier as u32, ..*self }
     }
 
     /// A collector's first batch, with one reading of each meter.
@@ -51,7 +58,7 @@ impl Rounds {
 }
 
 /// One row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reading {
     /// The meter's number in the fleet, which [`Fleet::meter_id`](super::Fleet::meter_id) turns into its id.
     pub meter: u32,

@@ -8,7 +8,7 @@ use arrow::array::{
 };
 use arrow::error::ArrowError;
 
-use super::{Batch, DISTRICTS, Fleet, TARIFFS, district_name};
+use super::{Batch, DISTRICTS, Fleet, Reading, TARIFFS, district_name};
 
 /// The columns of the table, as `CREATE TABLE` lists them.
 pub const COLUMNS: &str = "meter_id BIGINT NOT NULL, district TEXT NOT NULL, feeder INT, \
@@ -17,11 +17,16 @@ pub const COLUMNS: &str = "meter_id BIGINT NOT NULL, district TEXT NOT NULL, fee
 static DISTRICT_NAMES: LazyLock<Vec<String>> =
     LazyLock::new(|| (0..DISTRICTS).map(district_name).collect());
 
-/// The rows of a batch.
-pub fn record_batch(fleet: &Fleet, batch: &Batch) -> Result<RecordBatch, ArrowError> {
+/// The rows of a batch, and after them its corrections.
+pub fn record_batch(
+    fleet: &Fleet,
+    batch: &Batch,
+    corrections: &[Reading],
+) -> Result<RecordBatch, ArrowError> {
     let capacity = usize::from(batch.rounds.count) * fleet.size().meters_each as usize;
     let mut rows = Vec::with_capacity(capacity);
     fleet.read(batch, |reading| rows.push(reading));
+    rows.extend(corrections);
 
     let ids = rows.iter().map(|row| fleet.meter_id(row.meter) as i64);
     let districts = rows.iter().map(|row| &DISTRICT_NAMES[usize::from(row.district)]);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_client::{Failure, Gateways, QueryRequest, Receipt, arrow_stream};
 use tokio::time::Instant;
 
-use super::{Batch, Delivery, Fleet, Schedule, Variant, body, now_s};
+use super::{Batch, Delivery, Fleet, Reading, Schedule, Variant, body, now_s};
 
 /// Enough batches at once to keep group commits full.
 pub const IN_FLIGHT: usize = 256;
@@ -26,6 +26,8 @@ pub struct Sent {
     pub batch: Batch,
     /// See [`Delivery::replaces`].
     pub replaces: Option<u32>,
+    /// See [`Delivery::corrections`].
+    pub corrections: Vec<Reading>,
     /// How many rows it has.
     pub rows: u64,
     /// Its acknowledgement, or why the producer gave up.
@@ -83,7 +85,9 @@ impl Feed {
         if let Some(hours) = retention_hours {
             options += &format!(", retention = '{hours} hours'");
         }
-        self.run(format!("CREATE TABLE {} ({}) WITH ({options})", self.table, body::COLUMNS)).await
+        let key = if self.fleet.variant().is_keyed() { ", PRIMARY KEY (meter_id, ts)" } else { "" };
+        let (table, columns) = (&self.table, body::COLUMNS);
+        self.run(format!("CREATE TABLE {table} ({columns}{key}) WITH ({options})")).await
     }
 
     /// Declares the rollup by district and hour.
@@ -149,11 +153,12 @@ impl Feed {
     /// Sends one batch, allowing `timeout` for each attempt. `acknowledged` hears of it at once.
     pub async fn send(
         &self,
-        Delivery { batch, twice, replaces }: Delivery,
+        Delivery { batch, twice, replaces, corrections }: Delivery,
         timeout: Duration,
         acknowledged: impl FnOnce(&Receipt),
     ) -> Sent {
-        let table = body::record_batch(&self.fleet, &batch).expect("the columns are well formed");
+        let table = body::record_batch(&self.fleet, &batch, &corrections)
+            .expect("the columns are well formed");
         let body = arrow_stream(&table).expect("memory takes every write");
         let rows = table.num_rows() as u64;
         drop(table);
@@ -170,6 +175,6 @@ impl Feed {
         let first = put().await;
         let (ended, outcome) = (Instant::now(), first.outcome.inspect(acknowledged));
         let again = if twice && outcome.is_ok() { Some(put().await.outcome) } else { None };
-        Sent { batch, replaces, rows, outcome, ended, retries: first.retries, again }
+        Sent { batch, replaces, corrections, rows, outcome, ended, retries: first.retries, again }
     }
 }

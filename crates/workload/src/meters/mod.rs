@@ -7,6 +7,7 @@
 
 mod batch;
 mod body;
+mod corrections;
 mod feed;
 mod fleet;
 mod scale;

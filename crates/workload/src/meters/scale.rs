@@ -142,4 +142,15 @@ pub enum Variant {
     Scattered,
     /// Batches come from a topic keyed by meter: 2,000 meters at random, with times in milliseconds
     Kafka,
+    /// The table has a primary key
+    Keyed,
+    /// Keyed and roaming, and 2% of the readings come again with other values
+    Corrected,
+}
+
+impl Variant {
+    /// Whether the table has a primary key.
+    pub fn is_keyed(self) -> bool {
+        matches!(self, Self::Keyed | Self::Corrected)
+    }
 }

@@ -8,14 +8,17 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, DISTRICTS, Fleet, HISTORY_STEP_S, HOUR_S, Rounds, Variant};
+use super::corrections::{CORRECTED_SHARE, Corrector, EDITED_SHARE};
+use super::{
+    Batch, DISTRICTS, Fleet, HISTORY_STEP_S, HOUR_S, REPORT_EVERY_S, Reading, Rounds, Variant,
+};
 
 /// After an outage, one producer in so many has readings to make up.
 const PRODUCERS_AN_OUTAGE: u32 = 10;
 const OUTAGE_S: u32 = 48 * HOUR_S as u32;
 
 /// A batch, and how it is to be sent.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Delivery {
     /// What to send.
     pub batch: Batch,
@@ -23,6 +26,8 @@ pub struct Delivery {
     pub twice: bool,
     /// The seq of the same producer's batch whose place it takes.
     pub replaces: Option<u32>,
+    /// New values of earlier readings, which follow its own rows.
+    pub corrections: Vec<Reading>,
 }
 
 /// One of several equal parts of a load.
@@ -59,6 +64,9 @@ pub struct Schedule {
     caught_up: u32,
     /// The batches that are yet to be replaced.
     mistakes: Vec<Batch>,
+    corrector: Option<Corrector>,
+    /// The editing producer, and how many batches it has been given.
+    editor: (u32, u32),
 }
 
 impl Schedule {
@@ -66,23 +74,28 @@ impl Schedule {
     pub fn new(fleet: Arc<Fleet>, seed: u64, hot_spot_moves_s: Option<NonZeroU32>) -> Self {
         let size = fleet.size();
         let last_s = fleet.present_s() / HISTORY_STEP_S * HISTORY_STEP_S;
+        let first_s = last_s + HISTORY_STEP_S - i64::from(size.history_hours) * HOUR_S;
         Self {
             random: Xoshiro256PlusPlus::seed_from_u64(!seed),
             producers: 0..fleet.producers(),
             hot_spot_moves_s,
             handed_out: vec![(0, 0); fleet.producers() as usize],
-            next_history_s: last_s + HISTORY_STEP_S - i64::from(size.history_hours) * HOUR_S,
+            next_history_s: first_s,
             next_live: 0,
             next_backfill: 0,
             caught_up: 0,
             mistakes: Vec::new(),
+            corrector: (fleet.variant() == Variant::Corrected)
+                .then(|| Corrector::new(&fleet, first_s)),
+            editor: (fleet.producers(), 0),
             fleet,
         }
     }
 
     /// The same for only a share of the producers.
     pub fn for_share(self, share: Share) -> Self {
-        Self { producers: share.of(self.fleet.producers()), ..self }
+        let all = self.fleet.producers();
+        Self { producers: share.of(all), editor: (all + share.index, 0), ..self }
     }
 
     /// How many live batches its producers send in a second.
@@ -107,7 +120,8 @@ impl Schedule {
             let count = most_rounds.min((now_s - first_s) / step_s + 1);
             let rounds = Rounds { first_s, count: count as u16, step_ms: step_s as u32 * 1_000 };
             for producer in self.producers.clone() {
-                let delivery = self.deliver(producer, self.fleet.present_s(), rounds);
+                let delivery =
+                    self.report(producer, self.fleet.present_s(), rounds, CORRECTED_SHARE);
                 arrivals.push((first_s + self.lateness_s(), delivery));
             }
             self.next_history_s += count * step_s;
@@ -120,7 +134,27 @@ impl Schedule {
     pub fn live(&mut self, now_s: i64) -> Delivery {
         let producer = take_turn(&mut self.next_live, &self.producers);
         let time_s = now_s - self.lateness_s();
-        self.deliver(producer, now_s, self.report_at(time_s))
+        self.report(producer, now_s, self.report_at(time_s), CORRECTED_SHARE * (1.0 - EDITED_SHARE))
+    }
+
+    /// How many batches the editing producer sends in a second, if there is one.
+    pub fn edits_per_s(&self) -> Option<f64> {
+        self.corrector.as_ref().map(|_| 1.0 / f64::from(REPORT_EVERY_S))
+    }
+
+    /// The editing producer's next batch, which has only corrections.
+    pub fn edit(&mut self, now_s: i64) -> Option<Delivery> {
+        let readings =
+            self.batches_per_s() * self.fleet.size().readings_a_batch() / self.edits_per_s()?;
+        let (count, collectors) =
+            (readings * CORRECTED_SHARE * EDITED_SHARE, self.producers.clone());
+        let corrections =
+            self.corrector.as_ref()?.pick(&self.fleet, collectors, count, &mut self.random);
+        let (producer, seq) = self.editor;
+        self.editor.1 += 1;
+        let rounds = Rounds { first_s: now_s, count: 0, step_ms: 0 };
+        let batch = Batch { producer, seq, rounds_before: 0, district: None, rounds };
+        Some(Delivery { batch, twice: false, replaces: None, corrections })
     }
 
     /// The next producer's report of 48 hours ago.
@@ -201,13 +235,29 @@ impl Schedule {
         Rounds { first_s, count, step_ms: every_s * 1_000 / self.batches_a_round() }
     }
 
+    /// A batch that also corrects earlier readings, as many as a share of its own, if the variant does.
+    fn report(&mut self, producer: u32, sent_s: i64, rounds: Rounds, share: f64) -> Delivery {
+        let delivery = self.deliver(producer, sent_s, rounds);
+        let Some(corrector) = &mut self.corrector else { return delivery };
+        let count = share * f64::from(rounds.count) * f64::from(self.fleet.size().meters_each);
+        let corrections =
+            corrector.pick(&self.fleet, producer..producer + 1, count, &mut self.random);
+        rounds.times_s().for_each(|time_s| corrector.note(producer, time_s));
+        Delivery { corrections, ..delivery }
+    }
+
     /// The hot spot is taken to be where it was at `sent_s`.
     fn deliver(&mut self, producer: u32, sent_s: i64, rounds: Rounds) -> Delivery {
         let district = self.fleet.topic().is_none().then(|| self.district(producer, sent_s));
         let (seq, rounds_before) = self.handed_out[producer as usize];
         self.handed_out[producer as usize] = (seq + 1, rounds_before + u32::from(rounds.count));
         let batch = Batch { producer, seq, rounds_before, district, rounds };
-        Delivery { batch, twice: self.random.random_bool(0.01), replaces: None }
+        Delivery {
+            batch,
+            twice: self.random.random_bool(0.01),
+            replaces: None,
+            corrections: Vec::new(),
+        }
     }
 }
 
@@ -256,6 +306,30 @@ mod tests {
         let identities: BTreeSet<_> =
             live.iter().map(|d| (d.batch.producer, d.batch.seq)).collect();
         assert_eq!(identities.len(), live.len());
+    }
+
+    #[test]
+    fn two_readings_in_a_hundred_come_again_and_half_of_those_within_an_hour() {
+        let mut schedule = schedule(Variant::Corrected, 0);
+        let mut sent = schedule.history(NOW_S);
+        let (mut from_collectors, mut from_editor) = (Vec::new(), Vec::new());
+        for now_s in (NOW_S..NOW_S + 1_000).step_by(20) {
+            for _ in 0..100 {
+                sent.push(schedule.live(now_s));
+                from_collectors.extend(sent[sent.len() - 1].corrections.clone());
+            }
+            from_editor.extend(schedule.edit(now_s).unwrap().corrections);
+        }
+        // Of a million readings, 2% are missing.
+        assert!((14_400..15_000).contains(&from_collectors.len()), "{}", from_collectors.len());
+        assert!((4_800..5_000).contains(&from_editor.len()), "{}", from_editor.len());
+        let all = [from_collectors, from_editor].concat();
+        let recent = all.iter().filter(|row| row.time_ms > (NOW_S - HOUR_S) * 1_000).count();
+        assert!((0.49..0.55).contains(&(recent as f64 / all.len() as f64)));
+        let rounds = BTreeSet::from_iter(sent.iter().flat_map(|Delivery { batch, .. }| {
+            batch.rounds.times_s().map(|time_s| (batch.producer, time_s))
+        }));
+        assert!(all.iter().all(|row| rounds.contains(&(row.meter / 200, row.time_ms / 1_000))));
     }
 
     #[test]

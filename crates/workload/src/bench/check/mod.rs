@@ -4,10 +4,12 @@
 //! without asking. The answers to one query are sorted by snapshot and checked in one sweep
 //! through the batches: add those up to the next answer's snapshot, compare, go on. A thousand
 //! answers thus cost little more than one, and different queries are swept on different cores.
-//! Nothing is ever subtracted: a new sweep begins wherever a batch of the window is replaced.
+//! A batch of a keyed table takes off the rows that it has `superseded`. Where a whole batch of the
+//! window is replaced, a new sweep begins.
 
 mod compare;
 mod recompute;
+mod superseded;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +25,7 @@ pub use self::compare::{Tally, compare};
 pub use self::recompute::{Recomputation, rounded_once};
 use super::query::{Kind, Query};
 use super::record::{Behind, Kept, Record};
-use crate::meters::{Batch, Fleet, HOUR_S};
+use crate::meters::{Batch, Fleet, HOUR_S, Reading, Sent};
 
 /// How far a gateway's clock may be from ours.
 const CLOCK_SKEW_S: i64 = 2;
@@ -72,15 +74,25 @@ pub struct Checked {
 }
 
 /// A batch, and the snapshots that hold it.
-struct Held {
+struct Held<'a> {
     batch: Batch,
+    corrections: &'a [Reading],
+    /// The rows that stop counting with it.
+    superseded: Vec<Reading>,
     snapshots: Range<u64>,
+    /// Its place in the listing, which orders the batches of one snapshot.
+    place: usize,
 }
 
 /// Checks a record, given the cluster's own list of the table's batches.
 pub fn check(fleet: &Fleet, record: &Record, listed: &[Listed]) -> Findings {
     let mut broken = Vec::new();
-    let log = reconcile(record, listed, &mut broken);
+    let mut log = reconcile(record, listed, &mut broken);
+    if fleet.variant().is_keyed() {
+        let batches = Vec::from_iter(log.iter().map(|held| (&held.batch, held.corrections)));
+        let superseded = superseded::superseded(fleet, &batches);
+        log.iter_mut().zip(superseded).for_each(|(held, rows)| held.superseded = rows);
+    }
     broken.truncate(EXAMPLES);
     broken.extend(record.behind.iter().filter_map(|behind| stale(&log, behind)).take(EXAMPLES));
 
@@ -100,16 +112,16 @@ pub fn check(fleet: &Fleet, record: &Record, listed: &[Listed]) -> Findings {
 }
 
 /// Holds receipts and list to each other. Returns the saved batches, in order.
-fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Vec<Held> {
+fn reconcile<'a>(record: &'a Record, listed: &[Listed], broken: &mut Vec<String>) -> Vec<Held<'a>> {
     let mut unclaimed = BTreeMap::new();
-    for entry in listed {
-        if unclaimed.insert((entry.producer.clone(), entry.seq), entry).is_some() {
+    for (place, entry) in listed.iter().enumerate() {
+        if unclaimed.insert((entry.producer.clone(), entry.seq), (place, entry)).is_some() {
             broken.push(format!("batch {}/{} is listed twice", entry.producer, entry.seq));
         }
     }
 
     let replacements = record.batches.iter().filter_map(|sent| {
-        let listed = unclaimed.get(&(sent.batch.producer_name(), sent.batch.seq.into()))?;
+        let (_, listed) = unclaimed.get(&(sent.batch.producer_name(), sent.batch.seq.into()))?;
         Some(((sent.batch.producer, sent.replaces?), listed.snapshot))
     });
     let replaced_at = BTreeMap::from_iter(replacements);
@@ -117,10 +129,16 @@ fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Ve
     let mut log = Vec::with_capacity(listed.len());
     for sent in &record.batches {
         let (producer, seq) = (sent.batch.producer_name(), u64::from(sent.batch.seq));
-        let entry = unclaimed.remove(&(producer.clone(), seq));
+        let (place, entry) = unclaimed.remove(&(producer.clone(), seq)).unzip();
         let replaced = replaced_at.get(&(sent.batch.producer, sent.batch.seq));
-        let held_from =
-            |first| Held { batch: sent.batch, snapshots: first..*replaced.unwrap_or(&u64::MAX) };
+        let Sent { batch, corrections, .. } = sent;
+        let held_from = |first| Held {
+            batch: *batch,
+            corrections,
+            superseded: Vec::new(),
+            snapshots: first..*replaced.unwrap_or(&u64::MAX),
+            place: place.unwrap_or_default(),
+        };
         let Ok(receipt) = sent.outcome else {
             // Its producer gave up, so it may have been saved or not.
             log.extend(entry.map(|entry| held_from(entry.snapshot)));
@@ -143,8 +161,8 @@ fn reconcile(record: &Record, listed: &[Listed], broken: &mut Vec<String>) -> Ve
             None => {}
         }
     }
-    broken.extend(unclaimed.values().map(|entry| format!("nobody sent {entry:?}")));
-    log.sort_by_key(|held| held.snapshots.start);
+    broken.extend(unclaimed.values().map(|(_, entry)| format!("nobody sent {entry:?}")));
+    log.sort_by_key(|held| (held.snapshots.start, held.place));
     log
 }
 
@@ -181,14 +199,22 @@ fn check_answers(fleet: &Fleet, log: &[Held], answers: &[&Kept]) -> Tally {
     // There are very many lookups, so each sweeps only the batches of its meter's producers.
     let mut by_producer = FxHashMap::<u32, Vec<&Held>>::default();
     if answers.iter().any(|answer| answer.query.meter.is_some()) {
-        log.iter().for_each(|held| by_producer.entry(held.batch.producer).or_default().push(held));
+        for held in log {
+            let corrected = held.corrections.iter().flat_map(|row| fleet.producers_of(row.meter));
+            for producer in BTreeSet::from_iter(corrected.chain([held.batch.producer])) {
+                by_producer.entry(producer).or_default().push(held);
+            }
+        }
     }
     let batches_for = |query: Query| {
         let Some(meter) = query.meter else { return Vec::from_iter(log) };
         let producers = fleet.producers_of(meter.number);
         let own = producers.iter().flat_map(|producer| by_producer.get(producer)).flatten();
         let mut own = Vec::from_iter(own.copied());
-        own.sort_by_key(|held| held.snapshots.start);
+        own.sort_by_key(|held| {
+            (held.snapshots.start, held.place, held.batch.producer, held.batch.seq)
+        });
+        own.dedup_by(|one, other| one.batch == other.batch);
         own
     };
 
@@ -200,6 +226,7 @@ fn check_answers(fleet: &Fleet, log: &[Held], answers: &[&Kept]) -> Tally {
             while let Some(held) = log.next_if(|held| held.snapshots.start <= answer.snapshot) {
                 if held.snapshots.contains(&answer.snapshot) {
                     truth.add(&held.batch);
+                    truth.correct(held.corrections, &held.superseded);
                 }
             }
             (index, compare(answer, &truth))

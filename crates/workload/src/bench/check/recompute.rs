@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::bench::query::{Key, Measure, Query};
-use crate::meters::{Batch, DAY_S, Fleet, HOUR_S, TARIFFS};
+use crate::meters::{Batch, DAY_S, Fleet, HOUR_S, Reading, TARIFFS};
 
 /// A group's values of the query's keys, padded with zero, in the order that SQL gives them:
 /// minutes, hours and days count from 1970, and a tariff is its [`tariff_rank`].
@@ -20,6 +20,10 @@ pub struct Recomputation<'a> {
     from_s: i64,
     /// The only producers whose rows can match, if the query is for one meter.
     producers: Option<Vec<u32>>,
+    wants_spread: bool,
+    /// A correction changes only the kWh, so only a filter on that can take a meter out of its group.
+    meters_can_leave: bool,
+    tariff_ranks: [u64; TARIFFS.len()],
     pub groups: FxHashMap<GroupKey, Group>,
 }
 
@@ -27,7 +31,17 @@ impl<'a> Recomputation<'a> {
     /// The window begins at `from_s`.
     pub fn new(fleet: &'a Fleet, query: Query, from_s: i64) -> Self {
         let producers = query.meter.map(|meter| fleet.producers_of(meter.number));
-        Self { fleet, query, from_s, producers, groups: FxHashMap::default() }
+        let counts_meters = |measure| matches!(measure, &Measure::Meters | &Measure::AboutMeters);
+        Self {
+            fleet,
+            query,
+            from_s,
+            producers,
+            wants_spread: query.kind.measures().iter().any(counts_meters),
+            meters_can_leave: fleet.variant().is_keyed() && query.tariff_above_wh.is_some(),
+            tariff_ranks: TARIFFS.map(tariff_rank),
+            groups: FxHashMap::default(),
+        }
     }
 
     /// The groups over all of `batches`, worked out on every core.
@@ -58,43 +72,66 @@ impl<'a> Recomputation<'a> {
     }
 
     pub fn add(&mut self, batch: &Batch) {
-        let Query { kind, district, tariff_above_wh, meter } = self.query;
-        if !self.may_match(batch) {
-            return;
+        if self.may_match(batch) {
+            self.fleet.read_since(batch, self.from_s, |row| self.add_row(row));
         }
-        let tariff_ranks = TARIFFS.map(tariff_rank);
-        let counts_meters = |measure| matches!(measure, &Measure::Meters | &Measure::AboutMeters);
-        let wants_spread = kind.measures().iter().any(counts_meters);
+    }
 
-        self.fleet.read_since(batch, self.from_s, |row| {
-            if tariff_above_wh
+    /// Adds corrections, and then takes off rows that have been added.
+    pub fn correct(&mut self, corrections: &[Reading], superseded: &[Reading]) {
+        corrections.iter().for_each(|&row| self.add_row(row));
+        for &row in superseded {
+            let Some(key) = self.group_of(row) else { continue };
+            let group = self.groups.get_mut(&key).expect("the row has been added");
+            group.remove(row);
+            if group.count == 0 {
+                self.groups.remove(&key);
+            }
+        }
+    }
+
+    #[inline]
+    fn add_row(&mut self, row: Reading) {
+        let Some(key) = self.group_of(row) else { return };
+        let group = self.groups.entry(key).or_default();
+        group.count += 1;
+        group.sum_wh += i64::from(row.wh);
+        group.squares += u128::from(row.wh.unsigned_abs()).pow(2);
+        if self.wants_spread {
+            let spread = group.spread.get_or_insert_default();
+            spread.add(row.meter, row.wh);
+            if self.meters_can_leave {
+                *spread.rows_of_meter.entry(row.meter).or_default() += 1;
+            }
+        }
+    }
+
+    /// A row's group, if it passes the filter.
+    #[inline]
+    fn group_of(&self, row: Reading) -> Option<GroupKey> {
+        let Query { kind, district, tariff_above_wh, meter } = self.query;
+        let time_s = row.time_ms / 1_000;
+        if time_s < self.from_s
+            || tariff_above_wh
                 .is_some_and(|(tariff, wh)| row.tariff != tariff || row.wh <= wh.into())
-                || district.is_some_and(|district| district != row.district)
-                || meter.is_some_and(|meter| meter.number != row.meter)
-            {
-                return;
-            }
-            let time_s = row.time_ms / 1_000;
-            let mut group_key = GroupKey::default();
-            for (value, key) in group_key.iter_mut().zip(kind.keys()) {
-                *value = match key {
-                    Key::District => row.district.into(),
-                    Key::Tariff => tariff_ranks[usize::from(row.tariff)],
-                    Key::Minute => (time_s / 60) as u64,
-                    Key::Day => (time_s / DAY_S) as u64,
-                    Key::Hour => (time_s / HOUR_S) as u64,
-                    Key::Meter => self.fleet.meter_id(row.meter),
-                    Key::Feeder => row.feeder.into(),
-                };
-            }
-            let group = self.groups.entry(group_key).or_default();
-            group.count += 1;
-            group.sum_wh += i64::from(row.wh);
-            group.squares += u128::from(row.wh.unsigned_abs()).pow(2);
-            if wants_spread {
-                group.spread.get_or_insert_default().add(row.meter, row.wh);
-            }
-        });
+            || district.is_some_and(|district| district != row.district)
+            || meter.is_some_and(|meter| meter.number != row.meter)
+        {
+            return None;
+        }
+        let mut group_key = GroupKey::default();
+        for (value, key) in group_key.iter_mut().zip(kind.keys()) {
+            *value = match key {
+                Key::District => row.district.into(),
+                Key::Tariff => self.tariff_ranks[usize::from(row.tariff)],
+                Key::Minute => (time_s / 60) as u64,
+                Key::Day => (time_s / DAY_S) as u64,
+                Key::Hour => (time_s / HOUR_S) as u64,
+                Key::Meter => self.fleet.meter_id(row.meter),
+                Key::Feeder => row.feeder.into(),
+            };
+        }
+        Some(group_key)
     }
 }
 
@@ -119,6 +156,15 @@ impl Group {
         self.squares += other.squares;
         if let Some(spread) = other.spread {
             self.spread.get_or_insert_default().merge(*spread);
+        }
+    }
+
+    fn remove(&mut self, row: Reading) {
+        self.count -= 1;
+        self.sum_wh -= i64::from(row.wh);
+        self.squares -= u128::from(row.wh.unsigned_abs()).pow(2);
+        if let Some(spread) = &mut self.spread {
+            spread.remove(row.meter, row.wh);
         }
     }
 
@@ -164,6 +210,8 @@ struct Spread {
     /// A bit for each meter, 64 to a word. A collector's meters are neighbours, so words are full.
     meters: FxHashMap<u32, u64>,
     meter_count: u64,
+    /// Kept only where a meter can leave the group.
+    rows_of_meter: FxHashMap<u32, u32>,
     /// How often each number of Wh was read, from 0 to 65,535.
     counts: Vec<u32>,
     /// The same for all other numbers.
@@ -186,6 +234,26 @@ impl Spread {
             .into_iter()
             .for_each(|(wh, more)| *self.outliers.entry(wh).or_default() += more);
         self.uncounted.extend(other.uncounted);
+        for (meter, more) in other.rows_of_meter {
+            *self.rows_of_meter.entry(meter).or_default() += more;
+        }
+    }
+
+    fn remove(&mut self, meter: u32, wh: i32) {
+        if let Some(rows) = self.rows_of_meter.get_mut(&meter) {
+            *rows -= 1;
+            if *rows == 0 {
+                *self.meters.entry(meter / 64).or_default() &= !(1 << (meter % 64));
+                self.meter_count -= 1;
+            }
+        }
+        if let Some(count) = self.counts.get_mut(wh as usize).filter(|count| **count > 0) {
+            *count -= 1;
+        } else if let Some(at) = self.uncounted.iter().position(|&other| other == wh) {
+            self.uncounted.swap_remove(at);
+        } else {
+            *self.outliers.get_mut(&wh).expect("the row has been added") -= 1;
+        }
     }
 
     fn add(&mut self, meter: u32, wh: i32) {

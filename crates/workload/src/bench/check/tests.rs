@@ -36,6 +36,7 @@ impl Run {
             record.batches.push(Sent {
                 batch,
                 replaces: None,
+                corrections: Vec::new(),
                 rows,
                 outcome,
                 ended,
@@ -134,7 +135,8 @@ fn a_replaced_batch_must_leave_the_answers_and_the_list() {
     let batch =
         Batch { seq: 1, rounds: Rounds { first_s: NOW_S + 1, ..old.batch.rounds }, ..old.batch };
     let outcome = Ok(Receipt { snapshot: 41, rows: old.rows, duplicate: false });
-    let sent = Sent { batch, replaces: Some(0), outcome, again: None, ..*old };
+    let sent =
+        Sent { batch, replaces: Some(0), outcome, again: None, corrections: Vec::new(), ..*old };
     run.record.batches.push(sent);
     run.fleet.read(&batch, |row| run.rows.push((41, row.district, row)));
     run.listed.push(Listed { seq: 1, snapshot: 41, ..run.listed[0].clone() });
@@ -185,7 +187,14 @@ fn a_lookup_must_count_its_meter_at_both_of_its_collectors() {
     let old = *rows.iter().find(|row| row.meter == new.meter).unwrap();
     let (snapshot, rows) = (41, rows.len() as u64);
     let outcome = Ok(Receipt { snapshot, rows, duplicate: false });
-    run.record.batches.push(Sent { batch, rows, outcome, again: None, ..run.record.batches[0] });
+    run.record.batches.push(Sent {
+        batch,
+        rows,
+        outcome,
+        again: None,
+        corrections: Vec::new(),
+        ..run.record.batches[0]
+    });
     run.listed.push(Listed {
         producer: batch.producer_name(),
         seq: 1,
@@ -206,6 +215,37 @@ fn a_lookup_must_count_its_meter_at_both_of_its_collectors() {
         answer["rows"] = rows.iter().map(hour).collect();
         let kept = Kept::new(query, NOW_S..=NOW_S, answer.to_string().as_bytes());
         run.record.answered(kept.unwrap(), snapshot);
+        assert_eq!(run.broken().is_empty(), is_right, "{}", run.broken());
+    }
+}
+
+#[test]
+fn a_keyed_table_must_count_only_the_last_version_of_a_reading() {
+    let mut run = Run::of(Fleet::new(Scale::Tiny.size(), Variant::Corrected, 1, NOW_S));
+    // Collector 1 reads its meters again, and corrects ten readings twice.
+    let batch = Batch { seq: 1, ..run.record.batches[0].batch };
+    let meters = (190..200).chain(390..400).cycle().take(40).zip(0..);
+    let corrections = meters.filter_map(|(meter, nth)| run.fleet.read_again(meter, NOW_S, nth));
+    let (corrections, mut again) = (Vec::from_iter(corrections), Vec::new());
+    run.fleet.read(&batch, |row| again.push(row));
+    again.extend(&corrections);
+    let (snapshot, rows) = (41, again.len() as u64);
+    let outcome = Ok(Receipt { snapshot, rows, duplicate: false });
+    let sent = Sent { batch, corrections, rows, outcome, again: None, ..run.record.batches[0] };
+    run.record.batches.push(sent);
+    run.listed.push(Listed { seq: 1, rows, snapshot, ..run.listed[0].clone() });
+
+    let before = run.honest_answer(40);
+    run.rows.extend(again.iter().map(|&row| (snapshot, row.district, row)));
+    let doubled = run.honest_answer(snapshot);
+    let last = BTreeMap::from_iter(run.rows.iter().map(|&held| (held.2.meter, held)));
+    run.rows = last.into_values().collect();
+    let query = Query::unfiltered(Kind::Q2);
+    for (answer, is_right) in
+        [(before, true), (run.honest_answer(snapshot), true), (doubled, false)]
+    {
+        let kept = Kept::new(query, NOW_S..=NOW_S, answer.to_string().as_bytes());
+        run.record.answered(kept.unwrap(), 0);
         assert_eq!(run.broken().is_empty(), is_right, "{}", run.broken());
     }
 }

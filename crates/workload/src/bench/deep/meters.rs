@@ -51,7 +51,7 @@ pub async fn run(args: &Args, save: impl Fn(Value) -> Result<()>) -> Result<()> 
         let scans =
             scans().map(|(name, query)| duckdb::Scan { name, sql: history.sql(last_hour(query)) });
         let batches = history.batches_in(last_hour(Query::unfiltered(Kind::Q5)));
-        let batches = batches.map(|batch| record_batch(&history.fleet, batch));
+        let batches = batches.map(|batch| record_batch(&history.fleet, batch, &[]));
         duckdb::compare(&mut report, &args.table, batches, &scans);
     }
     let verdict = history.verdict();

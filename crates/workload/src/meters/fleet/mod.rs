@@ -74,7 +74,7 @@ impl Fleet {
         }
         let mut fleet =
             Self { size, variant, seed, present_s, collectors, topic, generator, recording: None };
-        if variant == Variant::Roaming {
+        if matches!(variant, Variant::Roaming | Variant::Corrected) {
             fleet.plan_moves(&mut random);
         }
         fleet
@@ -139,8 +139,18 @@ impl Fleet {
             return vec![topic.partition_of(meter)];
         }
         let home = meter / self.size.meters_each;
-        let moves = self.collectors[home as usize].departures.iter();
-        moves.filter(|step| step.meter == meter).map(|step| step.to).chain([home]).collect()
+        self.move_of(meter).map(|step| step.to).into_iter().chain([home]).collect()
+    }
+
+    /// The collector that reads a meter at a time.
+    pub fn collector_at(&self, meter: u32, time_s: i64) -> u32 {
+        let step = self.move_of(meter).filter(|step| step.at_s <= time_s);
+        step.map_or(meter / self.size.meters_each, |step| step.to)
+    }
+
+    fn move_of(&self, meter: u32) -> Option<&Move> {
+        let moves = &self.collectors[(meter / self.size.meters_each) as usize].departures;
+        moves.iter().find(|step| step.meter == meter)
     }
 
     /// A meter's id in the table. No two meters have the same.
@@ -178,6 +188,13 @@ impl Fleet {
                 None => self.read_collector(batch, round, visit),
             }
         }
+    }
+
+    /// Another value for a meter's reading, as its collector of that time would send it, unless it is missing.
+    pub fn read_again(&self, meter: u32, time_s: i64, hash: u64) -> Option<Reading> {
+        let collector = self.collector_at(meter, time_s);
+        let round = Round { number: hash as u32, time_s, hash, curve: daily_curve(time_s) };
+        self.reading(meter, round, self.district(collector), &self.feeders(collector))
     }
 
     fn read_collector(&self, batch: &Batch, round: Round, mut visit: impl FnMut(Reading)) {
