@@ -262,7 +262,7 @@ fn once<T>(cell: &OnceLock<T>, read: impl FnOnce() -> Result<T>) -> Result<&T> {
 /// One tile of a block, with the parts that have been decoded so far.
 pub(crate) struct TileReader {
     pub block: Arc<BlockReader>,
-    index: usize,
+    pub index: usize,
     series_lengths: OnceLock<Vec<u32>>,
     series_starts: OnceLock<Vec<u32>>,
     tick_lengths: OnceLock<Vec<u32>>,

@@ -35,7 +35,7 @@ pub enum Total {
 }
 
 /// Totals of some sets of values, one entry for each set. Those that were not wanted are empty.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Totals {
     /// How many values are not NULL.
     pub counts: Vec<u32>,
@@ -149,6 +149,15 @@ impl Totals {
             squares: merged(&self.squares, into, 0, u128::wrapping_add),
             least: merged(&bounds(&self.least, i64::MAX), into, i64::MAX, i64::min),
             greatest: merged(&bounds(&self.greatest, i64::MIN), into, i64::MIN, i64::max),
+        }
+    }
+
+    /// Takes a value out of a set's count, sum and sum of squares.
+    pub(crate) fn subtract(&mut self, set: usize, value: i64) {
+        self.counts[set] = self.counts[set].wrapping_sub(1);
+        self.sums[set] = self.sums[set].wrapping_sub(value);
+        if let Some(squares) = self.squares.get_mut(set) {
+            *squares = squares.wrapping_sub(square(value));
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyfold_model::Result;
 
-use super::{Evaluated, Expression, expression::Operand};
+use super::{Evaluated, Expression, expression::Operand, mask::Holes};
 use crate::{
     block::{Axis, Level, TileReader, Total, Totals},
     lazy::Rows,
@@ -19,6 +19,8 @@ pub struct Entries {
     pub(super) counts: Vec<u32>,
     /// Whether each entry has all the rows that its series or tick has in the tile.
     pub(super) are_whole: bool,
+    /// The rows that whole entries lack all the same, since they are masked.
+    pub(super) holes: Holes,
 }
 
 impl Entries {
@@ -45,7 +47,8 @@ impl Entries {
     pub fn stored_totals(&self, column: usize, wanted: Total) -> Option<Arc<Totals>> {
         self.are_whole.then_some(())?;
         let all = self.tile.totals(column, self.axis, wanted)?;
-        Some(self.picks().map(|places| all.pick(places).into()).unwrap_or(all))
+        let stored = self.picks().map(|places| all.pick(places).into()).unwrap_or(all);
+        self.holes.subtracted(&self.tile, (column, wanted), stored)
     }
 
     /// The entries' places, unless they are all that the tile has.

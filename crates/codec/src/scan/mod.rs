@@ -6,10 +6,12 @@
 //! An [`Expression`] over a column with few values is computed once for each value.
 
 mod buckets;
+mod cells;
 mod composite;
 mod condition;
 mod entries;
 mod expression;
+mod mask;
 mod passing;
 mod runs;
 mod slice;

@@ -1,12 +1,12 @@
 //! Runs of neighbouring rows of a tile, each of one series, kept by column.
 
-use std::{iter, ops::Range};
+use std::ops::Range;
 
 use tallyfold_model::Result;
 
 use crate::block::{Axis, TileReader};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Runs {
     pub series: Vec<u32>,
     /// None of them is 0.
@@ -57,6 +57,15 @@ impl Runs {
         Ok(Self { skipped: Some(skipped), ..runs })
     }
 
+    /// Appends some rows of a series, which are counted from its first, to runs that were all made so.
+    pub fn push(&mut self, series: u32, rows: Range<u32>) {
+        if !rows.is_empty() {
+            self.series.push(series);
+            self.lengths.push(rows.end - rows.start);
+            self.skipped.get_or_insert_default().push(rows.start);
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.series.is_empty()
     }
@@ -70,20 +79,6 @@ impl Runs {
         self.series.iter().zip(&self.lengths).enumerate().map(|(at, (&series, &length))| {
             let start = self.skipped.as_ref().map_or(0, |skipped| skipped[at]) as usize;
             (series as usize, start..start + length as usize)
-        })
-    }
-
-    /// The positions of the runs, cut into ranges that have at least so many rows, but for the last.
-    pub fn pieces(&self, rows: usize) -> impl Iterator<Item = Range<usize>> {
-        let mut end = 0;
-        iter::from_fn(move || {
-            let start = end;
-            let mut piece_rows = 0;
-            while piece_rows < rows && end < self.lengths.len() {
-                piece_rows += self.lengths[end] as usize;
-                end += 1;
-            }
-            (start < end).then_some(start..end)
         })
     }
 

@@ -13,6 +13,7 @@ use super::{
     condition::truths,
     entries::evaluate_coarse,
     expression::Operand,
+    mask::{Cut, Holes, Mask},
     passing::{Passed, bitmap_of, bitmap_within},
     runs::Runs,
 };
@@ -30,7 +31,7 @@ const PIECE_ROWS: usize = 1024;
 pub struct Slice {
     entries: Entries,
     rows: usize,
-    /// The rows that were taken, before any of them failed a condition.
+    /// The rows that were taken, before any of them failed a condition. Holes cut an entry into several.
     runs: Runs,
     taken_rows: usize,
     /// The positions, among those, of the rows that have passed. `None` if all have.
@@ -42,11 +43,21 @@ pub struct Slice {
 }
 
 impl Slice {
-    pub(super) fn new(tile: Arc<TileReader>, runs: Runs, conditions: &[Condition]) -> Result<Self> {
-        let places = runs.series.clone();
-        let counts = runs.lengths.clone();
-        let rows = runs.rows();
+    pub(super) fn new(
+        tile: Arc<TileReader>,
+        runs: Runs,
+        mask: Option<&Mask>,
+        conditions: &[Condition],
+    ) -> Result<Self> {
         let are_whole = runs.skipped.is_none();
+        let Cut { kept: runs, series: places, counts, holes } = match mask {
+            Some(mask) => mask.cut(&tile, &runs)?,
+            None => {
+                let (series, counts) = (runs.series.clone(), runs.lengths.clone());
+                Cut { kept: runs, series, counts, holes: Holes::default() }
+            }
+        };
+        let rows = runs.rows();
         tile.note_work(WORK_PER_ENTRY * places.len());
         let cells = || tile.block.types.iter().map(|_| OnceCell::new()).collect();
         let mut slice = Self {
@@ -57,7 +68,7 @@ impl Slice {
             taken_columns: cells(),
             kept_columns: cells(),
             ticks: OnceCell::new(),
-            entries: Entries { tile, axis: Axis::Series, places, counts, are_whole },
+            entries: Entries { tile, axis: Axis::Series, places, counts, are_whole, holes },
         };
         conditions.iter().try_for_each(|condition| slice.filter(condition))?;
         Ok(slice)
@@ -189,20 +200,37 @@ impl Slice {
         Ok(self.ticks.get_or_init(|| ticks))
     }
 
+    /// The position of each row in its tile.
+    pub fn positions(&self) -> Result<Vec<u32>> {
+        Ok(self.of_kept_rows(self.taken_positions(self.tile().series_starts()?)))
+    }
+
+    /// For each row, the place in the block of the batch that it is of.
+    pub fn batches(&self) -> Result<Vec<u32>> {
+        let batches = &self.tile().head().batches;
+        Ok(self.of_kept_rows(self.ticks()?.iter().map(|&tick| batches[tick as usize]).collect()))
+    }
+
+    fn of_kept_rows(&self, taken: Vec<u32>) -> Vec<u32> {
+        let Some(kept) = &self.kept else { return taken };
+        kept.iter().map(|&row| taken[row as usize]).collect()
+    }
+
+    fn taken_positions(&self, starts: &[u32]) -> Vec<u32> {
+        let mut positions = Vec::with_capacity(self.taken_rows);
+        for (series, rows) in self.runs.iter() {
+            positions.extend(starts[series] + rows.start as u32..starts[series] + rows.end as u32);
+        }
+        positions
+    }
+
     /// Decodes a column for each row that was taken.
     pub(crate) fn decode(&self, column: usize) -> Result<Unpacked> {
         let tile = self.tile();
         let count = self.taken_rows;
         tile.note_work(count);
         let starts = tile.series_starts()?;
-        let positions = || {
-            let mut positions = Vec::with_capacity(count);
-            for (series, rows) in self.runs.iter() {
-                positions
-                    .extend(starts[series] + rows.start as u32..starts[series] + rows.end as u32);
-            }
-            positions
-        };
+        let positions = || self.taken_positions(starts);
         let picks = match (tile.level(column), tile.packed_column(column)?) {
             (Level::Constant, _) => Some(vec![0; count]),
             (Level::Series, _) => Some(self.series_of_rows()),
@@ -263,8 +291,9 @@ impl Slice {
             tile.note_work(self.rows);
             let mut runs = self.runs.iter();
             let mut values = Vec::new();
-            for entries in self.runs.pieces(PIECE_ROWS) {
-                packed.unpack(runs.by_ref().take(entries.len()), &mut values);
+            for (entries, mut rows) in pieces(&self.entries.counts) {
+                let next = || (rows > 0).then(|| runs.next())?.inspect(|run| rows -= run.1.len());
+                packed.unpack(iter::from_fn(next), &mut values);
                 visit(entries, &values);
             }
             return Ok(true);
@@ -329,6 +358,19 @@ impl Slice {
         self.rows = kept.len();
         self.kept = Some(kept);
     }
+}
+
+/// Cuts entries with these counts into ranges of about [`PIECE_ROWS`], and gives each with its rows.
+fn pieces(counts: &[u32]) -> impl Iterator<Item = (Range<usize>, usize)> {
+    let mut end = 0;
+    iter::from_fn(move || {
+        let (start, mut rows) = (end, 0);
+        while rows < PIECE_ROWS && end < counts.len() {
+            rows += counts[end] as usize;
+            end += 1;
+        }
+        (start < end).then_some((start..end, rows))
+    })
 }
 
 fn once(cell: &OnceCell<Unpacked>, decode: impl FnOnce() -> Result<Unpacked>) -> Result<&Unpacked> {

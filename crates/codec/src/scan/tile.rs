@@ -1,13 +1,17 @@
 //! The rows of one tile that a scan has yet to take.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::array::ArrayRef;
 use tallyfold_model::Result;
 
 use super::{
-    Buckets, Condition, Entries, Expression, Slice, condition::truths, entries::evaluate_coarse,
-    passing::unless_all, runs::Runs,
+    Buckets, Condition, Entries, Expression, Slice,
+    condition::truths,
+    entries::evaluate_coarse,
+    mask::{Holes, Mask},
+    passing::unless_all,
+    runs::Runs,
 };
 use crate::{
     block::{Axis, BlockReader, Level, TileReader, Total},
@@ -29,6 +33,8 @@ pub struct Tile {
     ticks: Option<Vec<u32>>,
     /// The conditions that each row must still meet.
     conditions: Vec<Condition>,
+    /// The rows that are left out whatever the conditions.
+    mask: Option<Mask>,
     /// The rows that are left, once any have been taken.
     runs: Option<Runs>,
     rows_covered: usize,
@@ -44,11 +50,42 @@ impl Tile {
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Vec<Self>> {
+        let readers = (0..block.head.tiles.len()).map(|at| Arc::new(TileReader::new(block, at)));
+        Self::open_all(readers, is_wanted, conditions)
+    }
+
+    /// The same tile for another scan, which shares what has been decoded of it. It has no mask.
+    pub fn reopened(
+        &self,
+        is_wanted: Option<&[bool]>,
+        conditions: &[Condition],
+    ) -> Result<Option<Self>> {
+        Ok(Self::open_all([self.reader.clone()], is_wanted, conditions)?.pop())
+    }
+
+    /// Leaves out the rows at some positions, which are in order and apart. No condition is tried on
+    /// them. It is `None` if those are all its rows.
+    pub fn without(mut self, rows: Vec<Range<u32>>) -> Option<Self> {
+        (rows.first() != Some(&(0..self.rows() as u32))).then_some(())?;
+        self.mask = (!rows.is_empty()).then(|| Mask::new(rows, self.rows()));
+        Some(self)
+    }
+
+    pub(super) fn reader(&self) -> &TileReader {
+        &self.reader
+    }
+
+    fn open_all(
+        readers: impl IntoIterator<Item = Arc<TileReader>>,
+        is_wanted: Option<&[bool]>,
+        conditions: &[Condition],
+    ) -> Result<Vec<Self>> {
         let mut tiles = Vec::new();
-        for index in 0..block.head.tiles.len() {
-            tiles.extend(Self::open(TileReader::new(block, index), is_wanted, conditions)?);
+        for reader in readers {
+            tiles.extend(Self::open(reader, is_wanted, conditions)?);
         }
         let Some(first) = tiles.first() else { return Ok(tiles) };
+        let block = first.reader.block.clone();
         let is_shared = |level| matches!(level, Level::Constant | Level::Series);
         let shared = conditions.iter().filter(|it| is_shared(it.test.level(&block.head.levels)));
         let mut passes = vec![true; shared.clone().next().map_or(0, |_| block.head.series)];
@@ -68,7 +105,7 @@ impl Tile {
 
     /// Applies the zone maps and the conditions on ticks. It is `None` if no row is left.
     fn open(
-        reader: TileReader,
+        reader: Arc<TileReader>,
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Option<Self>> {
@@ -101,12 +138,12 @@ impl Tile {
                 ticks.iter().map(|&tick| lengths[tick as usize] as usize).sum()
             }
         };
-        let reader = Arc::new(reader);
         Ok(Some(Self {
             reader,
             series: None,
             ticks,
             conditions: left,
+            mask: None,
             runs: None,
             rows_covered,
             pass: 0,
@@ -227,12 +264,18 @@ impl Tile {
         if self.series.is_some() || self.runs.is_some() || !self.conditions.is_empty() {
             return Ok(None);
         }
-        let lengths = self.reader.lengths(Axis::Tick)?;
+        let mut lengths = self.reader.lengths(Axis::Tick)?.to_vec();
+        let holes = match &self.mask {
+            Some(mask) if !mask.is_sparse => return Ok(None),
+            Some(mask) => Some(mask.cut_ticks(&self.reader, &mut lengths)?),
+            None => None,
+        };
         let mut places = self.ticks.clone().unwrap_or_else(|| (0..lengths.len() as u32).collect());
         places.retain(|&tick| lengths[tick as usize] > 0);
         let counts = places.iter().map(|&tick| lengths[tick as usize]).collect();
         let tile = self.reader.clone();
-        Ok(Some(Entries { tile, axis: Axis::Tick, places, counts, are_whole: true }))
+        let holes = holes.map_or_else(Holes::default, |it| it.among(&places, lengths.len()));
+        Ok(Some(Entries { tile, axis: Axis::Tick, places, counts, are_whole: true, holes }))
     }
 
     /// Whether a slice's entries are known without decoding any row.
@@ -243,21 +286,30 @@ impl Tile {
     /// Whether the entries of a slice of all its rows would have these totals stored.
     pub fn has_stored_totals(&self, column: usize, wanted: Total) -> bool {
         let are_whole = self.ticks.is_none() && self.conditions.is_empty();
-        are_whole && self.reader.has_totals(column, Axis::Series, wanted)
+        let survive_holes =
+            self.mask.as_ref().is_none_or(|it| it.is_sparse && wanted != Total::Bounds);
+        are_whole && survive_holes && self.reader.has_totals(column, Axis::Series, wanted)
     }
 
     /// Takes at most so many rows, and returns those of them that meet the conditions.
     pub fn next_slice(&mut self, most_rows: usize) -> Result<Slice> {
         let left = match self.runs.take() {
             Some(runs) => runs,
-            None => Runs::of(&self.reader, self.series.as_deref(), self.ticks.as_deref())?,
+            None => {
+                let all = Runs::of(&self.reader, self.series.as_deref(), self.ticks.as_deref())?;
+                match self.mask.as_ref().filter(|mask| !mask.is_sparse) {
+                    Some(dense) => dense.cut(&self.reader, &all)?.kept,
+                    None => all,
+                }
+            }
         };
         let shared = self.conditions.iter().map(|condition| condition.test.shared_bytes());
         let fitting = shared.filter_map(|bytes| SHARED_BYTES_A_SLICE.checked_div(bytes));
         let most_rows = fitting.fold(most_rows, usize::min);
         let most_rows = most_rows.min(self.reader.block.most_slice_rows).max(1);
         let runs = self.runs.insert(left).take_front(most_rows);
-        Slice::new(self.reader.clone(), runs, &self.conditions)
+        let sparse = self.mask.as_ref().filter(|mask| mask.is_sparse);
+        Slice::new(self.reader.clone(), runs, sparse, &self.conditions)
     }
 
     /// Takes some rows, and returns values among which each of them has its own in a column.

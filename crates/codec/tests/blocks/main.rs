@@ -4,5 +4,6 @@
 mod damage;
 mod extremes;
 mod layout;
+mod masks;
 mod readings;
 mod scans;

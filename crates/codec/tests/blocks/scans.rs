@@ -16,7 +16,7 @@ use tallyfold_model::{Code, Error, Result};
 
 use crate::readings::*;
 
-fn integers(column: &ArrayRef) -> Int64Array {
+pub fn integers(column: &ArrayRef) -> Int64Array {
     match column.as_primitive_opt::<Decimal128Type>() {
         Some(decimals) => decimals.unary(|value| value as i64),
         None => cast(column, &DataType::Int64).unwrap().as_primitive::<Int64Type>().clone(),
@@ -48,7 +48,7 @@ pub fn is_within(column: usize, range: RangeInclusive<i64>) -> Condition {
     Condition { range: Some(range), ..condition(column, test) }
 }
 
-fn any_condition(shape: Shape, random: &mut Random) -> Condition {
+pub fn any_condition(shape: Shape, random: &mut Random) -> Condition {
     let time = random.random_range(0..=shape.batches_each * shape.rounds * shape.round_micros);
     let is_less = |columns: Vec<ArrayRef>, _| {
         Ok(Arc::new(lt(&integers(&columns[0]), &integers(&columns[1])).unwrap()) as ArrayRef)
@@ -106,7 +106,7 @@ pub fn read(tiles: Vec<Tile>, slice_rows: usize) -> Result<Vec<Vec<ArrayRef>>> {
     Ok(parts)
 }
 
-fn assert_totals(totals: &Totals, entry: usize, values: &[i64]) {
+pub fn assert_totals(totals: &Totals, entry: usize, values: &[i64]) {
     assert_eq!(totals.counts[entry] as usize, values.len());
     let squares = values.iter().map(|&value| (value * value) as u128).sum();
     assert!(totals.sums.get(entry).is_none_or(|&sum| sum == values.iter().sum::<i64>()));
@@ -117,7 +117,7 @@ fn assert_totals(totals: &Totals, entry: usize, values: &[i64]) {
     }
 }
 
-fn check_totals(slice: &Slice, wanted: Total) {
+pub fn check_totals(slice: &Slice, wanted: Total) {
     let Some(totals) = slice.totals(WH, wanted).unwrap() else { return };
     let all = integers(&slice.column(WH, None).unwrap());
     let mut values = all.iter();
