@@ -13,7 +13,7 @@ use super::{
     content::{Content, Format, OPENING_BYTES},
     dialect::{
         Dialect, is_null_word,
-        numbers::may_be_number,
+        numbers::{is_address, may_be_number},
         sample::{self, Cell, SampledColumn},
         times::{begins_year_first, may_be_time},
     },
@@ -68,6 +68,9 @@ fn of_column(
 ) -> Result<ColumnType> {
     let is_null = |word| is_null_word(word) || dialect.is_given_as_null(word);
     let cells = Vec::from_iter(cells.iter().filter(|cell| !is_null(cell.text.trim_ascii())));
+    if cells.iter().all(|cell| is_address(cell.text.trim_ascii())) {
+        return Ok(ColumnType::Text);
+    }
     let types =
         Vec::from_iter(cells.iter().map(|it| of_cell(it, dialect).unwrap_or(ColumnType::Text)));
     match types.iter().copied().reduce(wider) {
@@ -209,6 +212,22 @@ mod tests {
             "{\"z\": 1, \"a\": \"7\"}\n{\"z\": 1.5, \"at\": \"2024-01-31 10:00:00\"}\n{\"z";
         assert_eq!(guessed(ndjson), [Double, Text, Timestamp]);
         assert_eq!(guessed(&format!("{{\"id\": -1}}\n{{\"id\": {}}}\n", u64::MAX)), [UNSIGNED]);
+    }
+
+    #[test]
+    fn addresses_are_text_beside_decimal_commas() {
+        let csv = "ip;kwh;wh\n192.168.100.200;0,5;1.234.100.200\n192.168.100.201;1,5;7\n";
+        assert_eq!(guessed(csv), [Text, Double, BigInt]);
+    }
+
+    #[test]
+    fn no_row_is_taken_for_a_header_or_a_title_against_the_evidence() {
+        let refusal = |text: &str| format!("{:#}", Input::of_bytes(text.as_bytes()).err().unwrap());
+        assert_eq!(guessed("name,plan\nAda,night\nBob,night\n"), [Text, Text]);
+        assert!(refusal("Ada,night\nBob,solar\nCy,night\n").contains("--no-header"));
+        let wide = "a,b,c\n".to_owned() + &"1,2,3\n".repeat(9);
+        assert_eq!(guessed(&format!("Export\nMeter,17\nFrom,2026-01-01\n{wide}")), [BigInt; 3]);
+        assert!(refusal(&format!("meter,kwh\n1,2\n3,4\n{wide}")).contains("--skip-lines"));
     }
 
     #[test]

@@ -240,7 +240,20 @@ fn header_line(rows: &[Record], most_titles: usize) -> Result<Option<u64>> {
     let column = |at: usize| later.iter().map(move |row| row.fields[at].trim());
     let typed = Vec::from_iter((0..width).filter(|&at| are_mostly(column(at), is_value)));
     if typed.is_empty() || titles > most_titles {
+        // Among texts only custom makes the first line a header, but a column seldom holds its own name.
+        let recurs = |(at, name): (usize, &String)| {
+            !name.is_empty() && rows[1..].iter().any(|row| row.fields.get(at) == Some(name))
+        };
+        ensure!(!rows[0].fields.iter().enumerate().any(recurs), no_names_in(&rows[0]));
         return Ok(Some(rows[0].line));
+    }
+    if let Some(header) = table_among(&rows[..titles]) {
+        bail!(
+            "line {} begins a table, and line {} one of another width. To load only the later one, \
+             say with --skip-lines how many lines stand above it",
+            header.line,
+            table[0].line
+        );
     }
     let is_data = |row: &Record| {
         let mut fields = typed.iter().map(|&at| row.fields[at].trim());
@@ -262,6 +275,17 @@ fn header_line(rows: &[Record], most_titles: usize) -> Result<Option<u64>> {
              lines stand above it, or skip both and name the columns with --columns"
         ),
     }
+}
+
+/// A line of names above two or more lines of its width with values. One such line may describe the export.
+fn table_among(titles: &[Record]) -> Option<&Record> {
+    let begins_table = |[header, rows @ ..]: &&[Record; 3]| {
+        let is_row = |row: &Record| {
+            row.fields.len() == header.fields.len() && row.fields.iter().any(|it| is_value(it))
+        };
+        header.fields.len() > 1 && has_only_names(header) && rows.iter().all(is_row)
+    };
+    titles.array_windows().find(begins_table).map(|[header, ..]| header)
 }
 
 /// Whether all fields are distinct names, but for an unnamed index and padding.

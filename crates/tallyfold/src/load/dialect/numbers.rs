@@ -1,6 +1,6 @@
 //! Numbers with a decimal comma, or with marks between their thousands.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, net::Ipv4Addr};
 
 use anyhow::{Result, bail};
 
@@ -23,7 +23,7 @@ impl DecimalMark {
     /// The mark that some of a file's numbers must have, and that none contradicts.
     pub fn of<'a>(numbers: impl Iterator<Item = &'a str>, delimiter: u8) -> Self {
         let (mut has_point, mut has_comma) = (false, false);
-        for word in numbers.filter(|word| word.contains(['.', ','])) {
+        for word in numbers.filter(|word| word.contains(['.', ',']) && !is_address(word)) {
             let [by_point, by_comma] = ['.', ','].map(|mark| plain(word, mark).is_some());
             has_point |= by_point && !by_comma;
             has_comma |= by_comma && !by_point;
@@ -61,6 +61,11 @@ pub fn may_be_number(word: &str) -> bool {
     word.parse::<f64>().is_ok() || plain(word, '.').or_else(|| plain(word, ',')).is_some()
 }
 
+/// Beside decimal commas, `192.168.100.200` would pass for a number with marks between its thousands.
+pub fn is_address(word: &str) -> bool {
+    word.parse::<Ipv4Addr>().is_ok()
+}
+
 /// A number with this decimal mark, written with a point and without separators.
 fn plain(word: &str, mark: char) -> Option<String> {
     let (sign, unsigned) = word.split_at(usize::from(word.starts_with(['-', '+'])));
@@ -91,6 +96,7 @@ mod tests {
         assert_eq!(mark(&["1.234", "0.250"]), Point);
         assert_eq!(mark(&["1.234", "1,234", "7"]), InDoubt);
         assert_eq!(mark(&["0.25", "0,25"]), InDoubt);
+        assert_eq!(mark(&["1.234", "192.168.100.200"]), InDoubt);
     }
 
     #[test]
