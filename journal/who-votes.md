@@ -82,8 +82,11 @@ On real processes, in a debug build on a busy machine, with the third site as th
 | a site is dead for 70 s; a voter restarts | unaided | unaided | unaided | unaided | unaided | |
 | a site is frozen for 70 s; another dies; the first returns | operator | unaided | unaided | unaided | unaided | |
 
-## What is left
+## A restart for a lease
 
 Seed 4500005 failed, on the code that this page first described. After a spell of slow links, each voter restarts its ledger for half a second to shorten its lease, and in that half second one of three voters was frozen.
 The other two count as restarted, so they wait for the third or for the operator, and say so. Nothing is lost, but one fault has stopped the cluster.
-A replica that restarts only for its lease could stay sound and keep its incarnation number, since its process has seen all that it promised. That has not been built.
+
+A replica that restarts only for its lease now stays sound and keeps its incarnation number, if the log that it reads back has the ballot and the last synced entry that its process remembers.
+That is a restart as plain Raft knows it. A disk that has lost anything in that half second fails the comparison, and the replica is suspect as before.
+`one_voter_may_fail_just_as_the_others_shorten_their_leases` kills a voter at each quarter second after the links recover, and fails without this.

@@ -2,7 +2,7 @@
 //!
 //! When the disk fails the incarnation ends with nothing more acknowledged. The next begins from
 //! what the disk really holds, as suspect as after any restart, so there is one way to recover from
-//! anything.
+//! anything. Only an incarnation that ends for its [lease](super::lease) hands on what it knows.
 
 use std::{
     convert::Infallible,
@@ -29,7 +29,7 @@ use super::{
     failover::{FailureDetector, watch_over_leaders},
     incarnation_number::IncarnationNumbers,
     inquiry::Prospect,
-    lease::outgrown,
+    lease::{Promises, outgrown},
     machine::Machine,
     peers::Peers,
     runtime::OnHost,
@@ -171,11 +171,12 @@ pub(crate) async fn live(node: Arc<Node>) {
     if let Some(may_open) = &node.config.may_open {
         may_open.wait().await;
     }
+    let mut promises = None;
     loop {
         node.reserve_space().await;
         let replica =
             Arc::new(Replica::new(node.host.clone(), node.storage.clone(), folder.clone()));
-        let incarnation = one_incarnation(&node, &folder, replica.clone());
+        let incarnation = one_incarnation(&node, &folder, replica.clone(), &mut promises);
         let Err(error) = OnHost::scope(node.host.clone(), incarnation).await;
         if matches!(error.code, Code::Unsupported | Code::AlreadyExists) {
             return node.cluster.refuse(error);
@@ -193,7 +194,9 @@ async fn one_incarnation(
     node: &Arc<Node>,
     folder: &str,
     replica: Arc<Replica>,
+    handed_on: &mut Option<Promises>,
 ) -> Result<Infallible> {
+    let promises = handed_on.take();
     let forced_entry = node.forced_entry.lock().take();
     let (view, mut salvage) = read_disk(node, folder, replica.clone()).await?;
     let has_new_partner =
@@ -214,7 +217,7 @@ async fn one_incarnation(
 
     let seen = node.cluster.high_water_mark.seen();
     let observed = salvage.unapplied(seen, &view.head.state.timeline_ids).map(|id| (id, seen));
-    let incarnation_numbers = IncarnationNumbers::load(&node.host, folder, node.config.me.id).await;
+    let loaded = IncarnationNumbers::load(&node.host, folder, node.config.me.id).await;
     let (log, writer) = Log::open(node.host.clone(), folder, salvage, segments);
     let ((report, written), writing) = (oneshot::channel(), replica.clone());
     node.host.spawn(async move { drop((report.send(writer.await), writing)) });
@@ -230,11 +233,17 @@ async fn one_incarnation(
     let raft = Raft::build(node.config.me.id, config, peers, log.clone(), machine).await;
     let is_unbroken =
         !has_new_partner && node.left_off.lock().is_some_and(|end| log.last() >= Some(end));
+    let (standing, incarnation_numbers) = match promises {
+        Some(promises) if !has_new_partner && promises.are_kept_by(&log) => {
+            (Standing::Sound, promises.incarnation_numbers)
+        }
+        _ => (Standing::Suspect, loaded),
+    };
     let incarnation = Arc::new(Incarnation {
         raft: raft.map_err(unavailable)?,
         log,
         replica,
-        standing: Mutex::new(Standing::Suspect),
+        standing: Mutex::new(standing),
         transfers: Transfers::default(),
         detector: FailureDetector::default(),
         lease,
@@ -253,10 +262,14 @@ async fn one_incarnation(
     incarnation.raft.run();
 
     let take_part = async {
-        come_back(node, &incarnation).await?;
+        if standing != Standing::Sound {
+            come_back(node, &incarnation).await?;
+        }
+        incarnation.raft.runtime_config().elect(true);
         tokio::join!(biased; voters::tend(node, &incarnation), watch_over_leaders(node, &incarnation));
         Ok(())
     };
+    let mut is_outgrown = false;
     let ended = tokio::select! {
         biased;
         ended = written => ended.unwrap_or(Ok(())),
@@ -264,7 +277,10 @@ async fn one_incarnation(
         error = give_way_to_twin(node, &incarnation) => Err(error),
         never = incarnation.incarnation_numbers.keep_saved() => never,
         never = greet_the_silent(node, &incarnation) => never,
-        error = outgrown(node, &incarnation) => Err(error),
+        error = outgrown(node, &incarnation) => {
+            is_outgrown = true;
+            Err(error)
+        }
         ended = scrub(node, &incarnation) => ended,
         ended = watch_leader(node, &incarnation) => ended,
         ended = take_part => ended,
@@ -272,6 +288,7 @@ async fn one_incarnation(
     drop(living);
     let _ = incarnation.raft.shutdown().await;
     *node.left_off.lock() = incarnation.log.last_synced().filter(|_| incarnation.remembers());
+    *handed_on = Promises::of(&incarnation).filter(|_| is_outgrown);
     Err(ended.err().unwrap_or_else(|| unavailable("stopped")))
 }
 

@@ -60,6 +60,13 @@ impl IncarnationNumbers {
         loaded
     }
 
+    /// The same numbers, for an incarnation that goes on where the one that had these left off.
+    pub fn continued(&self) -> Self {
+        let Self { host, path, me, .. } = self;
+        let (own, known) = (Mutex::new(self.own()), watch::Sender::new(self.known()));
+        Self { host: host.clone(), path: path.clone(), me: *me, own, known }
+    }
+
     /// Saves what is known, whenever it changes.
     pub async fn keep_saved<Never>(&self) -> Never {
         let mut changes = self.known.subscribe();

@@ -3,7 +3,8 @@
 //! A leader hears from each follower once in a round trip, of a heartbeat that is a round trip old,
 //! so under a lease of less than two nobody can lead. Raft's timeouts are fixed for an incarnation,
 //! and so an incarnation whose lease is far off ends. That happens only while enough voters answer
-//! for it to return.
+//! for it to return. One of them may fail at any moment, so the next incarnation does not count on them:
+//! if its disk has all that the last one [promised](Promises), it is sound at once.
 
 use std::time::Duration;
 
@@ -12,8 +13,8 @@ use openraft::async_runtime::WatchReceiver;
 use tallyfold_model::{Error, NodeId};
 use tokio::time::{Instant, sleep};
 
-use super::Incarnation;
-use crate::{Config, cluster::Hello, node::Node};
+use super::{Ballot, Incarnation, LogId, incarnation_number::IncarnationNumbers};
+use crate::{Config, cluster::Hello, node::Node, storage::Log};
 
 /// After so many heartbeats' silence a leader is no longer trusted, by itself or by others.
 const LEAST_BEATS: u32 = 5;
@@ -21,6 +22,32 @@ const LONGEST: Duration = Duration::from_secs(8);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The quickest of so many round trips counts, so that a stall is not taken for distance.
 const TRIES: usize = 5;
+
+/// All that a sound incarnation may have told others, when it made way for one with another lease.
+pub(super) struct Promises {
+    ballot: Option<Ballot>,
+    last_synced: Option<LogId>,
+    pub incarnation_numbers: IncarnationNumbers,
+}
+
+impl Promises {
+    /// Those of an incarnation whose Raft has stopped.
+    pub fn of(incarnation: &Incarnation) -> Option<Self> {
+        let Incarnation { log, incarnation_numbers, .. } = incarnation;
+        incarnation.is_sound().then(|| Self {
+            ballot: log.ballot(),
+            last_synced: log.last_synced(),
+            incarnation_numbers: incarnation_numbers.continued(),
+        })
+    }
+
+    /// Whether a log that has been read from the disk keeps them, which is all that Raft asks of a restart.
+    pub fn are_kept_by(&self, log: &Log) -> bool {
+        log.ballot() >= self.ballot
+            && log.last() >= self.last_synced
+            && !self.incarnation_numbers.is_superseded()
+    }
+}
 
 /// The lease that a node starts with.
 pub(crate) fn least(config: &Config) -> Duration {

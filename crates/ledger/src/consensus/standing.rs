@@ -251,7 +251,6 @@ pub(super) async fn come_back(node: &Node, incarnation: &Incarnation) -> Result<
         sleep(Duration::from_millis(PAUSE_MS + node.host.random() % PAUSE_MS)).await;
     }
     *incarnation.standing.lock() = Standing::Sound;
-    incarnation.raft.runtime_config().elect(true);
     Ok(())
 }
 

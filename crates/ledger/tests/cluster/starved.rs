@@ -81,6 +81,22 @@ async fn slow_links_make_the_ledger_slow_and_no_worse() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_voter_may_fail_just_as_the_others_shorten_their_leases() {
+    for after_ms in (0..4_000).step_by(250) {
+        let mut cluster = Cluster::new(after_ms, 3, 3, |_| {}).await;
+        cluster.network.set_weather(Weather { delay: ms(300)..=ms(300), ..Weather::default() });
+        sleep(ms(10_000)).await;
+        cluster.save(1, 0..2).await;
+        cluster.network.set_weather(Weather::default());
+        sleep(ms(after_ms)).await;
+        cluster.kill(2);
+        sleep(ms(5_000)).await;
+        cluster.save(0, 2..4).await;
+        cluster.check(0..2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_worker_and_a_wiped_voter_find_their_cluster_over_slow_links() {
     let mut cluster = Cluster::new(0, 4, 3, |_| {}).await;
     cluster.network.set_weather(Weather { delay: ms(400)..=ms(400), ..Weather::default() });
