@@ -148,7 +148,7 @@ pub(crate) fn narrowed(values: &[i128]) -> (Vec<i64>, bool) {
 
 /// What is left of a value over its signed low half: nothing, if it fits 64 bits.
 #[inline(always)]
-fn high_half(value: i128) -> i64 {
+pub(crate) fn high_half(value: i128) -> i64 {
     ((value >> 64) as i64).wrapping_sub(value as i64 >> 63)
 }
 

@@ -25,10 +25,12 @@ mod prefetch;
 mod rows;
 mod scalars;
 mod scan;
+mod series;
 mod survey;
 mod text;
 mod uniform;
 mod unpacked;
+mod words;
 
 pub use block::{
     BatchMetadata, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
@@ -39,6 +41,7 @@ pub use digest::digest;
 pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
 pub use scan::{Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
+pub use series::SeriesDictionary;
 pub use uniform::is_uniform;
 
 /// No column takes more memory than this once it is decoded.

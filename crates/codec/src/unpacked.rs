@@ -17,9 +17,11 @@ use multiversion::multiversion;
 use tallyfold_model::Result;
 
 use crate::{
-    Buckets, LARGEST_COLUMN_BYTES, Reader, Writer, corrupt,
+    Buckets, LARGEST_COLUMN_BYTES, Reader, Writer,
+    column::{spread, widened},
+    corrupt,
     lazy::{Ints, Rows, are_consecutive},
-    text::spell_out,
+    text::{dictionary, spell_out},
 };
 
 const SHORTEST_MEAN_RUN: usize = 8;
@@ -49,6 +51,45 @@ impl Unpacked {
     pub fn of_integers(data_type: &DataType, values: Vec<i64>, nulls: Option<NullBuffer>) -> Self {
         let values = Values::Ints(Ints::Plain(values));
         Self { data_type: data_type.clone(), nulls, values, limit_bytes: LARGEST_COLUMN_BYTES }
+    }
+
+    /// A column of text without NULLs, as each row's place among some words.
+    pub fn of_words(words: StringArray, codes: Vec<i64>) -> Self {
+        let values = Values::Words { words, codes: Ints::Plain(codes) };
+        Self { data_type: DataType::Utf8, nulls: None, values, limit_bytes: LARGEST_COLUMN_BYTES }
+    }
+
+    /// A column that is in Arrow's form already.
+    pub fn finished(array: ArrayRef) -> Self {
+        let (data_type, values) = (array.data_type().clone(), Values::Array(array));
+        Self { data_type, nulls: None, values, limit_bytes: LARGEST_COLUMN_BYTES }
+    }
+
+    /// A column of a table, as integers or as codes of words where it can be.
+    pub fn of_array(array: &ArrayRef) -> Self {
+        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
+        let present = match array.data_type() {
+            DataType::Int32 | DataType::Date32 => widened::<i32>(array),
+            DataType::Int64 | DataType::Timestamp(..) => widened::<i64>(array),
+            DataType::Utf8
+                if nulls.is_none()
+                    && let Some((words, codes)) =
+                        dictionary(array.as_string(), array.len() / 2) =>
+            {
+                return Self::of_words(StringArray::from_iter_values(words), codes);
+            }
+            _ => return Self::finished(array.clone()),
+        };
+        Self::of_integers(array.data_type(), spread(present, &nulls), nulls)
+    }
+
+    /// Which rows are NULL, if any is.
+    pub fn any_nulls(&self) -> Option<&NullBuffer> {
+        let nulls = match &self.values {
+            Values::Array(array) => array.nulls(),
+            Values::Ints(_) | Values::Words { .. } => self.nulls.as_ref(),
+        };
+        nulls.filter(|nulls| nulls.null_count() > 0)
     }
 
     /// A single NULL, in the form in which a stored one is unpacked.

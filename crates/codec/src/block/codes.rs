@@ -6,58 +6,25 @@
 use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use arrow::{
-    array::{
-        Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array,
-        StringArray,
-    },
-    buffer::{NullBuffer, OffsetBuffer},
+    array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int64Array},
+    buffer::NullBuffer,
     datatypes::{DataType, Decimal128Type, Float64Type, Int64Type},
 };
-use hashbrown::{HashSet, HashTable};
-use tallyfold_model::{Code, Error, Result};
-use xxhash_rust::xxh3::xxh3_64;
+use hashbrown::HashSet;
+use tallyfold_model::Result;
 
 use super::Level;
 use crate::{
     corrupt,
     unpacked::{Unpacked, Values},
+    words::Words,
 };
 
 /// A block's dictionaries may each take this much memory.
 const LARGEST_DICTIONARY_BYTES: usize = 64 << 20;
 
-#[derive(Clone, Default)]
-struct Dictionary {
-    bytes: Vec<u8>,
-    ends: Vec<u32>,
-    codes: HashTable<u32>,
-}
-
-impl Dictionary {
-    fn word(&self, code: i64) -> &[u8] {
-        word_at(&self.bytes, &self.ends, code as usize)
-    }
-
-    fn code(&mut self, word: &[u8]) -> Result<i64> {
-        let Self { bytes, ends, codes } = self;
-        let hash = xxh3_64(word);
-        if let Some(&code) = codes.find(hash, |&code| word_at(bytes, ends, code as usize) == word) {
-            return Ok(code.into());
-        }
-        if bytes.len() + word.len() > LARGEST_DICTIONARY_BYTES {
-            return Err(Error::new(Code::TooLarge, "a column is too large for a block"));
-        }
-        let code = ends.len() as u32;
-        bytes.extend_from_slice(word);
-        ends.push(bytes.len() as u32);
-        codes.insert_unique(hash, code, |&code| xxh3_64(word_at(bytes, ends, code as usize)));
-        Ok(code.into())
-    }
-}
-
-fn word_at<'a>(bytes: &'a [u8], ends: &[u32], code: usize) -> &'a [u8] {
-    let start = code.checked_sub(1).map_or(0, |before| ends[before]);
-    &bytes[start as usize..ends[code] as usize]
+fn no_words() -> Words {
+    Words::within(LARGEST_DICTIONARY_BYTES)
 }
 
 /// The codes of some values, with 0 under each NULL.
@@ -85,13 +52,13 @@ pub struct CodeColumn {
     pub codes: Vec<i64>,
     /// Whether each code stands for NULL. It is empty until one does.
     is_null: Vec<bool>,
-    dictionary: Option<Dictionary>,
+    dictionary: Option<Words>,
 }
 
 impl CodeColumn {
     /// A column with no codes, whose level is [`Level::Constant`] until it is given some.
     pub fn new(carrier: DataType) -> Self {
-        let dictionary = (carrier == DataType::Utf8).then(Dictionary::default);
+        let dictionary = (carrier == DataType::Utf8).then(no_words);
         Self { carrier, level: Level::Constant, codes: Vec::new(), is_null: Vec::new(), dictionary }
     }
 
@@ -113,7 +80,7 @@ impl CodeColumn {
 
     /// No value in it is a longer text than this.
     pub fn longest_text_bytes(&self) -> usize {
-        let words = self.dictionary.as_ref().map_or(0, |dictionary| dictionary.ends.len());
+        let words = self.dictionary.as_ref().map_or(0, Words::len);
         (0..words as i64).filter_map(|code| self.text_of(code)).map(<[u8]>::len).max().unwrap_or(0)
     }
 
@@ -180,7 +147,7 @@ impl CodeColumn {
                 Ok(values.iter().map(|value| value.to_bits() as i64).collect())
             }
             DataType::Utf8 => {
-                let dictionary = self.dictionary.get_or_insert_default();
+                let dictionary = self.dictionary.get_or_insert_with(no_words);
                 let words = array.as_string::<i32>().iter();
                 words.map(|word| dictionary.code(word.unwrap_or_default().as_bytes())).collect()
             }
@@ -197,13 +164,13 @@ impl CodeColumn {
     }
 
     /// Gives a column of decimals a dictionary. Zero comes first, so NULLs keep their code.
-    fn widen(&mut self) -> Result<&mut Dictionary> {
+    fn widen(&mut self) -> Result<&mut Words> {
         if self.dictionary.is_none() {
-            self.dictionary.insert(Dictionary::default()).code(&0i128.to_le_bytes())?;
+            self.dictionary.insert(no_words()).code(&0i128.to_le_bytes())?;
             let narrow = std::mem::take(&mut self.codes);
             self.codes = self.integer_codes(narrow)?;
         }
-        Ok(self.dictionary.get_or_insert_default())
+        Ok(self.dictionary.get_or_insert_with(no_words))
     }
 
     pub fn append(&mut self, encoded: &Encoded) {
@@ -271,7 +238,7 @@ impl CodeColumn {
                 let values = each.map(|code| f64::from_bits(code as u64));
                 Arc::new(Float64Array::new(values.collect(), nulls))
             }
-            (DataType::Utf8, Some(dictionary)) => Arc::new(spell_out(dictionary, &codes, nulls)?),
+            (DataType::Utf8, Some(dictionary)) => Arc::new(dictionary.spell_out(&codes, nulls)?),
             (carrier, dictionary) => {
                 let value = |code: i64| match dictionary {
                     Some(wide) => i128::from_le_bytes(wide.word(code).as_chunks().0[0]),
@@ -282,20 +249,4 @@ impl CodeColumn {
             }
         })
     }
-}
-
-fn spell_out(
-    dictionary: &Dictionary,
-    codes: &[i64],
-    nulls: Option<NullBuffer>,
-) -> Result<StringArray> {
-    let is_null = |row: usize| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
-    let word = |row: usize| if is_null(row) { &[] } else { dictionary.word(codes[row]) };
-    let lengths = (0..codes.len()).map(|row| word(row).len());
-    let total_bytes = lengths.clone().sum();
-    crate::column::check_size(total_bytes)?;
-    let mut bytes = Vec::with_capacity(total_bytes);
-    (0..codes.len()).for_each(|row| bytes.extend_from_slice(word(row)));
-    let offsets = OffsetBuffer::from_lengths(lengths);
-    StringArray::try_new(offsets, bytes.into(), nulls).map_err(corrupt)
 }

@@ -1,0 +1,4 @@
+//! Series: their dictionary, the search for their labels, and the deltas that rest on both.
+
+mod dictionary;
+mod rows;
