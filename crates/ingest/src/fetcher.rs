@@ -2,18 +2,24 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::{
+    array::{AsArray, BooleanArray, RecordBatch, UInt32Array},
+    compute::filter_record_batch,
+    datatypes::{DataType, Field, Schema, UInt32Type},
+};
 use tallyfold_host::Host;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, Removals, Result, Shard, Snapshot, Span, Table,
+    BatchId, Code, Entry, Error, PartitionId, Removals, Result, RowKeys, Shard, Snapshot, Span,
+    Table,
 };
 use tallyfold_net::Net;
 use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
 
 use crate::{
-    Permit, PredicateCompiler, compiler_for,
+    Permit, Placed, PredicateCompiler, compiler_for,
     copies::{Fetch, verified_rows},
+    positions,
 };
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
@@ -40,6 +46,18 @@ impl Fetcher {
         at: Option<Snapshot>,
         permit: &mut Permit<'_>,
     ) -> Result<RecordBatch> {
+        self.fetch_part(table, batch, None, at, permit).await
+    }
+
+    /// The same, of only the rows that lie in one partition if that is given.
+    pub async fn fetch_part(
+        &self,
+        table: &str,
+        batch: &BatchId,
+        only: Option<PartitionId>,
+        at: Option<Snapshot>,
+        permit: &mut Permit<'_>,
+    ) -> Result<RecordBatch> {
         let Self { host, net, ledger, compiler } = self;
         ledger.newest().await?;
         let head = ledger.head();
@@ -55,14 +73,15 @@ impl Fetcher {
                 format!("the name {name:?} has passed to another table since snapshot {at}");
             return Err(Error::new(Code::UnknownTable, message));
         }
-        let found = ledger.find(table.id, batch).await?.filter(|(_, entry)| entry.snapshot <= at);
-        let (partition, entry) = found.ok_or_else(|| {
+        let mut parts = ledger.find_parts(table.id, batch).await?;
+        parts.retain(|(partition, it)| it.snapshot <= at && only.is_none_or(|id| id == *partition));
+        let (_, first) = parts.first().ok_or_else(|| {
             let message =
                 format!("batch {batch} has not been saved, or has expired or been given up");
             Error::new(Code::UnknownBatch, message)
         })?;
         let removals = ledger.removals(table.id);
-        if let Some(removed) = removals.removal_of(&entry).await?.filter(|&it| it <= at) {
+        if let Some(removed) = removals.removal_of(first).await?.filter(|&it| it <= at) {
             let message = format!("batch {batch} was removed at snapshot {removed}");
             return Err(Error::new(Code::Expired, message));
         }
@@ -72,14 +91,22 @@ impl Fetcher {
             return Err(Error::new(Code::Expired, message));
         }
 
-        let shard = Shard { table: table.id, partition };
         let decoder = CopyDecoder::new(table.clone(), state, at, compiler);
-        let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
-        let rows = fetch.rows(host, net, &ledger.layout(), &table, permit).await;
-        let rows = rows.ok_or_else(|| {
-            Error::unavailable(format!("no good copy of batch {batch} is within reach"))
-        })?;
-        host.compute(move || decoder.undeleted(&entry, rows)).await
+        let mut fetched = Vec::new();
+        for (partition, entry) in parts {
+            let shard = Shard { table: table.id, partition };
+            let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
+            let rows = fetch.rows(host, net, &ledger.layout(), &table, permit).await;
+            let rows = rows.ok_or_else(|| {
+                Error::unavailable(format!("no good copy of batch {batch} is within reach"))
+            })?;
+            fetched.push((entry, rows));
+        }
+        let merge = move || {
+            let remains = fetched.into_iter().map(|(entry, rows)| decoder.remains(&entry, rows));
+            Placed::merged(&table.spec.arrow_schema(), remains.collect::<Result<_>>()?)
+        };
+        host.compute(merge).await
     }
 }
 
@@ -110,7 +137,27 @@ impl CopyDecoder {
     /// The rows of a batch that has been neither retracted nor truncated.
     pub fn rows(&self, batch: &Entry, copy: &BatchCopy) -> Result<RecordBatch> {
         let rows = verified_rows(&self.table, &batch.into(), copy, self.erasure())?;
-        self.undeleted(batch, rows)
+        Ok(self.remains(batch, rows)?.rows)
+    }
+
+    /// Those of a batch's stored rows that have been neither deleted nor passed by their retention.
+    fn remains(&self, batch: &Entry, rows: RecordBatch) -> Result<Placed> {
+        let bug = |_| Error::met_a_bug();
+        let positions = positions::of(batch.part.as_deref(), rows.num_rows())?;
+        // The positions go through the filters as a last column, which no predicate reads.
+        let position = Arc::new(Field::new("", DataType::UInt32, false));
+        let fields = [&rows.schema_ref().fields()[..], &[position]].concat();
+        let columns = [rows.columns(), &[Arc::new(UInt32Array::from(positions))]].concat();
+        let mut rows = RecordBatch::try_new(Schema::new(fields).into(), columns).map_err(bug)?;
+        let watermark = self.table.watermark.0;
+        if self.table.is_keyed() && batch.zone_map.times.is_some_and(|it| it.first < watermark) {
+            let times = RowKeys::of(&self.table, &rows)?.times;
+            let retained = BooleanArray::from_iter(times.iter().map(|&time| watermark <= time));
+            rows = filter_record_batch(&rows, &retained).map_err(bug)?;
+        }
+        let mut rows = self.undeleted(batch, rows)?;
+        let positions = rows.remove_column(rows.num_columns() - 1);
+        Ok(Placed { rows, positions: positions.as_primitive::<UInt32Type>().values().to_vec() })
     }
 
     fn undeleted(&self, batch: &Entry, rows: RecordBatch) -> Result<RecordBatch> {

@@ -20,6 +20,7 @@ mod copies;
 mod fetcher;
 mod intake;
 mod permits;
+mod positions;
 mod relay;
 mod replica;
 
@@ -39,6 +40,7 @@ pub use copies::ask_holder;
 pub use fetcher::{CopyDecoder, Fetcher};
 pub use intake::{Intake, Original, Receipt, StagedBatch, with_token};
 pub use permits::{Permit, Permits};
+pub use positions::Placed;
 pub use relay::Relay;
 pub use replica::Replica;
 

@@ -10,16 +10,16 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Code, Entry, Error, Layout, Loss, Member, NodeId, PartitionId,
-    RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, Token, TokenHash,
-    WriterId, ZoneMap,
+    Attempt, BatchId, Catalog, Code, Entry, Error, KeySet, Layout, Loss, Member, NodeId,
+    PartitionId, RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, TimeSpan,
+    Token, TokenHash, WriterId, ZoneMap,
 };
 use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
     Advance, Clause, Commit, Config, Fences, IdentitySet, Inventory, LedgerHead, Lost, Offsets,
-    Outcome, Outdated, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
+    Outcome, Outdated, Parts, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Introduce, Join},
     consensus, feed,
     high_water_mark::given_up,
@@ -356,7 +356,12 @@ impl Ledger {
             let erased =
                 state.removals.of(table).filter(|removals| span.through < removals.erasing);
             let erased = erased.map(|_| ZoneMap::EVERYTHING);
-            Ok(expired.chain(state.given_up_since(table, span)).chain(erased).collect())
+            let old_rows = (span.through < state.ownership.rows_expired_at(table)).then(|| {
+                let last = state.definitions.watermark(table).0.saturating_sub(1);
+                ZoneMap { times: Some(TimeSpan { first: i64::MIN, last }), keys: KeySet::Any }
+            });
+            let given_up = state.given_up_since(table, span);
+            Ok(expired.chain(old_rows).chain(given_up).chain(erased).collect())
         })
     }
 
@@ -384,6 +389,16 @@ impl Ledger {
     ) -> Result<Option<(PartitionId, Entry)>> {
         check_producer(&batch.producer)?;
         self.0.find(table, batch).await
+    }
+
+    /// All the parts of that batch that count, in the ledger's order.
+    pub async fn find_parts(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Vec<(PartitionId, Entry)>> {
+        check_producer(&batch.producer)?;
+        self.0.find_parts(table, batch).await
     }
 
     /// The first batches of a span, in order and through the end of some snapshot: about `limit`, or
@@ -501,18 +516,22 @@ impl Ledger {
 
     /// Asks that a batch count. `Unavailable` if its identity may be sealed in a partition that is out of reach.
     pub async fn commit(&self, commit: Commit) -> Result<Outcome> {
-        self.commit_with(commit, None).await
+        self.commit_with(commit.into(), None).await
     }
 
-    /// The same with a clause. `Conflict` if that does not hold, unless the batch counts already.
-    pub async fn commit_with(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
-        check_producer(&commit.batch.producer)?;
+    /// The same for all its parts, and with a clause. `Conflict` if that does not hold, unless the batch counts already.
+    pub async fn commit_with(&self, parts: Parts, clause: Option<Clause>) -> Result<Outcome> {
+        check_producer(&parts.batch().producer)?;
+        if parts.iter().any(|commit| self.is_misrouted(commit)) {
+            return Ok(Outcome::Misrouted(self.0.furthest()));
+        }
         let committing = async {
-            match clause {
-                Some(Clause::Replaces(old)) => {
-                    self.removals(commit.shard.table).replace(commit, &old).await
+            match (parts.beside, clause) {
+                (Some(beside), _) => self.0.commit_rest(parts, beside).await,
+                (None, Some(Clause::Replaces(old))) => {
+                    self.removals(parts.table()).replace(parts, &old).await
                 }
-                clause => self.0.commit(commit, clause).await,
+                (None, clause) => self.0.commit(parts, clause).await,
             }
         };
         self.0.unless_resent(committing).await

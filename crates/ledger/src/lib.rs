@@ -8,8 +8,8 @@
 //! the log and the state on a disk that may lie; `consensus` runs openraft over them, and decides
 //! when a restarted voter may be believed; `ticks` gathers requests so that they share messages, at
 //! the pace of a `group_commit`; `feed` answers the followers; `sealing` moves old records to the
-//! workers; `retention` has old batches expire; `removals` retracts and replaces them; and every
-//! node is a `high_water_mark` of what the ledger has said.
+//! workers; `retention` has old batches expire; `removals` retracts and replaces them;
+//! `directory` says which partition owns each key; and every node is a `high_water_mark` of what the ledger has said.
 //!
 //! This crate must not know about rows.
 
@@ -17,6 +17,7 @@ mod changes;
 mod cluster;
 mod config;
 mod consensus;
+mod directory;
 mod feed;
 mod follower;
 mod group_commit;
@@ -43,15 +44,16 @@ mod ticks;
 mod time;
 
 pub use config::{Config, Storage};
+pub use directory::{Ceded, Claimed};
 pub use follower::{Cursor, Follower, Progress, Update};
 pub use head::LedgerHead;
 pub use high_water_mark::Outdated;
 pub use ledger::Ledger;
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
-    Advance, AlterTable, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep, Fences,
-    OLD_BACKUP_NOTE, Offset, Offsets, Outcome, RemainingKeys, ShardStatus, Staged, Step,
-    Transaction, UPGRADE_NOTE, conflict, has_capacity_for, too_old,
+    Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
+    Fences, HandOver, OLD_BACKUP_NOTE, Offset, Offsets, Outcome, Parts, RemainingKeys, Route,
+    ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE, conflict, has_capacity_for, too_old,
 };
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};

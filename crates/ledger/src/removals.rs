@@ -12,7 +12,7 @@ use tallyfold_model::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Commit, ErasureStep, Outcome, RemainingKeys,
+    ErasureStep, Outcome, Parts, RemainingKeys,
     ledger::check_producer,
     node::Node,
     rules::{Command, Done, Retraction, unexpected},
@@ -43,11 +43,21 @@ impl RemovedBatches {
 
 /// What has become of a batch.
 enum Fate {
-    /// It counts, and this would retract it.
-    Counts(Retraction),
+    /// It counts, and these would retract its parts.
+    Counts(Vec<Retraction>),
     Retracted(Tombstone),
     Truncated(Snapshot),
     Unknown,
+}
+
+impl Fate {
+    fn saved_at(&self) -> Option<Snapshot> {
+        match self {
+            Self::Counts(parts) => parts.first().map(|part| part.tombstone.saved_at),
+            Self::Retracted(tombstone) => Some(tombstone.saved_at),
+            Self::Truncated(_) | Self::Unknown => None,
+        }
+    }
 }
 
 /// A table's removals, as seen from a gateway. Cheap to clone.
@@ -93,7 +103,7 @@ impl TableRemovals {
         self.node.linearizable_read(Lane::Regular).await?;
         loop {
             match self.fate(batch, replacement).await? {
-                Fate::Counts(retraction) => _ = self.submit(Command::Retract(retraction)).await?,
+                Fate::Counts(parts) => _ = self.submit(Command::Retract(parts)).await?,
                 Fate::Retracted(tombstone) => return Ok(tombstone.snapshot),
                 Fate::Truncated(snapshot) => return Ok(snapshot),
                 Fate::Unknown => return Err(unknown(batch)),
@@ -102,9 +112,9 @@ impl TableRemovals {
     }
 
     /// Commits a batch and retracts another in one snapshot, or does neither.
-    pub(crate) async fn replace(&self, commit: Commit, replaced: &BatchId) -> Result<Outcome> {
+    pub(crate) async fn replace(&self, parts: Parts, replaced: &BatchId) -> Result<Outcome> {
         check_producer(&replaced.producer)?;
-        let batch = &commit.batch;
+        let batch = parts.batch();
         if batch == replaced {
             return Err(Error::new(Code::BadRequest, "a batch cannot replace itself"));
         }
@@ -117,12 +127,12 @@ impl TableRemovals {
             let is_ours = |tombstone: &Tombstone| tombstone.replacement == replacement;
             let refusal = match (saved, self.fate(replaced, replacement).await?) {
                 (None, Fate::Counts(_))
-                    if matches!(self.node.after_loss(&commit).await?, AfterLoss::Decided(_)) =>
+                    if matches!(self.node.after_loss(&parts).await?, AfterLoss::Decided(_)) =>
                 {
                     conflict(format!("batch {batch} was already saved, and then removed"))
                 }
-                (None, Fate::Counts(retraction)) => {
-                    let replace = Command::Replace { commit: commit.clone(), checked, retraction };
+                (None, Fate::Counts(retractions)) => {
+                    let replace = Command::Replace { parts: parts.clone(), checked, retractions };
                     match self.submit(replace).await? {
                         Done::Commit(outcome) => return Ok(outcome),
                         Done::CheckAgain => continue,
@@ -130,18 +140,17 @@ impl TableRemovals {
                     }
                 }
                 (Some(saved), Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
-                    return Ok(commit.verdict_beside(&saved));
+                    return Ok(parts.verdict_beside(&saved));
                 }
                 // The replaced batch has expired since, and its tombstone with it.
                 (Some(saved), Fate::Unknown) if is_fresh && self.may_have_forgotten() => {
-                    return Ok(commit.verdict_beside(&saved));
+                    return Ok(parts.verdict_beside(&saved));
                 }
                 // The same, and its identity has been used again.
-                (
-                    Some(saved),
-                    Fate::Counts(Retraction { tombstone, .. }) | Fate::Retracted(tombstone),
-                ) if saved.snapshot < tombstone.saved_at && self.may_have_forgotten() => {
-                    return Ok(commit.verdict_beside(&saved));
+                (Some(saved), fate)
+                    if Some(saved.snapshot) < fate.saved_at() && self.may_have_forgotten() =>
+                {
+                    return Ok(parts.verdict_beside(&saved));
                 }
                 (_, Fate::Unknown) => unknown(replaced),
                 (Some(_), _) => conflict(format!(
@@ -149,7 +158,7 @@ impl TableRemovals {
                 )),
                 // It has taken that place before, and has been given up or has expired since.
                 (None, Fate::Retracted(tombstone)) if is_ours(&tombstone) => {
-                    return self.node.commit(commit, None).await;
+                    return self.node.commit(parts, None).await;
                 }
                 (None, Fate::Retracted(tombstone)) => already_removed(replaced, tombstone.snapshot),
                 (None, Fate::Truncated(snapshot)) => already_removed(replaced, snapshot),
@@ -255,16 +264,20 @@ impl TableRemovals {
         if let Some(tombstone) = self.tombstone(batch).await {
             return Ok(Fate::Retracted(tombstone));
         }
-        let Some((partition, entry)) = node.find(*table, batch).await? else {
+        let parts = node.find_parts(*table, batch).await?;
+        let Some((_, first)) = parts.first() else {
             let lost = node.find_given_up(*table, batch).await?;
             let truncation = lost.and_then(|entry| self.truncation_of(&entry));
             return Ok(truncation.map_or(Fate::Unknown, Fate::Truncated));
         };
-        if let Some(snapshot) = self.truncation_of(&entry) {
+        if let Some(snapshot) = self.truncation_of(first) {
             return Ok(Fate::Truncated(snapshot));
         }
-        let tombstone = Tombstone::of(entry, replacement);
-        Ok(Fate::Counts(Retraction { shard: Shard { table: *table, partition }, tombstone }))
+        let retraction = |(partition, entry)| Retraction {
+            shard: Shard { table: *table, partition },
+            tombstone: Tombstone::of(entry, replacement),
+        };
+        Ok(Fate::Counts(parts.into_iter().map(retraction).collect()))
     }
 
     fn truncation_of(&self, batch: &Entry) -> Option<Snapshot> {

@@ -1,6 +1,6 @@
 //! A batch as the ledger sees it: a name, a hash and a zone map, but no rows.
 
-use std::{collections::BTreeSet, fmt};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
@@ -36,7 +36,7 @@ pub struct Attempt {
     pub serial: u64,
 }
 
-/// A committed batch.
+/// A committed batch, or the part of one that lies in some shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// Its identity.
@@ -51,9 +51,33 @@ pub struct Entry {
     pub rows: u32,
     /// What the rows span.
     pub zone_map: ZoneMap,
+    /// Present unless these are all the rows that were sent. Only the ledger and its manifests keep it.
+    pub part: Option<Arc<Part>>,
+}
+
+/// How some rows of a keyed table belong to the batch in which they were sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The digest of the whole batch, by which a replay is recognised.
+    pub batch_digest: Digest,
+    /// How many rows the whole batch had.
+    pub batch_rows: u32,
+    /// Which of those rows these are, coded as runs.
+    pub positions: Vec<u8>,
 }
 
 impl Entry {
+    /// The digest of all the rows that were sent under its identity.
+    pub fn batch_digest(&self) -> Digest {
+        self.part.as_ref().map_or(self.digest, |part| part.batch_digest)
+    }
+
+    /// Whether some parts of one batch are known to have all its rows.
+    pub fn are_whole<'a>(parts: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let sent = parts.clone().find_map(|entry| Some(entry.part.as_ref()?.batch_rows));
+        sent.is_some_and(|sent| sent <= parts.map(|entry| entry.rows).sum())
+    }
+
     /// The same as a record keeps it. A record outlasts the erasure of its rows, so it has nothing
     /// of their `cluster_by` values.
     pub fn without_keys(mut self) -> Self {
@@ -122,12 +146,17 @@ impl TimeSpan {
     /// A `DATE` stands for its midnight.
     pub const MICROS_PER_DAY: i64 = 86_400_000_000;
 
+    /// The time that a `DATE` stands for.
+    pub fn midnight(day: i32) -> i64 {
+        i64::from(day).saturating_mul(Self::MICROS_PER_DAY)
+    }
+
     /// The times in a `TIMESTAMP` or `DATE` column, unless they are all NULL.
     pub fn of(column: &dyn Array) -> Option<Self> {
         use arrow::compute::{max, min};
         if let Some(days) = column.as_primitive_opt::<Date32Type>() {
-            let midnight = |day: i32| i64::from(day).saturating_mul(Self::MICROS_PER_DAY);
-            return Some(Self { first: midnight(min(days)?), last: midnight(max(days)?) });
+            let [first, last] = [min(days)?, max(days)?].map(Self::midnight);
+            return Some(Self { first, last });
         }
         let times = column.as_primitive::<TimestampMicrosecondType>();
         Some(Self { first: min(times)?, last: max(times)? })

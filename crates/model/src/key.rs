@@ -8,14 +8,15 @@
 //! The ledger sees no rows, so it knows a series key only by its [`KeyFingerprint`].
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray},
+    array::{Array, ArrayRef, AsArray, RecordBatch},
+    buffer::ScalarBuffer,
     datatypes::{DataType, Date32Type, Decimal128Type, Int32Type, Int64Type},
     datatypes::{TimeUnit, TimestampMicrosecondType},
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Error, Result, TableSpec};
+use crate::{Error, Result, Table, TableSpec, TimeSpan};
 
 /// A table's `PRIMARY KEY`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,57 @@ impl TableSpec {
     }
 }
 
+impl Table {
+    /// Whether it has a primary key.
+    pub fn is_keyed(&self) -> bool {
+        self.spec.primary_key.is_some()
+    }
+
+    /// The fingerprints under which the ledger knows some values of its series key, given as columns.
+    ///
+    /// A key without the time column has few rows, so claims would be as many as rows. All such keys
+    /// of one [slot](KeyFingerprint::slot) share a fingerprint instead.
+    pub fn fingerprints(
+        &self,
+        series_key: &[ArrayRef],
+        rows: usize,
+    ) -> Result<Vec<KeyFingerprint>> {
+        let salt = xxh3_64_with_seed(&self.id.0.to_le_bytes(), self.created.0);
+        let mut fingerprints = KeyFingerprint::of_rows(salt, series_key, rows)?;
+        if self.spec.key_time_column().is_none() {
+            fingerprints.iter_mut().for_each(|it| it.0 = (it.slot() as u64) << BELOW_SLOT_BITS);
+        }
+        Ok(fingerprints)
+    }
+}
+
+/// All that decides in which partition each of some rows of a keyed table belongs.
+#[derive(Clone, Debug)]
+pub struct RowKeys {
+    /// See [`Table::fingerprints`].
+    pub fingerprints: Vec<KeyFingerprint>,
+    /// In microseconds since 1970. If the key has no time, they are all the least.
+    pub times: ScalarBuffer<i64>,
+}
+
+impl RowKeys {
+    /// Those of some rows that have the table's columns.
+    pub fn of(table: &Table, rows: &RecordBatch) -> Result<Self> {
+        let series_key = table.spec.series_key().unwrap_or_default().into_iter();
+        let series_key = Vec::from_iter(series_key.map(|at| rows.column(at).clone()));
+        let times = match table.spec.key_time_column().map(|at| rows.column(at)) {
+            None => vec![i64::MIN; rows.num_rows()].into(),
+            Some(times) => match times.as_primitive_opt::<Date32Type>() {
+                Some(days) => days.values().iter().map(|&day| TimeSpan::midnight(day)).collect(),
+                None => times.as_primitive::<TimestampMicrosecondType>().values().clone(),
+            },
+        };
+        Ok(Self { fingerprints: table.fingerprints(&series_key, rows.num_rows())?, times })
+    }
+}
+
+const BELOW_SLOT_BITS: u32 = KeyFingerprint::BITS - 10;
+
 /// Forty-eight salted bits that stand for a series key. Two keys may share them, and then share an owner.
 ///
 /// Fingerprints are stored, so the way in which they are computed is part of the format.
@@ -52,6 +104,11 @@ pub struct KeyFingerprint(pub u64);
 impl KeyFingerprint {
     /// How many of the low bits are used.
     pub const BITS: u32 = 48;
+
+    /// Which of 1,024 equal ranges of fingerprints it lies in.
+    pub fn slot(self) -> usize {
+        (self.0 >> BELOW_SLOT_BITS) as usize
+    }
 
     /// The fingerprint of each row of a series key's columns, which have no NULL.
     pub fn of_rows(salt: u64, columns: &[ArrayRef], rows: usize) -> Result<Vec<Self>> {

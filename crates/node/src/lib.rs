@@ -18,6 +18,7 @@ mod expiring;
 mod facts;
 mod front;
 pub mod json;
+mod listing;
 mod system;
 pub mod tabular;
 mod tokens;
@@ -46,7 +47,8 @@ pub use ask::{Caller, encoded};
 pub use bearer::Bearer;
 pub use cadence::Cadence;
 pub use facts::Facts;
-pub use front::{Front, Listed};
+pub use front::Front;
+pub use listing::{Listed, ListedPart};
 pub use tokens::TOKEN_LEASE;
 pub use writes::{Append, Writes};
 

@@ -86,6 +86,7 @@ impl Batch {
             digest: self.id.digest,
             rows: self.saved_rows,
             zone_map: ZoneMap { times: self.times, keys: KeySet::Any },
+            part: None,
         }
     }
 
@@ -235,6 +236,7 @@ mod tests {
             digest: Digest([serial as u8; 16]),
             rows: u32::MAX,
             zone_map: if serial < 4 { timed } else { ZoneMap { times: None, keys: KeySet::Any } },
+            part: None,
         }
     }
 

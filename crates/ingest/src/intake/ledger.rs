@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_ledger::{Clause, Commit, Ledger, Outcome};
+use tallyfold_ledger::{Clause, Commit, Ledger, Outcome, Parts};
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Snapshot,
     TableId, ZoneMap,
@@ -92,10 +92,10 @@ impl LedgerClient {
         }
     }
 
-    pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
+    pub async fn commit(&self, parts: Parts, clause: Option<Clause>) -> Result<Outcome> {
         match self {
-            Self::Gateway { ledger, .. } => ledger.commit_with(commit, clause).await,
-            Self::Worker(worker) => worker.commit(commit, clause).await,
+            Self::Gateway { ledger, .. } => ledger.commit_with(parts, clause).await,
+            Self::Worker(worker) => worker.commit(parts, clause).await,
         }
     }
 
@@ -106,17 +106,30 @@ impl LedgerClient {
         }
     }
 
-    /// Names a new attempt.
-    pub async fn begin_attempt(&self) -> Result<OpenAttempt> {
+    /// Gives consecutive names to so many new attempts.
+    pub async fn begin_attempts(&self, count: usize) -> Result<Vec<OpenAttempt>> {
         match self {
-            Self::Gateway { writer, .. } => writer.begin().await,
-            Self::Worker(worker) => worker.next_attempt().await,
+            Self::Gateway { writer, .. } => writer.begin(count).await,
+            Self::Worker(worker) => worker.next_attempts(count).await,
         }
     }
 
     /// Whether an attempt is known to be fenced. A worker learns that only from its commit.
     pub fn is_fenced(&self, attempt: Attempt) -> bool {
         matches!(self, Self::Gateway { ledger, .. } if ledger.fences().covers(attempt))
+    }
+
+    /// The same of a commit that the ledger would refuse for the owners of its rows.
+    pub fn is_misrouted(&self, commit: &Commit) -> bool {
+        matches!(self, Self::Gateway { ledger, .. } if ledger.is_misrouted(commit))
+    }
+
+    /// A snapshot that has all that this node knows of, if it keeps the ledger.
+    pub fn applied(&self) -> Snapshot {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.applied(),
+            Self::Worker(_) => Snapshot::EMPTY,
+        }
     }
 
     /// Says that the ledger has refused an attempt as fenced, so that the next gets a better name.

@@ -3,6 +3,8 @@
 //! Both take the same steps, and differ only in how they reach the [`ledger`]. A batch is cheapest at
 //! one of its own replicas, which has two copies to send and not three, so producers get a [`hint`].
 //!
+//! The rows of a keyed table are not placed, but [routed](route) to their keys' owners in [`parts`].
+//!
 //! The node's view of the ledger may be behind. A new batch needs no more
 //! than that, since the ledger refuses a commit that rests on an old table or layout. Any *other*
 //! verdict (no such table, a bad row, a duplicate) might be about a table that has since been made
@@ -11,27 +13,34 @@
 mod delta;
 mod hint;
 mod ledger;
+mod owner_cache;
 mod pack;
+mod parts;
 mod place;
 mod relayed;
+mod relayed_keys;
 mod restore;
+mod route;
 mod stage;
 mod study;
+mod visitors;
 mod window;
 mod write;
 mod writer;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use parking_lot::RwLock;
 use tallyfold_host::{Backlog, Budget, Host};
 use tallyfold_ledger::{Clause, Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
 use self::{
-    delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, pack::Packer, relayed::Relayed,
-    stage::SqlProducer, window::Window, write::Parcel, writer::Writer,
+    delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, owner_cache::OwnerCache, pack::Packer,
+    relayed::Relayed, stage::SqlProducer, visitors::Visitors, window::Window, write::Parcel,
+    writer::Writer,
 };
 pub use self::{relayed::with_token, restore::Original, stage::StagedBatch};
 use crate::{Config, DeltaBases, Format, Relay, budget::admit};
@@ -48,12 +57,18 @@ pub struct Receipt {
     pub rows: u32,
     /// Whether it had been saved before.
     pub duplicate: bool,
+    /// How many of its rows have passed the retention of a keyed table, and so never count.
+    pub expired_rows: u32,
 }
 
 impl Receipt {
     /// The replay has the rows that the batch was first saved with, of which a restore may have kept fewer.
     fn of_duplicate(saved: &Entry, replay: &Parcel) -> Self {
-        Self { snapshot: saved.snapshot, rows: replay.rows, duplicate: true }
+        Self::new(saved.snapshot, replay, true)
+    }
+
+    fn new(snapshot: Snapshot, batch: &Parcel, duplicate: bool) -> Self {
+        Self { snapshot, rows: batch.rows, duplicate, expired_rows: batch.expired_rows }
     }
 }
 
@@ -63,6 +78,8 @@ impl Receipt {
 pub struct Intake(Arc<Shared>);
 
 struct Shared {
+    /// For work that outlasts a request.
+    this: Weak<Self>,
     config: Config,
     host: Host,
     net: Net,
@@ -80,6 +97,8 @@ struct Shared {
     /// For the rows that open transactions have yet to stage.
     buffers: Budget,
     sql_producer: SqlProducer,
+    owners: Arc<RwLock<OwnerCache>>,
+    visitors: Visitors,
 }
 
 impl Intake {
@@ -94,6 +113,7 @@ impl Intake {
     ) -> Self {
         let writer = Writer::start(&host, net.clone(), ledger.clone());
         relayed::serve(&net, &ledger, &writer);
+        relayed_keys::serve(&net, &ledger);
         Self::start(config, host, net, LedgerClient::Gateway { ledger, writer }, bases)
     }
 
@@ -118,7 +138,8 @@ impl Intake {
     ) -> Self {
         let unpacking = Budget::new(config.unpacked_bytes);
         let restored_bytes = 3 * config.unpacked_bytes.max(Config::USUAL_BATCH_BYTES);
-        Self(Arc::new(Shared {
+        Self(Arc::new_cyclic(|this| Shared {
+            this: this.clone(),
             config: config.clone(),
             ledger,
             urls: Urls::start(host.clone(), net.clone(), config.url.clone()),
@@ -131,6 +152,8 @@ impl Intake {
             stragglers: Budget::new(config.budget_bytes / 4),
             buffers: Budget::new(config.budget_bytes / 4),
             sql_producer: SqlProducer::new(net.me(), &host),
+            owners: Arc::new(OwnerCache::new(config.delta_contexts_budget_bytes / 4).into()),
+            visitors: Visitors::new(),
             host,
             net,
         }))
@@ -272,12 +295,15 @@ impl Intake {
             let former = Arc::new(Table { spec, ..Table::clone(table) });
             for &format in &formats {
                 match self.0.packer.pack(&former, batch, format, body).await {
-                    Ok((parcel, _)) if saved.digest.is_replayed_by(parcel.digest) => {
-                        if matches!(clause, Some(Clause::Replaces(_))) {
-                            let shard = Shard { table: table.id, partition };
-                            return self.0.replay(shard, parcel, clause).await;
-                        }
-                        return Ok(Receipt::of_duplicate(&saved, &parcel));
+                    Ok((parcel, _)) if saved.batch_digest().is_replayed_by(parcel.digest) => {
+                        let receipt = match clause {
+                            Some(Clause::Replaces(_)) => {
+                                let shard = Shard { table: table.id, partition };
+                                self.0.replay(shard, &parcel, clause).await?
+                            }
+                            _ => Receipt::of_duplicate(&saved, &parcel),
+                        };
+                        return self.0.mended(table, &parcel, receipt).await;
                     }
                     Err(error) if error.code.is_retryable() => return Err(error),
                     _ => {}
@@ -316,17 +342,18 @@ impl Intake {
         };
         let permit = self.0.window.enter().await?;
         let (parcel, _reservation) = self.0.packer.pack(table, batch, format, body).await?;
-        match saved {
-            None if table.watermark.is_above(parcel.zone_map.times) => Err(too_old(table)),
-            None => self.0.write(table, parcel, clause, permit).await,
+        let receipt = match saved {
+            None if table.watermark.is_above(parcel.zone_map.times) => return Err(too_old(table)),
+            None => self.0.write(table, &parcel, clause, permit).await?,
             Some((partition, _)) if is_replacement => {
-                self.0.replay(Shard { table: table.id, partition }, parcel, clause).await
+                self.0.replay(Shard { table: table.id, partition }, &parcel, clause).await?
             }
-            Some((_, entry)) if entry.digest.is_replayed_by(parcel.digest) => {
-                Ok(Receipt::of_duplicate(&entry, &parcel))
+            Some((_, entry)) if entry.batch_digest().is_replayed_by(parcel.digest) => {
+                Receipt::of_duplicate(&entry, &parcel)
             }
-            Some(_) => Err(conflict(batch)),
-        }
+            Some(_) => return Err(conflict(batch)),
+        };
+        self.0.mended(table, &parcel, receipt).await
     }
 
     /// Has a saved batch stop counting, and gives the first snapshot that does without it. It is safe

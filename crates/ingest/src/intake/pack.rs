@@ -52,7 +52,7 @@ impl Packer {
                 let rows = check(&table.spec, format, &body, limit_bytes)?;
                 let parcel = Parcel::of(&table, batch, rows)?;
                 if let Some(reservation) = &mut reservation {
-                    reservation.shrink_to(parcel.copy.len());
+                    reservation.shrink_to(parcel.heap_bytes());
                 }
                 Ok((parcel, reservation))
             };

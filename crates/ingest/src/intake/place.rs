@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 
-use tallyfold_model::{BatchId, Layout, Partition, PartitionId};
+use tallyfold_model::{BatchId, Layout, Partition, PartitionId, TableId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The best partition among those with the least `handicap`.
@@ -22,6 +22,19 @@ pub fn place<'a, H: Ord>(
         |id: PartitionId| (Some(id) == home, xxh3_64_with_seed(&key.to_le_bytes(), id.0.into()));
     let partitions = layout.partitions.iter().map(|(&id, partition)| (id, partition));
     partitions.min_by_key(|&(id, partition)| (handicap(id, partition), Reverse(lot(id))))
+}
+
+/// All the partitions with the least `handicap`, in an order that each table draws for itself.
+pub fn spread<H: Ord>(
+    layout: &Layout,
+    table: TableId,
+    handicap: impl Fn(&Partition) -> H,
+) -> Vec<PartitionId> {
+    let least = layout.partitions.values().map(&handicap).min();
+    let best = layout.partitions.iter().filter(|(_, it)| Some(handicap(it)) <= least);
+    let mut best = Vec::from_iter(best.map(|(&id, _)| id));
+    best.sort_by_key(|id| xxh3_64_with_seed(&table.0.to_le_bytes(), id.0.into()));
+    best
 }
 
 #[cfg(test)]

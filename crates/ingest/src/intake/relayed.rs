@@ -11,15 +11,18 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Clause, Commit, Ledger, Outcome, unless_revoked};
+use tallyfold_ledger::{Clause, Ledger, Outcome, Parts, unless_revoked};
 use tallyfold_model::{
-    Attempt, BatchId, Entry, KeySet, PartitionId, Placement, Result, Shard, Snapshot, TableId,
-    TokenHash, ZoneMap,
+    Attempt, BatchId, Entry, KeySet, PartitionId, Result, Shard, Snapshot, TableId, TokenHash,
+    ZoneMap,
 };
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
 
-use super::writer::{Lease, OpenAttempt, RecallLease, Writer};
+use super::{
+    write::has_homes,
+    writer::{Lease, OpenAttempt, RecallLease, Writer},
+};
 use crate::{DeltaBases, Relay, bases::ProducerHash, cache::Cache};
 
 /// Enough for about 30,000 producers.
@@ -74,7 +77,7 @@ struct TakeLease(u16);
 
 #[derive(Serialize, Deserialize)]
 struct RelayCommit {
-    commit: Commit,
+    parts: Parts,
     clause: Option<Clause>,
     /// Whether the reply may wait for a query's request to this worker.
     may_linger: bool,
@@ -148,15 +151,14 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
 }
 
 async fn relay_commit(ledger: Ledger, request: RelayCommit) -> Result<Committed> {
-    let RelayCommit { commit, clause, .. } = request;
-    let table = commit.shard.table;
-    let producer = commit.batch.producer.clone();
-    let placement = ledger.catalog().tables.get(&table).map(|table| table.spec.placement);
-    if placement == Some(Placement::Packed) {
+    let RelayCommit { parts, clause, .. } = request;
+    let table = parts.table();
+    let producer = parts.batch().producer.clone();
+    if ledger.catalog().tables.get(&table).is_some_and(|table| has_homes(table)) {
         // The worker may have guessed the home. A stream that has none must still claim one.
-        ledger.home(table, &commit.batch, &commit.zone_map, commit.rows).await?;
+        ledger.home(table, parts.batch(), &parts.zone_map(), parts.rows()).await?;
     }
-    let outcome = ledger.commit_with(commit, clause).await?;
+    let outcome = ledger.commit_with(parts, clause).await?;
     Ok(Committed { outcome, home: ledger.home_of_producer(table, &producer) })
 }
 
@@ -200,12 +202,13 @@ struct Names {
 }
 
 impl Names {
-    fn next(&mut self) -> Option<OpenAttempt> {
-        if Instant::now() >= self.expires {
+    fn take(&mut self, count: usize) -> Option<Vec<OpenAttempt>> {
+        let Lease { writer, ref mut serials } = self.lease;
+        if Instant::now() >= self.expires || serials.end - serials.start < count as u64 {
             return None;
         }
-        let name = Attempt { writer: self.lease.writer, serial: self.lease.serials.next()? };
-        Some(OpenAttempt::leased(name, self.first.clone()))
+        let attempt = |serial| OpenAttempt::leased(Attempt { writer, serial }, self.first.clone());
+        Some(serials.take(count).map(attempt).collect())
     }
 
     fn used(&self) -> u64 {
@@ -276,12 +279,13 @@ impl Relayed {
         self.producer(table, producer)?.home
     }
 
-    pub async fn commit(&self, commit: Commit, clause: Option<Clause>) -> Result<Outcome> {
+    pub async fn commit(&self, parts: Parts, clause: Option<Clause>) -> Result<Outcome> {
         let may_linger = self.relay.net.is_being_queried();
-        let request = RelayCommit { commit, clause, may_linger, token: token() };
+        let request = RelayCommit { parts, clause, may_linger, token: token() };
         let Committed { outcome, home } = self.relay.change(&request).await?;
-        let Commit { shard, batch, zone_map, .. } = request.commit;
-        let key = (shard.table, batch.producer);
+        let (table, zone_map) = (request.parts.table(), request.parts.zone_map());
+        let batch = request.parts.first.batch;
+        let key = (table, batch.producer);
         let bytes = key.1.len();
         let mut producers = self.producers.lock();
         let highest_seq = producers.get(&key).map_or(0, |known| known.highest_seq).max(batch.seq);
@@ -289,15 +293,15 @@ impl Relayed {
         Ok(outcome)
     }
 
-    pub async fn next_attempt(&self) -> Result<OpenAttempt> {
+    pub async fn next_attempts(&self, count: usize) -> Result<Vec<OpenAttempt>> {
         let mut leases = self.leases.lock().await;
         loop {
-            if let Some(attempt) = leases.current.as_mut().and_then(Names::next) {
-                return Ok(attempt);
+            if let Some(attempts) = leases.current.as_mut().and_then(|names| names.take(count)) {
+                return Ok(attempts);
             }
             let used = leases.current.as_ref().map_or(0, Names::used);
-            let count = u16::try_from(2 * used).unwrap_or(u16::MAX).max(SHORTEST_LEASE);
-            let lease = self.relay.call(&TakeLease(count)).await?;
+            let wanted = u16::try_from(2 * used.max(count as u64)).unwrap_or(u16::MAX);
+            let lease = self.relay.call(&TakeLease(wanted.max(SHORTEST_LEASE))).await?;
             let first = Arc::new(Attempt { writer: lease.writer, serial: lease.serials.start });
             leases.in_use.retain(|lease| lease.strong_count() > 0);
             leases.in_use.push(Arc::downgrade(&first));

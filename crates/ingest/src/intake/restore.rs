@@ -69,6 +69,6 @@ impl Intake {
             parcel.zone_map.times =
                 Some(parcel.zone_map.times.map_or(end, |times| times.hull(end)));
         }
-        self.0.write(&table, parcel, None, permit).await
+        self.0.write(&table, &parcel, None, permit).await
     }
 }

@@ -4,7 +4,11 @@
 //! costs the ledger far less than a producer for each transaction would. Tables do not share a
 //! name, since a restore brings one table's identities into another.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -19,10 +23,10 @@ use tallyfold_store::{Erasure, Wanted};
 
 use super::{
     Intake, Shared,
-    write::{Copier, Parcel, Transfer},
+    write::{Copier, Copies, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::{Format, Permit, budget, copies::Fetch};
+use crate::{Format, Permit, Placed, budget, copies::Fetch, positions};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,17 +34,20 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A batch that is durable on its replicas, and counts once a transaction commits it. The replicas
 /// keep it for as long as this value lives.
 pub struct StagedBatch {
-    /// What the transaction must ask of the ledger.
-    pub commit: Commit,
+    copies: Copies,
     /// The table as the transaction saw it.
     table: Arc<Table>,
-    attempt: OpenAttempt,
 }
 
 impl StagedBatch {
+    /// What the transaction must ask of the ledger: one commit for each part.
+    pub fn commits(&self) -> impl Iterator<Item = &Commit> + Clone {
+        self.copies.parts.iter()
+    }
+
     /// Says that its transaction has committed.
     pub fn note_committed(&self) {
-        self.attempt.committed();
+        self.copies.attempts.iter().for_each(OpenAttempt::committed);
     }
 }
 
@@ -81,7 +88,15 @@ impl Intake {
 
     /// Makes some rows durable on the replicas of a partition. The table may have columns that only
     /// the transaction knows of, but its id must be the ledger's.
+    ///
+    /// The batches of a keyed table count in the order in which these calls are first polled, once
+    /// they have been through [`Self::restage`].
     pub async fn stage(&self, table: &Arc<Table>, rows: RecordBatch) -> Result<StagedBatch> {
+        let most_parts = if table.is_keyed() { self.0.ledger.layout().partitions.len() } else { 0 };
+        let reserved = match most_parts {
+            0 => Vec::new(),
+            count => self.0.ledger.begin_attempts(count).await?,
+        };
         let mut batch = self.0.sql_producer.next_batch(table.id);
         while self.abandon_if_taken(table.id, &batch).await {
             batch = self.0.sql_producer.next_batch(table.id);
@@ -92,9 +107,10 @@ impl Intake {
         let pack = move || Parcel::of(&packed_table, batch, rows);
         let parcel = self.0.host.bulk_of(size_bytes, pack).await?;
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
-        let (attempt, commit) = copier.copy().await?;
-        attempt.staged();
-        Ok(StagedBatch { commit, table: table.clone(), attempt })
+        copier.reserved = reserved;
+        let copies = copier.copy().await?;
+        copies.attempts.iter().for_each(OpenAttempt::staged);
+        Ok(StagedBatch { copies, table: table.clone() })
     }
 
     /// The same for a client's Arrow stream, which is checked and bounded as a batch is.
@@ -103,19 +119,28 @@ impl Intake {
         let _reservation = budget::admit(&self.0.budget, body.len())?;
         let (parcel, _reservation) = self.0.packer.pack(table, &batch, Format::Arrow, body).await?;
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
-        let (attempt, commit) = copier.copy().await?;
-        Ok(StagedBatch { commit, table: table.clone(), attempt })
+        Ok(StagedBatch { copies: copier.copy().await?, table: table.clone() })
     }
 
     /// The rows of a staged batch, read back from its replicas.
     pub async fn staged_rows(&self, staged: &StagedBatch) -> Result<RecordBatch> {
-        let Commit { shard, attempt, digest, .. } = staged.commit;
+        let mut parts = Vec::new();
+        for commit in staged.commits() {
+            let rows = self.staged_part(&staged.table, commit).await?;
+            let positions = positions::of(commit.part().map(Arc::as_ref), rows.num_rows())?;
+            parts.push(Placed { rows, positions });
+        }
+        Placed::merged(&staged.table.spec.arrow_schema(), parts)
+    }
+
+    async fn staged_part(&self, table: &Arc<Table>, commit: &Commit) -> Result<RecordBatch> {
+        let Commit { shard, attempt, digest, .. } = *commit;
         // It will be committed after every snapshot that there is, so no erasure has touched it.
         let wanted = Wanted { snapshot: Snapshot(u64::MAX), attempt, digest };
         let fetch = Fetch { shard, wanted: vec![wanted], erasure: Erasure::default() };
         let Shared { host, net, ledger, .. } = &*self.0;
         let permit = &mut Permit::default();
-        fetch.rows(host, net, &ledger.layout(), &staged.table, permit).await.ok_or_else(|| {
+        fetch.rows(host, net, &ledger.layout(), table, permit).await.ok_or_else(|| {
             let message = "rows that the transaction has written are out of reach";
             Error::new(Code::SerializationFailure, message)
         })
@@ -124,28 +149,39 @@ impl Intake {
     /// Stages again those batches that are not fit to commit, and says whether there were any.
     ///
     /// The ledger refuses a batch whose partition has other replicas by now, whose gateway has been
-    /// taken for dead, or whose identity is taken. It cannot know that copies have been lost, which
-    /// nobody repairs before a commit.
+    /// taken for dead, whose identity is taken, or whose keys have moved. It cannot know that copies
+    /// have been lost, which nobody repairs before a commit, nor that a keyed table's are out of order.
     pub async fn restage(&self, batches: &mut [Arc<StagedBatch>]) -> Result<bool> {
         let mut by_shard = BTreeMap::<Shard, Vec<&Commit>>::new();
-        for StagedBatch { commit, .. } in batches.iter().map(Arc::as_ref) {
+        for commit in batches.iter().flat_map(|staged| staged.commits()) {
             by_shard.entry(commit.shard).or_default().push(commit);
         }
         let checks = by_shard.iter().map(|(&shard, commits)| self.not_durable(shard, commits));
         let not_durable = join_all(Vec::from_iter(checks)).await.concat();
 
         let mut has_restaged = false;
+        let mut previous = None;
         for staged in batches {
-            let Commit { shard, attempt, ref batch, .. } = staged.commit;
-            if self.0.ledger.is_fenced(attempt) {
-                self.0.ledger.was_fenced(attempt).await;
-            } else if !not_durable.contains(&attempt)
-                && !self.abandon_if_taken(shard.table, batch).await
-            {
-                continue;
+            let Commit { shard, attempt, ref batch, .. } = staged.copies.parts.first;
+            let ledger = &self.0.ledger;
+            let misrouted = staged.commits().filter(|commit| ledger.is_misrouted(commit));
+            let misrouted = BTreeSet::from_iter(misrouted.map(|commit| commit.shard.partition));
+            let is_fenced = staged.commits().any(|commit| ledger.is_fenced(commit.attempt));
+            if is_fenced {
+                ledger.was_fenced(attempt).await;
             }
-            *staged = Arc::new(self.stage(&staged.table, self.staged_rows(staged).await?).await?);
-            has_restaged = true;
+            if is_fenced
+                || !misrouted.is_empty()
+                || staged.table.is_keyed() && Some(attempt) < previous
+                || staged.commits().any(|commit| not_durable.contains(&commit.attempt))
+                || self.abandon_if_taken(shard.table, batch).await
+            {
+                self.0.forget_ceded(shard.table, misrouted, ledger.applied()).await?;
+                let rows = self.staged_rows(staged).await?;
+                *staged = Arc::new(self.stage(&staged.table, rows).await?);
+                has_restaged = true;
+            }
+            previous = Some(staged.copies.parts.first.attempt);
         }
         Ok(has_restaged)
     }

@@ -3,21 +3,23 @@
 //! Every try is a new attempt, under the layout as it is then. Whatever an earlier try left on some
 //! disks was never committed, so it does not count and will be collected.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tallyfold_ledger::{Clause, Commit, Outcome};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Route};
 use tallyfold_model::{
     Attempt, BatchId, Code, Digest, Error, Layout, NodeId, Partition, PartitionId, Placement,
-    Result, Shard, Snapshot, Table, WriterId, ZoneMap,
+    Result, RowKeys, Shard, Snapshot, Table, WriterId, ZoneMap,
 };
 
 use super::{
     Receipt, Shared, conflict,
     delta::{Audience, Delta},
+    parts::Rest,
     place::place,
+    route::Share,
     window::Permit,
     writer::OpenAttempt,
 };
@@ -31,18 +33,31 @@ const MOST_TRIES: u32 = 6;
 const PATIENCE: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
 
-/// A checked batch, ready to travel.
+/// A checked batch, or a part of one, ready to travel.
+#[derive(Clone)]
 pub struct Parcel {
     pub batch: BatchId,
     pub digest: Digest,
     pub rows: u32,
     pub zone_map: ZoneMap,
     pub copy: Bytes,
+    /// Present for a whole batch of a keyed table.
+    pub keys: Option<Arc<RowKeys>>,
+    /// See [`Receipt::expired_rows`].
+    pub expired_rows: u32,
 }
 
 impl Parcel {
     /// `rows` have the table's schema.
     pub fn of(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
+        let keys = table.is_keyed().then(|| RowKeys::of(table, &rows)).transpose()?;
+        let times = keys.iter().flat_map(|keys| keys.times.iter());
+        let expired_rows = times.filter(|&&time| time < table.limit.0).count() as u32;
+        Ok(Self { keys: keys.map(Arc::new), expired_rows, ..Self::unkeyed(table, batch, rows)? })
+    }
+
+    /// The same for rows that need no routing.
+    pub fn unkeyed(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
         let zone_map = ZoneMap::of(&table.spec, &rows);
         let rows = table.stored_form(rows);
         Ok(Self {
@@ -51,7 +66,16 @@ impl Parcel {
             rows: rows.num_rows() as u32,
             zone_map,
             copy: copies::encode(&rows)?,
+            keys: None,
+            expired_rows: 0,
         })
+    }
+
+    /// About the memory that it takes while it is saved, with the parts that may be cut from it.
+    pub fn heap_bytes(&self) -> usize {
+        const ROUTING_BYTES: usize = 24;
+        let routed = self.copy.len() + ROUTING_BYTES * self.rows as usize;
+        self.copy.len() + self.keys.as_ref().map_or(0, |_| routed)
     }
 }
 
@@ -64,11 +88,31 @@ pub enum Transfer {
     Staged,
 }
 
+/// What one partition is sent of a batch.
+pub struct Piece<'a> {
+    pub partition: PartitionId,
+    pub parcel: Cow<'a, Parcel>,
+    pub route: Option<Route>,
+}
+
+/// A batch that is durable on its replicas, who keep it for as long as this value lives.
+pub struct Copies {
+    pub parts: Parts,
+    /// One for each part.
+    pub attempts: Vec<OpenAttempt>,
+}
+
 /// The tries at making one batch durable.
 pub struct Copier<'a> {
-    intake: &'a Shared,
-    table: &'a Arc<Table>,
-    parcel: &'a Parcel,
+    pub(super) intake: &'a Shared,
+    pub table: &'a Arc<Table>,
+    pub parcel: &'a Parcel,
+    /// Given if only these rows are to be saved.
+    pub rest: Option<Rest>,
+    /// How the last try has divided a batch of a keyed table.
+    pub shares: Vec<Share>,
+    /// Names for the first try, which were taken beforehand to keep the batch's place in some order.
+    pub reserved: Vec<OpenAttempt>,
     transfer: Transfer,
     home: Option<PartitionId>,
     tries: Range<u32>,
@@ -83,64 +127,146 @@ impl<'a> Copier<'a> {
         transfer: Transfer,
     ) -> Result<Self> {
         let Parcel { batch, rows, zone_map, .. } = parcel;
-        let home = match table.spec.placement {
-            Placement::Packed => intake.ledger.home(table.id, batch, zone_map, *rows).await?,
-            Placement::Scattered => None,
+        let home = match has_homes(table) {
+            true => intake.ledger.home(table.id, batch, zone_map, *rows).await?,
+            false => None,
         };
-        let tries = 0..MOST_TRIES;
-        Ok(Self { intake, table, parcel, transfer, home, tries, failures: BTreeMap::new() })
+        Ok(Self {
+            intake,
+            table,
+            parcel,
+            rest: None,
+            shares: Vec::new(),
+            reserved: Vec::new(),
+            transfer,
+            home,
+            tries: 0..MOST_TRIES,
+            failures: BTreeMap::new(),
+        })
     }
 
-    /// Makes the batch durable in some partition, under a new attempt, and gives its commit.
-    pub async fn copy(&mut self) -> Result<(OpenAttempt, Commit)> {
-        let Self { intake, table, parcel, .. } = *self;
-        let mut last_error = Error::unavailable("the cluster kept changing under this batch");
+    /// Makes the batch durable under new attempts: in some partition, or in the owners of its keys.
+    pub async fn copy(&mut self) -> Result<Copies> {
+        let Self { intake, parcel, .. } = *self;
+        let mut last_error = kept_changing();
         while let Some(tries) = self.tries.next() {
-            let attempt = intake.ledger.begin_attempt().await?;
-            let layout = intake.ledger.layout();
-            let handicap =
-                |id, it: &_| (!intake.seems_reachable(it), self.failures.get(&id).copied());
-            let (id, partition) = place(&layout, self.home, &parcel.batch, handicap)
-                .ok_or_else(|| Error::unavailable("the cluster has no workers"))?;
-            let shard = Shard { table: table.id, partition: id };
-            let epoch = self.epoch_for_commit(partition)?;
-
-            let since = epoch.max(table.created);
-            let keep = Keep { shard, attempt: attempt.name, since, form: self.whole_form() };
-            let mut delta = None;
-            // A replica stores a delta under the hash of its rows, which the digest of remains is not.
-            if self.transfer == Transfer::Produced
-                && !parcel.digest.is_of_remains()
-                && self.failures.is_empty()
-                && partition.replicas != [intake.net.me()]
-            {
-                let audience = intake.audience(partition);
-                intake.deltas.forget_dropped_tables(&intake.ledger.catalog());
-                delta = intake.deltas.encode(table, shard, attempt.name, parcel, audience).await;
-            }
-            let Err(error) = intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await
-            else {
-                let Parcel { batch, digest, rows, zone_map, .. } = parcel;
-                let commit = Commit {
-                    shard,
-                    epoch,
-                    batch: batch.clone(),
-                    attempt: attempt.name,
-                    digest: *digest,
-                    rows: *rows,
-                    zone_map: zone_map.clone(),
-                };
-                return Ok((attempt, commit));
+            let pieces = match &parcel.keys {
+                Some(keys) => self.parts(keys).await?,
+                None => {
+                    let parcel = Cow::Borrowed(parcel);
+                    vec![Piece { partition: self.place()?, parcel, route: None }]
+                }
             };
-            delta.iter().for_each(Delta::break_chain);
+            let attempts = self.attempts(pieces.len()).await?;
+            let (id, error) = match self.copy_pieces(&pieces, &attempts, tries).await {
+                Ok(mut others) => {
+                    let beside = self.rest.as_ref().map(|rest| rest.beside);
+                    let parts = Parts { first: others.remove(0), others, beside };
+                    return Ok(Copies { parts, attempts });
+                }
+                Err((_, error)) if error.code == Code::SerializationFailure => return Err(error),
+                Err(failure) => failure,
+            };
             last_error = error.at(format_args!("too few replicas of partition {id} took it"));
-            if last_error.code == Code::UnknownTable {
+            // No other partition can take an owner's rows, and a producer can wait better than we can.
+            let must_wait = parcel.keys.is_some() && parcel.rows > 0 && !intake.seems_to_reach(id);
+            if must_wait && self.transfer == Transfer::Produced {
+                let cause = last_error.message;
+                return Err(Error::unavailable(format!("{cause}, and it owns keys of this batch")));
+            } else if last_error.code == Code::UnknownTable {
                 break;
             }
             *self.failures.entry(id).or_insert(0) += 1;
             tokio::time::sleep(Duration::from_millis(20) * tries).await;
         }
         Err(last_error)
+    }
+
+    /// The best partition for rows that may go to any.
+    pub fn place(&self) -> Result<PartitionId> {
+        let handicap =
+            |id, it: &_| (!self.intake.seems_reachable(it), self.failures.get(&id).copied());
+        let layout = self.intake.ledger.layout();
+        let placed = place(&layout, self.home, &self.parcel.batch, handicap);
+        placed.map(|(id, _)| id).ok_or_else(|| Error::unavailable("the cluster has no workers"))
+    }
+
+    async fn attempts(&mut self, count: usize) -> Result<Vec<OpenAttempt>> {
+        let mut attempts = std::mem::take(&mut self.reserved);
+        let kept = if attempts.len() < count { 0 } else { count };
+        attempts.drain(kept..).for_each(OpenAttempt::unused);
+        if attempts.is_empty() {
+            self.intake.ledger.begin_attempts(count).await
+        } else {
+            Ok(attempts)
+        }
+    }
+
+    /// The commit of each piece, or else a partition that has failed.
+    async fn copy_pieces(
+        &self,
+        pieces: &[Piece<'_>],
+        attempts: &[OpenAttempt],
+        tries: u32,
+    ) -> Result<Vec<Commit>, (PartitionId, Error)> {
+        // Those that seem out of reach go first, so that the others are not copied in vain.
+        let all = pieces.iter().zip(attempts);
+        let (likely, doubtful): (Vec<_>, Vec<_>) =
+            all.partition(|(piece, _)| self.intake.seems_to_reach(piece.partition));
+        let mut commits = Vec::new();
+        for group in [doubtful, likely] {
+            let copies = group.iter().map(|(piece, it)| self.copy_piece(piece, it.name, tries));
+            for (commit, (piece, _)) in
+                join_all(Vec::from_iter(copies)).await.into_iter().zip(&group)
+            {
+                commits.push(commit.map_err(|error| (piece.partition, error))?);
+            }
+        }
+        commits.sort_by_key(|commit| commit.attempt);
+        Ok(commits)
+    }
+
+    async fn copy_piece(&self, piece: &Piece<'_>, attempt: Attempt, tries: u32) -> Result<Commit> {
+        let Self { intake, table, .. } = *self;
+        let (id, parcel) = (piece.partition, &*piece.parcel);
+        let layout = intake.ledger.layout();
+        let Some(partition) = layout.partitions.get(&id) else {
+            intake.ledger.newest().await?;
+            return Err(Error::unavailable("this node had not heard of them"));
+        };
+        let shard = Shard { table: table.id, partition: id };
+        let epoch = self.epoch_for_commit(partition)?;
+
+        let since = epoch.max(table.created);
+        let keep = Keep { shard, attempt, since, form: self.whole_form(parcel) };
+        let mut delta = None;
+        // A replica stores a delta under the hash of its rows, which the digest of remains is not. A
+        // small part has other keys each time, and so nothing to lean on.
+        if self.transfer == Transfer::Produced
+            && !parcel.digest.is_of_remains()
+            && self.parcel.rows / 2 <= parcel.rows
+            && self.failures.is_empty()
+            && partition.replicas != [intake.net.me()]
+        {
+            let audience = intake.audience(partition);
+            intake.deltas.forget_dropped_tables(&intake.ledger.catalog());
+            delta = intake.deltas.encode(table, shard, attempt, parcel, audience).await;
+        }
+        if let Err(error) = intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await {
+            delta.iter().for_each(Delta::break_chain);
+            return Err(error);
+        }
+        let Parcel { batch, digest, rows, zone_map, .. } = parcel;
+        Ok(Commit {
+            shard,
+            epoch,
+            batch: batch.clone(),
+            attempt,
+            digest: *digest,
+            rows: *rows,
+            zone_map: zone_map.clone(),
+            route: piece.route.clone(),
+        })
     }
 
     /// See [`Commit::epoch`]. The partition must have been looked up before the call, so that its
@@ -158,9 +284,9 @@ impl<'a> Copier<'a> {
         }
     }
 
-    fn whole_form(&self) -> Form {
-        let digest = self.parcel.digest;
-        let copy = self.parcel.copy.clone();
+    fn whole_form(&self, parcel: &Parcel) -> Form {
+        let digest = parcel.digest;
+        let copy = parcel.copy.clone();
         let is_as_created = self.table.history.alterations.is_empty();
         match self.transfer {
             Transfer::Staged if !is_as_created => {
@@ -171,33 +297,61 @@ impl<'a> Copier<'a> {
     }
 }
 
+/// Whether the ledger gives each producer of a table a home.
+pub fn has_homes(table: &Table) -> bool {
+    let is_hashed = table.is_keyed() && table.spec.key_time_column().is_none();
+    table.spec.placement == Placement::Packed && !is_hashed
+}
+
+fn kept_changing() -> Error {
+    Error::unavailable("the cluster kept changing under this batch")
+}
+
 impl Shared {
     /// Fails with `SerializationFailure` if the table has been altered since the batch was read.
     pub(super) async fn write(
         &self,
         table: &Arc<Table>,
-        parcel: Parcel,
+        parcel: &Parcel,
         clause: Option<&Clause>,
         permit: Permit<'_>,
     ) -> Result<Receipt> {
-        let rows = parcel.rows;
-        let mut copier = Copier::new(self, table, &parcel, Transfer::Produced).await?;
-        let mut permit = Some(permit);
+        let copier = Copier::new(self, table, parcel, Transfer::Produced).await?;
+        self.copy_and_commit(copier, clause, Some(permit)).await
+    }
+
+    pub(super) async fn copy_and_commit(
+        &self,
+        mut copier: Copier<'_>,
+        clause: Option<&Clause>,
+        permit: Option<Permit<'_>>,
+    ) -> Result<Receipt> {
+        let Copier { table, parcel, .. } = copier;
+        let mut copies = copier.copy().await?;
+        permit.into_iter().for_each(Permit::arrived);
         loop {
-            let (attempt, commit) = copier.copy().await?;
-            permit.take().into_iter().for_each(Permit::arrived);
-            match self.ledger.commit(commit, clause.cloned()).await? {
+            match self.ledger.commit(copies.parts.clone(), clause.cloned()).await? {
                 Outcome::Saved(snapshot) => {
-                    attempt.committed();
-                    return Ok(Receipt { snapshot, rows, duplicate: false });
+                    copies.attempts.iter().for_each(OpenAttempt::committed);
+                    if let Some(keys) = &parcel.keys {
+                        self.note_visitors(table, &parcel.batch.producer, keys, &copier.shares)
+                            .await;
+                    }
+                    return Ok(Receipt::new(snapshot, parcel, false));
                 }
-                Outcome::Duplicate(snapshot) => {
-                    return Ok(Receipt { snapshot, rows, duplicate: true });
-                }
+                Outcome::Duplicate(snapshot) => return Ok(Receipt::new(snapshot, parcel, true)),
                 Outcome::Conflict => return Err(conflict(&parcel.batch)),
                 Outcome::Stale => self.ledger.newest().await?,
-                Outcome::Fenced => self.ledger.was_fenced(attempt.name).await,
+                Outcome::Fenced => self.ledger.was_fenced(copies.parts.first.attempt).await,
+                Outcome::Misrouted(at) => {
+                    if copier.reroute(&mut copies, at).await? {
+                        copier.tries.next().ok_or_else(kept_changing)?;
+                        continue;
+                    }
+                }
             }
+            drop(copies);
+            copies = copier.copy().await?;
         }
     }
 
@@ -206,15 +360,24 @@ impl Shared {
     pub(super) async fn replay(
         &self,
         shard: Shard,
-        parcel: Parcel,
+        parcel: &Parcel,
         clause: Option<&Clause>,
     ) -> Result<Receipt> {
-        let Parcel { batch, digest, rows, zone_map, .. } = parcel;
+        let Parcel { batch, digest, rows, zone_map, .. } = parcel.clone();
         let attempt = Attempt { writer: WriterId(0), serial: 0 };
         let epoch = Snapshot::EMPTY;
-        let commit = Commit { shard, epoch, batch: batch.clone(), attempt, digest, rows, zone_map };
-        match self.ledger.commit(commit, clause.cloned()).await? {
-            Outcome::Duplicate(snapshot) => Ok(Receipt { snapshot, rows, duplicate: true }),
+        let commit = Commit {
+            shard,
+            epoch,
+            batch: batch.clone(),
+            attempt,
+            digest,
+            rows,
+            zone_map,
+            route: None,
+        };
+        match self.ledger.commit(commit.into(), clause.cloned()).await? {
+            Outcome::Duplicate(snapshot) => Ok(Receipt::new(snapshot, parcel, true)),
             Outcome::Conflict => Err(conflict(&batch)),
             _ => Err(Error::unavailable(format!(
                 "batch {batch} has just ceased to count; send it again"
@@ -307,6 +470,10 @@ impl Shared {
 
     pub(super) fn seems_reachable(&self, partition: &Partition) -> bool {
         self.answering(&partition.replicas) >= partition.write_quorum()
+    }
+
+    fn seems_to_reach(&self, partition: PartitionId) -> bool {
+        self.ledger.layout().partitions.get(&partition).is_none_or(|it| self.seems_reachable(it))
     }
 
     fn answering(&self, nodes: &[NodeId]) -> usize {

@@ -104,15 +104,19 @@ impl Writer {
         writer
     }
 
-    pub async fn begin(self: &Arc<Self>) -> Result<OpenAttempt> {
+    /// Begins so many attempts, with consecutive names.
+    pub async fn begin(self: &Arc<Self>, count: usize) -> Result<Vec<OpenAttempt>> {
         let writer = self.id().await?;
-        let name = Attempt { writer, serial: self.open(1).start };
-        Ok(OpenAttempt {
-            name,
+        // The first holds the fence below the others until they are open too.
+        let serials = self.open(count as u64);
+        self.serials.lock().open.extend(serials.clone());
+        let attempt = |serial| OpenAttempt {
+            name: Attempt { writer, serial },
             writer: Some(self.clone()),
             _lease: None,
             is_committed: false.into(),
-        })
+        };
+        Ok(serials.map(attempt).collect())
     }
 
     pub async fn lease(self: Arc<Self>, worker: NodeId, count: u16) -> Result<Lease> {
@@ -239,6 +243,11 @@ impl OpenAttempt {
         if let Some(writer) = &self.writer {
             writer.serials.lock().staged.insert(self.name.serial);
         }
+    }
+
+    /// Ends it before it has made any copy, so that it needs no fence.
+    pub fn unused(self) {
+        self.committed();
     }
 
     pub fn committed(&self) {

@@ -25,17 +25,23 @@ async fn a_batch_is_not_committed_on_the_word_of_disks_that_have_been_replaced()
         cluster.start(id, MemoryMachine::new(u64::from(id) + 10)).await;
         cluster.heal().await;
     }
-    assert_eq!(cluster.ledger(0).commit(staged.commit.clone()).await, Ok(Outcome::Stale));
+    assert_eq!(
+        cluster.ledger(0).commit(staged.commits().next().unwrap().clone()).await,
+        Ok(Outcome::Stale)
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_gateway_that_was_taken_for_dead_stages_under_a_new_writer() {
     let cluster = Cluster::of(3).await;
     let ledger = cluster.ledger(0);
-    ledger.fence_writer(stage(&cluster).await.commit.attempt.writer).await.unwrap();
+    ledger
+        .fence_writer(stage(&cluster).await.commits().next().unwrap().attempt.writer)
+        .await
+        .unwrap();
     ledger.newest().await.unwrap();
     let staged = stage(&cluster).await;
-    assert!(!ledger.fences().covers(staged.commit.attempt));
+    assert!(!ledger.fences().covers(staged.commits().next().unwrap().attempt));
 }
 
 #[tokio::test(start_paused = true)]
@@ -64,7 +70,10 @@ async fn a_batch_is_not_committed_on_the_word_of_a_copy_that_has_been_found_rott
     seconds(35).await;
     assert_eq!(cluster.count(3, uncommitted), 0);
     cluster.heal().await;
-    assert_eq!(cluster.ledger(0).commit(staged.commit.clone()).await, Ok(Outcome::Stale));
+    assert_eq!(
+        cluster.ledger(0).commit(staged.commits().next().unwrap().clone()).await,
+        Ok(Outcome::Stale)
+    );
 }
 
 #[tokio::test(start_paused = true)]

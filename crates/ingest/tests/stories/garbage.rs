@@ -75,7 +75,8 @@ async fn an_open_transaction_holds_up_neither_an_erasure_nor_the_collection_of_l
     drop(later_abandoned);
     seconds(15).await;
     assert_eq!(cluster.total(uncommitted), 3);
-    let staged = Staged { commits: vec![idle.commit.clone()], ..Staged::default() };
+    let staged =
+        Staged { commits: vec![idle.commits().next().unwrap().clone()], ..Staged::default() };
     ledger.transact_with(Transaction::default(), staged).await.unwrap();
     cluster.heal().await;
     assert_eq!((cluster.total(uncommitted), cluster.total(held)), (0, 2 * 3));

@@ -8,6 +8,7 @@ mod fences;
 mod garbage;
 mod give_ups;
 mod homes;
+mod keys;
 mod layout;
 mod quarantine;
 mod repair;

@@ -12,8 +12,9 @@ use tallyfold_model::{
 };
 
 use super::{
+    claims::KeyChange,
     clock::Anchor,
-    commit::{Clause, Commit, Outcome},
+    commit::{Clause, Outcome, Parts},
     epochs::{Closing, Resealing},
     homes::Stream,
     keys::RemainingKeys,
@@ -51,7 +52,7 @@ pub enum Command {
     },
     /// The sender has found no batch with this identity that counts, through the snapshot `checked`.
     CheckedCommit {
-        commit: Commit,
+        parts: Parts,
         checked: Snapshot,
     },
     Close(Closing),
@@ -59,19 +60,20 @@ pub enum Command {
     Seal(Shard, Snapshot),
     /// A [`Self::CheckedCommit`] with a clause.
     CommitWith {
-        commit: Commit,
+        parts: Parts,
         checked: Snapshot,
         clause: Clause,
     },
     Advance(Advance),
     /// Says that this time has come, for a hidden table's grace period.
     Purge(TableId, i64),
-    Retract(Retraction),
+    /// Retracts all the parts of one batch.
+    Retract(Vec<Retraction>),
     /// A `CheckedCommit` and a `Retract`, of which both take effect or neither.
     Replace {
-        commit: Commit,
+        parts: Parts,
         checked: Snapshot,
-        retraction: Retraction,
+        retractions: Vec<Retraction>,
     },
     Erase(TableId, ErasureStep),
     Anchor(Anchor),
@@ -90,6 +92,7 @@ pub enum Command {
     /// Gives a member the role `ledger`.
     Promote(NodeId),
     NarrowKeys(RemainingKeys),
+    Keys(TableId, KeyChange),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -126,7 +129,7 @@ pub enum Change {
     },
 }
 
-/// A request that a batch stop counting.
+/// A request that a batch, or a part of one, stop counting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Retraction {
     /// Where the batch is.

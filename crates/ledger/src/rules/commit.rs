@@ -1,9 +1,11 @@
 //! The request that a batch count, and the ledger's verdict on it.
 
-use serde::{Deserialize, Serialize};
-use tallyfold_model::{Attempt, BatchId, Digest, Entry, Shard, Snapshot, ZoneMap};
+use std::sync::Arc;
 
-/// A request that a batch count, made once enough replicas have it on disk.
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Attempt, BatchId, Digest, Entry, Part, Shard, Snapshot, TableId, ZoneMap};
+
+/// A request that a batch or a part of one count, made once enough replicas have it on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     /// Where the copies are.
@@ -21,6 +23,39 @@ pub struct Commit {
     pub rows: u32,
     /// What they span.
     pub zone_map: ZoneMap,
+    /// Present in a keyed table.
+    pub route: Option<Route>,
+}
+
+/// Why some rows of a keyed table belong in their shard. See [`super::Ownership`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// The shard still owned all of them after its cession at this snapshot.
+    pub last_cession: Snapshot,
+    /// The newest of their times that is not reserved, unless that is the last of the zone map.
+    pub newest_unreserved: Option<i64>,
+    /// Present unless they are a whole batch.
+    pub part: Option<Arc<Part>>,
+}
+
+/// All the commits of one batch, which count together or not at all. Only a keyed table has several.
+///
+/// Their attempts are consecutive, so two batches of one snapshot have the same order in every shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parts {
+    /// The one with the lowest attempt.
+    pub first: Commit,
+    /// Those for other partitions.
+    pub others: Vec<Commit>,
+    /// Given if they have the rows that were given up, of a batch whose parts through this snapshot
+    /// still count.
+    pub beside: Option<Snapshot>,
+}
+
+impl From<Commit> for Parts {
+    fn from(first: Commit) -> Self {
+        Self { first, others: Vec::new(), beside: None }
+    }
 }
 
 /// Something more that a commit requires and does, in the same snapshot as its batch.
@@ -45,14 +80,60 @@ pub enum Outcome {
     Stale,
     /// The attempt was given up for dead, and its copies may be gone.
     Fenced,
+    /// By this snapshot, some shard may have given up the key of one of its rows.
+    Misrouted(Snapshot),
 }
 
 impl Commit {
-    /// The verdict on this commit, given the batch that has its identity.
+    /// See [`Entry::part`].
+    pub fn part(&self) -> Option<&Arc<Part>> {
+        self.route.as_ref()?.part.as_ref()
+    }
+}
+
+impl Parts {
+    /// The table.
+    pub fn table(&self) -> TableId {
+        self.first.shard.table
+    }
+
+    /// The batch's identity.
+    pub fn batch(&self) -> &BatchId {
+        &self.first.batch
+    }
+
+    /// Each commit, in the order of their attempts.
+    pub fn iter(&self) -> impl Iterator<Item = &Commit> + Clone {
+        std::iter::once(&self.first).chain(&self.others)
+    }
+
+    /// How many rows they have in all.
+    pub fn rows(&self) -> u32 {
+        self.iter().fold(0, |rows, commit| rows.saturating_add(commit.rows))
+    }
+
+    /// What those span.
+    pub fn zone_map(&self) -> ZoneMap {
+        let mut zone_map = self.first.zone_map.clone();
+        self.others.iter().for_each(|other| zone_map.include(&other.zone_map));
+        zone_map
+    }
+
+    /// See [`Entry::batch_digest`].
+    pub(crate) fn batch_digest(&self) -> Digest {
+        self.first.part().map_or(self.first.digest, |part| part.batch_digest)
+    }
+
+    /// Whether a record is that of one of these commits.
+    pub(crate) fn have_made(&self, saved: &Entry) -> bool {
+        self.iter().any(|commit| commit.attempt == saved.attempt)
+    }
+
+    /// The verdict on these commits, given any part of the batch that has their identity.
     pub(crate) fn verdict_beside(&self, saved: &Entry) -> Outcome {
-        if !saved.digest.is_replayed_by(self.digest) {
+        if !saved.batch_digest().is_replayed_by(self.batch_digest()) {
             Outcome::Conflict
-        } else if saved.attempt == self.attempt {
+        } else if self.have_made(saved) {
             Outcome::Saved(saved.snapshot)
         } else {
             Outcome::Duplicate(saved.snapshot)

@@ -14,6 +14,7 @@
 //! | [`Tallies`] | how much each shard holds, and when that expires |
 //! | [`Sealing`] | which records have moved to the workers |
 //! | [`RemovalHistory`] | deletions and their erasure |
+//! | [`Ownership`] | when each shard of a keyed table has given up keys |
 //! | [`Timekeeper`] | the time that retention goes by |
 //! | [`Fences`], [`Homes`], [`ProducerOffsets`] | who may write, where, and from which offset |
 //! | [`Tokens`], [`Answers`], [`TimelineHistory`] | access, repeated changes, and the log's lineage |
@@ -24,6 +25,7 @@ mod alter;
 mod amendment;
 mod answers;
 mod catalog;
+mod claims;
 mod clock;
 mod command;
 mod commit;
@@ -55,11 +57,12 @@ pub use alter::AlterTable;
 pub use amendment::{Amendment, Stamps};
 pub use answers::{Answer, Answers};
 pub use catalog::Definitions;
+pub use claims::{Claim, HandOver, KeyChange, Ownership};
 pub(crate) use clock::TOLERANCE_MICROS;
 pub use clock::{Anchor, Clock, Timekeeper};
 pub(crate) use command::unexpected;
 pub use command::{Change, Command, Done, LossTtlBuckets, Retraction, Split};
-pub use commit::{Clause, Commit, Outcome};
+pub use commit::{Clause, Commit, Outcome, Parts, Route};
 pub use dependencies::Dependencies;
 pub use epochs::{Closing, Epoch, Resealing, Sealing, Seals, TableSeals};
 pub use fences::Fences;
@@ -69,9 +72,11 @@ pub use keys::{KeySpans, RemainingKeys};
 pub use membership::{Membership, MembershipChange};
 pub(crate) use offsets::wrong_offset;
 pub use offsets::{Advance, OLD_BACKUP_NOTE, Offset, Offsets, ProducerOffsets, UPGRADE_NOTE};
-pub use records::{Record, Recorded, Records};
-pub(crate) use refusals::overtaken;
+#[cfg(test)]
+pub(crate) use records::MemoryDirectory;
+pub use records::{Directory, Record, Recorded, Records};
 pub use refusals::{conflict, too_old};
+pub(crate) use refusals::{dropped, overtaken};
 pub use removals::{ErasureStep, RemovalHistory, has_capacity_for};
 pub use staged::{Staged, taken};
 pub use state::State;

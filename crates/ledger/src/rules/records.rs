@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_model::{
-    BatchId, Entry, PartitionId, Result, Shard, Snapshot, TableId, TimeSpan, Tombstone,
+    BatchId, Entry, KeyFingerprint, Owners, PartitionId, Result, Shard, Snapshot, TableId,
+    TimeSpan, Tombstone,
 };
 
 use super::epochs::{Closing, Resealing};
@@ -64,6 +65,45 @@ pub struct Record<E = Entry> {
     pub rows: u64,
 }
 
+/// The owners of all keys, which are too many for memory.
+pub trait Directory {
+    /// Changes the owners of a key at a snapshot.
+    fn amend(
+        &mut self,
+        at: Snapshot,
+        table: TableId,
+        key: KeyFingerprint,
+        amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
+    ) -> Result<()>;
+    /// Adds a key to the list of those that a shard has given up at a snapshot.
+    fn list_cession(&mut self, shard: Shard, at: Snapshot, key: KeyFingerprint);
+    /// Deletes that list.
+    fn forget_cession(&mut self, shard: Shard, at: Snapshot);
+}
+
+/// The directory of one table, which keeps no lists of cessions.
+#[cfg(test)]
+pub(crate) type MemoryDirectory = std::collections::BTreeMap<KeyFingerprint, Owners>;
+
+#[cfg(test)]
+impl Directory for MemoryDirectory {
+    fn amend(
+        &mut self,
+        _: Snapshot,
+        _: TableId,
+        key: KeyFingerprint,
+        amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
+    ) -> Result<()> {
+        let owners = amend(self.remove(&key));
+        self.extend(owners.map(|owners| (key, owners)));
+        Ok(())
+    }
+
+    fn list_cession(&mut self, _: Shard, _: Snapshot, _: KeyFingerprint) {}
+
+    fn forget_cession(&mut self, _: Shard, _: Snapshot) {}
+}
+
 /// The records of batches, tombstones and epochs, which are too many for memory.
 pub trait Records {
     /// The batch with this identity that `counts`.
@@ -89,6 +129,7 @@ pub trait Records {
     ) -> Result<bool>;
     fn add(&mut self, shard: Shard, record: Record);
     fn add_tombstone(&mut self, shard: Shard, record: Record<Tombstone>);
+    fn directory(&mut self) -> &mut impl Directory;
     fn close(&mut self, closing: Closing);
     /// Does nothing if the epoch has been resealed before, so that all holders get the same manifest.
     fn reseal(&mut self, resealing: Resealing) -> Result<()>;

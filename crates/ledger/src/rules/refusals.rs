@@ -8,7 +8,7 @@ pub fn conflict(what: String) -> Error {
     Error::new(Code::SerializationFailure, message)
 }
 
-pub(super) fn dropped(table: TableId) -> Error {
+pub(crate) fn dropped(table: TableId) -> Error {
     Error::new(Code::UnknownTable, format!("table {table} has been dropped"))
 }
 

@@ -44,6 +44,11 @@ impl Records for Vec<(Shard, Record)> {
         self.push((shard, record));
     }
 
+    fn directory(&mut self) -> &mut impl Directory {
+        // No table has a key here.
+        Box::leak(Box::<MemoryDirectory>::default())
+    }
+
     fn close(&mut self, _: Closing) {}
 
     fn reseal(&mut self, _: Resealing) -> Result<()> {
@@ -109,11 +114,12 @@ fn commit(seq: u64, serial: u64, digest: u8) -> Commit {
         digest: Digest([digest; 16]),
         rows: 1,
         zone_map: ZoneMap::default(),
+        route: None,
     }
 }
 
 fn unchecked(commit: Commit) -> Command {
-    Command::CheckedCommit { commit, checked: Snapshot::EMPTY }
+    Command::CheckedCommit { parts: commit.into(), checked: Snapshot::EMPTY }
 }
 
 fn attempt(writer: u64, serial: u64) -> Attempt {
@@ -265,6 +271,7 @@ fn a_transaction_counts_all_its_batches_once_or_none() {
         digest: Digest::default(),
         rows: 1,
         zone_map: ZoneMap::default(),
+        route: None,
     };
     let with = |last: Commit| Change::Transact {
         steps: vec![
@@ -357,7 +364,7 @@ fn a_truncation_goes_before_the_batches_of_its_entry_or_fails() {
         let change = Change::Transact { steps, staged, now_micros: None };
         Command::Once { nonce, basis: Snapshot::EMPTY, change }
     };
-    let batch = Command::CheckedCommit { commit: commit(1, 1, 1), checked: Snapshot::EMPTY };
+    let batch = Command::CheckedCommit { parts: commit(1, 1, 1).into(), checked: Snapshot::EMPTY };
     let commands = vec![batch, truncation(77, vec![commit(2, 2, 2)]), truncation(78, Vec::new())];
     let at = Snapshot(9);
     let answers = story.state.apply_entry(at, commands, &mut story.records).unwrap();

@@ -12,7 +12,7 @@ use tallyfold_model::{
 
 use super::lookup::Sought;
 use crate::{
-    Commit, IdentitySet, Outcome,
+    IdentitySet, Outcome, Parts,
     node::Node,
     storage::{View, Whereabouts},
 };
@@ -43,8 +43,8 @@ impl Node {
 
     /// Fails with `Conflict` if saving the batch might bring removed rows back, and nothing can show
     /// that it is a duplicate either.
-    pub async fn after_loss(&self, commit: &Commit) -> Result<AfterLoss> {
-        let (table, batch) = (commit.shard.table, &commit.batch);
+    pub async fn after_loss(&self, parts: &Parts) -> Result<AfterLoss> {
+        let (table, batch) = (parts.table(), parts.batch());
         if !self.has_losses(table) && !self.is_orphaned(table, batch)? {
             return Ok(AfterLoss::New);
         }
@@ -52,11 +52,13 @@ impl Node {
         if let Some(tombstone) = self.find_tombstone(table, batch).await {
             // The batch may have been saved and retracted since it was looked for.
             let saved = self.find(table, batch).await?.map(|(_, entry)| entry);
-            let retracted = saved.or(lost).filter(|entry| entry.attempt == tombstone.attempt);
-            let verdict = retracted.map(|entry| AfterLoss::Decided(commit.verdict_beside(&entry)));
+            let retracted = saved
+                .or(lost)
+                .filter(|entry| entry.attempt == tombstone.attempt || entry.part.is_some());
+            let verdict = retracted.map(|entry| AfterLoss::Decided(parts.verdict_beside(&entry)));
             return verdict.ok_or_else(|| stays_taken(batch));
         }
-        self.read_view(self.furthest(), |view| view.after_loss(commit, lost.as_ref()))
+        self.read_view(self.furthest(), |view| view.after_loss(parts, lost.as_ref()))
     }
 
     /// Whether an identity that no batch has was that of a sealed one, whose seq a migration could not find.
@@ -75,15 +77,18 @@ impl Node {
 
 impl View {
     /// See [`Node::after_loss`]. The batch has no tombstone that can be found.
-    fn after_loss(&self, commit: &Commit, lost: Option<&Entry>) -> Result<AfterLoss> {
-        let (state, table, batch) = (&self.head.state, commit.shard.table, &commit.batch);
+    fn after_loss(&self, parts: &Parts, lost: Option<&Entry>) -> Result<AfterLoss> {
+        let (state, table, batch) = (&self.head.state, parts.table(), parts.batch());
 
         if let Some(lost) =
             lost.filter(|it| state.removals.truncation_after(table, it.snapshot).is_some())
         {
-            return Ok(AfterLoss::Decided(commit.verdict_beside(lost)));
+            return Ok(AfterLoss::Decided(parts.verdict_beside(lost)));
         }
         let may_be_removed = match lost {
+            Some(lost) if lost.part.is_some() => {
+                self.may_be_removed(table, lost.snapshot, &parts.zone_map())
+            }
             Some(lost) => self.may_be_removed(table, lost.snapshot, &lost.zone_map),
             None => {
                 let hits = self.identities(table).look_up(batch)?;
@@ -93,8 +98,18 @@ impl View {
         if may_be_removed || state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch)) {
             return Err(stays_taken(batch));
         }
-        let is_same = lost.is_some_and(|lost| lost.digest == commit.digest);
+        let is_same = lost.is_some_and(|lost| lost.batch_digest() == parts.batch_digest());
         Ok(if is_same { AfterLoss::SentAgain } else { AfterLoss::New })
+    }
+
+    /// Fails if a removal may have taken some of the given-up rows of a batch with this snapshot.
+    pub(super) fn require_untouched(&self, parts: &Parts, saved_at: Snapshot) -> Result<()> {
+        let (table, batch) = (parts.table(), parts.batch());
+        let is_kept = self.head.state.kept_taken.get(&table).is_some_and(|kept| kept.has(batch));
+        match is_kept || self.may_be_removed(table, saved_at, &parts.zone_map()) {
+            true => Err(stays_taken(batch)),
+            false => Ok(()),
+        }
     }
 
     /// See [`crate::Ledger::identities_kept_taken`].

@@ -2,7 +2,7 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use tallyfold_model::{
     BatchId, Entry, PartitionId, Result, Shard, Snapshot, Span, TableId, Tombstone,
 };
@@ -13,7 +13,7 @@ use super::{
     messages::{Found, ManifestId, ReadManifest, Search},
 };
 use crate::{
-    Clause, Commit, Epoch, Outcome,
+    Clause, Epoch, Outcome, Parts,
     node::Node,
     rules::{Command, Done, unexpected, wrong_offset},
     storage::View,
@@ -27,8 +27,11 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 enum Trace {
     Record(PartitionId, Entry),
     /// It is free, unless one of these manifests has it.
-    Candidates(Vec<(Shard, Vec<ManifestId>)>),
+    Candidates(Candidates),
 }
+
+/// The manifests that may have an identity.
+type Candidates = Vec<(Shard, Vec<ManifestId>)>;
 
 /// Which of the records with some identity is looked for.
 #[derive(Clone, Copy)]
@@ -46,7 +49,7 @@ enum Page {
 }
 
 impl View {
-    fn counts(&self, shard: Shard, entry: &Entry) -> bool {
+    pub(super) fn counts(&self, shard: Shard, entry: &Entry) -> bool {
         self.head.state.counts(shard, entry)
     }
 
@@ -67,10 +70,14 @@ impl View {
         if let Some((partition, entry)) = self.find(table, batch, is_sought)? {
             return Ok(Trace::Record(partition, entry));
         }
+        self.candidates(table, batch).map(Trace::Candidates)
+    }
+
+    pub(super) fn candidates(&self, table: TableId, batch: &BatchId) -> Result<Candidates> {
         let state = &self.head.state;
         let mut candidates = Vec::new();
         if state.seals.horizon(table) == Snapshot::EMPTY {
-            return Ok(Trace::Candidates(candidates));
+            return Ok(candidates);
         }
         for whereabouts in self.identities(table).look_up(batch)? {
             let partitions = state.membership.layout.partitions.keys().copied();
@@ -84,7 +91,7 @@ impl View {
                 candidates.extend((!ids.is_empty()).then_some((shard, ids)));
             }
         }
-        Ok(Trace::Candidates(candidates))
+        Ok(candidates)
     }
 
     fn page(&self, shard: Shard, span: Span, limit: usize) -> Result<Page> {
@@ -133,17 +140,17 @@ impl Node {
     }
 
     /// Has the ledger decide about a batch, unless a sealed or given-up one has its identity.
-    pub async fn commit(&self, commit: Commit, mut clause: Option<Clause>) -> Result<Outcome> {
-        let (table, batch) = (commit.shard.table, &commit.batch);
+    pub async fn commit(&self, parts: Parts, mut clause: Option<Clause>) -> Result<Outcome> {
+        let (table, batch) = (parts.table(), parts.batch());
         loop {
             let checked = match self.trace(Sought::Taken, table, batch).await {
                 // The ledger will find that record too, unless it has been sealed or has expired.
                 (_, Trace::Record(..)) => Snapshot::EMPTY,
                 (view, Trace::Candidates(all)) => {
                     if let Some((_, saved)) = self.search(Sought::Taken, &view, all, batch).await? {
-                        return Ok(commit.verdict_beside(&saved));
+                        return Ok(parts.verdict_beside(&saved));
                     }
-                    match self.after_loss(&commit).await? {
+                    match self.after_loss(&parts).await? {
                         AfterLoss::Decided(outcome) => return Ok(outcome),
                         // Its producer's offset has moved past it already.
                         AfterLoss::SentAgain => clause = None,
@@ -153,8 +160,8 @@ impl Node {
                 }
             };
             let command = match clause.clone() {
-                None => Command::CheckedCommit { commit: commit.clone(), checked },
-                Some(clause) => Command::CommitWith { commit: commit.clone(), checked, clause },
+                None => Command::CheckedCommit { parts: parts.clone(), checked },
+                Some(clause) => Command::CommitWith { parts: parts.clone(), checked, clause },
             };
             let (at, mut answers) = self.submit(vec![command]).await?;
             let refusal = match answers.remove(0) {
@@ -162,21 +169,21 @@ impl Node {
                 Ok(Done::CheckAgain) => None,
                 // An earlier try at this very batch may be what has moved the offset.
                 Ok(Done::WrongOffset { from, actual }) => {
-                    Some(wrong_offset(&commit.batch.producer, from, actual))
+                    Some(wrong_offset(&batch.producer, from, actual))
                 }
                 Ok(other) => return Err(unexpected(other)),
                 // It may also have been saved before its table was dropped.
                 Err(refusal) => {
                     self.reached(at).await;
-                    let saved = self.find(commit.shard.table, &commit.batch).await?;
-                    let ours = saved.filter(|(_, saved)| saved.attempt == commit.attempt);
+                    let saved = self.find(table, batch).await?;
+                    let ours = saved.filter(|(_, saved)| parts.have_made(saved));
                     return ours.map(|(_, saved)| Outcome::Saved(saved.snapshot)).ok_or(refusal);
                 }
             };
             self.reached(at).await;
             // The record may be sealed and not yet swept, and would then be found again.
-            if let Some((_, saved)) = self.find(commit.shard.table, &commit.batch).await? {
-                return Ok(commit.verdict_beside(&saved));
+            if let Some((_, saved)) = self.find(table, batch).await? {
+                return Ok(parts.verdict_beside(&saved));
             }
             refusal.map_or(Ok(()), Err)?;
         }
@@ -187,7 +194,7 @@ impl Node {
     }
 
     /// Waits until this replica can be read, as a commit would wait for it.
-    async fn read_patiently<T>(&self, read: impl Fn(&Arc<View>) -> Result<T>) -> T {
+    pub(super) async fn read_patiently<T>(&self, read: impl Fn(&Arc<View>) -> Result<T>) -> T {
         loop {
             match self.read_view(self.furthest(), &read) {
                 Ok(read) => return read,
@@ -230,31 +237,42 @@ impl Node {
         &self,
         sought: Sought,
         view: &View,
-        candidates: Vec<(Shard, Vec<ManifestId>)>,
+        candidates: Candidates,
         batch: &BatchId,
     ) -> Result<Option<(PartitionId, Entry)>> {
+        let mut replies = self.ask_holders(sought, view, candidates, batch);
+        let mut verdict = Ok(None);
+        while let Some(reply) = replies.next().await {
+            match reply.map(|found| found.into_iter().next()) {
+                Ok(None) => {}
+                Ok(found) => return Ok(found),
+                silence => verdict = silence,
+            }
+        }
+        verdict
+    }
+
+    /// What the holders of each shard find in its manifests, as they answer.
+    pub(super) fn ask_holders<'a>(
+        &'a self,
+        sought: Sought,
+        view: &'a View,
+        candidates: Candidates,
+        batch: &'a BatchId,
+    ) -> impl Stream<Item = Result<Vec<(PartitionId, Entry)>>> + 'a {
         let ask = |(shard, ids): (Shard, _)| async move {
-            let accept = |Found { entries, is_complete }| {
-                let found = entries.into_iter().find(|entry| view.is_sought(sought, shard, entry));
-                ready((is_complete || found.is_some()).then_some(found))
+            let accept = |Found { mut entries, is_complete }| {
+                entries.retain(|entry| view.is_sought(sought, shard, entry));
+                ready((is_complete || !entries.is_empty()).then_some(entries))
             };
             let holders = self.cluster.holders(&view.head.state.membership.layout, shard);
             let found = self.cluster.ask_any(holders, Search(shard, ids, batch.clone()), accept);
             let place = format!("batch {batch} may be sealed in partition {}", shard.partition);
             let found = found.await.map_err(|error| error.at(place))?;
-            Ok(found.map(|entry| (shard.partition, entry)))
+            Ok(found.into_iter().map(|entry| (shard.partition, entry)).collect())
         };
         let asked = Vec::from_iter(candidates.into_iter().map(ask));
-        let mut replies = stream::iter(asked).buffer_unordered(PARTITIONS_ASKED_AT_ONCE);
-        let mut verdict = Ok(None);
-        while let Some(reply) = replies.next().await {
-            match reply {
-                Ok(None) => {}
-                Ok(Some(_)) => return reply,
-                Err(_) => verdict = reply,
-            }
-        }
-        verdict
+        stream::iter(asked).buffer_unordered(PARTITIONS_ASKED_AT_ONCE)
     }
 
     /// See [`crate::Ledger::entries`].

@@ -2,13 +2,14 @@
 //!
 //! Like the records that it stands for, it has nothing of the batches' `cluster_by` values.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{
-    Attempt, BatchId, Digest, Entry, Error, KeySet, Result, Snapshot, TimeSpan, WriterId, ZoneMap,
+    Attempt, BatchId, Digest, Entry, Error, KeySet, Part, Result, Snapshot, TimeSpan, WriterId,
+    ZoneMap,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -48,6 +49,8 @@ pub fn write(entries: &[Entry]) -> Bytes {
         out.ints(&Vec::from_iter(entries.iter().map(number)));
     }
     entries.iter().for_each(|entry| out.raw(&entry.digest.0));
+    let parts = entries.iter().enumerate().filter_map(|(at, it)| Some((at, it.part.as_ref()?)));
+    out.bytes(&encode(&BTreeMap::from_iter(parts)));
     out.into_bytes().into()
 }
 
@@ -61,7 +64,7 @@ pub fn verify(epoch: &Epoch, manifest: &[u8]) -> Result<Vec<Entry>> {
     Ok(entries)
 }
 
-/// The entries with one identity. There are several only if all but the last have stopped counting.
+/// The entries with one identity. Of several, all but the parts of the last batch have stopped counting.
 pub fn search(manifest: &[u8], batch: &BatchId) -> Result<Vec<Entry>> {
     read(&mut Reader::new(manifest), Some(batch))
 }
@@ -91,6 +94,7 @@ fn read(input: &mut Reader, only: Option<&BatchId>) -> Result<Vec<Entry>> {
     let firsts = input.ints(count)?;
     let lengths = input.ints(count)?;
     let digests = input.raw(count * size_of::<Digest>())?.as_chunks().0;
+    let parts: BTreeMap<usize, Arc<Part>> = decode(input.bytes()?)?;
     let entry = |at: usize| {
         let times = TimeSpan { first: firsts[at], last: firsts[at].wrapping_add(lengths[at]) };
         Entry {
@@ -100,6 +104,7 @@ fn read(input: &mut Reader, only: Option<&BatchId>) -> Result<Vec<Entry>> {
             digest: Digest(digests[at]),
             rows: rows[at] as u32,
             zone_map: ZoneMap { times: (has_times[at] != 0).then_some(times), keys: KeySet::Any },
+            part: parts.get(&at).cloned(),
         }
     };
     Ok(wanted.into_iter().map(entry).collect())
@@ -144,6 +149,7 @@ mod tests {
 
     fn entry(serial: u64) -> Entry {
         let timed = ZoneMap { times: Some(TimeSpan::ALL), keys: KeySet::Any };
+        let part = Part { batch_digest: Digest([9; 16]), batch_rows: 3, positions: vec![1, 2] };
         Entry {
             batch: BatchId { producer: format!("c{}", serial % 3), seq: u64::MAX - serial },
             snapshot: Snapshot(serial / 2),
@@ -151,6 +157,7 @@ mod tests {
             digest: Digest([serial as u8; 16]),
             rows: u32::MAX,
             zone_map: if serial < 4 { timed } else { ZoneMap { times: None, keys: KeySet::Any } },
+            part: (serial == 5).then(|| Arc::new(part)),
         }
     }
 

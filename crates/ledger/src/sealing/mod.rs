@@ -22,6 +22,7 @@ pub mod manifest;
 mod messages;
 #[cfg(test)]
 mod model;
+mod parts;
 mod reseal;
 mod sealer;
 

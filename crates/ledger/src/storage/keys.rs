@@ -11,6 +11,8 @@
 //! | 6 | the fingerprint at which folding goes on |
 //! | 7, partition, last snapshot | a resealed epoch, with its new manifest |
 //! | 8, 9 | as 0 and 1, for a tombstone |
+//! | 10, number | a page of the key directory |
+//! | 11, partition, snapshot | the keys that the shard gave up then |
 
 use std::ops::Range;
 
@@ -88,6 +90,14 @@ pub fn fingerprint_in(key: &[u8]) -> u64 {
 
 pub fn fold_cursor(table: TableId) -> Bytes {
     key(table, 6, &[])
+}
+
+pub fn directory_page(table: TableId, number: u32) -> Bytes {
+    key(table, 10, &[&number.to_be_bytes()])
+}
+
+pub fn cession(shard: Shard, at: Snapshot) -> Bytes {
+    key(shard.table, 11, &[&shard.partition.0.to_be_bytes(), &at.0.to_be_bytes()])
 }
 
 pub fn of_table(table: TableId) -> Range<Bytes> {

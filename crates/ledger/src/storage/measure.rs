@@ -20,7 +20,7 @@ use super::{Replica, View, identities::FOLDED_FOR_EACH_NEW, records::Additions};
 use crate::{
     Commit, Config, Ledger, Step, Storage,
     consensus::LogId,
-    rules::{Closing, Command, Record, Records, Resealing},
+    rules::{Closing, Command, Directory, MemoryDirectory, Record, Records, Resealing},
     sealing::closing,
 };
 
@@ -117,6 +117,11 @@ impl Records for Open {
         self.0[shard.partition.0 as usize].push(record);
     }
 
+    fn directory(&mut self) -> &mut impl Directory {
+        // No table has a key here.
+        Box::leak(Box::<MemoryDirectory>::default())
+    }
+
     fn close(&mut self, _: Closing) {}
 
     fn reseal(&mut self, _: Resealing) -> Result<()> {
@@ -136,6 +141,7 @@ fn commit(writer: WriterId, serial: u64, producer: u32, seq: u64, rows: u32, tim
             times: Some(TimeSpan { first: time, last: time }),
             ..ZoneMap::default()
         },
+        route: None,
     }
 }
 
@@ -151,7 +157,7 @@ fn seal(view: &mut View, open: &mut Open, shard: Shard, at: Snapshot) -> usize {
     }
     let mut additions = Additions::to(view);
     additions.close(closing);
-    let mut writes = additions.writes();
+    let mut writes = additions.writes().unwrap();
     let blocks = view.identities(TABLE).add(shard, records.iter(), &mut writes).unwrap();
     view.index.write(writes).unwrap();
     blocks
@@ -196,7 +202,7 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
             samples.extend((serial < 100).then(|| commit.batch.clone()));
             serial += 1;
             at.0 += u64::from(serial % BATCHES_IN_A_TICK == 0);
-            let command = Command::CheckedCommit { commit, checked: at };
+            let command = Command::CheckedCommit { parts: commit.into(), checked: at };
             view.head.state.apply(at, command, &mut open).unwrap().unwrap();
             if open.0[shard.partition.0 as usize].len() >= EPOCH_BATCHES * 3 / 2 {
                 blocks += seal(&mut view, &mut open, shard, at);
@@ -230,7 +236,7 @@ fn fabricate(root: &Path, writer: WriterId, first_time: i64) {
     for (partition, records) in (0..).map(PartitionId).zip(open.0) {
         let mut additions = Additions::to(&view);
         records.into_iter().for_each(|it| additions.add(Shard { table: TABLE, partition }, it));
-        view.index.write(additions.writes()).unwrap();
+        view.index.write(additions.writes().unwrap()).unwrap();
     }
     replica.checkpoint(&view).unwrap();
     println!("with {unsealed} open records: {} MB", disk_bytes(&root.join("0")) / 1_000_000);

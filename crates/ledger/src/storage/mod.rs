@@ -1,7 +1,7 @@
 //! A replica on disk, in one folder:
 //!
 //! - `log/` and `vote`: Raft's log and ballot, synced before anything is promised;
-//! - `index-N`: records, epochs and sealed identities, written as the log is applied and synced at checkpoints;
+//! - `index-N`: records, epochs, sealed identities and the key directory, written as the log is applied and synced at checkpoints;
 //! - `head`: all the rest of the state as of the last checkpoint, and which index goes with it.
 //!
 //! Every part is checksummed, and checked from time to time. What can be neither read nor mended is
@@ -9,6 +9,7 @@
 //! and the rule for returning voters makes an old disk safe. What has a true checksum
 //! and still cannot be read is no damage: it is left alone, and the replica does not start.
 
+mod directory;
 mod epochs;
 pub mod frame;
 mod identities;

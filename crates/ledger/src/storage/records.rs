@@ -14,8 +14,11 @@ use tallyfold_model::{
     BatchId, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, TableId, Tombstone,
 };
 
-use super::{Identities, Index, Pair, Pairs, View, Writes, decode, encode, keys, keys::Keyed};
-use crate::rules::{Closing, Record, Recorded, Records, Resealing};
+use super::{
+    Identities, Index, Pair, Pairs, View, Writes, decode, directory::Amendments, encode, keys,
+    keys::Keyed,
+};
+use crate::rules::{Closing, Directory, Record, Recorded, Records, Resealing};
 
 /// The key of a record's identity, and its own.
 pub fn keys_of<E: Keyed>(shard: Shard, Record { entry, batches, .. }: &Record<E>) -> [Bytes; 2] {
@@ -52,8 +55,7 @@ pub(crate) fn first_page<E: Recorded>(
 impl dyn Index {
     /// Makes the index durable, with a note that it is whole through this snapshot.
     pub(super) fn sync_through(&self, snapshot: Snapshot) -> Result<()> {
-        let swept = self.note()?.map_or(Snapshot::EMPTY, |(_, swept)| swept);
-        self.write_note(snapshot, swept)?;
+        self.write_note(snapshot, self.earliest_replay()?)?;
         self.sync()
     }
 
@@ -65,6 +67,11 @@ impl dyn Index {
     /// Whether it has every record that a replay from this snapshot needs.
     pub(super) fn fits(&self, snapshot: Snapshot) -> Result<bool> {
         Ok(self.note()?.is_some_and(|(synced, swept)| (swept..=synced).contains(&snapshot)))
+    }
+
+    /// The earliest snapshot from which it [fits](Self::fits) a replay.
+    pub(super) fn earliest_replay(&self) -> Result<Snapshot> {
+        Ok(self.note()?.map_or(Snapshot::EMPTY, |(_, swept)| swept))
     }
 
     fn note(&self) -> Result<Option<(Snapshot, Snapshot)>> {
@@ -96,27 +103,38 @@ impl View {
         batch: &BatchId,
         counts: impl Fn(PartitionId, &E) -> bool,
     ) -> Result<Option<(PartitionId, E)>> {
+        self.find_all(table, batch, counts).next().transpose()
+    }
+
+    /// All such records, of which a batch has one for each part.
+    pub fn find_all<E: Keyed>(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        counts: impl Fn(PartitionId, &E) -> bool,
+    ) -> impl Iterator<Item = Result<(PartitionId, E)>> {
         let identity = keys::identity::<E>(table, batch);
-        for pair in self.index.range(identity.clone()) {
-            let (key, _) = pair?;
-            let (partition, snapshot, count) = decode(&key[identity.start.len()..])?;
+        let place_at = identity.start.len();
+        let look_up = move |key: Bytes| {
+            let (partition, snapshot, count) = decode(&key[place_at..])?;
             if snapshot > self.head.snapshot() {
-                continue;
+                return Ok(None);
             }
             let record =
                 self.index.get(&keys::record::<E>(Shard { table, partition }, snapshot, count))?;
             match record.map(|record| decode::<Record<E>>(&record)).transpose()? {
                 Some(Record { entry, .. }) if counts(partition, &entry) => {
-                    return Ok(Some((partition, entry)));
+                    Ok(Some((partition, entry)))
                 }
                 // Had a sweep taken the record just now, it would have taken this key too.
                 None if self.index.get(&key)?.is_some() => {
-                    return Err(Error::corrupt(format!("the index has lost {batch}")));
+                    Err(Error::corrupt(format!("the index has lost {batch}")))
                 }
-                _ => {}
+                _ => Ok(None),
             }
-        }
-        Ok(None)
+        };
+        let pairs = self.index.range(identity);
+        pairs.filter_map(move |pair| pair.and_then(|(key, _)| look_up(key)).transpose())
     }
 
     /// The [first page](first_page) of the entries in a span that count and are not sealed.
@@ -176,6 +194,7 @@ pub(super) struct Additions<'a> {
     closings: Vec<Closing>,
     /// By their keys.
     resealings: BTreeMap<Bytes, Resealing>,
+    directory: Amendments<'a>,
 }
 
 impl<'a> Additions<'a> {
@@ -186,6 +205,7 @@ impl<'a> Additions<'a> {
             tombstones: BTreeMap::new(),
             closings: Vec::new(),
             resealings: BTreeMap::new(),
+            directory: Amendments::to(view),
         }
     }
 
@@ -199,7 +219,8 @@ impl<'a> Additions<'a> {
             .collect()
     }
 
-    pub fn writes(&self) -> Writes {
+    pub fn writes(&mut self) -> Result<Writes> {
+        let mut writes = self.directory.writes()?;
         let batches = self.added.values().flat_map(|(shard, record)| pairs_of(*shard, record));
         let tombstones = self.tombstones.values().flat_map(|(shard, it)| pairs_of(*shard, it));
         let records = batches.chain(tombstones);
@@ -217,7 +238,8 @@ impl<'a> Additions<'a> {
                 (key.clone(), encode(resealing).into()),
             ]
         });
-        records.chain(epochs).chain(resealed).map(|(key, value)| (key, Some(value))).collect()
+        writes.extend(records.chain(epochs).chain(resealed).map(|(key, value)| (key, Some(value))));
+        Ok(writes)
     }
 }
 
@@ -270,6 +292,10 @@ impl Records for Additions<'_> {
     fn add(&mut self, shard: Shard, record: Record) {
         let [identity, _] = keys_of(shard, &record);
         self.added.insert(identity, (shard, record));
+    }
+
+    fn directory(&mut self) -> &mut impl Directory {
+        &mut self.directory
     }
 
     fn close(&mut self, closing: Closing) {

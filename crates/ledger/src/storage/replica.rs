@@ -67,7 +67,7 @@ impl View {
     ) -> Result<(Self, Vec<Answers>, BTreeSet<PartitionId>)> {
         let mut additions = Additions::to(self);
         let (view, answers) = self.after(entries, &mut additions)?;
-        self.index.write(additions.writes())?;
+        self.index.write(additions.writes()?)?;
         Ok((view, answers, additions.partitions()))
     }
 
@@ -172,10 +172,17 @@ impl Replica {
         self.checkpoint(view)?;
         let (saved, sweeper) = &mut *self.saved.lock();
         // A later checkpoint may be of another index, and this one deleted.
-        if view.head.snapshot() < *saved || !self.may_hold_garbage(view) {
+        if view.head.snapshot() < *saved {
             return Ok(());
         }
-        view.index.begin_sweep(view.head.snapshot())?;
+        let may_hold_garbage = self.may_hold_garbage(view);
+        // The pages of the key directory settle their changes as far as a sweep has begun.
+        if may_hold_garbage || !view.head.state.ownership.0.is_empty() {
+            view.index.begin_sweep(view.head.snapshot())?;
+        }
+        if !may_hold_garbage {
+            return Ok(());
+        }
         let is_done = sweeper.sweep(view)?;
         view.index.sync()?;
         if is_done {

@@ -73,6 +73,7 @@ impl Story {
                 digest: Digest([seq as u8; 16]),
                 rows: 1,
                 zone_map: ZoneMap::default(),
+                route: None,
             };
             ledger.commit(commit).await.unwrap();
         }

@@ -103,6 +103,7 @@ impl Writer {
             digest: Digest(u128::from(seq).to_le_bytes()),
             rows: 200,
             zone_map: ZoneMap { times: Some(TimeSpan { first: time, last: time }), keys },
+            route: None,
         }
     }
 

@@ -96,7 +96,8 @@ impl Story {
                 let Ok(Outcome::Saved(snapshot)) = outcome else { panic!("{outcome:?}") };
                 let Commit { batch, attempt, digest, rows, zone_map, .. } = request;
                 self.saved.push(
-                    Entry { batch, snapshot, attempt, digest, rows, zone_map }.without_keys(),
+                    Entry { batch, snapshot, attempt, digest, rows, zone_map, part: None }
+                        .without_keys(),
                 );
             }
         }

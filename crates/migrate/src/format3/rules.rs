@@ -5,7 +5,7 @@
 
 use openraft::EntryPayload;
 use tallyfold_ledger::{
-    rules::{Change, Command, FIRST_PENDING_ID, Staged, State, Step, taken},
+    rules::{Change, Command, FIRST_PENDING_ID, Parts, Staged, State, Step, taken},
     storage::{Commands, LogEntry, LogId, View},
 };
 use tallyfold_model::{Code, Result, Snapshot, TableId};
@@ -19,9 +19,9 @@ pub fn apply(view: &mut View, log_id: LogId, mut command: Command) -> Result<boo
     let mut new_refusals = Vec::new();
     match &mut command {
         // A commit did not have to know of its table's last loss.
-        Command::CheckedCommit { commit, checked }
-        | Command::CommitWith { commit, checked, .. }
-        | Command::Replace { commit, checked, .. }
+        Command::CheckedCommit { parts: Parts { first: commit, .. }, checked }
+        | Command::CommitWith { parts: Parts { first: commit, .. }, checked, .. }
+        | Command::Replace { parts: Parts { first: commit, .. }, checked, .. }
             if state.seals.horizon(commit.shard.table) <= *checked =>
         {
             *checked = EVERYTHING;

@@ -105,7 +105,7 @@ impl Command {
     pub fn convert(self, catalog: &Catalog) -> rules::Command {
         match self {
             Self::Commit(commit) => {
-                rules::Command::CheckedCommit { commit: commit.into(), checked: Snapshot::EMPTY }
+                rules::Command::CheckedCommit { parts: commit.into(), checked: Snapshot::EMPTY }
             }
             Self::FenceBelow(attempt) => rules::Command::FenceAround(attempt, BTreeSet::new()),
             Self::FenceWriter(writer) => rules::Command::FenceWriter(writer),
@@ -118,22 +118,22 @@ impl Command {
                 rules::Command::Claim { table, stream, seq, rows }
             }
             Self::CheckedCommit { commit, checked } => {
-                rules::Command::CheckedCommit { commit: commit.into(), checked }
+                rules::Command::CheckedCommit { parts: commit.into(), checked }
             }
             // An epoch keeps its old digest, timeline and manifest until the whole log has been replayed.
             Self::Close(closing) => rules::Command::Close(closing),
             Self::Reseal(resealing) => rules::Command::Reseal(resealing),
             Self::Seal(shard, through) => rules::Command::Seal(shard, through),
             Self::CommitWith { commit, checked, clause } => {
-                rules::Command::CommitWith { commit: commit.into(), checked, clause }
+                rules::Command::CommitWith { parts: commit.into(), checked, clause }
             }
             Self::Advance(advance) => rules::Command::Advance(advance),
             Self::Purge(table, now) => rules::Command::Purge(table, now),
-            Self::Retract(retraction) => rules::Command::Retract(retraction.into()),
+            Self::Retract(retraction) => rules::Command::Retract(vec![retraction.into()]),
             Self::Replace { commit, checked, retraction } => rules::Command::Replace {
-                commit: commit.into(),
+                parts: commit.into(),
                 checked,
-                retraction: retraction.into(),
+                retractions: vec![retraction.into()],
             },
             Self::Erase(table, step) => rules::Command::Erase(table, step),
             Self::Upgrade => NOTHING,

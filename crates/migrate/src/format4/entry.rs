@@ -29,7 +29,8 @@ impl Entry {
 
 impl From<Entry> for model::Entry {
     fn from(Entry { batch, snapshot, attempt, digest, rows, zone_map }: Entry) -> Self {
-        Self { batch, snapshot, attempt, digest, rows, zone_map: zone_map.into() }.without_keys()
+        Self { batch, snapshot, attempt, digest, rows, zone_map: zone_map.into(), part: None }
+            .without_keys()
     }
 }
 
@@ -56,6 +57,12 @@ pub struct Commit {
 
 impl From<Commit> for rules::Commit {
     fn from(Commit { shard, epoch, batch, attempt, digest, rows, zone_map }: Commit) -> Self {
-        Self { shard, epoch, batch, attempt, digest, rows, zone_map: zone_map.into() }
+        Self { shard, epoch, batch, attempt, digest, rows, zone_map: zone_map.into(), route: None }
+    }
+}
+
+impl From<Commit> for rules::Parts {
+    fn from(commit: Commit) -> Self {
+        rules::Commit::from(commit).into()
     }
 }

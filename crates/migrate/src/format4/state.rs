@@ -74,6 +74,7 @@ impl From<State> for rules::State {
             shards,
             retracted,
             homes: old.homes,
+            ownership: rules::Ownership::default(),
             seals: rules::Sealing(old.seals),
             offsets: rules::ProducerOffsets(old.offsets),
             removals: rules::RemovalHistory {

@@ -96,7 +96,7 @@ impl Writes {
         let batches = self.rows.values().flat_map(|rows| &rows.staged);
         Staged {
             reserved: ids.filter(|(known_as, id)| known_as != id).collect(),
-            commits: batches.map(|batch| batch.commit.clone()).collect(),
+            commits: batches.flat_map(|batch| batch.commits().cloned()).collect(),
         }
     }
 }

@@ -333,6 +333,7 @@ mod tests {
             digest: Digest([1; 16]),
             rows,
             zone_map: ZoneMap::default(),
+            part: None,
         };
         let batches = Batch::from_entries([entry].iter());
         let listing = Listing { span: Span::through(Snapshot(1)), batches };

@@ -53,6 +53,7 @@ impl Traffic {
                 digest: digest(&rows),
                 rows: rows.num_rows() as u32,
                 zone_map: ZoneMap::of(&table(), &rows),
+                part: None,
             };
             (entry, rows)
         })

@@ -139,6 +139,7 @@ impl Copy {
             digest: digest(&rows),
             rows: ROWS as u32,
             zone_map: ZoneMap::of(&table(), &rows),
+            part: None,
         };
         Self { entry, bytes: writer.into_bytes().into() }
     }

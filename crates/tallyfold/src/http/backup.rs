@@ -10,11 +10,11 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_backup::{Inventory, LostRows, PartReply};
-use tallyfold_ingest::{Original, Receipt};
+use tallyfold_ingest::Original;
 use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{BatchId, Code, Error, RetentionWatermark};
 
-use super::{Reply, Shared, TIMEOUT, within};
+use super::{Reply, Shared, TIMEOUT, batches::acknowledgement, within};
 
 /// Three holders may be tried in turn.
 const PART_TIMEOUT: Duration = Duration::from_secs(930);
@@ -93,7 +93,7 @@ pub async fn restore_batch(
         .map_err(|why| Error::new(Code::BadRequest, format!("batch: {why}")))?;
     let restoring =
         app.node.front()?.restore(&table, &batch, columns, original, upload.bytes.clone());
-    let Receipt { snapshot, rows, duplicate } =
+    let receipt =
         within(TIMEOUT, "the batch may or may not be saved; send it again", restoring).await?;
-    Ok(Json(json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate})))
+    Ok(acknowledgement(receipt))
 }

@@ -11,10 +11,10 @@ use axum::{
 };
 use futures::TryStreamExt;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyfold_ingest::{Format, Receipt};
 use tallyfold_ledger::Clause;
-use tallyfold_model::{BatchId, Code, Error, Right, Rights, Snapshot};
+use tallyfold_model::{BatchId, Code, Error, PartitionId, Right, Rights, Snapshot};
 use tallyfold_node::Listed;
 
 use super::{Failure, Reply, Shared, TIMEOUT, body, home, within};
@@ -106,12 +106,20 @@ pub async fn save(
         format,
         upload.bytes.clone(),
     );
-    let Receipt { snapshot, rows, duplicate } =
+    let receipt =
         within(TIMEOUT, "the batch may or may not be saved; send it again", saving).await?;
     let home = intake.home_url(&table, &producer).await.and_then(|url| home::hint(&app.node, &url));
     let hint = home.and_then(|url| HeaderValue::from_str(&url).ok()).map(|url| [(HOME, url)]);
-    let receipt = json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate});
-    Ok((hint, Json(receipt)).into_response())
+    Ok((hint, acknowledgement(receipt)).into_response())
+}
+
+pub(super) fn acknowledgement(receipt: Receipt) -> Json<Value> {
+    let Receipt { snapshot, rows, duplicate, expired_rows } = receipt;
+    let mut body = json!({"snapshot": snapshot, "rows": rows, "duplicate": duplicate});
+    if expired_rows > 0 {
+        body["expired_rows"] = expired_rows.into();
+    }
+    Json(body)
 }
 
 pub async fn retract(State(app): Shared, Path(name): Path<Name>) -> Reply {
@@ -191,6 +199,8 @@ pub struct AsOf {
     snapshot: Option<Snapshot>,
     /// It takes the place of the one in the path.
     producer: Option<String>,
+    /// Only the rows that lie in this partition.
+    part: Option<PartitionId>,
 }
 
 pub async fn fetch(
@@ -202,7 +212,7 @@ pub async fn fetch(
     let batch = BatchId { producer: as_of.producer.unwrap_or(name.producer), seq: name.seq };
     let fetcher = &app.node.front()?.fetcher;
     let mut permit = app.fetches.permit();
-    let fetching = fetcher.fetch(&name.table, &batch, as_of.snapshot, &mut permit);
+    let fetching = fetcher.fetch_part(&name.table, &batch, as_of.part, as_of.snapshot, &mut permit);
     let rows = within(TIMEOUT, "the batch is out of reach", fetching).await?;
     let fetched = app.fetches.hold(rows, permit).await?;
     let host = app.node.host().clone();

@@ -10,6 +10,7 @@ use crate::rules::{
     commit::Clause,
     membership::MembershipChange,
     records::Records,
+    refusals::dropped,
 };
 
 impl State {
@@ -62,11 +63,11 @@ impl State {
                     self.give_up_forgotten(at);
                 }
             }
-            Command::CheckedCommit { commit, checked } => {
-                return self.commit(at, commit, checked, records);
+            Command::CheckedCommit { parts, checked } => {
+                return self.commit(at, parts, checked, records);
             }
-            Command::CommitWith { commit, checked, clause: Clause::FromOffset(from) } => {
-                return self.commit_from_offset(at, commit, checked, from, records);
+            Command::CommitWith { parts, checked, clause: Clause::FromOffset(from) } => {
+                return self.commit_from_offset(at, parts, checked, from, records);
             }
             Command::CommitWith { clause: Clause::Replaces(_), .. } => {
                 return Ok(Err(Error::new(Code::Internal, "the replaced batch was not looked up")));
@@ -75,12 +76,16 @@ impl State {
                 let advanced = self.offsets.advance(at, advance, &self.definitions.catalog);
                 return Ok(advanced.map(|()| Done::Changed(at)));
             }
-            Command::Retract(retraction) => return self.retract(at, retraction, records).map(Ok),
-            Command::Replace { commit, checked, retraction } => {
-                return self.replace(at, (commit, checked), retraction, records);
+            Command::Retract(retractions) => return self.retract(at, retractions, records).map(Ok),
+            Command::Replace { parts, checked, retractions } => {
+                return self.replace(at, (parts, checked), retractions, records);
             }
             Command::Erase(table, step) => self.erase(at, table, step),
             Command::NarrowKeys(remaining) => self.narrow_keys(at, remaining),
+            Command::Keys(id, change) => {
+                let Some(table) = self.definitions.table(id) else { return Ok(Err(dropped(id))) };
+                self.ownership.apply(at, table, change, records.directory())?;
+            }
             Command::Close(closing) => {
                 if self.seals.close(at, &closing, &self.definitions) {
                     records.close(closing);
@@ -203,6 +208,7 @@ impl State {
         self.retracted.0.remove(&table);
         self.seals.0.remove(&table);
         self.homes.remove(&table);
+        self.ownership.0.remove(&table);
         self.offsets.0.remove(&table);
         self.removals.by_table.remove(&table);
         self.removals.truncations.remove(&table);

@@ -9,7 +9,7 @@ use tallyfold_model::{
 use super::State;
 use crate::rules::{
     command::Done,
-    commit::{Commit, Outcome},
+    commit::{Commit, Outcome, Parts},
     homes::Stream,
     records::{Record, Records},
     refusals::{dropped, too_old},
@@ -20,48 +20,71 @@ impl State {
     pub(super) fn commit(
         &mut self,
         at: Snapshot,
-        commit: Commit,
+        parts: Parts,
         checked: Snapshot,
         records: &mut impl Records,
     ) -> Result<Result<Done>> {
-        let shard = commit.shard;
-        let Some(table) =
-            self.definitions.catalog.tables.get(&shard.table).filter(|it| it.is_visible())
-        else {
-            return Ok(Err(dropped(shard.table)));
+        let id = parts.table();
+        let Some(table) = self.definitions.table(id).filter(|it| it.is_visible()).cloned() else {
+            return Ok(Err(dropped(id)));
         };
         // Identity comes first: a retry must hear that it was saved, even if it is fenced by now.
-        let refusal = match self.find_open(shard.table, &commit.batch, records)? {
-            Some(saved) => Some(commit.verdict_beside(&saved)),
-            None if checked < self.seals.horizon(shard.table).max(self.last_loss(shard.table)) => {
-                return Ok(Ok(Done::CheckAgain));
-            }
-            None if table.limit.is_above(commit.zone_map.times) => return Ok(Err(too_old(table))),
-            None if !self.fences.admits(commit.attempt) => Some(Outcome::Fenced),
-            None => {
-                let partition = self.membership.layout.partitions.get(&shard.partition);
-                let epoch = partition.map(|now| now.epoch.max(table.history.last_altered()));
-                (epoch != Some(commit.epoch)).then_some(Outcome::Stale)
-            }
-        };
-        if let Some(outcome) = refusal {
-            return Ok(Ok(Done::Commit(outcome)));
+        let is_rival = |entry: &Entry| parts.beside < Some(entry.snapshot);
+        if let Some(saved) = self.find_open_where(id, parts.batch(), is_rival, records)? {
+            return Ok(Ok(Done::Commit(parts.verdict_beside(&saved))));
         }
-        records.add(shard, self.count_batch(at, &table.clone(), commit));
+        if checked < self.seals.horizon(id).max(self.last_loss(id))
+            || self.is_removed_beside(&parts, records)?
+        {
+            return Ok(Ok(Done::CheckAgain));
+        }
+        let zone_map = parts.zone_map();
+        if table.limit.is_above(zone_map.times) {
+            return Ok(Err(too_old(&table)));
+        }
+        if let Some(refusal) = parts.iter().find_map(|commit| self.refusal_of(at, &table, commit)) {
+            return Ok(Ok(Done::Commit(refusal)));
+        }
+        self.count_for_home(id, Stream::of(&parts.batch().producer, &zone_map), parts.rows());
+        for commit in std::iter::once(parts.first).chain(parts.others) {
+            if !table.limit.is_above(commit.zone_map.times) {
+                records.add(commit.shard, self.count_batch(at, &table, commit));
+            }
+        }
         Ok(Ok(Done::Commit(Outcome::Saved(at))))
+    }
+
+    /// Why some copies cannot count, whatever their identity is.
+    fn refusal_of(&self, at: Snapshot, table: &Table, commit: &Commit) -> Option<Outcome> {
+        let partition = self.membership.layout.partitions.get(&commit.shard.partition);
+        let epoch = partition.map(|now| now.epoch.max(table.history.last_altered()));
+        if !self.fences.admits(commit.attempt) {
+            Some(Outcome::Fenced)
+        } else if epoch != Some(commit.epoch) || table.is_keyed() != commit.route.is_some() {
+            Some(Outcome::Stale)
+        } else {
+            self.ownership.is_misrouted(commit).then_some(Outcome::Misrouted(at))
+        }
+    }
+
+    /// Whether some parts are to join a batch that has been retracted or truncated.
+    fn is_removed_beside(&self, parts: &Parts, records: &impl Records) -> Result<bool> {
+        let Some(beside) = parts.beside else { return Ok(false) };
+        Ok(beside < self.removals.last_truncation(parts.table())
+            || self.is_retracted(parts.table(), parts.batch(), records)?)
     }
 
     /// Commits a batch only if its producer is at the offset `from`, and moves that to the batch's seq.
     pub(super) fn commit_from_offset(
         &mut self,
         at: Snapshot,
-        commit: Commit,
+        parts: Parts,
         checked: Snapshot,
         from: u64,
         records: &mut impl Records,
     ) -> Result<Result<Done>> {
-        let table = commit.shard.table;
-        let batch = commit.batch.clone();
+        let table = parts.table();
+        let batch = parts.batch().clone();
         if batch.seq <= from {
             let rule = "a batch's seq is the offset after it, and so must be above from_offset";
             return Ok(Err(Error::new(Code::BadRequest, rule)));
@@ -71,19 +94,24 @@ impl State {
             Ok(actual) => return Ok(Ok(Done::WrongOffset { from, actual })),
             Err(error) => return Ok(Err(error)),
         }
-        let done = self.commit(at, commit, checked, records)?;
+        let done = self.commit(at, parts, checked, records)?;
         if done == Ok(Done::Commit(Outcome::Saved(at))) {
             self.offsets.set_offset(at, table, batch.producer, batch.seq);
         }
         Ok(done)
     }
 
+    pub(super) fn count_for_home(&mut self, table: TableId, stream: Stream, rows: u32) {
+        if let Some(homes) = self.homes.get_mut(&table) {
+            homes.count(&self.membership.layout, stream, rows);
+        }
+    }
+
     /// Adds a batch that has been accepted to the tallies of its shard, and gives its record.
     pub(super) fn count_batch(&mut self, at: Snapshot, table: &Table, commit: Commit) -> Record {
+        self.ownership.count(&commit);
+        let part = commit.part().cloned();
         let Commit { shard, batch, attempt, digest, rows, zone_map, .. } = commit;
-        if let Some(homes) = self.homes.get_mut(&shard.table) {
-            homes.count(&self.membership.layout, Stream::of(&batch.producer, &zone_map), rows);
-        }
         let status = self.shards.of_mut(shard);
         Arc::make_mut(&mut status.zone_map).include(&zone_map);
         status.key_spans.add(Span { after: at.previous(), through: at }, &zone_map.keys);
@@ -92,7 +120,7 @@ impl State {
         }
         status.count(
             table,
-            Entry { batch, snapshot: at, attempt, digest, rows, zone_map }.without_keys(),
+            Entry { batch, snapshot: at, attempt, digest, rows, zone_map, part }.without_keys(),
         )
     }
 
@@ -104,9 +132,22 @@ impl State {
         batch: &BatchId,
         records: &impl Records,
     ) -> Result<Option<Entry>> {
+        self.find_open_where(table, batch, |_| true, records)
+    }
+
+    /// The same among the parts that pass a test.
+    pub(super) fn find_open_where(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        passes: impl Fn(&Entry) -> bool,
+        records: &impl Records,
+    ) -> Result<Option<Entry>> {
         records.find(table, batch, |partition, entry| {
             let shard = Shard { table, partition };
-            self.seals.of(shard).sealed < entry.snapshot && self.counts(shard, entry)
+            self.seals.of(shard).sealed < entry.snapshot
+                && self.counts(shard, entry)
+                && passes(entry)
         })
     }
 

@@ -45,7 +45,15 @@ impl State {
             self.definitions.catalog.tables.get(&id).filter(|it| it.history.last_altered() < at);
         let Some(table) = table else { return };
         let Some(limit) = self.raised_limit(table, now) else { return };
-        self.expire_below(at, id, self.watermark_past_batches(table, limit), limit);
+        let mut watermark = self.watermark_past_batches(table, limit);
+        // The rows of a keyed table expire by their own times, and so before their batches do.
+        let is_due =
+            |status: &ShardStatus| status.zone_map.times.is_some_and(|it| it.first < limit.0);
+        if table.is_keyed() && self.shards.in_table(id).any(is_due) {
+            watermark = limit;
+            self.ownership.0.entry(id).or_default().rows_expired_at = at;
+        }
+        self.expire_below(at, id, watermark, limit);
     }
 
     /// Gives a table, which must exist, a limit and a watermark that cut none of its TTL buckets.

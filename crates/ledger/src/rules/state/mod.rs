@@ -16,6 +16,7 @@ use tallyfold_model::{Result, Shard, Snapshot, TableId};
 use super::{
     answers::Answers,
     catalog::Definitions,
+    claims::Ownership,
     clock::Timekeeper,
     epochs::Sealing,
     fences::Fences,
@@ -42,6 +43,7 @@ pub struct State {
     /// Those of its retracted batches, which expire with them.
     pub retracted: Tallies,
     pub homes: BTreeMap<TableId, Homes>,
+    pub ownership: Ownership,
     pub seals: Sealing,
     pub offsets: ProducerOffsets,
     pub removals: RemovalHistory,

@@ -4,12 +4,12 @@
 //! batches, with tallies of their own, and readers take the one off the other. They are never sealed,
 //! since a removal must outlast every worker's disk.
 
-use tallyfold_model::{Result, Shard, Snapshot, Tombstone};
+use tallyfold_model::{BatchId, Entry, Result, Shard, Snapshot, TableId, Tombstone};
 
 use super::State;
 use crate::rules::{
     command::{Done, Retraction},
-    commit::{Commit, Outcome},
+    commit::{Outcome, Parts},
     records::Records,
 };
 
@@ -26,11 +26,11 @@ impl State {
     pub(super) fn retract(
         &mut self,
         at: Snapshot,
-        retraction: Retraction,
+        retractions: Vec<Retraction>,
         records: &mut impl Records,
     ) -> Result<Done> {
-        if self.may_retract(&retraction, records)? {
-            self.add_tombstone(at, retraction, records);
+        if self.may_retract(&retractions, records)? {
+            retractions.into_iter().for_each(|it| self.add_tombstone(at, it, records));
         }
         Ok(Done::CheckAgain)
     }
@@ -39,29 +39,45 @@ impl State {
     pub(super) fn replace(
         &mut self,
         at: Snapshot,
-        (commit, checked): (Commit, Snapshot),
-        retraction: Retraction,
+        (parts, checked): (Parts, Snapshot),
+        retractions: Vec<Retraction>,
         records: &mut impl Records,
     ) -> Result<Result<Done>> {
-        let is_saved = self.find_open(commit.shard.table, &commit.batch, records)?.is_some();
-        if is_saved || !self.may_retract(&retraction, records)? {
+        let is_saved = self.find_open(parts.table(), parts.batch(), records)?.is_some();
+        if is_saved || !self.may_retract(&retractions, records)? {
             return Ok(Ok(Done::CheckAgain));
         }
-        let done = self.commit(at, commit, checked, records)?;
+        let done = self.commit(at, parts, checked, records)?;
         if done == Ok(Done::Commit(Outcome::Saved(at))) {
-            self.add_tombstone(at, retraction, records);
+            retractions.into_iter().for_each(|it| self.add_tombstone(at, it, records));
         }
         Ok(done)
     }
 
-    /// Whether the batch is sure to count still.
-    fn may_retract(&self, retraction: &Retraction, records: &impl Records) -> Result<bool> {
-        let Retraction { shard, ref tombstone } = *retraction;
+    /// Whether these parts of a batch are sure to count still, and it has gained no other.
+    fn may_retract(&self, parts: &[Retraction], records: &impl Records) -> Result<bool> {
+        let Some(first) = parts.first() else { return Ok(false) };
+        let (table, batch) = (first.shard.table, &first.tombstone.batch);
+        let counts = |Retraction { shard, tombstone }: &Retraction| {
+            self.tombstone_counts(*shard, tombstone)
+                && self.removals.last_truncation(table) <= tombstone.saved_at
+        };
+        let is_other = |entry: &Entry| parts.iter().all(|it| it.tombstone.attempt != entry.attempt);
+        let is_keyed = self.definitions.table(table).is_some_and(|it| it.is_keyed());
+        Ok(parts.iter().all(counts)
+            && !self.is_retracted(table, batch, records)?
+            && !(is_keyed && self.find_open_where(table, batch, is_other, records)?.is_some()))
+    }
+
+    pub(super) fn is_retracted(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+        records: &impl Records,
+    ) -> Result<bool> {
         let counts =
-            |partition, it: &Tombstone| self.tombstone_counts(Shard { partition, ..shard }, it);
-        Ok(self.tombstone_counts(shard, tombstone)
-            && self.removals.last_truncation(shard.table) <= tombstone.saved_at
-            && !records.has_tombstone(shard.table, &tombstone.batch, counts)?)
+            |partition, it: &Tombstone| self.tombstone_counts(Shard { table, partition }, it);
+        records.has_tombstone(table, batch, counts)
     }
 
     fn add_tombstone(&mut self, at: Snapshot, retraction: Retraction, records: &mut impl Records) {

@@ -8,6 +8,7 @@ use super::State;
 use crate::rules::{
     alter::AlterTable,
     commit::Commit,
+    homes::Stream,
     records::{Record, Records},
     refusals::{conflict, too_old},
     staged::{Staged, taken, unusable},
@@ -203,6 +204,7 @@ impl State {
     /// Whether a table has gained or lost rows since a snapshot, or has been dropped.
     fn has_changed(&self, id: TableId, since: Snapshot) -> bool {
         self.was_written_since(id, since)
+            || since < self.ownership.rows_expired_at(id)
             || self.statuses(id).is_ok_and(|mut all| all.any(|it| it.ages.last_expiry > since))
     }
 
@@ -253,6 +255,10 @@ impl State {
                 continue;
             };
             if table.limit.is_above(commit.zone_map.times) {
+                // The rows of a keyed table expire one by one, and so spoil no others.
+                if table.is_keyed() {
+                    continue;
+                }
                 return Err(too_old(&table));
             }
             if !self.fences.admits(commit.attempt) {
@@ -262,6 +268,11 @@ impl State {
             if partition.is_none_or(|partition| partition.epoch != commit.epoch) {
                 return Err(unusable("a partition has moved to other workers"));
             }
+            if table.is_keyed() != commit.route.is_some() || self.ownership.is_misrouted(&commit) {
+                return Err(unusable("a key has moved to another partition"));
+            }
+            let stream = Stream::of(&commit.batch.producer, &commit.zone_map);
+            self.count_for_home(table.id, stream, commit.rows);
             records.push((commit.shard, self.count_batch(at, &table, commit)));
         }
         Ok(records)

@@ -45,6 +45,7 @@ impl Filter {
                 digest: Digest::default(),
                 rows: 1,
                 zone_map: ZoneMap::default(),
+                part: None,
             };
             self.added.push((partition, Record { entry, batches: 0, rows: 0 }));
         }

@@ -91,6 +91,7 @@ fn history(
             digest: digest(&rows),
             rows: rows.num_rows() as u32,
             zone_map: ZoneMap::of(&table, &rows),
+            part: None,
         };
         let mut copy = Writer::new();
         copy.rows(&rows).unwrap();

@@ -72,6 +72,7 @@ impl Replica {
             digest: digest(&rows),
             rows: rows.num_rows() as u32,
             zone_map: ZoneMap::of(&spec, &rows),
+            part: None,
         };
         let mut copy = Writer::new();
         copy.rows(&rows).unwrap();

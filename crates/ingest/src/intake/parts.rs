@@ -1,0 +1,166 @@
+//! Cutting a batch of a keyed table into the parts that its keys' owners get.
+//!
+//! Each part is copied and stored like a batch, under the same identity, and one command commits them
+//! all. A batch whose rows all have one owner is not cut. Rows that have expired already are in no part.
+
+use std::{borrow::Cow, sync::Arc};
+
+use arrow::{array::UInt32Array, compute::take_record_batch};
+use tallyfold_codec::Reader;
+use tallyfold_ledger::{Route, too_old};
+use tallyfold_model::{Error, Part, PartitionId, Placement, Result, RowKeys, Snapshot, Table};
+
+use super::{
+    Receipt, Shared,
+    place::spread,
+    route::Share,
+    write::{Copier, Copies, Parcel, Piece, Transfer},
+};
+use crate::{copies, positions};
+
+/// A packed table without time in its key lies in so many partitions, since each batch has a part for
+/// every one of them.
+const MOST_PACKED_PARTITIONS: usize = 16;
+
+/// The rows that a batch has lost.
+pub struct Rest {
+    rows: Vec<u32>,
+    /// See [`tallyfold_ledger::Parts::beside`].
+    pub beside: Snapshot,
+}
+
+impl<'a> Copier<'a> {
+    /// The parts of the batch, by the owners as they are known now.
+    pub(super) async fn parts(&mut self, keys: &Arc<RowKeys>) -> Result<Vec<Piece<'a>>> {
+        self.shares = self.route(keys).await?;
+        let Self { intake, table, parcel, .. } = *self;
+        let parcels = match &self.shares[..] {
+            [only] if only.rows.len() == parcel.rows as usize => vec![Cow::Borrowed(parcel)],
+            shares => {
+                let (table, whole, shares) = (table.clone(), parcel.clone(), shares.to_vec());
+                let bytes = whole.rows as usize * table.spec.columns.len() * size_of::<i64>();
+                let parcels = intake.host.bulk_of(bytes, move || cut(&table, &whole, &shares));
+                parcels.await?.into_iter().map(Cow::Owned).collect()
+            }
+        };
+        let piece = |(share, own): (&Share, Cow<'a, Parcel>)| {
+            let part = (own.rows != parcel.rows).then(|| Part {
+                batch_digest: parcel.digest,
+                batch_rows: parcel.rows,
+                positions: positions::encode(&share.rows),
+            });
+            let route = Route { part: part.map(Arc::new), ..share.route(&own) };
+            Piece { partition: share.partition, parcel: own, route: Some(route) }
+        };
+        Ok(self.shares.iter().zip(parcels).map(piece).collect())
+    }
+
+    /// Learns of the cessions through a snapshot. If no row has another owner for that, it brings the
+    /// commits up to date and says so, since their copies will do.
+    pub(super) async fn reroute(&mut self, copies: &mut Copies, through: Snapshot) -> Result<bool> {
+        let Some(keys) = &self.parcel.keys else { return Ok(false) };
+        let partitions = self.shares.iter().map(|share| share.partition).collect();
+        self.intake.forget_ceded(self.table.id, partitions, through).await?;
+        let shares = self.route(keys).await?;
+        let rows = |share: &Share| (share.partition, share.rows.clone());
+        if !shares.iter().map(rows).eq(self.shares.iter().map(rows)) {
+            return Ok(false);
+        }
+        let commits = std::iter::once(&mut copies.parts.first).chain(&mut copies.parts.others);
+        for (route, share) in commits.filter_map(|it| it.route.as_mut()).zip(&shares) {
+            route.last_cession = share.last_cession;
+            // The clock has moved on, so a time that was reserved then need not have been now.
+            route.newest_unreserved = route.newest_unreserved.map(|_| share.newest_unreserved);
+        }
+        Ok(true)
+    }
+
+    async fn route(&self, keys: &Arc<RowKeys>) -> Result<Vec<Share>> {
+        let Self { intake, table, parcel, .. } = *self;
+        if parcel.rows == 0 {
+            // It rests on no claim, so no cession concerns it.
+            let (partition, last_cession) = (self.place()?, Snapshot(u64::MAX));
+            let newest_unreserved = i64::MIN;
+            return Ok(vec![Share {
+                partition,
+                last_cession,
+                rows: Vec::new(),
+                newest_unreserved,
+            }]);
+        }
+        let mut rows =
+            self.rest.as_ref().map_or_else(|| (0..parcel.rows).collect(), |it| it.rows.clone());
+        if parcel.expired_rows > 0 {
+            rows.retain(|&row| table.limit.0 <= keys.times[row as usize]);
+        }
+        if rows.is_empty() {
+            return Err(too_old(table));
+        }
+        intake.route(table, keys, rows, || self.homes_of_new_keys()).await
+    }
+
+    fn homes_of_new_keys(&self) -> Vec<PartitionId> {
+        if self.table.spec.key_time_column().is_some() {
+            return Vec::from_iter(self.place());
+        }
+        let layout = self.intake.ledger.layout();
+        let mut homes = spread(&layout, self.table.id, |it| !self.intake.seems_reachable(it));
+        if self.table.spec.placement == Placement::Packed {
+            homes.truncate(MOST_PACKED_PARTITIONS);
+        }
+        homes
+    }
+}
+
+impl Share {
+    fn route(&self, parcel: &Parcel) -> Route {
+        let is_last = parcel.zone_map.times.is_none_or(|it| it.last == self.newest_unreserved);
+        let newest_unreserved = (!is_last).then_some(self.newest_unreserved);
+        Route { last_cession: self.last_cession, newest_unreserved, part: None }
+    }
+}
+
+fn cut(table: &Table, whole: &Parcel, shares: &[Share]) -> Result<Vec<Parcel>> {
+    let rows = copies::read(&table.spec, Reader::new(&whole.copy))?;
+    let part = |share: &Share| {
+        let own = take_record_batch(&rows, &UInt32Array::from(share.rows.clone()));
+        Parcel::unkeyed(table, whole.batch.clone(), own.map_err(|_| Error::met_a_bug())?)
+    };
+    let mut parts = shares.iter().map(part).collect::<Result<Vec<_>>>()?;
+    // A restored batch keeps its identity for as long as its erased rows would have lasted.
+    let last = |parcel: &Parcel| parcel.zone_map.times.map(|times| times.last);
+    if let Some(newest) = parts.iter_mut().max_by_key(|part| last(part))
+        && let Some((times, last)) = newest.zone_map.times.as_mut().zip(last(whole))
+        && whole.digest.is_of_remains()
+    {
+        times.last = last;
+    }
+    Ok(parts)
+}
+
+impl Shared {
+    /// The receipt for a batch, once those of its parts that have been given up are saved again.
+    pub(super) async fn mended(
+        &self,
+        table: &Arc<Table>,
+        replay: &Parcel,
+        receipt: Receipt,
+    ) -> Result<Receipt> {
+        let may_lack_parts = receipt.duplicate && table.lost_batches().next().is_some();
+        let Some(keys) = replay.keys.as_ref().filter(|_| may_lack_parts) else {
+            return Ok(receipt);
+        };
+        let saved = self.ledger.find_parts(table.id, &replay.batch).await?;
+        let saved = || saved.iter().map(|(_, entry)| entry);
+        let beside = saved().map(|entry| entry.snapshot).max();
+        let lacking = positions::lacking(saved(), replay.rows)?;
+        let Some((mut rows, beside)) = lacking.zip(beside) else { return Ok(receipt) };
+        rows.retain(|&row| table.limit.0 <= keys.times[row as usize]);
+        if rows.is_empty() {
+            return Ok(receipt);
+        }
+        let mut copier = Copier::new(self, table, replay, Transfer::Produced).await?;
+        copier.rest = Some(Rest { rows, beside });
+        self.copy_and_commit(copier, None, None).await
+    }
+}

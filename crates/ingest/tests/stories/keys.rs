@@ -1,0 +1,353 @@
+//! Every version of a key lies in one partition, and a batch in parts is still one batch.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use arrow::{
+    array::{AsArray, Int64Array, RecordBatch, TimestampMicrosecondArray},
+    datatypes::{Int64Type, TimestampMicrosecondType},
+    ipc::writer::StreamWriter,
+};
+use futures::future::join_all;
+use tallyfold_host::{Machine, MemoryMachine};
+use tallyfold_ingest::{Format, Permit, Receipt};
+use tallyfold_ledger::{Clause, Staged, Step, Transaction};
+use tallyfold_model::*;
+use tallyfold_net::Purpose;
+
+use crate::cluster::*;
+
+const SECOND: i64 = 1_000_000;
+/// Each is a meter, and a time in seconds since the story began.
+type Rows = Vec<(i64, i64)>;
+
+/// Nine workers in three partitions, and the table `t` with the key `(meter, ts)`.
+struct Story {
+    cluster: Cluster,
+    start: i64,
+}
+
+fn id(producer: &str, seq: u64) -> BatchId {
+    BatchId { producer: producer.into(), seq }
+}
+
+fn readings(meters: impl IntoIterator<Item = i64>, time: i64) -> Rows {
+    meters.into_iter().map(|meter| (meter, time)).collect()
+}
+
+fn spec(key: &[usize]) -> TableSpec {
+    let mut spec = table_of("meter");
+    let column_type = ColumnType::Timestamp;
+    spec.columns.push(Column { name: "ts".into(), column_type, nullable: false });
+    let key = PrimaryKey { name: "t_pkey".into(), columns: key.into(), version_column: None };
+    TableSpec { time_column: Some(1), placement: Placement::Packed, primary_key: Some(key), ..spec }
+}
+
+impl Story {
+    async fn new() -> Self {
+        Self::of(Cluster::of(9).await, spec(&[0, 1])).await
+    }
+
+    async fn of(cluster: Cluster, spec: TableSpec) -> Self {
+        replace_table(cluster.ledger(0), spec).await;
+        Self { start: cluster.machine(0).wall_clock_micros(), cluster }
+    }
+
+    /// The producers `a`, `b` and `c` have ten meters each, in three partitions.
+    async fn settled(self) -> Self {
+        for (producer, meters) in [("a", 0..10), ("b", 10..20), ("c", 20..30)] {
+            self.save(0, id(producer, 0), &readings(meters, 0)).await.unwrap();
+        }
+        assert_eq!(BTreeSet::from_iter([0, 10, 20].map(|meter| self.owner(meter, 0))).len(), 3);
+        self
+    }
+
+    fn table(&self) -> Arc<Table> {
+        self.cluster.ledger(0).catalog().table("t").unwrap().clone()
+    }
+
+    fn arrow(&self, rows: &Rows) -> RecordBatch {
+        let meters = Int64Array::from_iter_values(rows.iter().map(|row| row.0));
+        let times = rows.iter().map(|row| self.start + row.1 * SECOND);
+        let times = TimestampMicrosecondArray::from_iter_values(times);
+        RecordBatch::try_new(spec(&[0]).arrow_schema(), vec![Arc::new(meters), Arc::new(times)])
+            .unwrap()
+    }
+
+    async fn save(&self, node: u32, batch: BatchId, rows: &Rows) -> Result<Receipt> {
+        self.save_with(node, batch, None, rows).await
+    }
+
+    async fn save_with(
+        &self,
+        node: u32,
+        batch: BatchId,
+        clause: Option<Clause>,
+        rows: &Rows,
+    ) -> Result<Receipt> {
+        let rows = self.arrow(rows);
+        let mut body = StreamWriter::try_new(Vec::new(), rows.schema_ref()).unwrap();
+        body.write(&rows).unwrap();
+        let (intake, body) = (self.cluster.intake(node), body.into_inner().unwrap().into());
+        intake.save_with("t", batch, clause.as_ref(), Format::Arrow, body).await
+    }
+
+    async fn fetch(&self, batch: &BatchId, part: Option<PartitionId>) -> Result<Rows> {
+        let permit = &mut Permit::default();
+        let rows = self.cluster.fetcher(1).fetch_part("t", batch, part, None, permit).await?;
+        let meters = rows.column(0).as_primitive::<Int64Type>().values().iter();
+        let times = rows.column(1).as_primitive::<TimestampMicrosecondType>().values();
+        Ok(meters.zip(times).map(|(&meter, time)| (meter, (time - self.start) / SECOND)).collect())
+    }
+
+    fn owner(&self, meter: i64, time: i64) -> PartitionId {
+        let table = self.table();
+        let keys = RowKeys::of(&table, &self.arrow(&vec![(meter, time)])).unwrap();
+        self.cluster.ledger(0).owners_of_rows(table.id, &keys).unwrap()[0].unwrap()
+    }
+
+    async fn parts(&self, batch: &BatchId) -> Vec<(PartitionId, Entry)> {
+        self.cluster.ledger(0).newest().await.unwrap();
+        self.cluster.ledger(0).find_parts(self.table().id, batch).await.unwrap()
+    }
+
+    /// Checks that each stored row is where the directory says, and gives how many there are.
+    async fn rows_at_their_owners(&self) -> usize {
+        let ledger = self.cluster.ledger(0);
+        let (through, mut count) = (ledger.newest().await.unwrap(), 0);
+        for &partition in ledger.layout().partitions.keys() {
+            let (shard, mut rest) =
+                (Shard { table: self.table().id, partition }, Span::through(through));
+            let mut batches = BTreeSet::new();
+            while let page @ [.., last] = &ledger.entries(shard, rest, 64).await.unwrap()[..] {
+                batches.extend(page.iter().map(|entry| entry.batch.clone()));
+                rest.after = last.snapshot;
+            }
+            for batch in batches {
+                for (meter, time) in self.fetch(&batch, Some(partition)).await.unwrap() {
+                    assert_eq!(self.owner(meter, time), partition, "meter {meter} at {time}");
+                    count += 1;
+                }
+            }
+        }
+        count
+    }
+
+    fn wipe(&mut self, partition: PartitionId) -> Vec<u32> {
+        let workers = self.cluster.replicas(partition.0);
+        workers.iter().for_each(|&worker| drop(self.cluster.kill(worker)));
+        workers
+    }
+
+    /// The producer `b` sends its own meters and some others, at each of some times.
+    async fn visit(&self, node: u32, visitors: &[i64], times: Range<i64>) {
+        for time in times {
+            let rows = readings((10..20).chain(visitors.iter().copied()), time);
+            self.save(node, id("b", time as u64), &rows).await.unwrap();
+            seconds(1).await;
+        }
+    }
+}
+
+/// Meters of all three partitions in turn, one of them twice.
+fn mixed(time: i64) -> Rows {
+    readings([21, 3, 12, 4, 22, 3, 13], time)
+}
+
+#[tokio::test(start_paused = true)]
+async fn producers_that_race_for_new_keys_agree_on_their_owners() {
+    let story = Story::new().await;
+    let race = |node: u32| {
+        let rows = readings((0..40).map(|nth| (nth * 7 + i64::from(node) * 5) % 60), 0);
+        let story = &story;
+        async move { story.save(node, id(&format!("p{node}"), 0), &rows).await.unwrap() }
+    };
+    let receipts = join_all((0..12).map(race)).await;
+    assert!(receipts.iter().all(|receipt| receipt.rows == 40 && !receipt.duplicate));
+    assert_eq!(story.rows_at_their_owners().await, 12 * 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_in_parts_is_one_batch_before_and_after_it_is_sealed() {
+    let story = Story::of(Cluster::with_epochs_of(4, 9).await, spec(&[0, 1])).await.settled().await;
+    let (batch, rows) = (id("editor", 1), mixed(0));
+    let saved = story.save(5, batch.clone(), &rows).await.unwrap();
+    for round in 0..2 {
+        let parts = story.parts(&batch).await;
+        assert_eq!(Vec::from_iter(parts.iter().map(|(_, it)| it.snapshot)), [saved.snapshot; 3]);
+        assert!(parts.array_windows().all(|[a, b]| a.1.attempt.serial + 1 == b.1.attempt.serial));
+        assert_eq!(story.fetch(&batch, None).await.unwrap(), rows);
+        for node in [1, 5, 7] {
+            let replay = story.save(node, batch.clone(), &rows).await;
+            assert_eq!(replay, Ok(Receipt { duplicate: true, ..saved }), "round {round}");
+            let a_part = story.fetch(&batch, Some(parts[0].0)).await.unwrap();
+            assert_eq!(
+                story.save(node, batch.clone(), &a_part).await.unwrap_err().code,
+                Code::Conflict
+            );
+        }
+        for seq in 0..12 {
+            story.save(0, id("filler", 12 * round + seq), &mixed(-1)).await.unwrap();
+        }
+        seconds(10).await;
+        let sealed = |&(partition, _): &_| {
+            story.cluster.ledger(0).sealed(Shard { table: story.table().id, partition })
+        };
+        assert!(parts.iter().map(sealed).all(|sealed| saved.snapshot <= sealed));
+    }
+
+    let replaces = Some(Clause::Replaces(batch.clone()));
+    let replaced = story.save_with(4, id("editor", 2), replaces.clone(), &mixed(-2)).await.unwrap();
+    let again = story.save_with(2, id("editor", 2), replaces, &mixed(-2)).await;
+    assert_eq!(again, Ok(Receipt { duplicate: true, ..replaced }));
+    let retracted = story.cluster.intake(6).retract("t", &id("editor", 2)).await.unwrap();
+    story.cluster.ledger(0).reached(retracted).await;
+    let removals = story.cluster.ledger(0).removals(story.table().id);
+    let removed =
+        |at| (0..3).map(|id| removals.amount(PartitionId(id), at).unwrap()).sum::<Amount>();
+    assert_eq!(removed(replaced.snapshot), Amount { batches: 3, rows: 7 });
+    assert_eq!(removed(retracted), Amount { batches: 6, rows: 14 });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_whose_keys_are_at_home_costs_what_it_does_without_a_key() {
+    let mut costs = Vec::new();
+    for primary_key in [None, spec(&[0, 1]).primary_key] {
+        let story = Story::of(Cluster::of(9).await, TableSpec { primary_key, ..spec(&[]) }).await;
+        let mut before = 0;
+        for time in 0..40 {
+            if time == 10 {
+                before = story.cluster.sent_bytes(Purpose::Ledger);
+            }
+            story.save(3, id("a", time as u64), &readings(0..2000, time)).await.unwrap();
+        }
+        costs.push(story.cluster.sent_bytes(Purpose::Ledger) - before);
+    }
+    assert!(costs[1] < costs[0] * 11 / 10, "{costs:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_saved_while_an_owner_is_away_and_only_its_part_after_it_is_given_up() {
+    let mut story = Story::new().await.settled().await;
+    let (batch, rows) = (id("editor", 1), mixed(0));
+    let saved = story.save(0, batch.clone(), &rows).await.unwrap();
+    let lost = story.owner(3, 0);
+    let workers = story.wipe(lost);
+    for _ in 0..2 {
+        let refusal = story.save(1, id("editor", 2), &mixed(1)).await.unwrap_err();
+        assert_eq!(refusal.code, Code::Unavailable, "{refusal}");
+    }
+    assert!(story.parts(&id("editor", 2)).await.is_empty());
+    story.save(1, id("a", 1), &readings(100..110, 1)).await.expect("new keys go elsewhere");
+
+    for worker in workers {
+        story.cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+    }
+    seconds(10).await;
+    story.cluster.controller(0).give_up("t", 2).await.unwrap();
+    assert_eq!(story.fetch(&batch, None).await.unwrap(), readings([21, 12, 22, 13], 0));
+    let retries = join_all([0, 1, 8].map(|node| story.save(node, batch.clone(), &rows))).await;
+    assert_eq!(retries.into_iter().filter(|it| !it.as_ref().unwrap().duplicate).count(), 1);
+    let parts = story.parts(&batch).await;
+    let later = parts.iter().filter(|(_, entry)| saved.snapshot < entry.snapshot);
+    assert_eq!(Vec::from_iter(later.map(|(partition, it)| (*partition, it.rows))), [(lost, 3)]);
+    assert_eq!(story.fetch(&batch, None).await.unwrap(), rows);
+    assert!(story.save(2, batch, &rows).await.unwrap().duplicate);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_does_not_bring_back_the_lost_part_of_a_retracted_batch() {
+    let mut story = Story::new().await.settled().await;
+    let (batch, rows) = (id("editor", 1), mixed(0));
+    story.save(0, batch.clone(), &rows).await.unwrap();
+    for worker in story.wipe(story.owner(3, 0)) {
+        story.cluster.start(worker, MemoryMachine::new(u64::from(worker) + 20)).await;
+    }
+    seconds(10).await;
+    story.cluster.controller(0).give_up("t", 2).await.unwrap();
+    story.cluster.intake(0).retract("t", &batch).await.unwrap();
+    assert!(story.save(1, batch.clone(), &rows).await.unwrap().duplicate);
+    assert_eq!(story.parts(&batch).await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_meter_that_has_moved_is_handed_over_and_its_past_stays() {
+    let story = Story::new().await.settled().await;
+    let (old, new) = (story.owner(3, 0), story.owner(10, 0));
+    // This worker remembers the old owner, and one meter's clock is years ahead.
+    story.save(4, id("a", 1), &vec![(3, 1), (5, 1), (6, 100_000_000)]).await.unwrap();
+    story.visit(7, &[3, 6], 2..8).await;
+    assert_eq!([story.owner(3, 1), story.owner(3, 7)], [old, new]);
+    assert_eq!([story.owner(6, 7), story.owner(6, 100_000_000)], [old, old]);
+
+    story.save(4, id("a", 2), &vec![(5, 8)]).await.unwrap();
+    story.save(4, id("a", 3), &vec![(3, 1), (3, 7), (3, 9)]).await.unwrap();
+    story.save(0, id("a", 4), &vec![(3, 7)]).await.unwrap();
+    assert_eq!(story.fetch(&id("a", 3), Some(new)).await.unwrap(), [(3, 7), (3, 9)]);
+    assert_eq!(story.rows_at_their_owners().await, 30 + 3 + 6 * 12 + 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrections_move_no_meter() {
+    let story = Story::new().await.settled().await;
+    story.save(0, id("a", 1), &readings(0..10, 500)).await.unwrap();
+    story.visit(7, &[3], 2..20).await;
+    assert_eq!(story.owner(3, 1000), story.owner(3, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_follows_a_hand_over_and_keeps_the_order_of_its_batches() {
+    let story = Story::new().await.settled().await;
+    let (table, intake) = (story.table(), story.cluster.intake(0));
+    let mut staged = Vec::new();
+    for rows in [vec![(3, 50), (21, 50)], vec![(21, 50)]] {
+        staged.push(Arc::new(intake.stage(&table, story.arrow(&rows)).await.unwrap()));
+    }
+    story.visit(7, &[3], 2..8).await;
+    let commit = async |staged: &[Arc<tallyfold_ingest::StagedBatch>]| {
+        let commits = staged.iter().flat_map(|it| it.commits().cloned()).collect();
+        let steps = Transaction::from(Step::Insert { id: table.id, name: "t".into() });
+        story.cluster.ledger(0).transact_with(steps, Staged { commits, ..Staged::default() }).await
+    };
+    assert_eq!(commit(&staged).await.unwrap_err().code, Code::SerializationFailure);
+    assert!(intake.restage(&mut staged).await.unwrap());
+    assert!(staged.iter().flat_map(|it| it.commits()).is_sorted_by_key(|commit| commit.attempt));
+    commit(&staged).await.unwrap();
+    assert_eq!(story.rows_at_their_owners().await, 30 + 6 * 11 + 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_without_a_time_are_spread_by_a_bounded_number_of_claims() {
+    let story = Story::of(Cluster::of(9).await, spec(&[0])).await;
+    story.save(3, id("a", 0), &readings(0..20_000, 0)).await.unwrap();
+    let before = story.cluster.ledger(0).newest().await.unwrap();
+    let saved = story.save(4, id("b", 0), &readings(15_000..35_000, 9)).await.unwrap();
+    assert!(saved.snapshot.0 - before.0 <= 3, "only a lease, a home or the like come between");
+    let sizes = BTreeMap::from_iter(
+        story.parts(&id("b", 0)).await.into_iter().map(|(id, it)| (id, it.rows)),
+    );
+    assert!(sizes.len() == 3 && sizes.values().all(|&rows| rows > 6000), "{sizes:?}");
+    assert_eq!(story.rows_at_their_owners().await, 40_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_expire_by_their_own_times_and_those_that_have_are_not_saved() {
+    let spec = TableSpec { retention: Some(Duration::from_secs(20)), ..spec(&[0, 1]) };
+    let story = Story::of(Cluster::of(9).await, spec).await;
+    let (batch, rows) = (id("a", 0), vec![(1, -100), (1, 0), (2, -50), (2, 60)]);
+    let saved = story.save(3, batch.clone(), &rows).await.unwrap();
+    assert_eq!((saved.rows, saved.expired_rows), (4, 2));
+    assert_eq!(story.fetch(&batch, None).await.unwrap(), [(1, 0), (2, 60)]);
+    assert_eq!(story.save(0, id("a", 1), &vec![(1, -100)]).await.unwrap_err().code, Code::Expired);
+
+    seconds(30).await;
+    assert_eq!(story.fetch(&batch, None).await.unwrap(), [(2, 60)]);
+    let lost = story.cluster.ledger(0).lost(story.table().id, Span::through(saved.snapshot));
+    assert_eq!(lost.unwrap().len(), 1, "that snapshot had a row which has expired");
+    let replay = story.save(1, batch, &rows).await;
+    assert_eq!(replay, Ok(Receipt { duplicate: true, expired_rows: 3, ..saved }));
+}

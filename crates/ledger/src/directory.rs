@@ -1,0 +1,136 @@
+//! The key directory as the rest of the node uses it: who owns a key, and the means to change that.
+//!
+//! [`crate::rules`] says how owners change, and [`crate::storage`] how they are kept.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{
+    Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId,
+};
+
+use crate::{
+    Claim, Commit, HandOver, Ledger,
+    rules::{Command, KeyChange, dropped},
+    storage::View,
+};
+
+/// The answer to a [`Claim`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct Claimed {
+    /// Those of each key, in the order of the request.
+    pub owners: Vec<Owners>,
+    /// For each of those partitions, a cession through which the owners are up to date.
+    pub last_cessions: BTreeMap<PartitionId, Snapshot>,
+}
+
+/// What a shard has given up between two of its cessions.
+#[derive(Serialize, Deserialize)]
+pub struct Ceded {
+    /// The later of the two.
+    pub through: Snapshot,
+    /// The keys, unless they are no longer known.
+    pub keys: Option<Vec<KeyFingerprint>>,
+}
+
+impl Ledger {
+    /// The owners of each of some keys. One without any has no rows. They are right for every readable
+    /// snapshot that this replica has applied. It reads the disk.
+    pub fn owners(&self, table: TableId, keys: &[KeyFingerprint]) -> Result<Vec<Option<Owners>>> {
+        self.0.read_view(self.0.furthest(), |view| view.owners(table, keys))
+    }
+
+    /// The partition that has every version of each of some rows, if its series key has any rows.
+    pub fn owners_of_rows(
+        &self,
+        table: TableId,
+        rows: &RowKeys,
+    ) -> Result<Vec<Option<PartitionId>>> {
+        let owners = self.owners(table, &rows.fingerprints)?.into_iter().zip(&rows.times);
+        Ok(owners.map(|(owners, &time)| Some(owners?.at(time))).collect())
+    }
+
+    /// The owners of some keys. Only those that have none yet take a command.
+    pub async fn claim_keys(&self, table: TableId, claim: Claim) -> Result<Claimed> {
+        if claim.homes.is_empty() {
+            return Err(Error::unavailable("the cluster has no workers"));
+        }
+        let claim = Arc::new(claim);
+        loop {
+            let asked = claim.clone();
+            let read = move |view: &Arc<View>| view.claimed(table, &asked);
+            match self.0.read_at_length(self.0.furthest(), read).await? {
+                Ok(claimed) => return Ok(claimed),
+                Err(unmet) => self.change_keys(table, KeyChange::Claim(unmet)).await?,
+            };
+        }
+    }
+
+    /// The keys that a shard has given up after one cession, through at least another snapshot.
+    pub async fn ceded(&self, shard: Shard, after: Snapshot, through: Snapshot) -> Result<Ceded> {
+        self.reached(through).await;
+        let read = move |view: &Arc<View>| {
+            let ownership = &view.head.state.ownership;
+            let lists = ownership.cessions_after(shard, after).map(|cessions| {
+                let lists = cessions.into_iter().map(|at| view.ceded_keys(shard, at));
+                lists.collect::<Result<Option<Vec<_>>>>()
+            });
+            let keys = lists.transpose()?.flatten().map(|lists| lists.concat());
+            Ok(Ceded { through: ownership.last_cession(shard), keys })
+        };
+        self.0.read_at_length(through, read).await
+    }
+
+    /// Whether this replica knows that the ledger would refuse a commit for the owners of its rows.
+    pub fn is_misrouted(&self, commit: &Commit) -> bool {
+        self.0.state(|state| state.ownership.is_misrouted(commit))
+    }
+
+    /// Has a partition take over those of some keys that can be handed over soon. If there were any, it
+    /// gives the snapshot at which that happened.
+    pub async fn hand_over(&self, table: TableId, hand_over: HandOver) -> Result<Option<Snapshot>> {
+        let read = move |view: &Arc<View>| {
+            let state = &view.head.state;
+            let table = state.definitions.table(table).ok_or_else(|| dropped(table))?;
+            let all = hand_over.keys.iter().zip(view.owners(table.id, &hand_over.keys)?);
+            let due = all.filter_map(|(&key, owners)| {
+                state.ownership.hand_over_time(table, &owners?, &hand_over).map(|_| key)
+            });
+            Ok(HandOver { keys: due.collect(), ..hand_over })
+        };
+        let due = self.0.read_at_length(self.0.furthest(), read).await?;
+        if due.keys.is_empty() {
+            return Ok(None);
+        }
+        self.change_keys(table, KeyChange::HandOver(due)).await.map(Some)
+    }
+
+    /// Waits until this replica shows the change, and gives its snapshot.
+    async fn change_keys(&self, table: TableId, change: KeyChange) -> Result<Snapshot> {
+        let (at, mut answers) = self.0.submit(vec![Command::Keys(table, change)]).await?;
+        self.reached(at).await;
+        answers.remove(0).map(|_| at)
+    }
+}
+
+impl View {
+    /// The answer to a claim, or else the part of it that would change something.
+    fn claimed(&self, table: TableId, claim: &Claim) -> Result<Result<Claimed, Claim>> {
+        let mut claimed = Claimed::default();
+        let mut unmet = Vec::new();
+        for (&key, owners) in claim.keys.iter().zip(self.owners(table, &claim.keys)?) {
+            match owners.filter(|it| claim.applied_to(key, Some(it.clone())).as_ref() == Some(it)) {
+                Some(owners) => claimed.owners.push(owners),
+                None => unmet.push(key),
+            }
+        }
+        if !unmet.is_empty() {
+            return Ok(Err(Claim { keys: unmet, ..claim.clone() }));
+        }
+        for (_, partition) in claimed.owners.iter().flat_map(Owners::tenures) {
+            let last = || self.head.state.ownership.last_cession(Shard { table, partition });
+            claimed.last_cessions.entry(partition).or_insert_with(last);
+        }
+        Ok(Ok(claimed))
+    }
+}

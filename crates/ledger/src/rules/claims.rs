@@ -1,0 +1,254 @@
+//! Claims: which partition owns each series key of a keyed table, and how that may change.
+//!
+//! A sender has the ledger *claim* a key before it sends the key's first row, and is told the
+//! [`Owners`], whoever those are. It remembers them, so later commits name no key. Instead, each shard
+//! keeps a list of its *cessions*: the snapshots at which it gave up some keys, and from which time. A
+//! commit says through which cession its sender knew the shard, and is refused if a later one may
+//! concern its rows.
+//!
+//! A key is *handed over* from a time at which it has no row yet. The ledger knows such a time without
+//! asking any worker: the one after the newest in the shard. So that one meter with a wrong clock does
+//! not push that into the far future, a sender *reserves* such times for their key alone.
+//!
+//! A key whose rows have all been erased is given up in two steps. It is first *doubted*, which is a
+//! cession, so no further row is committed unless the key is claimed again. If a replica that is
+//! complete through there still has no row, the shard *vacates* the key.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use rpds::RedBlackTreeMapSync as SharedMap;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{
+    KeyFingerprint, Owners, PartitionId, Result, Shard, Snapshot, Table, TableId,
+};
+
+use super::{commit::Commit, records::Directory};
+
+/// A sender that is further behind than this must forget all that it knew of the shard.
+const REMEMBERED_CESSIONS: usize = 64;
+/// A key stays with its second owner for at least so long, and with each later one for twice as long
+/// as with the last. So two collectors that both read a meter cannot pass it back and forth for ever.
+const SHORTEST_TENURE_MICROS: i64 = 60_000_000;
+
+/// A change to the owners of some keys of one table. It does no harm if it is late or repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum KeyChange {
+    /// Gives an owner to those that have none, and ends any doubt about the others.
+    Claim(Claim),
+    /// Gives their later times to another partition, as far as that is worth it.
+    HandOver(HandOver),
+    /// Says that they seem to have no row left in a partition.
+    Doubt(PartitionId, Vec<KeyFingerprint>),
+    /// Says that they had none there once they had been doubted at this snapshot.
+    Vacate(PartitionId, Vec<KeyFingerprint>, Snapshot),
+}
+
+/// A request for the owners of some keys, which must have one afterwards.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    /// The keys.
+    pub keys: Vec<KeyFingerprint>,
+    /// For some of them, the time through which they must be [reserved](Owners::reserved_through).
+    pub reservations: BTreeMap<KeyFingerprint, i64>,
+    /// New keys are dealt to these partitions.
+    pub homes: Vec<PartitionId>,
+}
+
+/// A request that a partition take over some keys.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HandOver {
+    /// The keys.
+    pub keys: Vec<KeyFingerprint>,
+    /// The partition.
+    pub to: PartitionId,
+    /// The time that their producer will soon have come to. A key that could be handed over only from a
+    /// later time stays, since that producer is sending old rows.
+    pub within: i64,
+}
+
+impl Claim {
+    /// The owners of a key after this claim. It has none only if there is no home.
+    pub fn applied_to(&self, key: KeyFingerprint, owners: Option<Owners>) -> Option<Owners> {
+        let home = || self.homes.get(key.slot().checked_rem(self.homes.len())?).copied();
+        let owners = owners.or_else(|| home().map(Owners::only))?;
+        Some(owners.doubted(None).reserving(self.reservations.get(&key).copied()))
+    }
+}
+
+/// What the rules must know of the keys of each keyed table. The keys themselves are in the [`Directory`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ownership(pub(crate) BTreeMap<TableId, TableOwnership>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TableOwnership {
+    shards: SharedMap<PartitionId, ShardOwnership>,
+    /// The last snapshot at which rows expired by their own times.
+    pub rows_expired_at: Snapshot,
+    /// The last snapshot at which a key was vacated.
+    pub vacated_at: Snapshot,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct ShardOwnership {
+    /// No row that the shard has ever had is later, unless its time was reserved.
+    newest_time: Option<i64>,
+    /// The snapshots of its latest cessions, each with the earliest time that it gave up.
+    cessions: Arc<VecDeque<(Snapshot, i64)>>,
+    /// The last cession that is not among those.
+    forgotten: Snapshot,
+}
+
+impl Ownership {
+    /// The snapshot of a shard's last cession, or the empty one.
+    pub fn last_cession(&self, shard: Shard) -> Snapshot {
+        let last = |it: &ShardOwnership| it.cessions.back().map_or(it.forgotten, |&(at, _)| at);
+        self.of(shard).map_or(Snapshot::EMPTY, last)
+    }
+
+    /// The snapshots of a shard's cessions after one, unless some of them are forgotten.
+    pub fn cessions_after(&self, shard: Shard, known: Snapshot) -> Option<Vec<Snapshot>> {
+        let Some(ownership) = self.of(shard) else { return Some(Vec::new()) };
+        let later = ownership.cessions.iter().map(|&(at, _)| at).filter(|&at| known < at);
+        (ownership.forgotten <= known).then(|| later.collect())
+    }
+
+    /// Whether a shard may have given up the key of some row of a commit, since that was routed.
+    pub fn is_misrouted(&self, commit: &Commit) -> bool {
+        let Some((route, ownership)) = commit.route.as_ref().zip(self.of(commit.shard)) else {
+            return false;
+        };
+        let last_time = commit.zone_map.times.map_or(i64::MAX, |times| times.last);
+        let concerns = |&(at, from): &_| route.last_cession < at && from <= last_time;
+        route.last_cession < ownership.forgotten || ownership.cessions.iter().any(concerns)
+    }
+
+    /// Notes the times of a commit that counts.
+    pub(super) fn count(&mut self, commit: &Commit) {
+        let Some(route) = &commit.route else { return };
+        let newest = route.newest_unreserved.or(commit.zone_map.times.map(|times| times.last));
+        if self.of(commit.shard).is_none_or(|it| it.newest_time < newest) {
+            self.of_mut(commit.shard).newest_time = newest;
+        }
+    }
+
+    /// The time from which a key would be handed over, unless it had better stay.
+    pub fn hand_over_time(&self, table: &Table, owners: &Owners, to: &HandOver) -> Option<i64> {
+        let (since, partition) = owners.last();
+        if partition == to.to || owners.doubted_at().is_some() {
+            return None;
+        }
+        table.spec.key_time_column()?;
+        let newest = self.of(Shard { table: table.id, partition }).and_then(|it| it.newest_time);
+        let hand_overs = owners.tenures().count() as u32 - 1;
+        let tenure = SHORTEST_TENURE_MICROS.checked_mul(2i64.checked_pow(hand_overs)? / 2)?;
+        let unused = newest.max(owners.reserved_through()).unwrap_or(i64::MIN).checked_add(1)?;
+        let from = unused.max(since.checked_add(tenure)?).max(table.watermark.0.checked_add(1)?);
+        (from <= to.within).then_some(from)
+    }
+
+    pub(super) fn apply(
+        &mut self,
+        at: Snapshot,
+        table: &Table,
+        change: KeyChange,
+        directory: &mut impl Directory,
+    ) -> Result<()> {
+        let id = table.id;
+        let shard = |partition| Shard { table: id, partition };
+        self.0.entry(id).or_default();
+        match change {
+            KeyChange::Claim(claim) => {
+                for &key in &claim.keys {
+                    directory.amend(at, id, key, |owners| claim.applied_to(key, owners))?;
+                }
+            }
+            KeyChange::HandOver(hand_over) => {
+                for &key in &hand_over.keys {
+                    self.hand_over(at, table, key, &hand_over, directory)?;
+                }
+            }
+            KeyChange::Doubt(partition, keys) => {
+                for key in keys {
+                    directory.amend(at, id, key, |owners| Some(owners?.doubted(Some(at))))?;
+                }
+                self.cede_unlisted(at, shard(partition), directory);
+            }
+            KeyChange::Vacate(partition, keys, doubted_at) => {
+                let vacated = |owners: Owners| match owners.doubted_at() == Some(doubted_at) {
+                    true => owners.without(partition),
+                    false => Some(owners),
+                };
+                for key in keys {
+                    directory.amend(at, id, key, |owners| vacated(owners?))?;
+                }
+                self.0.entry(id).or_default().vacated_at = at;
+            }
+        }
+        Ok(())
+    }
+
+    fn hand_over(
+        &mut self,
+        at: Snapshot,
+        table: &Table,
+        key: KeyFingerprint,
+        hand_over: &HandOver,
+        directory: &mut impl Directory,
+    ) -> Result<()> {
+        let mut ceded = None;
+        directory.amend(at, table.id, key, |owners| {
+            let owners = owners?;
+            let Some(from) = self.hand_over_time(table, &owners, hand_over) else {
+                return Some(owners);
+            };
+            ceded = Some((owners.last().1, from));
+            Some(owners.handed_over(from, hand_over.to, table.watermark))
+        })?;
+        let Some((partition, from)) = ceded else { return Ok(()) };
+        let shard = Shard { table: table.id, partition };
+        directory.list_cession(shard, at, key);
+        let ownership = self.of_mut(shard);
+        let cessions = Arc::make_mut(&mut ownership.cessions);
+        match cessions.back_mut().filter(|(last, _)| *last == at) {
+            Some((_, earliest)) => *earliest = from.min(*earliest),
+            None => cessions.push_back((at, from)),
+        }
+        if cessions.len() > REMEMBERED_CESSIONS
+            && let Some((oldest, _)) = cessions.pop_front()
+        {
+            ownership.forgotten = oldest;
+            directory.forget_cession(shard, oldest);
+        }
+        Ok(())
+    }
+
+    /// Records a cession without saying which keys it is about, and forgets those of the earlier
+    /// ones, since the keys may be erased ones.
+    fn cede_unlisted(&mut self, at: Snapshot, shard: Shard, directory: &mut impl Directory) {
+        let ownership = self.of_mut(shard);
+        for &(earlier, _) in std::mem::take(&mut ownership.cessions).iter() {
+            directory.forget_cession(shard, earlier);
+        }
+        ownership.forgotten = at;
+    }
+
+    /// The last snapshot at which rows of a keyed table expired by their own times, or the empty one.
+    pub fn rows_expired_at(&self, table: TableId) -> Snapshot {
+        self.0.get(&table).map_or(Snapshot::EMPTY, |it| it.rows_expired_at)
+    }
+
+    fn of(&self, shard: Shard) -> Option<&ShardOwnership> {
+        self.0.get(&shard.table)?.shards.get(&shard.partition)
+    }
+
+    fn of_mut(&mut self, Shard { table, partition }: Shard) -> &mut ShardOwnership {
+        let shards = &mut self.0.entry(table).or_default().shards;
+        if !shards.contains_key(&partition) {
+            shards.insert_mut(partition, ShardOwnership::default());
+        }
+        shards.get_mut(&partition).expect("it has just been entered")
+    }
+}

@@ -1,0 +1,78 @@
+//! Finding all the parts of a batch, and saving again those that have been given up.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::StreamExt;
+use tallyfold_model::{BatchId, Entry, PartitionId, Result, Shard, Snapshot, TableId};
+
+use super::lookup::Sought;
+use crate::{
+    Outcome, Parts,
+    node::Node,
+    rules::{Command, Done, unexpected},
+    storage::View,
+};
+
+impl Node {
+    /// See [`crate::Ledger::find_parts`].
+    pub async fn find_parts(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Vec<(PartitionId, Entry)>> {
+        if !self.state(|state| state.definitions.table(table).is_some_and(|it| it.is_keyed())) {
+            return Ok(Vec::from_iter(self.find(table, batch).await?));
+        }
+        // A sealed record moves to the filter, so in this order it cannot be missed.
+        let read = |view: &Arc<View>| {
+            let counts = |partition, it: &Entry| view.counts(Shard { table, partition }, it);
+            let open: Vec<_> = view.find_all(table, batch, counts).collect::<Result<_>>()?;
+            Ok((view.clone(), open, view.candidates(table, batch)?))
+        };
+        let (view, open, candidates) = self.read_patiently(read).await;
+        if matches!(&open[..], [(_, entry)] if entry.part.is_none()) {
+            return Ok(open);
+        }
+        let in_order = |(partition, it): (_, Entry)| ((it.snapshot, it.attempt), (partition, it));
+        let mut parts = BTreeMap::from_iter(open.into_iter().map(in_order));
+        let mut replies = self.ask_holders(Sought::Taken, &view, candidates, batch);
+        let mut silence = Ok(());
+        while !Entry::are_whole(parts.values().map(|(_, entry)| entry)) {
+            match replies.next().await {
+                Some(Ok(found)) => parts.extend(found.into_iter().map(in_order)),
+                Some(Err(error)) => silence = Err(error),
+                None => return silence.map(|()| parts.into_values().collect()),
+            }
+        }
+        Ok(parts.into_values().collect())
+    }
+
+    /// Has the ledger decide about the rows that a batch has lost, beside its parts through a snapshot.
+    pub(crate) async fn commit_rest(&self, parts: Parts, beside: Snapshot) -> Result<Outcome> {
+        let (table, batch) = (parts.table(), parts.batch());
+        loop {
+            let checked = self.state(|state| state.enough_checked(table));
+            let saved = self.find_parts(table, batch).await?;
+            if let Some((_, rival)) = saved.iter().find(|(_, entry)| beside < entry.snapshot) {
+                return Ok(parts.verdict_beside(rival));
+            }
+            let first = saved.first().map_or(beside, |(_, entry)| entry.snapshot);
+            if self.is_removed_whole(table, batch, first).await {
+                return Ok(Outcome::Duplicate(first));
+            }
+            self.read_view(self.furthest(), |view| view.require_untouched(&parts, first))?;
+            let command = Command::CheckedCommit { parts: parts.clone(), checked };
+            let (at, mut answers) = self.submit(vec![command]).await?;
+            match answers.remove(0)? {
+                Done::Commit(outcome) => return Ok(outcome),
+                Done::CheckAgain => self.reached(at).await,
+                other => return Err(unexpected(other)),
+            }
+        }
+    }
+
+    async fn is_removed_whole(&self, table: TableId, batch: &BatchId, saved_at: Snapshot) -> bool {
+        self.state(|state| state.removals.truncation_after(table, saved_at)).is_some()
+            || self.find_tombstone(table, batch).await.is_some()
+    }
+}
