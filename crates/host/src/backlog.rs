@@ -26,13 +26,16 @@ pub struct Admitted<'a>(&'a Backlog, u64);
 impl Backlog {
     /// Takes on more work, unless too much of what it has is old.
     pub fn admit(&self) -> Option<Admitted<'_>> {
+        let last_allowed = self.admitted.lock().values().nth(MOST_OLD - 1).copied();
+        last_allowed.is_none_or(|since| since.elapsed() < OLD).then(|| self.track())
+    }
+
+    /// Takes on work that has been admitted elsewhere.
+    pub fn track(&self) -> Admitted<'_> {
         let mut admitted = self.admitted.lock();
-        if admitted.values().nth(MOST_OLD - 1).is_some_and(|since| since.elapsed() >= OLD) {
-            return None;
-        }
         let number = admitted.last_key_value().map_or(0, |(last, _)| last + 1);
         admitted.insert(number, Instant::now());
-        Some(Admitted(self, number))
+        Admitted(self, number)
     }
 
     /// For how long the oldest piece has been in hand.

@@ -3,15 +3,14 @@
 //! A job that has started cannot be stopped from outside. One that may take long therefore asks now
 //! and then whether anybody still waits for it. On any other thread, the answer is always yes.
 
-use std::{cell::RefCell, iter, panic::resume_unwind, sync::Arc, thread, time::Duration};
+use std::{cell::RefCell, iter, panic::resume_unwind, thread, time::Duration};
 
+use nix::time::ClockId;
 use parking_lot::Mutex;
-use tokio::{
-    runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore},
-    task::block_in_place,
-};
+use tokio::{runtime::Handle, task::block_in_place};
 use tokio_util::sync::CancellationToken;
+
+use crate::{Place, Queue, Work};
 
 /// So many jobs may wait in [`wait_for`] without a core. Each keeps its thread.
 pub const MOST_WAITING: usize = 32;
@@ -27,11 +26,13 @@ pub(crate) struct Running {
     /// Cancelled when the future that waits for the job is dropped.
     pub(crate) abandoned: CancellationToken,
     /// Its permit at a core, or else its place among the waiting.
-    pub(crate) permit: Option<OwnedSemaphorePermit>,
+    pub(crate) permit: Option<Place>,
     /// The machine's [`MOST_WAITING`] places.
-    pub(crate) waiting: Arc<Semaphore>,
+    pub(crate) waiting: Queue,
     /// The cores of the background lane, of which [`spread`] borrows the idle ones.
-    pub(crate) spare_cores: Arc<Semaphore>,
+    pub(crate) spare_cores: Queue,
+    /// The request that pays for it.
+    pub(crate) work: Option<Work>,
 }
 
 impl Running {
@@ -42,10 +43,24 @@ impl Running {
                 CURRENT.take();
             }
         }
+        let work = self.work.clone();
         CURRENT.set(Some(self));
         let _even_after_a_panic = Finish;
-        job();
+        charged_to(work.as_ref(), job);
     }
+}
+
+/// Calls a function, and charges this thread's CPU time meanwhile.
+fn charged_to<T>(work: Option<&Work>, call: impl FnOnce() -> T) -> T {
+    let Some(work) = work else { return call() };
+    let before = thread_cpu_time();
+    let outcome = call();
+    work.charge(thread_cpu_time().saturating_sub(before));
+    outcome
+}
+
+pub(crate) fn thread_cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
 }
 
 /// Whether the result of this thread's job is no longer wanted.
@@ -63,8 +78,7 @@ pub fn spread<T: Send, R: Send>(
     work: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {
     let items = Vec::from_iter(items);
-    let borrow =
-        || CURRENT.with_borrow(|job| job.as_ref()?.spare_cores.clone().try_acquire_owned().ok());
+    let borrow = || CURRENT.with_borrow(|job| job.as_ref()?.spare_cores.try_enter(1));
     let cores = Vec::from_iter(iter::from_fn(borrow).take(items.len().saturating_sub(1)));
     if cores.is_empty() {
         return items.into_iter().map(work).collect();
@@ -74,11 +88,12 @@ pub fn spread<T: Send, R: Send>(
         let taken = iter::from_fn(|| queue.lock().next());
         Vec::from_iter(taken.map(|(position, item)| (position, work(item))))
     };
+    let payer = &CURRENT.with_borrow(|job| job.as_ref()?.work.clone());
     let mut results = thread::scope(|scope| {
         let start = |core| {
             let borrowed = move || {
                 let _core = core;
-                work_through()
+                charged_to(payer.as_ref(), work_through)
             };
             // If the system has no thread to give, the others do its share.
             thread::Builder::new().spawn_scoped(scope, borrowed).ok()
@@ -113,7 +128,7 @@ pub fn wait_for<T>(runtime: &Handle, work: impl Future<Output = T>) -> Option<T>
 fn give_up_core() {
     CURRENT.with_borrow_mut(|job| {
         if let Some(job) = job
-            && let Ok(place) = job.waiting.clone().try_acquire_owned()
+            && let Some(place) = job.waiting.try_enter(1)
         {
             job.permit = Some(place);
         }

@@ -11,9 +11,12 @@ mod disk;
 pub mod job;
 mod local;
 mod memory;
+mod queue;
 mod reserve;
 mod share;
 mod space;
+mod starvation;
+mod work;
 
 use std::{
     panic::AssertUnwindSafe,
@@ -25,12 +28,14 @@ use tokio_util::sync::CancellationToken;
 
 pub use aside::{MOST_ASIDE, aside};
 pub use backlog::{Admitted, Backlog};
-pub use budget::{Budget, Portions, Reservation};
+pub use budget::{Budget, Reservation};
 pub use disk::{Disk, File};
 pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
+pub use queue::{Demand, Place, Queue};
 pub use reserve::Reserve;
 pub use share::Share;
+pub use work::{Class, Turn, Work};
 
 /// The most bytes of rows that a job in [`Lane::Brief`] handles.
 const BRIEF_BYTES: usize = 192 << 10;
@@ -44,7 +49,8 @@ pub type Job = Box<dyn FnOnce() + Send>;
 pub enum Lane {
     /// Waits for the disk.
     Disk,
-    /// Keeps a core busy. Only so many run at once, in order of arrival.
+    /// Keeps a core busy. Only so many run at once, each in its [`Turn`]. A scan's go to
+    /// [`Self::Background`].
     Compute,
     /// The same for coding and checking batches. It has a queue of its own, or each of a query's
     /// several short steps would wait behind all the batches of a burst.
@@ -70,7 +76,7 @@ pub struct Uptime {
 
 /// A real or simulated machine.
 pub trait Machine: Disk {
-    /// Runs a job. Dropping the future cancels a job that has not started, and [tells](job) one that has.
+    /// Runs a job for the current [`Work`]. Dropping the future cancels a job that has not started, and [tells](job) one that has.
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()>;
     /// How many jobs of [`Lane::Background`] run at once.
     fn background_width(&self) -> usize;

@@ -16,15 +16,16 @@ use nix::time::ClockId;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::Semaphore,
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Disk, File, Job, Lane, Machine, Reserve, Uptime,
+    Class, Disk, File, Job, Lane, Machine, Place, Queue, Reserve, Uptime, Work,
     job::{MOST_WAITING, Running},
     space::DiskSpace,
+    starvation::Starvation,
 };
 
 /// About a thirtieth of another thread's share of a core.
@@ -49,13 +50,14 @@ pub struct LocalMachine {
     /// The folders to which the whole way from the root is known to be durable. It is held while a
     /// folder is made, so that none is taken for an earlier one of the same name.
     anchored: Mutex<BTreeSet<PathBuf>>,
-    cores: Arc<Semaphore>,
-    bulk_cores: Arc<Semaphore>,
+    cores: Queue,
+    bulk_cores: Queue,
     /// Only one async thread at a time runs a brief job, so that the others stay free for messages.
     brief_permit: Arc<Semaphore>,
-    background_cores: Arc<Semaphore>,
+    background_cores: Queue,
     background_width: usize,
-    waiting: Arc<Semaphore>,
+    waiting: Queue,
+    starvation: Starvation,
     /// Only for its threads, which give way to all others. Present until it is dropped.
     background: Option<Runtime>,
 }
@@ -68,7 +70,7 @@ impl LocalMachine {
         make_folder(&root)?;
         let background_width = cores.div_ceil(2);
         let [cores, bulk_cores, background_cores] =
-            [cores, cores, background_width].map(Semaphore::new).map(Arc::new);
+            [cores, cores, background_width].map(Queue::new);
         let background = Builder::new_current_thread()
             .thread_name("background")
             .thread_stack_size(stack_bytes)
@@ -84,7 +86,8 @@ impl LocalMachine {
             brief_permit: Semaphore::new(1).into(),
             background_cores,
             background_width,
-            waiting: Arc::new(Semaphore::new(MOST_WAITING)),
+            waiting: Queue::new(MOST_WAITING),
+            starvation: Starvation::default(),
             background: Some(background),
         })
     }
@@ -137,6 +140,14 @@ fn sync_names(folder: &Path) -> Result<()> {
 
 impl Machine for LocalMachine {
     fn run(&self, lane: Lane, job: Job) -> BoxFuture<'static, ()> {
+        let work = Work::current();
+        let is_scan = work.as_ref().is_some_and(|work| work.turn().class == Class::Scan);
+        let (lane, job) = match lane {
+            Lane::Compute if is_scan && !self.starvation.is_recent() => {
+                (Lane::Background, self.starvation.watch(job))
+            }
+            lane => (lane, job),
+        };
         let cores = match lane {
             Lane::Disk | Lane::Chore => None,
             Lane::Compute => Some(self.cores.clone()),
@@ -152,6 +163,7 @@ impl Machine for LocalMachine {
             permit: None,
             waiting: self.waiting.clone(),
             spare_cores: self.background_cores.clone(),
+            work: work.clone(),
         };
         let brief_permit = (lane == Lane::Brief).then(|| self.brief_permit.clone());
         Box::pin(async move {
@@ -160,19 +172,21 @@ impl Machine for LocalMachine {
             {
                 return job();
             }
-            let start = move |permit: Option<OwnedSemaphorePermit>| {
+            let start = move |permit: Option<Place>| {
                 let running = Running { permit, ..running };
                 background.unwrap_or_else(Handle::current).spawn_blocking(move || running.run(job))
             };
             let _on_drop = abandoned.clone().drop_guard();
-            let free_core = cores.clone().and_then(|cores| cores.try_acquire_owned().ok());
+            let free_core = cores.as_ref().and_then(|cores| cores.try_enter(1));
             let ran = match cores.filter(|_| free_core.is_none()) {
                 None => Some(start(free_core).await),
                 // The wait for a core is a task of its own. A caller may put this future aside to
                 // await another job, and would then hold the very core that it is waiting for.
                 Some(cores) => {
-                    let work = async move { start(cores.acquire_owned().await.ok()).await };
-                    tokio::spawn(abandoned.run_until_cancelled_owned(work)).await.ok().flatten()
+                    let class = if gives_way { Class::Upkeep } else { Class::Live };
+                    let work = work.unwrap_or_else(|| Work::new(class));
+                    let queued = work.run(async move { start(Some(cores.enter().await)).await });
+                    tokio::spawn(abandoned.run_until_cancelled_owned(queued)).await.ok().flatten()
                 }
             };
             if let Some(Err(error)) = ran
@@ -338,7 +352,7 @@ mod tests {
     #[tokio::test]
     async fn a_job_that_is_put_aside_does_not_keep_a_core() {
         let machine = LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap();
-        let only_core = machine.cores.clone().acquire_owned().await.unwrap();
+        let only_core = machine.cores.enter().await;
         let host = Host::new(machine);
         let mut put_aside = pin!(host.compute(|| 1));
         assert!(poll!(&mut put_aside).is_pending());
@@ -346,6 +360,17 @@ mod tests {
 
         let next = tokio::time::timeout(Duration::from_secs(30), host.compute(|| 2));
         assert_eq!((next.await, put_aside.await), (Ok(2), 1));
+    }
+
+    #[tokio::test]
+    async fn a_request_is_charged_for_the_cpu_time_of_its_jobs() {
+        let host = Host::new(LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap());
+        let work = Work::new(Class::Lookup);
+        let spin = || (0..100_000_u64).map(std::hint::black_box).sum::<u64>();
+        host.compute(spin).await;
+        assert_eq!(work.cpu_time(), Duration::ZERO);
+        work.run(host.compute(spin)).await;
+        assert!(work.cpu_time() > Duration::ZERO);
     }
 
     #[tokio::test]
@@ -396,7 +421,7 @@ mod tests {
         };
         assert_eq!(host.compute(|| crate::job::spread(0..6, doubled)).await, [0, 2, 4, 6, 8, 10]);
 
-        let _none_idle = cores.try_acquire_many(2).unwrap();
+        let _none_idle = cores.try_enter(2).unwrap();
         let threads =
             host.compute(|| crate::job::spread(0..6, |_| std::thread::current().id())).await;
         assert!(threads.iter().all(|thread| *thread == threads[0]));
@@ -405,7 +430,7 @@ mod tests {
     #[tokio::test]
     async fn a_job_that_is_dropped_while_it_waits_never_runs() {
         let machine = LocalMachine::new(std::env::temp_dir(), 1, 1 << 20).unwrap();
-        let _only_core = machine.cores.clone().acquire_owned().await.unwrap();
+        let _only_core = machine.cores.enter().await;
         let (ran, has_run) = tokio::sync::oneshot::channel();
         let mut job = machine.run(Lane::Compute, Box::new(|| ran.send(()).unwrap()));
         assert!(poll!(&mut job).is_pending());

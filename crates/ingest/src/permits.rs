@@ -4,17 +4,14 @@
 //! has none while it waits for the ledger, and no holder may keep more than half of them waiting. So one
 //! that is frozen, or whose disk hangs, holds up only the fetches that need it.
 
-use std::{collections::BTreeMap, sync::Arc};
-
-use parking_lot::Mutex;
+use tallyfold_host::{Place, Queue};
 use tallyfold_model::NodeId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// The permits of all fetches.
 pub struct Permits {
-    all: Semaphore,
-    share: usize,
-    shares: Mutex<BTreeMap<NodeId, Arc<Semaphore>>>,
+    all: Queue,
+    /// Has no bound but each holder's portion.
+    of_holders: Queue,
 }
 
 /// One fetch's claim. It holds a permit from when its rows are asked for until it is dropped. The default
@@ -22,14 +19,13 @@ pub struct Permits {
 #[derive(Default)]
 pub struct Permit<'a> {
     permits: Option<&'a Permits>,
-    held: Option<SemaphorePermit<'a>>,
+    held: Option<Place>,
 }
 
 impl Permits {
     /// There are at least two.
     pub fn new(count: usize) -> Self {
-        let count = count.max(2);
-        Self { all: Semaphore::new(count), share: count / 2, shares: Mutex::default() }
+        Self { all: Queue::new(count.max(2)), of_holders: Queue::new(usize::MAX) }
     }
 
     /// A claim that holds nothing yet.
@@ -40,13 +36,12 @@ impl Permits {
 
 impl Permit<'_> {
     /// Waits for a permit, unless it has one. What it gives is to be kept until the holder has answered.
-    pub(crate) async fn take(&mut self, holder: NodeId) -> Option<OwnedSemaphorePermit> {
+    pub(crate) async fn take(&mut self, holder: NodeId) -> Option<Place> {
         let permits = self.permits.filter(|_| self.held.is_none())?;
-        let new_share = || Arc::new(Semaphore::new(permits.share));
-        let share = permits.shares.lock().entry(holder).or_insert_with(new_share).clone();
-        let share = share.acquire_owned().await.ok();
-        self.held = permits.all.acquire().await.ok();
-        share
+        let portion = permits.of_holders.portion(Some(holder.0.into()), permits.all.width() / 2);
+        let share = portion.enter().await;
+        self.held = Some(permits.all.enter().await);
+        Some(share)
     }
 
     pub(crate) fn give_back(&mut self) {

@@ -21,7 +21,7 @@ use crate::{Facts, Front, Writes, expiring::expiring, system, writes::RowsSoFar}
 /// Queries about the system that may run at once.
 pub(crate) const MOST_OF_SYSTEM: usize = 288;
 /// A token's share of those. Drivers ask some as they connect, and a whole pool may do so at once.
-pub(crate) const SHARE_OF_SYSTEM: usize = 256;
+const SHARE_OF_SYSTEM: usize = 256;
 /// Few enough that writing one piece does not hold up other tasks.
 const ROWS_A_PIECE: usize = 1024;
 /// Only a single row can be larger, since a sandbox sends its rows in smaller pieces.
@@ -158,15 +158,15 @@ impl Front {
     }
 
     /// Long statements wait for a sandbox before they have a place, so this is what bounds their queue.
-    fn charge_text(&self, request: &QueryRequest) -> Result<Vec<Reservation>> {
+    fn charge_text(&self, request: &QueryRequest) -> Result<Option<Reservation>> {
         let bytes = request.sql.len() + request.session.as_ref().map_or(0, String::len);
         let full = || Error::new(Code::Overloaded, "this gateway holds too many long statements");
         if bytes <= LONG_TEXT_BYTES {
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        let portion = request.rationed_token().map(|token| self.long_texts_of_tokens.of(token));
-        let budgets = portion.iter().chain([&self.long_texts]);
-        budgets.map(|budget| budget.try_reserve(bytes).ok_or_else(full)).collect()
+        let most_bytes = self.long_texts.total_bytes() / 4 * 3;
+        let portion = self.long_texts.portion(request.rationed_token(), most_bytes);
+        portion.try_reserve(bytes).ok_or_else(full).map(Some)
     }
 
     /// The columns that a query's answer would have.
@@ -233,7 +233,8 @@ impl Front {
         deadline: Instant,
     ) -> Result<Answer> {
         let full = || Error::new(Code::Overloaded, "too many queries about the system at once");
-        let permit = self.system_permits.try_take(&request).ok_or_else(full)?;
+        let portion = self.system_permits.portion(request.rationed_token(), SHARE_OF_SYSTEM);
+        let permit = portion.try_enter(1).ok_or_else(full)?;
         let query = self.plan_system(&request, caller, named).await?;
         let rows = query.finish(Vec::new()).await?;
         let rows = stream::try_unfold((rows, permit), move |(mut rows, permit)| async move {

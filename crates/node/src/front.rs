@@ -4,11 +4,11 @@ use std::{num::NonZeroU64, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_backup::Backups;
-use tallyfold_host::{Budget, Host, Portions};
+use tallyfold_host::{Budget, Host, Queue};
 use tallyfold_ingest::{Fetcher, Intake, Original, PlacementController, Receipt};
 use tallyfold_ledger::{Advance, IdentitySet, Ledger, Offsets};
 use tallyfold_model::{BatchId, Catalog, NodeId, Result, Snapshot, Table};
-use tallyfold_query::{Gateway, Permits};
+use tallyfold_query::Gateway;
 use tallyfold_sql::Sandboxed;
 
 use crate::system::Running;
@@ -31,8 +31,7 @@ pub struct Front {
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) running: Running,
     pub(crate) long_texts: Budget,
-    pub(crate) long_texts_of_tokens: Arc<Portions>,
-    pub(crate) system_permits: Arc<Permits>,
+    pub(crate) system_permits: Queue,
 }
 
 impl Front {

@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use tallyfold_backup::{Backups, PartWorker};
-use tallyfold_host::{Budget, Host, Portions, Share};
+use tallyfold_host::{Budget, Host, Queue, Share};
 use tallyfold_ingest::{
     DeltaBases, Fetcher, Intake, PlacementController, PredicateCompiler, ProbeKeyErasure, Relay,
     Replica,
@@ -37,7 +37,7 @@ use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
 use tallyfold_model::{Code, Error, Member, Result, Rights, Snapshot, TokenHash};
 use tallyfold_net::Net;
 use tallyfold_query::{
-    DEFAULT_MEMORY_BYTES, Gateway, Memory, Permits, QueryConfig, Worker, compile_predicate,
+    DEFAULT_MEMORY_BYTES, Gateway, Memory, QueryConfig, Worker, compile_predicate,
 };
 use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
@@ -135,6 +135,7 @@ impl Node {
             quarantine,
             store_may_open,
         } = config;
+        ingest.ledger_tick = ledger_config.tick;
         ingest.has_quarantined = !quarantine.is_empty();
         ledger_config.has_quarantined = ingest.has_quarantined;
         let disk = host.clone();
@@ -196,11 +197,7 @@ impl Node {
                     sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
                     long_texts: Budget::new(long_texts_bytes),
-                    long_texts_of_tokens: Arc::new(Portions::new(long_texts_bytes / 4 * 3)),
-                    system_permits: Arc::new(Permits::with_share(
-                        ask::MOST_OF_SYSTEM,
-                        ask::SHARE_OF_SYSTEM,
-                    )),
+                    system_permits: Queue::new(ask::MOST_OF_SYSTEM),
                 }
             });
             if let Some(Front { gateway, controller, .. }) = node.front.clone() {

@@ -3,7 +3,7 @@
 //! Half of it is only for rows, so that idle sessions cannot stop a `COPY`. A session may hold its part
 //! for ever, so no token but an admin's gets more than three quarters of the whole, or of the other half.
 
-use tallyfold_host::{Budget, Portions, Reservation};
+use tallyfold_host::{Budget, Reservation};
 use tallyfold_model::{Code, Error};
 use tallyfold_sql::LONG_TEXT_BYTES;
 
@@ -14,18 +14,13 @@ const FREE_BYTES: usize = 64 << 10;
 
 /// What the sessions of a gateway share.
 pub struct SessionPool {
-    whole: Pool,
-    without_rows: Pool,
+    whole: Budget,
+    without_rows: Budget,
 }
 
-struct Pool {
-    common: Budget,
-    portions: Portions,
-}
-
-/// What a session has of its token's portion, if that has one, and of the common budget.
+/// What a session has of a budget, if it has one.
 #[derive(Default)]
-struct Charge(Vec<Reservation>);
+struct Charge(Option<Reservation>);
 
 /// The default has no limit. A client that has not logged in can send only a little anyway.
 #[derive(Default)]
@@ -38,16 +33,13 @@ pub struct Allowance {
 
 impl SessionPool {
     pub fn new(bytes: usize) -> Self {
-        let pool =
-            |bytes| Pool { common: Budget::new(bytes), portions: Portions::new(bytes / 4 * 3) };
-        Self { whole: pool(bytes), without_rows: pool(bytes / 2) }
+        Self { whole: Budget::new(bytes), without_rows: Budget::new(bytes / 2) }
     }
 
     /// For a new session. `token` is `None` for an admin's.
     pub fn allowance(&self, token: Option<u64>) -> Allowance {
-        let charge = |pool: &Pool| {
-            let portion = token.map(|token| pool.portions.of(token));
-            Charge(portion.iter().chain([&pool.common]).map(Budget::empty_reservation).collect())
+        let charge = |budget: &Budget| {
+            Charge(Some(budget.portion(token, budget.total_bytes() / 4 * 3).empty_reservation()))
         };
         let (whole, without_rows) = (charge(&self.whole), charge(&self.without_rows));
         Allowance { whole, without_rows, ..Allowance::default() }

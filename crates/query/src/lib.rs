@@ -31,6 +31,7 @@ mod pushdown;
 mod recent;
 mod region;
 mod rounds;
+mod scheduled;
 mod slice;
 mod sort;
 mod spill;
@@ -40,7 +41,7 @@ mod tuning;
 mod worker;
 
 pub use gateway::{
-    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows, Permits,
+    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows,
     QueryRequest, Stats, authorize_step, check_renames,
 };
 pub use log::QueryId;

@@ -9,10 +9,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tallyfold_host::{Budget, Reservation};
+use tallyfold_host::{Budget, Queue, Reservation};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_sql::SidePool;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{QueryConfig, fold::FirstRows, tuning::sort::LARGE_ROW_BYTES};
 
@@ -33,13 +32,13 @@ pub struct Memory {
     /// The sides of joins have a third of their budget to themselves, and borrow the rest as rows do.
     pub(crate) sides: SidePool,
     /// For fetching a large row and setting it aside. Whoever has this permit waits for no client.
-    pub(crate) receiving: Permits,
+    pub(crate) receiving: Queue,
     /// For folding rows into runs on disk.
-    pub(crate) spilling: Permits,
+    pub(crate) spilling: Queue,
     /// For reading a slice back. Whoever has such a permit waits for no other node.
-    pub(crate) serving: Permits,
+    pub(crate) serving: Queue,
     /// For merging a slice.
-    pub(crate) merging: Permits,
+    pub(crate) merging: Queue,
 }
 
 impl Memory {
@@ -49,8 +48,8 @@ impl Memory {
         let pool_bytes = whole_bytes / 2;
         let plenty =
             (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
-        let [receiving, spilling, serving, merging] = [1, 2, 2 * plenty, 4 * plenty]
-            .map(|permits| Permits { free: Semaphore::new(permits), count: permits });
+        let [receiving, spilling, serving, merging] =
+            [1, 2, 2 * plenty, 4 * plenty].map(Queue::new);
         let pool = Budget::new(pool_bytes);
         let sides_bytes = config.joins.budget_bytes as usize;
         Arc::new(Self {
@@ -113,23 +112,6 @@ impl Memory {
 fn require(bytes: usize, limit_bytes: usize, who_needs: &str) -> Result<()> {
     let message = || format!("{who_needs} more than the {} MiB of one node", limit_bytes >> 20);
     (bytes <= limit_bytes).then_some(()).ok_or_else(|| Error::new(Code::TooLarge, message()))
-}
-
-/// Lets a few in at a time, in order of arrival.
-pub struct Permits {
-    free: Semaphore,
-    count: usize,
-}
-
-impl Permits {
-    /// How many it lets in at a time.
-    pub fn count(&self) -> usize {
-        self.count
-    }
-
-    pub async fn take(&self) -> SemaphorePermit<'_> {
-        self.free.acquire().await.expect("it is never closed")
-    }
 }
 
 /// Some of the pool, which goes back when this is dropped.

@@ -52,7 +52,7 @@ impl Tree {
         pack: fn(RecordBatch) -> Result<Rows>,
     ) -> Result<Merged<Rows>> {
         let MergeSlice { ticket, sources, slice, .. } = request;
-        let _permit = self.memory.merging.take().await;
+        let _permit = self.memory.merging.enter().await;
         // The sources were named before the wait for a permit. If each slice in the queue waited out
         // the same silence, a few at a time, one frozen worker would hold them all up for seconds.
         let mut lost = self.silent_sources(request);

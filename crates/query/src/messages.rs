@@ -12,6 +12,7 @@ use crate::log::{QueryId, Serial};
 use crate::slice::{Sample, Slice};
 
 use crate::rounds::Focus;
+use crate::scheduled::Call;
 
 /// One incarnation of the gateway that a query came from. The numbers that it gives to queries and
 /// directories mean something only together with this.
@@ -101,7 +102,7 @@ pub struct Listing {
 }
 
 /// Fold your copy of this piece.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Fold {
     pub task: Task,
     pub piece: Piece,
@@ -110,7 +111,7 @@ pub struct Fold {
 }
 
 /// Gather these pieces and merge them.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Merge(pub Task, pub Vec<Piece>);
 
 /// A partial on the wire.
@@ -168,7 +169,7 @@ pub struct Pulse {
 }
 
 /// Which values of this column did the shard first hold in this span?
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct DirectoryRefresh {
     pub shard: Shard,
     pub column: usize,
@@ -228,7 +229,7 @@ pub type Ticket = [u8; 8];
 pub const LEASE: Duration = Duration::from_secs(20);
 
 /// Fold your copy of this piece, and keep its groups for a shuffle.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SpillGroups(pub Ticket, pub Task, pub Piece);
 
 /// The reply to a [`SpillGroups`].
@@ -246,7 +247,7 @@ pub struct Keep {
 }
 
 /// Send those of a partition's spilled groups that lie in this slice.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Pull {
     pub ticket: Ticket,
     pub partition: PartitionId,
@@ -261,7 +262,7 @@ pub struct Pulled {
 }
 
 /// Pull this slice from all of these, and finish its groups.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct MergeSlice {
     pub ticket: Ticket,
     pub task: Task,
@@ -282,7 +283,7 @@ pub enum Merged<Rows = Bytes> {
 }
 
 /// Sort your copy of some rows, keep a cursor on them, and send the page that begins at an offset.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct OpenRows {
     pub ticket: Ticket,
     pub task: Task,
@@ -305,7 +306,7 @@ pub enum Share {
 }
 
 /// Send a cursor's next page, which must begin at this offset.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct NextRows {
     pub ticket: Ticket,
     pub offset: u64,
@@ -328,14 +329,26 @@ macro_rules! requests {
     )*};
 }
 
+macro_rules! scheduled {
+    ($($id:literal: $call:ty => $reply:ty,)*) => {$(
+        impl Call for $call {
+            type Reply = $reply;
+            const ID: u8 = $id;
+        }
+    )*};
+}
+
 requests! {
-    64: Fold => Option<Folded>,
-    65: Merge => Folded,
     66: Probe => Pulse,
-    67: DirectoryRefresh => Option<Values>,
     68: Strays => Bytes,
     69: Recall => Bytes,
     80: FetchSide => SidePage,
+}
+
+scheduled! {
+    64: Fold => Option<Folded>,
+    65: Merge => Folded,
+    67: DirectoryRefresh => Option<Values>,
     84: OpenRows => RowPage,
     85: NextRows => Option<RowPage>,
     90: SpillGroups => SpillMetadata,

@@ -32,7 +32,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tallyfold_host::{Backlog, Budget, Host};
+use tallyfold_host::{Budget, Host};
 use tallyfold_ledger::{Clause, Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
@@ -91,7 +91,6 @@ struct Shared {
     restorer: Packer,
     deltas: DeltaEncoder,
     budget: Budget,
-    backlog: Backlog,
     window: Window,
     stragglers: Budget,
     /// For the rows that open transactions have yet to stage.
@@ -137,6 +136,7 @@ impl Intake {
         bases: Option<DeltaBases>,
     ) -> Self {
         let unpacking = Budget::new(config.unpacked_bytes);
+        let budget = Budget::new(config.budget_bytes);
         let restored_bytes = 3 * config.unpacked_bytes.max(Config::USUAL_BATCH_BYTES);
         Self(Arc::new_cyclic(|this| Shared {
             this: this.clone(),
@@ -146,9 +146,8 @@ impl Intake {
             packer: Packer::new(host.clone(), config.unpacked_bytes, unpacking.clone()),
             restorer: Packer::new(host.clone(), restored_bytes, unpacking),
             deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes, bases),
-            budget: Budget::new(config.budget_bytes),
-            backlog: Backlog::default(),
-            window: Window::new(),
+            window: Window::new(host.clone(), budget.clone(), config.ledger_tick),
+            budget,
             stragglers: Budget::new(config.budget_bytes / 4),
             buffers: Budget::new(config.budget_bytes / 4),
             sql_producer: SqlProducer::new(net.me(), &host),
@@ -192,7 +191,7 @@ impl Intake {
         format: Format,
         body: Bytes,
     ) -> Result<Receipt> {
-        let Shared { config, ledger, budget, backlog, .. } = &*self.0;
+        let Shared { config, ledger, budget, .. } = &*self.0;
         if !(1..=LONGEST_PRODUCER_BYTES).contains(&batch.producer.len()) {
             let message = format!("a producer's name has 1 to {LONGEST_PRODUCER_BYTES} bytes");
             return Err(Error::new(Code::BadRequest, message));
@@ -202,10 +201,6 @@ impl Intake {
             return Err(Error::new(Code::TooLarge, message));
         }
         let _reservation = admit(budget, body.len())?;
-        let behind = || {
-            Error::new(Code::Overloaded, "earlier batches are still waiting; send this one again")
-        };
-        let _admitted = backlog.admit().ok_or_else(behind)?;
         tokio::select! {
             biased;
             verdict = self.decide(table, version, batch, clause, format, body) => verdict,
@@ -330,6 +325,7 @@ impl Intake {
         body: &Bytes,
     ) -> Result<Receipt> {
         let ledger = &self.0.ledger;
+        let permit = self.0.window.admit(table.id, &batch.producer)?;
         let is_replacement = matches!(clause, Some(Clause::Replaces(_)));
         let saved = if ledger.has_erased(table.id) {
             // The copies of a replay would put its erased rows on the disks again.
@@ -340,7 +336,6 @@ impl Intake {
         } else {
             None
         };
-        let permit = self.0.window.enter().await?;
         let (parcel, _reservation) = self.0.packer.pack(table, batch, format, body).await?;
         let receipt = match saved {
             None if table.watermark.is_above(parcel.zone_map.times) => return Err(too_old(table)),

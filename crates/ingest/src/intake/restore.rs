@@ -51,7 +51,7 @@ impl Intake {
         let _reservation = budget::admit(&self.0.budget, body.len())?;
         self.0.ledger.newest().await?;
         let table = self.0.ledger.catalog().table(table)?.clone();
-        let permit = self.0.window.enter().await?;
+        let permit = self.0.window.admit(table.id, &batch.producer)?;
         // Columns that were added after the batch would be filled with NULL, only to be left out again.
         let mut narrow = Table::clone(&table);
         narrow.spec.columns.truncate(columns.max(table.original_width()));

@@ -324,15 +324,18 @@ impl Shared {
         &self,
         mut copier: Copier<'_>,
         clause: Option<&Clause>,
-        permit: Option<Permit<'_>>,
+        mut permit: Option<Permit<'_>>,
     ) -> Result<Receipt> {
         let Copier { table, parcel, .. } = copier;
-        let mut copies = copier.copy().await?;
-        permit.into_iter().for_each(Permit::arrived);
+        let mut copies = match &mut permit {
+            Some(permit) => permit.copy(parcel, Box::pin(copier.copy())).await?,
+            None => copier.copy().await?,
+        };
         loop {
             match self.ledger.commit(copies.parts.clone(), clause.cloned()).await? {
                 Outcome::Saved(snapshot) => {
                     copies.attempts.iter().for_each(OpenAttempt::committed);
+                    permit.into_iter().for_each(Permit::committed);
                     if let Some(keys) = &parcel.keys {
                         self.note_visitors(table, &parcel.batch.producer, keys, &copier.shares)
                             .await;

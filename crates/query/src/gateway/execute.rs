@@ -99,6 +99,9 @@ impl Run<'_> {
             self.gateway.check_retained(fragment, &statistics.table, self.snapshot)?;
             self.tables.insert(fragment.table);
 
+            let admitting =
+                self.admitter.admit(&planned, &statistics, self.stats.work(), self.deadline);
+            let admission = admitting.await?;
             let actuals = self.stats.costs().profile.as_ref().map(|_| Vec::new());
             let mut execution = Execution {
                 run: self,
@@ -107,7 +110,10 @@ impl Run<'_> {
                 may_advance,
                 actuals,
             };
-            let outcome = execution.step(&planned.root).await;
+            let outcome = match admission {
+                Some(admission) => admission.run(execution.step(&planned.root)).await,
+                None => execution.step(&planned.root).await,
+            };
             let Execution { actuals, .. } = execution;
             if let Some(actuals) = actuals {
                 self.add_to_profile(fragment, &planned, &actuals)?;

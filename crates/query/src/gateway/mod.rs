@@ -1,6 +1,7 @@
 //! A gateway's side of a query: from SQL text to an answer that names its snapshot.
 
 mod access;
+mod admitter;
 mod cache;
 mod clock;
 mod ddl;
@@ -12,12 +13,12 @@ mod gathering;
 mod joins;
 mod names;
 mod own_writes;
-mod permits;
 mod planner;
 mod request;
 mod results;
 mod rounds;
 mod run;
+mod scans;
 mod session;
 mod shuffle;
 mod statement;
@@ -27,7 +28,7 @@ mod watermarks;
 
 use std::sync::{Arc, atomic::AtomicU32};
 
-use tallyfold_host::Host;
+use tallyfold_host::{Host, Queue};
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Error, Result, Snapshot, TableId};
 use tallyfold_net::Net;
@@ -36,12 +37,11 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::access::{authorize_step, check_renames};
 pub use self::own_writes::OwnRows;
-pub use self::permits::Permits;
 pub use self::request::{Answer, BegunRead, Missing, OnUnreachable, QueryRequest, Stats};
 pub use self::results::{CachedRows, EncodedRows};
 use self::{
     cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions,
-    results::ResultCache,
+    results::ResultCache, scans::Scans,
 };
 use crate::{
     Memory, QueryConfig,
@@ -60,7 +60,8 @@ struct Shared {
     ledger: Ledger,
     tree: Tree,
     planner: Arc<Planner>,
-    running: Permits,
+    running: Queue,
+    scans: Scans,
     directories: Directories,
     is_warm: watch::Sender<bool>,
     cache: Cache,
@@ -84,7 +85,8 @@ impl Gateway {
         let results_bytes = config.cache_budget_bytes / 4;
         let shared = Arc::new(Shared {
             origin: Origin { gateway: net.me(), incarnation: host.random().to_le_bytes() },
-            running: Permits::new(config.most_running),
+            running: Queue::new(config.most_running),
+            scans: Scans::new(host.clone(), config.most_running),
             directories: Directories::default(),
             is_warm: watch::Sender::new(false),
             results: ResultCache::new(results_bytes),

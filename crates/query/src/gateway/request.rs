@@ -10,6 +10,7 @@ use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use tallyfold_host::{Queue, Work};
 use tallyfold_ledger::{Dependencies, Step, Transaction};
 use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Result, Right, Rights, Snapshot, Table, ZoneMap,
@@ -87,6 +88,11 @@ impl QueryRequest {
     /// Its caller's token, unless that is an admin's. No other may take all of what clients share.
     pub fn rationed_token(&self) -> Option<u64> {
         self.token.filter(|_| self.rights.require(Right::Admin).is_err())
+    }
+
+    /// Those of some places that its caller may take.
+    pub(crate) fn half_of(&self, places: &Queue) -> Queue {
+        places.portion(self.rationed_token(), places.width().div_ceil(2))
     }
 
     /// Fails if it is part of a read-only transaction.
@@ -247,7 +253,7 @@ pub struct Missing {
 
 /// What a query has cost so far. Final once its rows have ended.
 #[derive(Clone, Debug, Default)]
-pub struct Stats(Arc<Mutex<Costs>>, QueryId);
+pub struct Stats(Arc<Mutex<Costs>>, QueryId, Work);
 
 #[derive(Debug, Default)]
 pub(crate) struct Costs {
@@ -270,8 +276,13 @@ impl Costs {
 }
 
 impl Stats {
-    pub(super) fn of(query: QueryId) -> Self {
-        Self(Arc::default(), query)
+    pub(super) fn of(query: QueryId, work: Work) -> Self {
+        Self(Arc::default(), query, work)
+    }
+
+    /// The query's turn, and the CPU time that it has had on all nodes.
+    pub fn work(&self) -> &Work {
+        &self.2
     }
 
     /// What the nodes' logs call the query.

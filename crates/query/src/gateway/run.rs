@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     Answer, Missing, OnUnreachable, QueryRequest, Shared, Stats,
+    admitter::Admitter,
     joins::{holding, join_statistics, small_side},
     session::Session,
     stream::PageReservation,
@@ -37,6 +38,7 @@ pub struct Run<'a> {
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
     pub stats: Stats,
+    pub admitter: Admitter<'a>,
     pub page_reservation: PageReservation,
     /// The partitions that a partial answer does without, in every fragment alike.
     pub left_out: BTreeSet<PartitionId>,
@@ -60,6 +62,7 @@ impl<'a> Run<'a> {
         newest: Snapshot,
         deadline: Instant,
         stats: Stats,
+        admitter: Admitter<'a>,
     ) -> Result<Self> {
         let snapshot = request.as_of.or(request.pinned).unwrap_or(newest);
         if newest < snapshot {
@@ -75,6 +78,7 @@ impl<'a> Run<'a> {
             on_unreachable: request.on_unreachable,
             deadline,
             stats,
+            admitter,
             page_reservation: PageReservation::new(&gateway.tree.memory, deadline),
             left_out: BTreeSet::new(),
             counted: BTreeSet::new(),
@@ -230,6 +234,7 @@ impl<'a> Run<'a> {
             OnUnreachable::Partial => self.left_out.extend(unreached.iter().map(|(at, _)| *at)),
             OnUnreachable::Wait => {
                 self.waiting_for = Some(error);
+                self.admitter.stand_aside();
                 tokio::time::sleep(RETRY).await;
             }
         }

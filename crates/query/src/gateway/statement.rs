@@ -4,6 +4,8 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tallyfold_host::{Class, Place, Work};
 use tallyfold_ledger::Transaction;
 use tallyfold_model::{Catalog, Code, Error, Result, Snapshot};
 use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
@@ -12,8 +14,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::{
     Answer, BegunRead, Gateway, OnUnreachable, QueryRequest, Shared, Stats,
     access::{authorize, authorize_query, check_renames},
+    admitter::Admitter,
     names::{check_bindings, check_names, plan_again},
-    permits::Permit,
     run::Run,
     session::Session,
 };
@@ -29,9 +31,11 @@ impl Gateway {
         let query = QueryId { gateway: self.0.origin.gateway, serial };
         let mut line = self.0.log.begin(query, "query", Some(&request.sql));
         let deadline = request.deadline();
+        let work = Work::current().unwrap_or_else(|| Work::new(Class::Lookup));
         let answering = async {
             loop {
-                let statement = Statement::begin(&self.0, &request, deadline, Stats::of(query));
+                let stats = Stats::of(query, work.clone());
+                let statement = Statement::begin(&self.0, &request, deadline, stats);
                 match statement.await?.answer().await {
                     // A change that commits by itself has lost to a rival, and is planned again.
                     Err(Error { code: Code::SerializationFailure, .. })
@@ -49,8 +53,9 @@ impl Gateway {
                 }
             }
         };
-        let answer = line.note(answering.await)?;
-        Ok(Answer { rows: answer.rows.map(move |rows| line.note(rows)).boxed(), ..answer })
+        let answer = line.note(work.run(answering.boxed()).await)?;
+        let rows = work.read(answer.rows).map(move |rows| line.note(rows));
+        Ok(Answer { rows: rows.boxed(), ..answer })
     }
 }
 
@@ -67,9 +72,12 @@ pub struct Statement<'a> {
     /// The oldest snapshot that it may be answered at. The catalog is that of this snapshot.
     pub required: Snapshot,
     pub now_micros: i64,
-    /// Its place among the running statements. One that the result cache answers needs none.
-    permit: Option<Permit>,
+    place: StatementPlace,
 }
+
+/// A statement's place among the running ones, or among those that scan. One that the result cache
+/// answers needs none.
+pub type StatementPlace = Arc<Mutex<Option<Place>>>;
 
 impl<'a> Statement<'a> {
     async fn begin(
@@ -81,8 +89,8 @@ impl<'a> Statement<'a> {
         let session: Session =
             request.session.as_deref().map_or(Ok(Session::default()), str::parse)?;
         // Only the places bound the memory of long texts, and the pile that grows in an outage.
-        let permit = (request.sql.len() > LONG_TEXT_BYTES || gateway.ledger.leader().is_none())
-            .then(|| gateway.running.try_take(request).ok_or_else(overloaded))
+        let place = (request.sql.len() > LONG_TEXT_BYTES || gateway.ledger.leader().is_none())
+            .then(|| request.half_of(&gateway.running).try_enter(1).ok_or_else(overloaded))
             .transpose()?;
         let arrival = gateway.clock.mark();
 
@@ -116,7 +124,7 @@ impl<'a> Statement<'a> {
             deadline,
             catalog,
             committed,
-            permit,
+            place: Arc::new(place.into()),
         })
     }
 
@@ -218,6 +226,10 @@ impl<'a> Statement<'a> {
 
     /// Answers a query from the tables, at the newest snapshot.
     pub async fn run(&mut self, query: &PlannedQuery) -> Result<Answer> {
+        // One that has had no need to be planned is asked again and again.
+        if self.place.lock().is_none() {
+            self.stats.work().set_turn(Class::Live);
+        }
         self.take_place().await?;
         self.gateway.ledger.news_sent().await;
         // A run's future is large, and a statement that the result cache answers need not carry it.
@@ -240,30 +252,32 @@ impl<'a> Statement<'a> {
         }
         let catalog = self.catalog.clone();
         let stats = self.stats.clone();
-        Run::new(self.gateway, self.request, catalog, self.newest(), self.deadline, stats)
+        let admitter = Admitter::new(self.gateway, self.request, self.place.clone());
+        Run::new(self.gateway, self.request, catalog, self.newest(), self.deadline, stats, admitter)
     }
 
     async fn take_place(&mut self) -> Result<()> {
-        if self.permit.is_none() {
+        if self.place.lock().is_none() {
             let until = self.deadline.min(Instant::now() + LONGEST_QUEUEING);
-            let permit = timeout_at(until, self.gateway.running.take(self.request)).await;
-            self.permit = Some(permit.ok().flatten().ok_or_else(overloaded)?);
+            let place =
+                timeout_at(until, self.request.half_of(&self.gateway.running).enter()).await;
+            *self.place.lock() = Some(place.map_err(|_| overloaded())?);
         }
         Ok(())
     }
 
     /// Lets others run while this statement waits for one of them.
     pub fn leave_place(&mut self) {
-        self.permit = None;
+        *self.place.lock() = None;
     }
 
     /// The statement keeps its place, and its deadline, until the last row has been taken.
     fn hand_over(&mut self, answer: Answer) -> Answer {
         let deadline = self.deadline;
-        let state = (answer.rows, self.permit.take(), self.request.too_late());
-        let rows = stream::try_unfold(state, move |(mut rows, permit, late)| async move {
+        let state = (answer.rows, self.place.lock().take(), self.request.too_late());
+        let rows = stream::try_unfold(state, move |(mut rows, place, late)| async move {
             let next = timeout_at(deadline, rows.try_next()).await.map_err(|_| late.clone())??;
-            Ok(next.map(|batch| (batch, (rows, permit, late))))
+            Ok(next.map(|batch| (batch, (rows, place, late))))
         });
         Answer { rows: rows.boxed(), ..answer }
     }

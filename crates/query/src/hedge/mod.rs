@@ -10,10 +10,10 @@ mod race;
 
 use std::{cmp::Reverse, pin::pin, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Layout, NodeId, Result, Shard};
-use tallyfold_net::{Net, Request};
+use tallyfold_net::Net;
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
@@ -25,6 +25,7 @@ use self::{
 };
 use crate::{
     messages::{Health, Probe, Pulse},
+    scheduled::{Call, Scheduled},
     tuning::hedge::{LONGEST_GAP, NO_TIMEOUT, OVERDUE, SHORT_SILENCE, SILENCE},
 };
 
@@ -91,7 +92,7 @@ impl Hedger {
     }
 
     /// The first reply from any of `nodes`, which are in order of preference, and who gave it.
-    pub async fn call<R: Request>(
+    pub async fn call<R: Call>(
         &self,
         nodes: &[NodeId],
         request: &R,
@@ -101,8 +102,10 @@ impl Hedger {
         let (mut calls, mut watches) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut race = Race::new(nodes.len(), probe.shard().is_some());
         let mut failure = Error::unavailable("no node holds it");
-        let ask =
-            |at: usize| async move { (at, self.net.call(nodes[at], request, NO_TIMEOUT).await) };
+        let ask = |at: usize| {
+            let request = Scheduled::new(request.clone(), &self.host);
+            self.net.call(nodes[at], &request, NO_TIMEOUT).map(move |outcome| (at, outcome))
+        };
         while !race.is_over() {
             while let Some(step) = race.next_step() {
                 match step {
@@ -118,7 +121,7 @@ impl Hedger {
                     Ok(reply) => {
                         self.doubts.heard(nodes[at]);
                         race.outrun_by(at).for_each(|(at, it)| self.doubts.note(nodes[at], probe, it));
-                        return Ok((nodes[at], reply));
+                        return Ok((nodes[at], reply.pay()));
                     }
                     Err(error) if !error.code.is_retryable() => return Err(error),
                     Err(error) => (at, error),

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use serde::Serialize;
 use tallyfold_host::Host;
 use tallyfold_model::{Code, Error, Layout, NodeId, PartitionId, Result, Shard, Snapshot};
-use tallyfold_net::{Net, Request};
+use tallyfold_net::Net;
 use tokio_util::sync::CancellationToken;
 
 use self::replies::Replies;
@@ -25,6 +25,7 @@ use crate::{
     messages::{Edge, Fold, Folded, Health, Merge, Piece, Probe, Task, Wording},
     partial::Partial,
     plan::Plan,
+    scheduled::Call,
     tuning::tree::{DELTA_FAN_IN_FACTOR, MERGERS_TRIED},
 };
 
@@ -175,7 +176,7 @@ impl Tree {
     }
 
     /// Asks a node that holds all of a shard through some snapshot.
-    pub async fn ask_holder<R: Request>(
+    pub async fn ask_holder<R: Call>(
         &self,
         layout: &Layout,
         shard: Shard,
@@ -194,7 +195,7 @@ impl Tree {
     }
 
     /// Asks the first of these nodes that answers.
-    pub async fn call<R: Request>(
+    pub async fn call<R: Call>(
         &self,
         nodes: &[NodeId],
         request: &R,

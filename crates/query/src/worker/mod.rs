@@ -59,6 +59,7 @@ use crate::{
     },
     plan::Plan,
     recent::Recent,
+    scheduled::serve_scheduled,
     tree::{Gathered, Tree},
     tuning::worker::{BUSY_AFTER, HOUSEKEEPING, MOST_PLANS, PLANS_BYTES, RECALL_TIMEOUT},
 };
@@ -123,33 +124,33 @@ impl Worker {
         host.spawn(worker.clone().keep_house());
         host.spawn(worker.clone().maintain_summaries());
         let [folder, merger, counter] = [(); 3].map(|()| worker.clone());
-        net.serve(move |_, request: Fold| {
+        serve_scheduled(&net, &host, move |request: Fold| {
             let mut line = folder.log.begin(request.task.query(), "fold", None);
             folder.clone().fold(request).map(move |folded| line.note(folded))
         });
-        net.serve(move |_, request: Merge| {
+        serve_scheduled(&net, &host, move |request: Merge| {
             let mut line = merger.log.begin(request.0.query(), "merge", None);
             merger.clone().merge(request).map(move |merged| line.note(merged))
         });
-        net.serve(move |_, request| counter.clone().directory_refresh(request));
+        serve_scheduled(&net, &host, move |request| counter.clone().directory_refresh(request));
         let [spiller, keeper, server, slicer] = [(); 4].map(|()| worker.clone());
-        net.serve(move |_, request: SpillGroups| {
+        serve_scheduled(&net, &host, move |request: SpillGroups| {
             let mut line = spiller.log.begin(request.1.query(), "park", None);
             spiller.clone().spill_groups(request).map(move |metadata| line.note(metadata))
         });
-        net.serve(move |_, request| {
+        serve_scheduled(&net, &host, move |request| {
             keeper.lot.keep(request);
             keeper.cursors.keep(request);
             std::future::ready(Ok(()))
         });
-        net.serve(move |_, request| server.clone().pull(request));
-        net.serve(move |_, request| slicer.clone().merge_slice(request));
+        serve_scheduled(&net, &host, move |request| server.clone().pull(request));
+        serve_scheduled(&net, &host, move |request| slicer.clone().merge_slice(request));
         let [opener, reader] = [(); 2].map(|()| worker.clone());
-        net.serve(move |_, request: OpenRows| {
+        serve_scheduled(&net, &host, move |request: OpenRows| {
             let mut line = opener.log.begin(request.task.query(), "sort", None);
             opener.clone().open_rows(request).map(move |page| line.note(page))
         });
-        net.serve(move |_, request| reader.clone().next_rows(request));
+        serve_scheduled(&net, &host, move |request| reader.clone().next_rows(request));
         net.serve(move |_, probe| std::future::ready(Ok(worker.pulse(probe))));
     }
 
@@ -191,14 +192,13 @@ impl Worker {
         self.running.try_acquire().map_err(|error| Error::new(Code::Overloaded, full(error)))
     }
 
-    /// One that may be declined is refused sooner: as soon as another replica would serve it better.
+    /// Its gateway has admitted it, so it is refused only if another replica would serve it better.
     fn admit_scan(&self, may_decline: bool) -> Result<Admitted<'_>> {
-        let behind =
-            || Error::new(Code::Overloaded, format!("{} is behind with its scans", self.net.me()));
         if may_decline && self.scans.oldest() >= BUSY_AFTER {
-            return Err(behind());
+            let behind = format!("{} is behind with its scans", self.net.me());
+            return Err(Error::new(Code::Overloaded, behind));
         }
-        self.scans.admit().ok_or_else(behind)
+        Ok(self.scans.track())
     }
 
     async fn reader(&self, shard: Shard, through: Snapshot, batches: u64) -> Result<ShardReader> {

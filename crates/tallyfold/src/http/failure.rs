@@ -8,6 +8,9 @@ use axum::{
 use serde_json::json;
 use tallyfold_model::{Code, Error};
 
+/// Every queue that refuses has given out further places by then.
+const RETRY_AFTER_S: &str = "1";
+
 pub struct Failure {
     status: StatusCode,
     error: Error,
@@ -62,7 +65,8 @@ impl IntoResponse for Failure {
             json!({"code": code.name(), "message": message, "retryable": code.is_retryable()});
         let challenge =
             (code == Code::Unauthenticated).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (self.status, challenge, Json(json!({"error": error}))).into_response()
+        let pause = (code == Code::Overloaded).then_some([(header::RETRY_AFTER, RETRY_AFTER_S)]);
+        (self.status, challenge, pause, Json(json!({"error": error}))).into_response()
     }
 }
 

@@ -19,13 +19,10 @@ use axum::{
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
-use tallyfold_host::{Budget, Reservation, Share};
+use tallyfold_host::{Budget, Place, Queue, Reservation, Share};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_net::Visitor;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::{Instant, timeout},
-};
+use tokio::time::{Instant, timeout};
 
 /// So much needs no space, so that large responses cannot shut out a batch's or a dashboard's.
 const FREE_BYTES: usize = 32 << 10;
@@ -41,15 +38,10 @@ const STALL: Duration = Duration::from_secs(5);
 pub struct OnlyRead;
 
 pub struct Replies {
-    listings: Semaphore,
+    listings: Queue,
     budget: Budget,
-    /// The half of each token that has responses.
-    halves: Mutex<BTreeMap<u64, Budget>>,
     unread: Arc<Mutex<Unread>>,
 }
-
-/// A response's part of its token's share, and of the whole budget.
-pub type Charge = (Option<Reservation>, Reservation);
 
 /// The pieces that connections have been handed, oldest first.
 #[derive(Default)]
@@ -60,20 +52,20 @@ struct Unread {
 
 impl Replies {
     pub fn within(memory_bytes: usize) -> Self {
-        let listings = Semaphore::new((memory_bytes / MEMORY_FOR_A_LISTING_BYTES).max(8));
+        let listings = Queue::new((memory_bytes / MEMORY_FOR_A_LISTING_BYTES).max(8));
         Self {
             listings,
             budget: Budget::new(Share::Replies.of(memory_bytes)),
-            halves: Mutex::default(),
             unread: Arc::default(),
         }
     }
 
     /// What is larger than a token's share, or than the budget, is given all of it.
-    fn claim(&self, bytes: usize, token: Option<u64>) -> Result<Charge> {
-        let of_token = token.map(|token| self.claim_of(token, bytes)).transpose()?;
-        let bytes = of_token.as_ref().map_or(bytes, Reservation::bytes);
-        Ok((of_token, self.budget.try_reserve(bytes).ok_or_else(|| self.refuse(None))?))
+    fn claim(&self, bytes: usize, token: Option<u64>) -> Result<Reservation> {
+        let half = self.budget.portion(token, self.budget.total_bytes() / 2);
+        let is_only_its_own_fault = || half.portion_bytes() + bytes > half.total_bytes();
+        half.try_reserve(bytes)
+            .ok_or_else(|| self.refuse(token.filter(|_| is_only_its_own_fault())))
     }
 
     /// What a stream holds besides [`STREAM_BYTES`] while it has a batch of this size in hand: the rows
@@ -82,26 +74,17 @@ impl Replies {
     /// It keeps what it `held` if that is enough, or a rival could take that and break its answer off.
     pub fn claim_rows(
         &self,
-        held: Option<Charge>,
+        held: Option<Reservation>,
         bytes: usize,
         token: Option<u64>,
-    ) -> Result<Option<Charge>> {
+    ) -> Result<Option<Reservation>> {
         let most_bytes = self.budget.total_bytes() / 2 - STREAM_BYTES;
         let bytes = (2 * bytes).saturating_sub(STREAM_BYTES).min(most_bytes);
-        if bytes <= held.as_ref().map_or(0, |(_, whole)| whole.bytes()) {
+        if bytes <= held.as_ref().map_or(0, Reservation::bytes) {
             return Ok(held);
         }
         drop(held);
         self.claim(bytes, token).map(Some)
-    }
-
-    fn claim_of(&self, token: u64, bytes: usize) -> Result<Reservation> {
-        let mut halves = self.halves.lock();
-        halves.retain(|_, half| half.reserved_bytes() > 0);
-        let new_half = || Budget::new(self.budget.total_bytes() / 2);
-        let reservation = halves.entry(token).or_insert_with(new_half).try_reserve(bytes);
-        drop(halves);
-        reservation.ok_or_else(|| self.refuse(Some(token)))
     }
 
     /// Sends away the clients that have stopped reading: those of one token, or all.
@@ -115,10 +98,9 @@ impl Replies {
     }
 
     /// A listing takes memory before it has a response, and is no statement, of which only so many run.
-    pub async fn permit_to_list(&self) -> Result<SemaphorePermit<'_>> {
-        let permit = timeout(STALL, self.listings.acquire()).await.ok().and_then(Result::ok);
-        permit
-            .ok_or_else(|| Error::new(Code::Overloaded, "this gateway is making too many listings"))
+    pub async fn permit_to_list(&self) -> Result<Place> {
+        let place = timeout(STALL, self.listings.enter()).await;
+        place.map_err(|_| Error::new(Code::Overloaded, "this gateway is making too many listings"))
     }
 
     /// `token` is the one whose share it takes, if any.
@@ -140,7 +122,7 @@ impl Replies {
 
 struct Held {
     body: Body,
-    charge: Arc<Charge>,
+    charge: Arc<Reservation>,
     unread: Arc<Mutex<Unread>>,
     visitor: Visitor,
 }
@@ -150,7 +132,7 @@ struct Piece {
     bytes: Bytes,
     serial: u64,
     unread: Arc<Mutex<Unread>>,
-    _charge: Arc<Charge>,
+    _charge: Arc<Reservation>,
 }
 
 impl Held {

@@ -32,6 +32,8 @@ pub struct CachedPartial {
     pub takes_deltas: bool,
     /// Whether the fragments that it was made for are being asked again and again.
     pub is_popular: bool,
+    /// Whether a refresh is under way.
+    pub is_refreshing: bool,
     /// Whether its last refresh met an error in the rows, or too many groups.
     pub has_failed: bool,
     /// The partitions that did not answer its last refresh.
@@ -49,6 +51,7 @@ impl CachedPartial {
             sheet: None,
             takes_deltas: false,
             is_popular: false,
+            is_refreshing: false,
             has_failed: false,
             lacking: Vec::new(),
             history: None,
@@ -140,9 +143,9 @@ impl Entry {
     }
 
     pub(super) fn describe(&self, now: Instant) -> CachedPartial {
-        let State { partial, usage, .. } = &*self.state.lock();
+        let State { partial, usage, refresher, .. } = &*self.state.lock();
         let is_popular = usage.reads > 1 && now - usage.last_own_read < POPULAR_FOR;
-        CachedPartial { is_popular, ..partial.clone() }
+        CachedPartial { is_popular, is_refreshing: refresher.is_none(), ..partial.clone() }
     }
 
     pub(super) fn usage(&self) -> Usage {

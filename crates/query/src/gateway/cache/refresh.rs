@@ -168,7 +168,7 @@ impl Refresher {
         let began = Instant::now();
         let outcome = tokio::select! {
             biased;
-            outcome = refresh => outcome,
+            outcome = request.stats.work().run(refresh) => outcome,
             never = watch => never,
         };
         // The workers may only be slow, so the next refresh has twice as long as this one took.

@@ -206,7 +206,7 @@ impl Directory {
         // Millions of fingerprints expand when they are decoded, so only a few such lists are at
         // once.
         let _permit = match values.fingerprints.len() > LARGE_DIRECTORY_REFRESH_BYTES {
-            true => Some(tree.memory.serving.take().await),
+            true => Some(tree.memory.serving.enter().await),
             false => None,
         };
         let note = move || {

@@ -125,6 +125,23 @@ impl Statistics {
         shards.filter(|shard| region.meets(&shard.zone_map))
     }
 
+    /// Whether a step reads its rows from the beginning, and not only those that a partial lacks.
+    pub fn reads_anew(&self, step: &Step) -> bool {
+        match step {
+            Step::ReadPartial(definition)
+            | Step::ReadRounds(definition, _)
+            | Step::ExtendPartial(definition, _)
+            | Step::ProjectPartial { definition, .. } => {
+                let cached = self.cached_as(&definition.key);
+                cached.is_none_or(|cached| cached.sheet.is_none() && !cached.is_refreshing)
+            }
+            // The later parts are the edges of a window, which are short.
+            Step::Union(parts) => parts.first().is_some_and(|first| self.reads_anew(first)),
+            Step::Fallback(first, _) => self.reads_anew(first),
+            _ => true,
+        }
+    }
+
     fn latest_row_time(&self) -> Option<i64> {
         self.shards.iter().filter_map(|shard| Some(shard.zone_map.times?.last)).max()
     }

@@ -10,6 +10,7 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_codec::Reader;
+use tallyfold_host::Work;
 use tallyfold_model::{Code, Error, NodeId, Result};
 use tokio::{
     sync::oneshot,
@@ -80,7 +81,7 @@ impl Outflow {
         let (ahead, is_spread) = match self.encoded_bytes {
             0 => (1, true),
             _ if self.pulled_bytes as f64 > 2.0 * row_bytes => (AHEAD_SPREAD, true),
-            _ => (AHEAD_HERE.min(tree.memory.merging.count()), false),
+            _ => (AHEAD_HERE.min(tree.memory.merging.width()), false),
         };
         while self.under_way.len() < ahead
             && let Some((nth, slice)) = self.waiting.next()
@@ -111,7 +112,7 @@ impl Outflow {
     fn start(&mut self, slice: Slice, merger: Option<usize>) {
         let (mut done, outcome) = oneshot::channel();
         let (shuffle, deadline) = (self.shuffle.clone(), self.deadline);
-        self.shuffle.gateway.tree.host.spawn(async move {
+        self.shuffle.gateway.tree.host.spawn(Work::inherit(async move {
             let work = AssertUnwindSafe(shuffle.finish(slice, merger)).catch_unwind();
             let outcome = tokio::select! {
                 biased;
@@ -123,7 +124,7 @@ impl Outflow {
                 Ok(Err(_)) => Err(Error::met_a_bug()),
                 Err(_) => Err(Error::new(Code::Timeout, "the rows were not all ready in time")),
             }));
-        });
+        }));
         self.under_way.push_back(outcome);
     }
 }

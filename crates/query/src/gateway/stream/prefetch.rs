@@ -6,7 +6,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use tallyfold_host::Host;
+use tallyfold_host::{Host, Work};
 use tallyfold_model::{Code, Error, Result};
 use tokio::{
     sync::mpsc,
@@ -22,7 +22,7 @@ pub fn prefetched<T: Send + 'static>(
 ) -> BoxStream<'static, Result<T>> {
     // The end is sent too, so that a task which is cut short does not look like one that has ended.
     let (sender, receiver) = mpsc::channel::<Result<Option<T>>>(1);
-    host.spawn(async move {
+    host.spawn(Work::inherit(async move {
         let pump = async {
             while let Ok(place) = sender.reserve().await {
                 let next = AssertUnwindSafe(items.try_next()).catch_unwind().await;
@@ -39,7 +39,7 @@ pub fn prefetched<T: Send + 'static>(
             () = sender.closed() => {}
             _ = timeout_at(deadline, pump) => {}
         }
-    });
+    }));
     let cut_short = move || match Instant::now() < deadline {
         true => Error::unavailable("this node is stopping"),
         false => Error::new(Code::Timeout, "the rows were not all ready in time"),

@@ -213,7 +213,7 @@ impl Source {
         let tree = &gateway.tree;
         let mut permit = None;
         if self.was_last_empty && self.cursor.is_some() {
-            permit = Some(tree.memory.receiving.take().await);
+            permit = Some(tree.memory.receiving.enter().await);
         }
         let RowPage { rows, is_last, .. } = match self.read_cursor(received_rows).await? {
             Some(page) => page,

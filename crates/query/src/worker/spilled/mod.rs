@@ -123,7 +123,7 @@ impl Worker {
             let message = format!("{} keeps too many large results", self.net.me());
             return Err(Error::new(Code::Overloaded, message));
         }
-        let _permit = self.tree.memory.spilling.take().await;
+        let _permit = self.tree.memory.spilling.enter().await;
         let runs = self.no_runs().await?;
         let (coverage, run_bytes) = (piece.coverage(), config.slice_bytes * SLICES_PER_RUN);
         let group_memory =
@@ -191,7 +191,7 @@ impl Worker {
         let (Pull { ticket, partition, slice }, memory) = (pull, self.tree.memory.clone());
         let lost = || Error::unavailable(format!("{} has lost what it spilled", self.net.me()));
         let spilled = self.lot.get(ticket, partition).ok_or_else(lost)?;
-        let _permit = self.tree.memory.serving.take().await;
+        let _permit = self.tree.memory.serving.enter().await;
         let bytes = spilled.runs.read().bytes().min(self.tree.config.slice_bytes);
         let serve = self.tree.shuffle_step(bytes, move || {
             let cells = spilled.runs.read().read(&spilled.export.folder, &slice, &memory)?;

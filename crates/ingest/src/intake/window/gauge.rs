@@ -1,0 +1,88 @@
+//! A window that finds its own width.
+//!
+//! Nobody knows that beforehand. But if even the *quickest* batch of a period was much slower than batches
+//! can be, all of them stood in some queue, and the window narrows. A large batch or a frozen worker does
+//! not have that effect, since others still go through quickly.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tallyfold_host::{Place, Queue, Turn};
+use tokio::time::Instant;
+
+pub const WIDEST: usize = 1024;
+/// A period lasts at least this long, and until a batch that began in it has ended.
+const PERIOD: Duration = Duration::from_millis(100);
+/// For so long after it has narrowed, it widens by small steps.
+const CAUTION: Duration = Duration::from_secs(2);
+/// The best time is forgotten at this pace, in case disks or links have slowed for good.
+const FORGETTING: u32 = 2000;
+/// A batch is allowed the time that its bytes take at this speed, so that a large one is not taken for late.
+const BYTES_PER_SECOND: f64 = 4e6;
+
+pub struct Gauge {
+    pub places: Queue,
+    narrowest: usize,
+    idle_width: usize,
+    slack: Duration,
+    readings: Mutex<Readings>,
+}
+
+struct Readings {
+    best: Duration,
+    narrowed: Option<Instant>,
+    period: Instant,
+    /// Of this period, less the allowance for its bytes.
+    quickest: Duration,
+    /// The most batches that have held a place or waited for one in this period.
+    most_in_demand: usize,
+}
+
+impl Gauge {
+    /// It is wider than `idle_width` only while batches need that, so a storm finds it no wider.
+    /// `slack` is the time in queues that is put up with.
+    pub fn new(narrowest: usize, idle_width: usize, slack: Duration) -> Self {
+        let (best, quickest, period) = (Duration::MAX, Duration::MAX, Instant::now());
+        let readings =
+            Readings { best, narrowed: None, period, quickest, most_in_demand: 0 }.into();
+        Self { places: Queue::new(idle_width), narrowest, idle_width, slack, readings }
+    }
+
+    /// Waits for a place, in turns with the other flows.
+    pub async fn enter(&self, flow: u64, turn: Turn, patience: Duration) -> Option<Place> {
+        self.places.portion(Some(flow), usize::MAX).enter_within(turn.into(), patience).await
+    }
+
+    /// Notes that a batch of this size has come through.
+    pub fn note(&self, began: Instant, bytes: usize) {
+        let (took, in_demand) = (began.elapsed(), self.places.taken() + self.places.wanted());
+        let allowance = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+        let readings = &mut *self.readings.lock();
+        readings.best = readings.best.min(took);
+        readings.quickest = readings.quickest.min(took.saturating_sub(allowance));
+        readings.most_in_demand = readings.most_in_demand.max(in_demand);
+        if readings.period.elapsed() >= PERIOD && began >= readings.period {
+            self.end_period(readings);
+        }
+    }
+
+    fn end_period(&self, readings: &mut Readings) {
+        let Readings { best, narrowed, period, quickest, most_in_demand } = *readings;
+        let width = self.places.width();
+        let is_queueing = quickest > best + self.slack;
+        let wanted = match is_queueing {
+            true => width.min(most_in_demand) * 2 / 3,
+            false if narrowed.is_some_and(|at| at.elapsed() < CAUTION) => width + width.div_ceil(8),
+            false => width + width.div_ceil(2),
+        };
+        let widest = (2 * most_in_demand).min(WIDEST).max(self.idle_width);
+        self.places.set_width(wanted.clamp(self.narrowest, widest));
+        *readings = Readings {
+            best: best + period.elapsed() / FORGETTING,
+            narrowed: is_queueing.then(Instant::now).or(narrowed),
+            period: Instant::now(),
+            quickest: Duration::MAX,
+            most_in_demand: 0,
+        };
+    }
+}
