@@ -77,12 +77,12 @@ def arrow_stream(rows):
 
 
 @contextmanager
-def running(folder, nodes, base_port):
+def running(folder, nodes, base_port, *flags):
     def command(*words):
         subprocess.run([BINARY, "cluster", *words, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
 
     try:
-        command("up", "--nodes", str(nodes), "--sites", "3", "--base-port", str(base_port))
+        command("up", "--nodes", str(nodes), "--sites", "3", "--base-port", str(base_port), *flags)
         yield Cluster(folder)
     finally:
         command("down")
