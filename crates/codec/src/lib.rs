@@ -40,7 +40,7 @@ pub use delta::{DeltaContext, Labels};
 pub use digest::digest;
 pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
-pub use scan::{Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
+pub use scan::{Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
 pub use series::SeriesDictionary;
 pub use uniform::is_uniform;
 

@@ -60,6 +60,8 @@ pub struct GroupPlan {
     pub selection: Arc<Selection>,
     /// The same keys and arguments one by one, for tiles.
     pub inputs: Vec<Expression>,
+    /// For each state, its [`crate::fold::Need::ranked_columns`].
+    pub ranked_columns: Vec<Option<[usize; 2]>>,
     pub sets: GroupingSets,
     /// If there are grouping sets, the folds of a tile that make them.
     pub passes: Vec<Pass>,
@@ -127,6 +129,11 @@ impl Plan {
                 let mut groups = GroupPlan {
                     pushdown: pushdown.transpose()?,
                     rounds: None,
+                    ranked_columns: grouping
+                        .needs
+                        .iter()
+                        .map(|it| it.ranked_columns(&schema))
+                        .collect(),
                     grouping,
                     types,
                     selection: selection.clone(),

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use arrow::{array::RecordBatch, datatypes::Schema};
 use futures::{TryStreamExt, stream::BoxStream};
+use tallyfold_codec::{Best, Expression};
 use tallyfold_model::{Result, TableSpec};
-use tallyfold_sql::{Planner, RowStream, SandboxedPass};
+use tallyfold_sql::{Planner, RankFunction, RowStream, SandboxedPass};
 
 use crate::{
-    fold::identifying_column,
+    fold::{expression, identifying_column},
     sort::{Page, RowFormat, SortedRows, Sorter},
     tree::Tree,
 };
@@ -27,6 +28,9 @@ pub struct StreamPlan {
     pub is_ordered: bool,
     /// Whether each row is a part of one that was confirmed, and so must be sent whatever its size.
     pub is_as_stored: bool,
+    /// If only the first rows of each key are wanted, and a column of the table ranks them first: the
+    /// keys, and the rows of each that may be wanted.
+    pub best: Option<(Vec<Expression>, Best)>,
 }
 
 impl StreamPlan {
@@ -54,6 +58,7 @@ impl StreamPlan {
             partition_columns: stream.partition_columns.iter().filter_map(stored).collect(),
             is_ordered: !stream.order.is_empty() || stream.top.is_some(),
             is_as_stored: stream.is_as_stored(),
+            best: best_rows(planner, rows, stream)?,
         })
     }
 
@@ -98,4 +103,25 @@ impl StreamPlan {
             sorted = output.into_rows(&tree.host, format.clone());
         }
     }
+}
+
+fn best_rows(
+    planner: &Planner,
+    rows: &Schema,
+    stream: &RowStream,
+) -> Result<Option<(Vec<Expression>, Best)>> {
+    let top = stream.top.filter(|top| stream.passes.is_empty() && top.limit > 0);
+    // A dense rank counts values, of which any number of rows may have the same.
+    let Some(top) = top.filter(|top| top.limit == 1 || top.ranking != RankFunction::DenseRank)
+    else {
+        return Ok(None);
+    };
+    let (keys, order) = stream.order.split_at(top.keys);
+    let best = order.first().and_then(|&(at, options)| {
+        let column = rows.index_of(&stream.columns[at].try_as_col()?.name).ok()?;
+        Some(Best { column, is_descending: options.descending, rows: top.limit })
+    });
+    let Some(best) = best else { return Ok(None) };
+    let keys = keys.iter().map(|&(at, _)| expression(planner, rows, &stream.columns[at]));
+    Ok(Some((keys.collect::<Result<_>>()?, best)))
 }

@@ -52,6 +52,7 @@ mod lists;
 mod lookup;
 mod names;
 mod parameters;
+mod parts;
 mod peers;
 mod pipeline;
 mod plain_view;
@@ -97,10 +98,11 @@ pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
 pub use insert::{Insert, InsertSource, encode_rows, listed_columns, table_to_write};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use lookup::{
-    ExpressionParts, SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide,
-    is_several_matches, may_match_several, sides_of,
+    SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide, is_several_matches,
+    looked_up_bytes, may_match_several, sides_of,
 };
 pub use names::table_of;
+pub use parts::{ExpressionParts, affine_columns};
 pub use planner::Planner;
 pub use program::Program;
 pub use pushdown::GroupPushdown;

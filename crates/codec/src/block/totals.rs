@@ -16,7 +16,7 @@ use super::{
 use crate::{Reader, Writer};
 
 /// Values below 2 to this power are summed in 64 bits, and their squares in 128.
-const SUMMABLE_BITS: u32 = 63 - MOST_BLOCK_ROWS.ilog2();
+pub const SUMMABLE_BITS: u32 = 63 - MOST_BLOCK_ROWS.ilog2();
 /// Values below 2 to this power have their squares summed in 64 bits as well.
 const SMALL_BITS: u32 = SUMMABLE_BITS / 2;
 /// Sets with fewer rows than this on average have no stored totals, which would outweigh them.
@@ -159,6 +159,17 @@ impl Totals {
         if let Some(squares) = self.squares.get_mut(set) {
             *squares = squares.wrapping_sub(square(value));
         }
+    }
+
+    /// The totals of each set together with the matching one of some others.
+    pub(crate) fn joined(mut self, other: Self) -> Self {
+        let sets = self.counts.len() as u32;
+        self.counts.extend(other.counts);
+        self.sums.extend(other.sums);
+        self.squares.extend(other.squares);
+        self.least.extend(other.least);
+        self.greatest.extend(other.greatest);
+        self.merged(&Vec::from_iter((0..sets).chain(0..sets)), sets as usize)
     }
 
     /// The totals of some of the sets.

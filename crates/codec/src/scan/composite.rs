@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use tallyfold_model::Result;
+use tallyfold_model::{Code, Result};
 
 use super::{Codes, Evaluated, Expression, expression::Function};
 
@@ -16,6 +16,20 @@ pub(super) struct Composite {
 }
 
 impl Composite {
+    /// Its values, from those that `evaluate` gives for its parts. It is `None` if a part fails on some
+    /// value, for the whole may not need that part there, as in an arm of a `CASE`.
+    pub fn evaluate(
+        &self,
+        count: usize,
+        evaluate: impl Fn(&Expression) -> Result<Evaluated>,
+    ) -> Result<Option<Evaluated>> {
+        match self.parts.iter().map(evaluate).collect() {
+            Ok(parts) => self.combine(parts, count).map(Some),
+            Err(error) if matches!(error.code, Code::BadValue | Code::Overflow) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Its values, from those of its parts. Where these have few combinations, each is computed once.
     pub fn combine(&self, parts: Vec<Evaluated>, count: usize) -> Result<Evaluated> {
         let combinations = parts.iter().try_fold(1usize, |product, part| match part.codes {
@@ -26,6 +40,11 @@ impl Composite {
         let Some(combinations) = combinations.filter(|&it| it <= count) else {
             return (self.function)(arrays(parts)?, count);
         };
+        if combinations == 1 {
+            let only = parts.iter().map(|part| part.pick(&[0])).collect();
+            let values = (self.function)(arrays(only)?, 1)?.into_array()?;
+            return Ok(Evaluated { values, codes: Codes::Same, count });
+        }
         let mut codes = vec![0; count];
         for part in &parts {
             if let Codes::Each(own) = &part.codes {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyfold_model::Result;
 
-use super::{Evaluated, Expression, expression::Operand, mask::Holes};
+use super::{Evaluated, Expression, mask::Holes, stretch::Stretch};
 use crate::{
     block::{Axis, Level, TileReader, Total, Totals},
     lazy::Rows,
@@ -13,6 +13,8 @@ use crate::{
 /// Some series or some ticks. Each entry stands for at least one row.
 pub struct Entries {
     pub(super) tile: Arc<TileReader>,
+    /// All their rows lie in it.
+    pub(super) stretch: Arc<Stretch>,
     pub(super) axis: Axis,
     /// Each entry's series or tick.
     pub(super) places: Vec<u32>,
@@ -32,7 +34,7 @@ impl Entries {
     /// Whether an expression has one value for all the rows of an entry.
     pub fn can_evaluate(&self, expression: &Expression) -> bool {
         matches!(
-            (expression.level(&self.tile.block.head.levels), self.axis),
+            (self.stretch.level(&self.tile, expression), self.axis),
             (Level::Constant, _) | (Level::Series, Axis::Series) | (Level::Tick, Axis::Tick)
         )
     }
@@ -40,7 +42,7 @@ impl Entries {
     /// An expression's value for each entry. It must be one that they [can evaluate](Self::can_evaluate).
     pub fn evaluate(&self, expression: &Expression) -> Result<Evaluated> {
         assert!(self.can_evaluate(expression), "{expression:?} varies within an entry");
-        evaluate_coarse(&self.tile, expression, self.picks(), self.places.len())
+        self.stretch.evaluate(&self.tile, expression, self.picks(), self.places.len())
     }
 
     /// The stored totals of a column for each entry, if there are such.
@@ -51,6 +53,11 @@ impl Entries {
         self.holes.subtracted(&self.tile, (column, wanted), stored)
     }
 
+    /// The totals of an expression for each entry, if they follow from stored ones.
+    pub fn totals_of(&self, expression: &Expression, wanted: Total) -> Result<Option<Arc<Totals>>> {
+        self.totals_from(expression, wanted, |column| Ok(self.stored_totals(column, wanted)))
+    }
+
     /// The entries' places, unless they are all that the tile has.
     fn picks(&self) -> Rows<'_> {
         let all = match self.axis {
@@ -59,18 +66,4 @@ impl Entries {
         };
         (!self.are_whole || self.places.len() < all).then_some(&self.places)
     }
-}
-
-/// Evaluates an expression that is not of the rows' level, for some of its series or ticks.
-pub(super) fn evaluate_coarse(
-    tile: &TileReader,
-    expression: &Expression,
-    places: Rows,
-    count: usize,
-) -> Result<Evaluated> {
-    let operands = expression.columns().iter().map(|&column| {
-        let is_constant = tile.level(column) == Level::Constant;
-        Ok(Operand { values: tile.column(column)?, is_constant })
-    });
-    expression.evaluate(&operands.collect::<Result<Vec<_>>>()?, places, count)
 }

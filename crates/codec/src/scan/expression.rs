@@ -1,17 +1,20 @@
 //! A scalar expression, and its values in dictionary form.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::{fmt, ops::Range, slice, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, UInt32Array},
     compute::take,
     datatypes::DataType,
+    row::{RowConverter, SortField},
 };
+use hashbrown::HashMap;
 use tallyfold_model::{Code, Error, Result};
 
 use super::{Buckets, composite::Composite};
 use crate::{
     block::Level,
+    is_uniform,
     lazy::Rows,
     unpacked::{Dictionary, Unpacked},
 };
@@ -38,6 +41,7 @@ pub struct Expression {
     pub(super) buckets: Option<Buckets>,
     /// The same function, if it can be computed from parts.
     pub(super) composite: Option<Arc<Composite>>,
+    affine_in: Vec<usize>,
     shared_bytes: Option<Arc<dyn Fn() -> usize + Send + Sync>>,
 }
 
@@ -56,12 +60,17 @@ pub(super) struct Operand<'a> {
 impl Expression {
     /// The column at this position of the table.
     pub fn column(column: usize) -> Self {
+        Self::of(vec![column], None)
+    }
+
+    fn of(columns: Vec<usize>, function: Option<Arc<Function>>) -> Self {
         Self {
-            columns: vec![column],
-            function: None,
+            columns,
+            function,
             is_volatile: false,
             buckets: None,
             composite: None,
+            affine_in: Vec::new(),
             shared_bytes: None,
         }
     }
@@ -81,36 +90,23 @@ impl Expression {
         columns: Vec<usize>,
         function: impl Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync + 'static,
     ) -> Self {
-        Self {
-            columns,
-            function: Some(Arc::new(function)),
-            is_volatile: false,
-            buckets: None,
-            composite: None,
-            shared_bytes: None,
-        }
+        Self::of(columns, Some(Arc::new(function)))
     }
 
-    /// A function of other expressions, none of which is volatile.
+    /// The same expression, which is also this function of some others. None of those is volatile.
     pub fn composed(
+        self,
         parts: Vec<Self>,
         function: impl Fn(Vec<ArrayRef>, usize) -> Result<Evaluated> + Send + Sync + 'static,
     ) -> Self {
-        let mut columns =
-            Vec::from_iter(parts.iter().flat_map(|part| part.columns.iter().copied()));
-        columns.sort_unstable();
-        columns.dedup();
-        let composite = Arc::new(Composite { parts, function: Arc::new(function) });
-        let whole = composite.clone();
-        let from_columns = Self::coded(columns.clone(), move |values, count| {
-            let value = |column: &usize| values[columns.partition_point(|it| it < column)].clone();
-            let parts = whole
-                .parts
-                .iter()
-                .map(|it| it.apply_coded(it.columns.iter().map(value).collect(), count));
-            whole.combine(parts.collect::<Result<_>>()?, count)
-        });
-        Self { composite: Some(composite), ..from_columns }
+        let composite = Composite { parts, function: Arc::new(function) };
+        Self { composite: Some(Arc::new(composite)), ..self }
+    }
+
+    /// The same expression, which is known to be a·x + b in each of these columns, as is each of its steps.
+    /// Whether it is NULL may depend on its other columns and on whether x is, and on nothing else.
+    pub fn affine_in(self, columns: Vec<usize>) -> Self {
+        Self { affine_in: columns, ..self }
     }
 
     /// The same expression, computed anew for each row.
@@ -158,6 +154,24 @@ impl Expression {
         let is_short = matches!(evaluated.codes, Codes::Own) && evaluated.values.len() != count;
         assert!(!is_short, "an expression gives one value for each row");
         Ok(evaluated)
+    }
+
+    /// Whether the two are copies of one expression.
+    pub(super) fn is(&self, other: &Self) -> bool {
+        let address = |it: &Self| it.function.as_ref().map(|it| Arc::as_ptr(it).addr());
+        address(self) == address(other) && self.columns == other.columns
+    }
+
+    /// A column that it is [affine in](Self::affine_in), if each part either is coarse or reads only that.
+    pub(super) fn affine_column(&self, is_coarse: impl Fn(&Self) -> bool) -> Option<usize> {
+        self.affine_in.iter().copied().find(|&column| self.varies_only_by(column, &is_coarse))
+    }
+
+    fn varies_only_by(&self, column: usize, is_coarse: &impl Fn(&Self) -> bool) -> bool {
+        let is_fit = |part: &Self| part.varies_only_by(column, is_coarse);
+        is_coarse(self)
+            || self.columns == [column]
+            || self.composite.as_ref().is_some_and(|it| it.parts.iter().all(is_fit))
     }
 
     pub(super) fn level(&self, levels: &[Level]) -> Level {
@@ -272,6 +286,22 @@ impl Evaluated {
             codes: Codes::Each(codes),
             count: self.count,
         })
+    }
+
+    /// The same with one code for each distinct value, unless its type has no order.
+    pub(super) fn without_repeats(&self) -> Option<Self> {
+        if self.values.len() == 1 || is_uniform(&self.values) {
+            return Some(Self { values: self.values.slice(0, 1), codes: Codes::Same, ..*self });
+        }
+        let converter = RowConverter::new(vec![SortField::new(self.values.data_type().clone())]);
+        let rows = converter.ok()?.convert_columns(slice::from_ref(&self.values)).ok()?;
+        let mut firsts = HashMap::new();
+        let first_of =
+            Vec::from_iter(rows.iter().zip(0..).map(|(row, at)| *firsts.entry(row).or_insert(at)));
+        let codes = (0..self.count).map(|entry| first_of[self.code(entry) as usize]).collect();
+        Self { values: self.values.clone(), codes: Codes::Each(codes), ..*self }
+            .without_unused()
+            .ok()
     }
 
     /// How many entries' values may be written out at once, if that is not all of them.

@@ -93,7 +93,8 @@ impl Mask {
             self.within(start..end)
                 .for_each(|it| runs.push(series, it.start - start..it.end - start));
         }
-        let entries = Slice::new(tile.clone(), runs.clone(), None, &[])?.ticks()?.to_vec();
+        let entries =
+            Slice::new(tile.clone(), runs.clone(), None, Arc::default())?.ticks()?.to_vec();
         for &tick in &entries {
             lengths[tick as usize] = lengths[tick as usize].saturating_sub(1);
         }
@@ -123,7 +124,7 @@ impl Holes {
             return Some(stored);
         }
         (wanted != Total::Bounds).then_some(())?;
-        let lost = Slice::new(tile.clone(), self.runs.clone(), None, &[]).ok()?;
+        let lost = Slice::new(tile.clone(), self.runs.clone(), None, Arc::default()).ok()?;
         let (values, nulls) = lost.integers(column).ok()??;
         let mut totals = Arc::unwrap_or_clone(stored);
         for (row, (&entry, &value)) in self.entries.iter().zip(values).enumerate() {

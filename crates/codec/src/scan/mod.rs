@@ -3,8 +3,11 @@
 //! A [`Condition`] on a series' attributes is decided once for each series, and one on time once for
 //! each tick. What passes is a [`Tile`]: runs of rows that have not been decoded yet. Its reader takes
 //! it as [`Entries`], which stand for whole runs and have stored totals, or as [`Slice`]s of rows.
-//! An [`Expression`] over a column with few values is computed once for each value.
+//! An [`Expression`] over a column with few values is computed once for each value, and one of several
+//! columns [from its parts](composite). A tile is [cut](stretch) where those that depend on time change.
 
+mod affine;
+mod best;
 mod buckets;
 mod cells;
 mod composite;
@@ -15,8 +18,10 @@ mod mask;
 mod passing;
 mod runs;
 mod slice;
+mod stretch;
 mod tile;
 
+pub use best::Best;
 pub use buckets::Buckets;
 pub use condition::Condition;
 pub use entries::Entries;

@@ -9,13 +9,14 @@ use arrow::{
 use tallyfold_model::Result;
 
 use super::{
-    Condition, Entries, Evaluated, Expression,
+    Codes, Condition, Entries, Evaluated, Expression,
+    best::Picked,
     condition::truths,
-    entries::evaluate_coarse,
     expression::Operand,
     mask::{Cut, Holes, Mask},
     passing::{Passed, bitmap_of, bitmap_within},
     runs::Runs,
+    stretch::Stretch,
 };
 use crate::{
     block::{Axis, Level, TileReader, Total, Totals},
@@ -26,6 +27,8 @@ use crate::{
 const WORK_PER_ENTRY: usize = 8;
 /// So many integers leave most of the CPU's first cache to whoever takes them.
 const PIECE_ROWS: usize = 1024;
+/// Finding the ticks that have equal values costs as much for each as this many rows do.
+const ROWS_WORTH_A_TICK: usize = 32;
 
 /// Some rows that meet all of a scan's conditions, series after series.
 pub struct Slice {
@@ -47,20 +50,32 @@ impl Slice {
         tile: Arc<TileReader>,
         runs: Runs,
         mask: Option<&Mask>,
-        conditions: &[Condition],
+        stretch: Arc<Stretch>,
     ) -> Result<Self> {
         let are_whole = runs.skipped.is_none();
-        let Cut { kept: runs, series: places, counts, holes } = match mask {
+        let Cut { kept: runs, series: mut places, mut counts, holes } = match mask {
             Some(mask) => mask.cut(&tile, &runs)?,
             None => {
                 let (series, counts) = (runs.series.clone(), runs.lengths.clone());
                 Cut { kept: runs, series, counts, holes: Holes::default() }
             }
         };
+        if !are_whole {
+            join_neighbours(&mut places, &mut counts);
+        }
+        let axis = Axis::Series;
+        let entries =
+            Entries { tile, stretch: stretch.clone(), axis, places, counts, are_whole, holes };
+        let mut slice = Self::of(entries, runs);
+        stretch.conditions.iter().try_for_each(|condition| slice.filter(condition))?;
+        Ok(slice)
+    }
+
+    fn of(entries: Entries, runs: Runs) -> Self {
         let rows = runs.rows();
-        tile.note_work(WORK_PER_ENTRY * places.len());
-        let cells = || tile.block.types.iter().map(|_| OnceCell::new()).collect();
-        let mut slice = Self {
+        entries.tile.note_work(WORK_PER_ENTRY * entries.places.len());
+        let cells = || entries.tile.block.types.iter().map(|_| OnceCell::new()).collect();
+        Self {
             rows,
             taken_rows: rows,
             runs,
@@ -68,10 +83,38 @@ impl Slice {
             taken_columns: cells(),
             kept_columns: cells(),
             ticks: OnceCell::new(),
-            entries: Entries { tile, axis: Axis::Series, places, counts, are_whole, holes },
+            entries,
+        }
+    }
+
+    /// The same entries with only some of their rows, of which nothing else will be decoded.
+    pub(super) fn only(&self, Picked { rows, counts }: Picked) -> Self {
+        let (mut picked, mut runs) = (Runs::default(), self.runs.iter());
+        let (mut series, mut run, mut end) = (0, 0..0, 0);
+        for row in rows {
+            let taken = self.kept.as_ref().map_or(row, |kept| kept[row as usize]) as usize;
+            while end <= taken {
+                (series, run) = runs.next().expect("each row lies in a run");
+                end += run.len();
+            }
+            let within = (run.end - (end - taken)) as u32;
+            picked.push(series as u32, within..within + 1);
+        }
+        let entries = Entries {
+            tile: self.entries.tile.clone(),
+            stretch: self.entries.stretch.clone(),
+            axis: Axis::Series,
+            places: self.entries.places.clone(),
+            counts,
+            are_whole: false,
+            holes: Holes::default(),
         };
-        conditions.iter().try_for_each(|condition| slice.filter(condition))?;
-        Ok(slice)
+        Self::of(entries, picked)
+    }
+
+    /// The runs that have just its rows, unless some rows have failed a condition.
+    pub(super) fn unfiltered_runs(&self) -> Option<&Runs> {
+        self.kept.is_none().then_some(&self.runs)
     }
 
     /// How many rows it has.
@@ -84,6 +127,11 @@ impl Slice {
         &self.entries
     }
 
+    /// What an expression's value depends on in it.
+    pub fn level(&self, expression: &Expression) -> Level {
+        self.entries.stretch.level(self.tile(), expression)
+    }
+
     /// An expression's value for each row.
     pub fn evaluate(&self, expression: &Expression) -> Result<Evaluated> {
         let evaluated = self.evaluate_cheaply(expression)?;
@@ -93,25 +141,30 @@ impl Slice {
 
     /// Computes an expression at its own level, and hands the values down to the rows.
     fn evaluate_cheaply(&self, expression: &Expression) -> Result<Evaluated> {
-        let tile = self.tile();
-        match expression.level(&tile.block.head.levels) {
+        let (tile, stretch) = (self.tile(), &self.entries.stretch);
+        match stretch.level(tile, expression) {
             _ if self.rows == 0 => {}
-            Level::Constant => return evaluate_coarse(tile, expression, None, self.rows),
+            Level::Constant => return stretch.evaluate(tile, expression, None, self.rows),
             Level::Series => {
                 let entry_of_row = self.spread(0..self.entries.counts.len() as u32);
                 return Ok(self.entries.evaluate(expression)?.pick(&entry_of_row));
             }
             Level::Tick => {
                 let ticks = tile.head().batches.len();
-                if let Ok(by_tick) = evaluate_coarse(tile, expression, None, ticks) {
+                if let Ok(by_tick) = stretch.evaluate(tile, expression, None, ticks) {
+                    // The fewer codes there are, the fewer groups and combinations are tried.
+                    let fewer =
+                        (ticks * ROWS_WORTH_A_TICK <= self.rows).then(|| by_tick.without_repeats());
+                    let by_tick = fewer.flatten().unwrap_or(by_tick);
                     let by_row = by_tick.pick(self.ticks()?);
                     return Ok(self.kept.as_ref().map(|kept| by_row.pick(kept)).unwrap_or(by_row));
                 }
             }
             Level::Row => {
-                if let Some(composite) = &expression.composite {
-                    let parts = composite.parts.iter().map(|part| self.evaluate(part));
-                    return composite.combine(parts.collect::<Result<_>>()?, self.rows);
+                if let Some(composite) = &expression.composite
+                    && let Some(evaluated) = composite.evaluate(self.rows, |it| self.part(it))?
+                {
+                    return Ok(evaluated);
                 }
             }
         }
@@ -121,6 +174,22 @@ impl Slice {
             Ok(Operand { values, is_constant })
         });
         expression.evaluate(&operands.collect::<Result<Vec<_>>>()?, self.kept.as_deref(), self.rows)
+    }
+
+    /// A part of a larger expression. A measure seldom has few values, so it is not searched for them.
+    fn part(&self, part: &Expression) -> Result<Evaluated> {
+        let tile = self.tile();
+        let is_measure = |&column: &usize| {
+            tile.level(column) == Level::Row && tile.block.types[column].is_numeric()
+        };
+        match part.as_column().filter(is_measure) {
+            Some(column) => Ok(Evaluated {
+                values: self.column(column, None)?,
+                codes: Codes::Own,
+                count: self.rows,
+            }),
+            None => self.evaluate(part),
+        }
     }
 
     /// The same as one array. A column that is wanted as it is needs no dictionary on the way.
@@ -152,6 +221,11 @@ impl Slice {
         Ok(integers.and_then(|(values, nulls)| {
             Totals::of_runs(values, nulls, &self.entries.counts, wanted).map(Arc::new)
         }))
+    }
+
+    /// The totals of an expression for each entry, if they follow from those of a column.
+    pub fn totals_of(&self, expression: &Expression, wanted: Total) -> Result<Option<Arc<Totals>>> {
+        self.entries.totals_from(expression, wanted, |column| self.totals(column, wanted))
     }
 
     /// Repeats a value for each entry as often as that entry has rows.
@@ -358,6 +432,21 @@ impl Slice {
         self.rows = kept.len();
         self.kept = Some(kept);
     }
+}
+
+/// Makes one entry of the runs that a series has.
+fn join_neighbours(series: &mut Vec<u32>, counts: &mut Vec<u32>) {
+    let mut joined = 0;
+    for at in 0..series.len() {
+        if joined > 0 && series[joined - 1] == series[at] {
+            counts[joined - 1] += counts[at];
+        } else {
+            (series[joined], counts[joined]) = (series[at], counts[at]);
+            joined += 1;
+        }
+    }
+    series.truncate(joined);
+    counts.truncate(joined);
 }
 
 /// Cuts entries with these counts into ranges of about [`PIECE_ROWS`], and gives each with its rows.

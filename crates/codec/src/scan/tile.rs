@@ -8,15 +8,14 @@ use tallyfold_model::Result;
 use super::{
     Buckets, Condition, Entries, Expression, Slice,
     condition::truths,
-    entries::evaluate_coarse,
     mask::{Holes, Mask},
     passing::unless_all,
     runs::Runs,
+    stretch::{Stretch, value_of_zone},
 };
 use crate::{
     block::{Axis, BlockReader, Level, TileReader, Total},
     is_uniform,
-    unpacked::Unpacked,
 };
 
 /// What it costs to open a tile or to take a slice of it, whatever their size.
@@ -27,15 +26,13 @@ const SHARED_BYTES_A_SLICE: usize = 32 << 20;
 /// The rows of a tile whose series and ticks have passed a scan's conditions.
 pub struct Tile {
     reader: Arc<TileReader>,
-    /// The series that have passed, unless all have.
-    series: Option<Arc<[u32]>>,
-    /// The ticks that have passed, unless all have.
-    ticks: Option<Vec<u32>>,
-    /// The conditions that each row must still meet.
-    conditions: Vec<Condition>,
+    /// The rows that are being taken.
+    stretch: Arc<Stretch>,
+    /// Once it has been cut: all its rows, and the stretches that are still to come.
+    cut: Option<(Arc<Stretch>, Vec<Stretch>)>,
     /// The rows that are left out whatever the conditions.
     mask: Option<Mask>,
-    /// The rows that are left, once any have been taken.
+    /// The rows that are left of the stretch, once any have been taken.
     runs: Option<Runs>,
     rows_covered: usize,
     /// How many times it has been rewound.
@@ -94,8 +91,9 @@ impl Tile {
         let series: Option<Arc<[u32]>> = unless_all(&passes).map(Into::into);
         for tile in &mut tiles {
             let mut is_decided = is_decided.iter();
-            tile.series = series.clone();
-            tile.conditions.retain(|condition| {
+            let stretch = Arc::make_mut(&mut tile.stretch);
+            stretch.series = series.clone();
+            stretch.conditions.retain(|condition| {
                 !is_shared(condition.test.level(&block.head.levels))
                     || is_decided.next() == Some(&false)
             });
@@ -140,9 +138,8 @@ impl Tile {
         };
         Ok(Some(Self {
             reader,
-            series: None,
-            ticks,
-            conditions: left,
+            stretch: Arc::new(Stretch { ticks, conditions: left, ..Stretch::default() }),
+            cut: None,
             mask: None,
             runs: None,
             rows_covered,
@@ -180,25 +177,51 @@ impl Tile {
 
     /// How many series it has at most.
     pub fn series(&self) -> usize {
-        self.series.as_ref().map_or(self.reader.block.head.series, |series| series.len())
+        self.stretch.series.as_ref().map_or(self.reader.block.head.series, |series| series.len())
     }
 
     /// Whether all its rows have been taken.
     pub fn is_finished(&self) -> bool {
         self.runs.as_ref().is_some_and(Runs::is_empty)
-            || self.series.as_ref().is_some_and(|series| series.is_empty())
+            || self.stretch.series.as_ref().is_some_and(|series| series.is_empty())
     }
 
     /// Drops the rows that are left.
     pub fn finish(&mut self) {
         self.runs = Some(Runs::default());
+        self.cut.iter_mut().for_each(|(_, later)| later.clear());
     }
 
     /// Offers all its rows again, for a fold that goes over them several times. What has been
     /// read of it stays in memory.
     pub fn rewind(&mut self) {
+        self.cut.take().into_iter().for_each(|(whole, _)| self.stretch = whole);
         self.runs = None;
         self.pass += 1;
+    }
+
+    /// Whether it has neither been cut nor given any rows.
+    pub fn is_untouched(&self) -> bool {
+        self.cut.is_none() && self.runs.is_none()
+    }
+
+    /// Has each slice lie within one [stretch](super::stretch) of time, where that pays. Then the keys
+    /// are of a coarser [level](Self::level), and so may be the other expressions and the conditions.
+    pub fn cut_by(&mut self, keys: &[&Expression], others: &[&Expression]) {
+        if self.is_untouched()
+            && let Some(mut stretches) = self.stretch.cut(&self.reader, keys, others)
+        {
+            stretches.reverse();
+            self.cut = Some((self.stretch.clone(), stretches));
+            self.runs = Some(Runs::default());
+            self.begin_next_stretch();
+        }
+    }
+
+    fn begin_next_stretch(&mut self) {
+        if let Some(next) = self.cut.as_mut().and_then(|(_, later)| later.pop()) {
+            (self.stretch, self.runs) = (Arc::new(next), None);
+        }
     }
 
     /// How many times it has been rewound.
@@ -206,38 +229,31 @@ impl Tile {
         self.pass
     }
 
-    /// What an expression's value depends on in this tile.
+    /// What an expression's value depends on in its next slice.
     pub fn level(&self, expression: &Expression) -> Level {
-        expression.level(&self.reader.block.head.levels)
+        self.stretch.level(&self.reader, expression)
     }
 
-    /// An expression's value, as an array of one, if all rows are seen to have the same.
+    /// The column from whose totals for each series those of an expression may follow.
+    pub fn totalled_column(&self, expression: &Expression) -> Option<usize> {
+        let is_coarse = |it: &Expression| matches!(self.level(it), Level::Constant | Level::Series);
+        expression.as_column().or_else(|| expression.affine_column(is_coarse))
+    }
+
+    /// An expression's value, as an array of one, if all rows of its next slice are seen to have the same.
     pub fn only_value(&self, expression: &Expression) -> Option<ArrayRef> {
         let count = match self.level(expression) {
             Level::Constant => 1,
-            Level::Tick => self.ticks.as_ref().map_or(self.reader.head().batches.len(), Vec::len),
+            Level::Tick => {
+                self.stretch.ticks.as_ref().map_or(self.reader.head().batches.len(), Vec::len)
+            }
             Level::Series => return None,
-            Level::Row => return self.value_of_zone(expression),
+            Level::Row => return value_of_zone(&self.reader, expression),
         };
-        let evaluated = evaluate_coarse(&self.reader, expression, self.ticks.as_deref(), count);
+        let evaluated =
+            self.stretch.evaluate(&self.reader, expression, self.stretch.ticks.as_deref(), count);
         let values = evaluated.and_then(|it| it.without_unused()).ok()?.values;
         (values.len() == 1 || is_uniform(&values)).then(|| values.slice(0, 1))
-    }
-
-    /// The value of an expression whose column lies within one of its buckets. The column is not read.
-    fn value_of_zone(&self, expression: &Expression) -> Option<ArrayRef> {
-        let buckets = expression.buckets?;
-        let column = expression.columns()[0];
-        let zone = self.reader.head().columns[column].zone.as_ref()?;
-        if zone.has_nulls || buckets.count_in(&zone.values) > 1 {
-            return None;
-        }
-        let least = Unpacked::of_integers(
-            &self.reader.block.types[column],
-            vec![*zone.values.start()],
-            None,
-        );
-        expression.apply(vec![least.whole().ok()?], 1).ok()
     }
 
     /// At most how many values an expression has in this tile, if that is cheap to tell.
@@ -248,7 +264,10 @@ impl Tile {
             (Level::Series, _) => return Some(self.series()),
             (Level::Tick, _) => return Some(head.batches.len()),
             (Level::Row, &[column]) if !expression.is_volatile => column,
-            (Level::Row, _) => return None,
+            (Level::Row, _) => {
+                let mut parts = expression.composite.as_ref()?.parts.iter();
+                return parts.try_fold(1usize, |most, it| most.checked_mul(self.most_values(it)?));
+            }
         };
         let buckets = expression.buckets.unwrap_or(Buckets { width: 1, origin: 0 });
         let zone = head.columns[column].zone.as_ref();
@@ -261,7 +280,10 @@ impl Tile {
 
     /// All its rows as whole ticks, if they are that. They are not taken by this.
     pub fn whole_ticks(&self) -> Result<Option<Entries>> {
-        if self.series.is_some() || self.runs.is_some() || !self.conditions.is_empty() {
+        if self.stretch.series.is_some()
+            || !self.is_untouched()
+            || !self.stretch.conditions.is_empty()
+        {
             return Ok(None);
         }
         let mut lengths = self.reader.lengths(Axis::Tick)?.to_vec();
@@ -270,22 +292,32 @@ impl Tile {
             Some(mask) => Some(mask.cut_ticks(&self.reader, &mut lengths)?),
             None => None,
         };
-        let mut places = self.ticks.clone().unwrap_or_else(|| (0..lengths.len() as u32).collect());
+        let mut places =
+            self.stretch.ticks.clone().unwrap_or_else(|| (0..lengths.len() as u32).collect());
         places.retain(|&tick| lengths[tick as usize] > 0);
         let counts = places.iter().map(|&tick| lengths[tick as usize]).collect();
         let tile = self.reader.clone();
         let holes = holes.map_or_else(Holes::default, |it| it.among(&places, lengths.len()));
-        Ok(Some(Entries { tile, axis: Axis::Tick, places, counts, are_whole: true, holes }))
+        let stretch = self.stretch.clone();
+        Ok(Some(Entries {
+            tile,
+            stretch,
+            axis: Axis::Tick,
+            places,
+            counts,
+            are_whole: true,
+            holes,
+        }))
     }
 
     /// Whether a slice's entries are known without decoding any row.
     pub fn has_only_coarse_conditions(&self) -> bool {
-        self.conditions.is_empty()
+        self.stretch.conditions.is_empty()
     }
 
     /// Whether the entries of a slice of all its rows would have these totals stored.
     pub fn has_stored_totals(&self, column: usize, wanted: Total) -> bool {
-        let are_whole = self.ticks.is_none() && self.conditions.is_empty();
+        let are_whole = self.stretch.ticks.is_none() && self.stretch.conditions.is_empty();
         let survive_holes =
             self.mask.as_ref().is_none_or(|it| it.is_sparse && wanted != Total::Bounds);
         are_whole && survive_holes && self.reader.has_totals(column, Axis::Series, wanted)
@@ -296,27 +328,36 @@ impl Tile {
         let left = match self.runs.take() {
             Some(runs) => runs,
             None => {
-                let all = Runs::of(&self.reader, self.series.as_deref(), self.ticks.as_deref())?;
+                let all = Runs::of(
+                    &self.reader,
+                    self.stretch.series.as_deref(),
+                    self.stretch.ticks.as_deref(),
+                )?;
                 match self.mask.as_ref().filter(|mask| !mask.is_sparse) {
                     Some(dense) => dense.cut(&self.reader, &all)?.kept,
                     None => all,
                 }
             }
         };
-        let shared = self.conditions.iter().map(|condition| condition.test.shared_bytes());
+        let shared = self.stretch.conditions.iter().map(|condition| condition.test.shared_bytes());
         let fitting = shared.filter_map(|bytes| SHARED_BYTES_A_SLICE.checked_div(bytes));
         let most_rows = fitting.fold(most_rows, usize::min);
         let most_rows = most_rows.min(self.reader.block.most_slice_rows).max(1);
         let runs = self.runs.insert(left).take_front(most_rows);
         let sparse = self.mask.as_ref().filter(|mask| mask.is_sparse);
-        Slice::new(self.reader.clone(), runs, sparse, &self.conditions)
+        let slice = Slice::new(self.reader.clone(), runs, sparse, self.stretch.clone());
+        if self.runs.as_ref().is_some_and(Runs::is_empty) {
+            self.begin_next_stretch();
+        }
+        slice
     }
 
     /// Takes some rows, and returns values among which each of them has its own in a column.
     pub fn next_values(&mut self, column: usize, most_values: usize) -> Result<ArrayRef> {
         let column = Expression::column(column);
         let is_coarse = matches!(self.level(&column), Level::Constant | Level::Series);
-        let takes_all = is_coarse && self.conditions.is_empty() && self.series() <= most_values;
+        let takes_all =
+            is_coarse && self.stretch.conditions.is_empty() && self.series() <= most_values;
         let slice = self.next_slice(if takes_all { usize::MAX } else { most_values })?;
         let values =
             if is_coarse { slice.entries().evaluate(&column) } else { slice.evaluate(&column) };
@@ -327,7 +368,8 @@ impl Tile {
 /// Clears `passes` for each series or tick that fails a condition, and says whether it could tell.
 /// It cannot if the test fails on any of them, for that one may have no row that gets so far.
 fn narrow(reader: &TileReader, condition: &Condition, passes: &mut [bool]) -> bool {
-    let Ok(tested) = evaluate_coarse(reader, &condition.test, None, passes.len()) else {
+    let Ok(tested) = Stretch::default().evaluate(reader, &condition.test, None, passes.len())
+    else {
         return false;
     };
     passes.iter_mut().zip(truths(&tested)).for_each(|(passes, is_true)| *passes &= is_true);

@@ -21,6 +21,14 @@ pub const STORIES: &[(&str, Story)] = &[
     ("any_query_3", || Box::pin(any_query_gives_what_it_gives_over_the_rows(METERS, 3))),
     ("any_query_of_a_log_0", || Box::pin(any_query_gives_what_it_gives_over_the_rows(LOG, 4))),
     ("any_query_of_a_log_1", || Box::pin(any_query_gives_what_it_gives_over_the_rows(LOG, 5))),
+    ("of_series_and_time_0", || Box::pin(any_query_of_series_and_time_gives_the_same(METERS, 0))),
+    ("of_series_and_time_1", || Box::pin(any_query_of_series_and_time_gives_the_same(METERS, 1))),
+    ("of_series_and_time_in_a_log", || {
+        Box::pin(any_query_of_series_and_time_gives_the_same(LOG, 2))
+    }),
+    ("first_rows", || Box::pin(the_first_rows_of_each_key_are_found(METERS))),
+    ("first_rows_of_a_log", || Box::pin(the_first_rows_of_each_key_are_found(LOG))),
+    ("failures", || Box::pin(an_expression_fails_only_for_a_row_that_reaches_it())),
     ("little_is_read", || Box::pin(stored_totals_and_one_meter_read_little_of_the_disk())),
 ];
 
@@ -105,6 +113,48 @@ const AGGREGATES: &[&str] = &[
     "percentile_disc(0.9) WITHIN GROUP (ORDER BY kwh)",
 ];
 
+/// Parts of these depend on the series, on time and on the row.
+const MIXED_FILTERS: &[&str] = &[
+    "tariff = 't2' OR extract(minute FROM ts) < 20",
+    "extract(minute FROM ts)::int / 20 <> feeder % 3",
+    "ts >= '2026-12-31 22:25:00'",
+    "feeder < 9",
+    "kwh > 0.150",
+];
+const MIXED_KEYS: &[&str] = &[
+    "meter",
+    "tariff",
+    "date_bin('15 minutes', ts, '2026-01-01')",
+    "(ts AT TIME ZONE 'Asia/Kolkata')::date",
+    "extract(hour FROM ts AT TIME ZONE 'Asia/Kolkata') BETWEEN 4 AND 21",
+    "CASE WHEN extract(minute FROM ts) < 30 THEN tariff ELSE district END",
+];
+const MIXED_AGGREGATES: &[&str] = &[
+    "sum(kwh) FILTER (WHERE extract(minute FROM ts) < 25)",
+    "count(kwh) FILTER (WHERE tariff = 't1' AND extract(hour FROM ts) = 22)",
+    "count(*) FILTER (WHERE tariff <> 't1' OR extract(hour FROM ts) = 22)",
+    "sum(kwh * 0.25)",
+    "sum(CASE WHEN extract(minute FROM ts) < 40 THEN kwh * 0.1 WHEN feeder > 4 THEN 2 - kwh ELSE 0 END)",
+    "avg(coalesce(kwh, 7) * feeder)",
+    "var_pop(feeder - kwh * 3)",
+    "var_samp(coalesce(kwh, -1)) FILTER (WHERE extract(minute FROM ts) >= 45)",
+    "min(5 - kwh * feeder)",
+    "max(coalesce(kwh, 0.1)) FILTER (WHERE extract(minute FROM ts) < 30)",
+    "sum(pulses * 100000)",
+    "sum(kwh::decimal(9,1))",
+    "sum(kwh / 3)",
+    "sum(kwh * kwh)",
+    "sum(feeder * extract(hour FROM ts))",
+    "arg_max(ts, pulses)",
+    "arg_max(kwh, ts)",
+    "arg_min(state, ts)",
+    "arg_min(volts, pulses)",
+    "arg_max(pulses, kwh)",
+    "min(ts)",
+    "max(ts)",
+    "count(DISTINCT meter) FILTER (WHERE extract(minute FROM ts) < 5)",
+];
+
 const SETUPS: &[Setup] = &[
     Setup { name: "one_segment", nodes: 1, sites: 1, tune: |_| {} },
     Setup {
@@ -138,15 +188,15 @@ async fn filled(setup: &'static Setup, formula: &str) -> Cluster {
     cluster
 }
 
-fn any_query(random: &mut SmallRng) -> String {
+fn any_query(random: &mut SmallRng, [filters, keys, aggregates]: [&[&'static str]; 3]) -> String {
     let mut some = |all: &[&'static str], counts: std::ops::RangeInclusive<usize>| {
         let count = random.random_range(counts);
         Vec::from_iter(all.sample(random, count).copied())
     };
-    let keys = some(KEYS, 0..=2);
-    let columns = [keys.clone(), some(AGGREGATES, 1..=3)].concat().into_iter().enumerate();
+    let keys = some(keys, 0..=2);
+    let columns = [keys.clone(), some(aggregates, 1..=3)].concat().into_iter().enumerate();
     let columns = Vec::from_iter(columns.map(|(at, column)| format!("{column} AS c{at}")));
-    let filter = [some(FILTERS, 0..=2), vec!["true"]].concat().join(") AND (");
+    let filter = [some(filters, 0..=2), vec!["true"]].concat().join(") AND (");
     let positions = ["", " GROUP BY 1 ORDER BY 1", " GROUP BY 1, 2 ORDER BY 1, 2"][keys.len()];
     format!("SELECT {} FROM readings WHERE ({filter}){positions}", columns.join(", "))
 }
@@ -155,19 +205,89 @@ async fn any_query_gives_what_it_gives_over_the_rows(
     formula: &str,
     seed: u64,
 ) -> anyhow::Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let queries = (0..60).map(|_| any_query(random, [FILTERS, KEYS, AGGREGATES]));
+    each_gives_what_it_gives_over_the_rows(formula, queries).await
+}
+
+async fn any_query_of_series_and_time_gives_the_same(
+    formula: &str,
+    seed: u64,
+) -> anyhow::Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let queries = (0..60).map(|_| any_query(random, [MIXED_FILTERS, MIXED_KEYS, MIXED_AGGREGATES]));
+    each_gives_what_it_gives_over_the_rows(formula, queries).await
+}
+
+async fn the_first_rows_of_each_key_are_found(formula: &str) -> anyhow::Result<()> {
+    let mut queries = Vec::new();
+    for (nth, rank) in
+        ["ts DESC", "ts", "pulses DESC", "kwh", "kwh DESC NULLS LAST"].iter().enumerate()
+    {
+        let filter = MIXED_FILTERS[nth];
+        let order = format!("{rank}, meter, ts, pulses");
+        queries.push(format!(
+            "SELECT meter, ts, pulses FROM readings WHERE {filter} ORDER BY {order} LIMIT 7"
+        ));
+        for (key, function) in
+            [("meter", "rank"), (MIXED_KEYS[2], "dense_rank"), ("feeder", "rank")]
+        {
+            queries.push(format!(
+                "SELECT DISTINCT ON ({key}) meter, ts, pulses FROM readings ORDER BY {key}, {order}"
+            ));
+            queries.push(format!(
+                "SELECT * FROM (SELECT meter, ts, pulses, {function}() OVER (PARTITION BY {key} \
+                 ORDER BY {rank}) AS place FROM readings WHERE {filter}) ranked WHERE place <= 3 \
+                 ORDER BY 1, 2, 3, 4"
+            ));
+        }
+    }
+    each_gives_what_it_gives_over_the_rows(formula, queries).await
+}
+
+async fn each_gives_what_it_gives_over_the_rows(
+    formula: &str,
+    queries: impl IntoIterator<Item = String>,
+) -> anyhow::Result<()> {
     let mut clusters = Vec::new();
     for setup in SETUPS {
         clusters.push(filled(setup, formula).await);
     }
-    let random = &mut SmallRng::seed_from_u64(seed);
-    for _ in 0..60 {
-        let sql = any_query(random);
+    for sql in queries {
         let over_rows = format!("WITH readings AS ({formula}) {sql}");
         let expected = clusters[0].ask(&over_rows, None).await.unwrap().rows;
         for cluster in &clusters {
             let found = cluster.put(QueryRequest { cache: false, ..QueryRequest::new(&sql) }).await;
             assert!(found.unwrap().rows == expected, "{sql} on {}", cluster.setup.name);
         }
+    }
+    Ok(())
+}
+
+async fn an_expression_fails_only_for_a_row_that_reaches_it() -> anyhow::Result<()> {
+    let cluster = filled(&SETUPS[0], METERS).await;
+    let hour = "extract(hour FROM ts)::int";
+    for (argument, filter, fails) in [
+        (format!("CASE WHEN {hour} = 5 THEN kwh * (10 / feeder) END"), "true", false),
+        (format!("CASE WHEN {hour} = 22 THEN kwh * (10 / feeder) END"), "true", true),
+        (
+            format!("CASE WHEN {hour} = 22 THEN kwh * (10 / feeder) END"),
+            "feeder * 1000 > kwh + 1",
+            false,
+        ),
+        (format!("CASE WHEN {hour} = 22 AND feeder > 0 THEN 10 / feeder END"), "true", false),
+        (format!("CASE WHEN feeder > 99 THEN 10 / ({hour} - 22) ELSE 1 END"), "true", false),
+        (format!("kwh * (10 / ({hour} - 22))"), "true", true),
+        ("pulses::int + feeder".into(), "true", true),
+        ("pulses::int + feeder".into(), "pulses < 2000000000", false),
+    ] {
+        let sql = format!(
+            "SELECT meter, sum({argument}) FROM readings WHERE {filter} GROUP BY 1 ORDER BY 1"
+        );
+        let found = cluster.put(QueryRequest { cache: false, ..QueryRequest::new(&sql) }).await;
+        let expected = cluster.ask(&format!("WITH readings AS ({METERS}) {sql}"), None).await;
+        assert_eq!(found.is_err(), fails, "{sql}");
+        assert!(found.ok().map(|it| it.rows) == expected.ok().map(|it| it.rows), "{sql}");
     }
     Ok(())
 }
@@ -182,6 +302,10 @@ async fn stored_totals_and_one_meter_read_little_of_the_disk() -> anyhow::Result
     let all = read_bytes("SELECT tariff, sum(kwh) FROM readings WHERE kwh > 0 GROUP BY 1").await;
     for (sql, share) in [
         ("SELECT tariff, sum(kwh) FROM readings GROUP BY 1", 4),
+        (
+            "SELECT meter, sum(kwh * feeder) FILTER (WHERE extract(hour FROM ts) = 22) FROM readings GROUP BY 1",
+            2,
+        ),
         ("SELECT ts, var_samp(kwh) FROM readings GROUP BY 1", 8),
         ("SELECT sum(kwh) FROM readings WHERE meter = 5", 30),
     ] {

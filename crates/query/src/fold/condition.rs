@@ -13,7 +13,7 @@ use datafusion::{
 };
 use tallyfold_codec::{Codes, Condition, Evaluated, Expression, hash_of_integer, hash_of_text};
 use tallyfold_model::Result;
-use tallyfold_sql::{ExpressionParts, Planner};
+use tallyfold_sql::{ExpressionParts, Planner, affine_columns, looked_up_bytes};
 
 use super::Selection;
 use crate::{error::OrModelError, grain::Grain, region::comparison};
@@ -40,19 +40,20 @@ fn computed(
     expr: &Expr,
     cast_to: Option<DataType>,
 ) -> Result<Expression> {
-    if let Some(apart) = ExpressionParts::of(expr, table)? {
-        let looked_up_bytes = apart.looked_up_bytes(planner.sides().clone());
-        let ExpressionParts { parts, schema, function } = apart;
-        let parts = parts.iter().map(|part| expression(planner, table, part));
-        let selection = Selection::compile(planner, &schema, &[], &[function])?;
-        let whole =
-            Expression::composed(parts.collect::<Result<_>>()?, applying(selection, cast_to));
-        return Ok(whole.repeating(looked_up_bytes));
-    }
     let selection = Selection::compile(planner, table, &[], slice::from_ref(expr))?;
-    let expression = Expression::coded(selection.reads.clone(), applying(selection, cast_to));
+    let expression =
+        Expression::coded(selection.reads.clone(), applying(selection, cast_to.clone()));
     if expr.is_volatile() {
         return Ok(expression.volatile());
+    }
+    let expression = expression.affine_in(affine_columns(expr, table));
+    if let Some(ExpressionParts { parts, schema, function }) = ExpressionParts::of(expr, table)? {
+        let looked_up_bytes = looked_up_bytes(&parts, planner.sides().clone());
+        let parts = parts.iter().map(|part| self::expression(planner, table, part));
+        let selection = Selection::compile(planner, &schema, &[], &[function])?;
+        let whole =
+            expression.composed(parts.collect::<Result<_>>()?, applying(selection, cast_to));
+        return Ok(whole.repeating(looked_up_bytes));
     }
     let grain = match expression.columns() {
         &[column] if matches!(table.field(column).data_type(), DataType::Timestamp(..)) => {

@@ -1,6 +1,6 @@
 //! From the statistics that a query names to the states that it needs.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 use datafusion::logical_expr::{Expr, lit};
 use tallyfold_model::{ColumnType, TableSpec};
 use tallyfold_sql::Measure;
@@ -19,6 +19,17 @@ impl Need {
     /// Whether this state would do for the other too.
     pub fn includes(&self, other: &Self) -> bool {
         self.kind.includes(other.kind) && self.argument == other.argument
+    }
+
+    /// If it wants the value of one column in the row that is first by another: the two columns.
+    pub fn ranked_columns(&self, table: &Schema) -> Option<[usize; 2]> {
+        let (Kind::ArgMin | Kind::ArgMax, Expr::ScalarFunction(pair)) = (self.kind, &self.argument)
+        else {
+            return None;
+        };
+        let position = |expr: &Expr| table.index_of(&expr.try_as_col()?.name).ok();
+        let ("struct", [value, rank]) = (pair.name(), &pair.args[..]) else { return None };
+        Some([position(value)?, position(rank)?])
     }
 
     /// The column whose distinct values it counts, if that is what it does. A `FILTER` is no bar.

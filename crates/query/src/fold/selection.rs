@@ -8,7 +8,7 @@ use arrow::{
     datatypes::{DataType, Schema, SchemaRef},
 };
 use datafusion::logical_expr::Expr;
-use tallyfold_codec::{Reader, Tile, Writer};
+use tallyfold_codec::{Reader, Slice, Tile, Writer};
 use tallyfold_model::Result;
 use tallyfold_sql::{Planner, Program};
 
@@ -70,7 +70,10 @@ impl Selection {
 
     /// Applies it to at most so many of a tile's rows, which are taken from the tile.
     pub fn take_from(&self, tile: &mut Tile, most_rows: usize) -> Result<Selected> {
-        let slice = tile.next_slice(most_rows)?;
+        self.of_slice(&tile.next_slice(most_rows)?)
+    }
+
+    pub fn of_slice(&self, slice: &Slice) -> Result<Selected> {
         let columns = self.reads.iter().map(|&column| slice.column(column, None));
         self.apply(&self.input(columns.collect::<Result<_>>()?, slice.rows())?)
     }

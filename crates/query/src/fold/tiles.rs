@@ -6,8 +6,9 @@
 //! | the series alone | a run of one series | the stored totals, or a loop over the run's integers |
 //! | anything else | a row | narrow accumulators, one for each distinct key in the slice |
 //!
+//! Keys of both the series and time are of the series alone, once the tile has been cut where they change.
 //! A key that is the same throughout a tile, as its hour usually is, depends on nothing. Exact states
-//! are touched once for each entry or distinct key. Any argument that is not a plain integer column is
+//! are touched once for each entry or distinct key. An argument that does not follow from totals is
 //! computed as an Arrow array and added row by row.
 
 use std::{
@@ -16,7 +17,9 @@ use std::{
 };
 
 use arrow::array::{Array, ArrayRef};
-use tallyfold_codec::{Codes, Entries, Evaluated, Expression, Level, Slice, Tile, Total, Totals};
+use tallyfold_codec::{
+    Best, Codes, Entries, Evaluated, Expression, Level, Slice, Tile, Total, Totals,
+};
 use tallyfold_host::job;
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_summary::Kind;
@@ -41,6 +44,8 @@ pub struct Argument<'a> {
     pub kind: Kind,
     pub value: &'a Expression,
     pub numbering: Option<Numbering<'a>>,
+    /// See [`super::Need::ranked_columns`].
+    pub ranked_columns: Option<[usize; 2]>,
 }
 
 /// A grouping, in the form in which it is applied to tiles.
@@ -86,6 +91,12 @@ enum Key<'a> {
     Varying(&'a Expression),
 }
 
+impl<'a> Key<'a> {
+    fn varying(&self) -> Option<&'a Expression> {
+        if let Self::Varying(key) = *self { Some(key) } else { None }
+    }
+}
+
 /// What a state needs of some entries, where that is less than their rows.
 enum Digest {
     /// Nothing but how many rows they have.
@@ -104,21 +115,22 @@ impl TileFold<'_> {
         // A large table may double, as its vectors do anyway. Each slice walks all its pages anew.
         let most_groups = rows_within(self.keys.len() + self.arguments.len());
         let most_groups = most_groups.max(most_rows.min(cells.keys().len()));
-        let key = |key| match tile.only_value(key) {
-            Some(value) => self.texts.note(&value).map(|()| Key::Fixed(value)),
-            None => Ok(Key::Varying(key)),
-        };
-        let keys: Vec<Key> = self.keys.iter().map(key).collect::<Result<_>>()?;
-        let level = keys.iter().fold(Level::Constant, |level, key| match key {
-            Key::Fixed(_) => level,
-            Key::Varying(key) => level.with(tile.level(key)),
-        });
+        let mut keys = Vec::from_iter(self.keys.iter().map(Key::Varying));
+        let mut level = self.fix(&mut keys, tile)?;
         if matches!(level, Level::Constant | Level::Tick)
             && let Some(ticks) = tile.whole_ticks()?.filter(|it| it.counts().len() <= most_groups)
             && self.add_ticks(cells, &keys, &ticks)?
         {
             tile.finish();
             return Ok(());
+        }
+        if tile.is_untouched() {
+            let varying = Vec::from_iter(keys.iter().filter_map(Key::varying));
+            let unranked = self.arguments.iter().filter(|it| it.ranked_columns.is_none());
+            tile.cut_by(&varying, &Vec::from_iter(unranked.map(|it| it.value)));
+            if !tile.is_untouched() {
+                level = self.fix(&mut keys, tile)?;
+            }
         }
         if matches!(level, Level::Tick | Level::Row) {
             let is_bounded = most_joint_values(tile, &keys).is_some_and(|it| it <= most_groups);
@@ -135,6 +147,18 @@ impl TileFold<'_> {
             () => rows_within(needing_rows.filter(|it| it.kind.holds_values()).count()),
         };
         self.add_runs(cells, &keys, &tile.next_slice(most_rows)?)
+    }
+
+    /// Finds the keys that have one value in a tile's next slice, and says what the others depend on.
+    fn fix(&self, keys: &mut [Key], tile: &Tile) -> Result<Level> {
+        for key in keys.iter_mut() {
+            if let Some(value) = key.varying().and_then(|key| tile.only_value(key)) {
+                self.texts.note(&value)?;
+                *key = Key::Fixed(value);
+            }
+        }
+        let levels = keys.iter().filter_map(Key::varying).map(|key| tile.level(key));
+        Ok(levels.fold(Level::Constant, Level::with))
     }
 
     fn rows_within_text_bytes(&self, tile: &Tile) -> usize {
@@ -176,7 +200,7 @@ impl TileFold<'_> {
     fn add_ticks(&self, cells: &mut Cells, keys: &[Key], ticks: &Entries) -> Result<bool> {
         let mut digests = Vec::new();
         for argument in &self.arguments {
-            let stored = |column, wanted| Ok(ticks.stored_totals(column, wanted));
+            let stored = |wanted| ticks.totals_of(argument.value, wanted);
             let Some(digest) = argument.digest(ticks, &self.texts, stored)? else {
                 return Ok(false);
             };
@@ -205,9 +229,12 @@ impl TileFold<'_> {
         let group_of_row = LazyCell::new(|| slice.spread(group_of_run.iter().copied()));
         for (argument, state) in self.arguments.iter().zip(cells.states_mut()) {
             if let Some(digest) =
-                argument.digest(runs, &self.texts, |at, wanted| slice.totals(at, wanted))?
+                argument.digest(runs, &self.texts, |it| argument.totals(slice, it))?
             {
                 digest.add_to(state, &local, &rows)?;
+            } else if let Some(best) = argument.best_rows(slice)? {
+                let values = self.metered(argument, argument.values(&best)?)?;
+                add_values(state, &best.spread(group_of_run.iter().copied()), values)?;
             } else if let StateColumn::Summaries(states) = state
                 && let Some(column) = argument.value.as_column()
                 && slice.visit_integers(column, |at, integers| {
@@ -275,15 +302,37 @@ fn most_joint_values(tile: &Tile, keys: &[Key]) -> Option<usize> {
 }
 
 impl Argument<'_> {
-    /// The column whose totals would do for this state, and which of them.
-    fn totals_wanted(&self) -> Option<(usize, Total)> {
-        let wanted = match self.kind {
-            Kind::Count | Kind::Sum => Total::Sum,
-            Kind::Moments => Total::Squares,
-            Kind::Min | Kind::Max => Total::Bounds,
-            _ => return None,
+    /// The totals that would do for this state.
+    fn totals_wanted(&self) -> Option<Total> {
+        match self.kind {
+            Kind::Count | Kind::Sum => Some(Total::Sum),
+            Kind::Moments => Some(Total::Squares),
+            Kind::Min | Kind::Max => Some(Total::Bounds),
+            _ => None,
+        }
+    }
+
+    /// Those totals of each run. The first and the last time are found without a look at the others.
+    fn totals(&self, slice: &Slice, wanted: Total) -> Result<Option<Arc<Totals>>> {
+        let of_time = self.value.as_column().filter(|_| slice.level(self.value) == Level::Tick);
+        let best = match of_time.filter(|_| wanted == Total::Bounds) {
+            Some(column) => {
+                slice.best(Best { column, is_descending: self.kind == Kind::Max, rows: 1 })?
+            }
+            None => None,
         };
-        Some((self.value.as_column()?, wanted))
+        best.as_ref().unwrap_or(slice).totals_of(self.value, wanted)
+    }
+
+    /// A few rows of each run, if this state wants only the best. One whose value is NULL does not count,
+    /// and then the next best is needed.
+    fn best_rows(&self, slice: &Slice) -> Result<Option<Slice>> {
+        let Some([value, column]) = self.ranked_columns else { return Ok(None) };
+        let is_descending = self.kind == Kind::ArgMax;
+        let Some(best) = slice.best(Best { column, is_descending, rows: 1 })? else {
+            return Ok(None);
+        };
+        Ok((best.column(value, None)?.null_count() == 0).then_some(best))
     }
 
     /// Whether one value for each entry would do for this state.
@@ -294,18 +343,19 @@ impl Argument<'_> {
     fn needs_no_rows(&self, tile: &Tile) -> bool {
         let is_coarse = matches!(tile.level(self.value), Level::Constant | Level::Series);
         is_coarse && self.takes_entries()
-            || self.totals_wanted().is_some_and(|(at, wanted)| tile.has_stored_totals(at, wanted))
+            || (tile.totalled_column(self.value).zip(self.totals_wanted()))
+                .is_some_and(|(column, wanted)| tile.has_stored_totals(column, wanted))
     }
 
     fn digest(
         &self,
         entries: &Entries,
         texts: &TextMeter,
-        totals: impl Fn(usize, Total) -> Result<Option<Arc<Totals>>>,
+        totals: impl Fn(Total) -> Result<Option<Arc<Totals>>>,
     ) -> Result<Option<Digest>> {
         if !self.takes_entries() || !entries.can_evaluate(self.value) {
-            let Some((column, wanted)) = self.totals_wanted() else { return Ok(None) };
-            return Ok(totals(column, wanted)?.map(Digest::Totals));
+            let Some(wanted) = self.totals_wanted() else { return Ok(None) };
+            return Ok(totals(wanted)?.map(Digest::Totals));
         }
         let values = entries.evaluate(self.value)?;
         if self.kind != Kind::Count {
@@ -328,7 +378,9 @@ impl Argument<'_> {
 
     /// The totals of the rows that have each code, if they would do for this state.
     fn totals_by_code(&self, slice: &Slice, local: &LocalGroups) -> Result<Option<Totals>> {
-        let Some((column, wanted)) = self.totals_wanted() else { return Ok(None) };
+        let Some((column, wanted)) = self.value.as_column().zip(self.totals_wanted()) else {
+            return Ok(None);
+        };
         let Some((integers, nulls)) = slice.integers(column)? else { return Ok(None) };
         Ok(Totals::of_sets(integers, nulls, (&local.codes, &local.sizes), wanted))
     }

@@ -13,7 +13,7 @@ use arrow::{
     compute::{concat_batches, filter_record_batch, partition, take},
 };
 use parking_lot::Mutex;
-use tallyfold_codec::{Tile, Writer};
+use tallyfold_codec::{Level, Slice, Tile, Writer};
 use tallyfold_model::{Code, Error, Result, Shard, Span};
 use tallyfold_sql::batch_bytes;
 use tallyfold_store::ShardReader;
@@ -237,6 +237,20 @@ impl Cursor {
 }
 
 impl SortFold {
+    /// Takes some of a tile's rows, and leaves out those that a better one of their run rules out.
+    fn candidates(&self, tile: &mut Tile, most_rows: usize) -> Result<Slice> {
+        let Some((keys, best)) = self.plan.stream().and_then(|stream| stream.best.as_ref()) else {
+            tile.cut_by(&[], &[]);
+            return tile.next_slice(most_rows.min(ROWS_AT_ONCE));
+        };
+        tile.cut_by(&Vec::from_iter(keys), &[]);
+        if !keys.iter().all(|key| matches!(tile.level(key), Level::Constant | Level::Series)) {
+            return tile.next_slice(most_rows.min(ROWS_AT_ONCE));
+        }
+        let slice = tile.next_slice(most_rows)?;
+        Ok(slice.best(*best)?.unwrap_or(slice))
+    }
+
     fn own_share(&self, rows: RecordBatch) -> Result<RecordBatch> {
         let Some(strays) = &self.strays else { return Ok(rows) };
         let mut is_stray = BooleanBuffer::new_set(rows.num_rows());
@@ -265,7 +279,7 @@ fn are_listed(keys: &ArrayRef, strays: &StraySet) -> Result<BooleanBuffer> {
 
 impl Fold for SortFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        let selected = self.plan.selection.take_from(tile, most_rows.min(ROWS_AT_ONCE))?;
+        let selected = self.plan.selection.of_slice(&self.candidates(tile, most_rows)?)?;
         let rows = batch_of(&self.input.schema, selected.columns, selected.rows)?;
         let rows = self.own_share(rows)?;
         match &mut self.sink {

@@ -97,18 +97,20 @@ impl Folder {
         tile: &mut Tile,
         most_rows: usize,
     ) -> Result<()> {
-        let GroupPlan { inputs, types, selection, .. } = &*self.plan;
+        let GroupPlan { inputs, types, selection, ranked_columns, .. } = &*self.plan;
         let arguments = &inputs[keys.len()..];
         let numberings = self.dictionaries.iter().map(|dictionary| {
             dictionary.as_ref().map(|dictionary| |values: &ArrayRef| dictionary.numbers(values))
         });
         let numberings: Vec<_> = numberings.collect();
-        let states = arguments.iter().zip(&types.states).zip(&numberings);
-        let arguments = states.map(|((value, &(kind, _)), numbering)| Argument {
-            kind,
-            value,
-            numbering: numbering.as_ref().map(|it| it as Numbering),
-        });
+        let states = arguments.iter().zip(&types.states).zip(&numberings).zip(ranked_columns);
+        let arguments =
+            states.map(|(((value, &(kind, _)), numbering), &ranked_columns)| Argument {
+                ranked_columns,
+                kind,
+                value,
+                numbering: numbering.as_ref().map(|it| it as Numbering),
+            });
         let fold = TileFold {
             keys,
             arguments: arguments.collect(),

@@ -15,7 +15,6 @@ mod builder;
 mod column;
 mod distinct;
 mod index;
-mod parts;
 mod probe;
 mod side;
 pub(crate) mod stages;
@@ -43,7 +42,6 @@ pub(crate) use self::column::MOST_TAKEN_BYTES;
 pub(crate) use self::probe::Probes;
 pub use self::{
     builder::SideBuilder,
-    parts::ExpressionParts,
     side::{SideVersion, SmallSide},
     store::{SidePool, SideStore},
 };
@@ -226,6 +224,23 @@ pub(crate) fn lookups_in<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Vec<&
         });
     }
     found
+}
+
+/// Tells the most that some expressions look up for one row, by the sides that are there when it is asked.
+pub fn looked_up_bytes(exprs: &[Expr], sides: Arc<SideStore>) -> impl Fn() -> usize + use<> {
+    let lookups = lookups_in(exprs).into_iter().filter_map(Lookup::of);
+    let columns = Vec::from_iter(lookups.filter_map(|(lookup, _)| {
+        match (&lookup.side.name, &lookup.output) {
+            (&SideName::Known(version), &Output::Column(column)) => Some((version, column)),
+            _ => None,
+        }
+    }));
+    move || {
+        let widest = columns.iter().filter_map(|&(version, column)| {
+            Some(sides.get(version)?.columns.get(column)?.widest_bytes)
+        });
+        widest.sum()
+    }
 }
 
 /// The small sides that a fragment reads.

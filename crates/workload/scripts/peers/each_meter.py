@@ -25,7 +25,16 @@ import pyarrow.parquet
 import report
 import tallyfold
 from beside_duckdb import ARROW, ask, check
-from meter_suites import COLLECTOR_METERS, CUSTOMERS, PRICE_LIST, PRICES, READINGS, SUITES, Query, Suite
+from meter_suites import (
+    COLLECTOR_METERS,
+    CUSTOMERS,
+    PRICE_LIST,
+    PRICES,
+    READINGS,
+    SUITES,
+    Query,
+    Suite,
+)
 
 CUSTOMERS_A_BATCH = 50_000
 
