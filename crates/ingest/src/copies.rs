@@ -10,8 +10,9 @@ use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec,
 };
-use tallyfold_net::{Method, Net, Purpose, Request};
+use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tallyfold_store::{BatchCopy, Erasure, Wanted};
+use tokio::time::Instant;
 
 use crate::{bases::ProducerHash, controller::survey::Probe, permits::Permit};
 
@@ -99,6 +100,9 @@ pub struct Keep {
     /// A snapshot in which the table exists and the receiver is a replica.
     pub since: Snapshot,
     pub form: Form,
+    /// Until when it may wait at its sender, for others to share its packet and its sync.
+    #[serde(skip)]
+    pub leaves: Option<Instant>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -147,6 +151,11 @@ pub enum Kept {
 impl Request for Keep {
     type Reply = Kept;
     const METHOD: Method = Method { id: 32, purpose: Purpose::Copy, cancellable: false };
+
+    fn linger(&self) -> Linger {
+        let request = self.leaves.map_or(Duration::ZERO, |at| at - Instant::now());
+        Linger { request, reply: Duration::ZERO }
+    }
 }
 
 /// Asks for stored copies.

@@ -21,11 +21,11 @@ pub struct Config {
     pub has_moved: bool,
     /// If given, the replica leaves its folder alone until this is set, since a migration is at work there.
     pub may_open: Option<Arc<SetOnce<()>>>,
-    /// How long requests gather before they are sent, while there are many. A longer tick means
-    /// fewer bytes and later answers.
+    /// How long requests gather before they are sent, while there are many, less the time that the
+    /// voters take to agree. A longer tick means fewer bytes and later answers. The leader's counts.
     pub tick: Duration,
-    /// How often an idle leader shows that it is alive. The others ping it when a heartbeat is late,
-    /// and elect another after two and a half beats of silence, or more if it has lately been slow.
+    /// About how often an idle leader shows that it is alive. The others ping it when a heartbeat is
+    /// late, and elect another after two and a half beats of silence, or more if it has lately been slow.
     pub heartbeat: Duration,
     /// How long a voter is silent before its vote goes to another replica, if there is one.
     pub replace_voter_after: Duration,
@@ -55,7 +55,7 @@ impl Config {
     /// How the name of the view begins that a restore keeps while it gives tables their names.
     pub const RESTORE_MARKER: &str = "restored_";
     /// The default for [`Self::tick`].
-    pub const USUAL_TICK: Duration = Duration::from_millis(35);
+    pub const USUAL_TICK: Duration = Duration::from_millis(100);
     /// Enough for [`Self::reserved_bytes`] to hold a checkpoint and the log twice over.
     pub const USUAL_RESERVED_BYTES: u64 = 16 << 20;
     /// The default for [`Self::epoch_batches`].
@@ -86,9 +86,15 @@ impl Config {
         }
     }
 
-    /// An append is as good as a heartbeat, so the leader skips one that is due this soon after it.
+    /// How often the leader looks whether some replica needs a heartbeat.
+    pub(crate) fn heartbeat_considered_every(&self) -> Duration {
+        self.heartbeat * 3 / 5
+    }
+
+    /// An append is as good as a heartbeat, so the leader sends none this soon after either. That is
+    /// longer than the usual tick, so a busy leader sends none at all.
     pub(crate) fn heartbeat_skipped_within(&self) -> Duration {
-        self.heartbeat * 3 / 4
+        self.heartbeat * 23 / 20
     }
 }
 

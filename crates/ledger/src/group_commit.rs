@@ -3,34 +3,45 @@
 //! - While requests come one at a time, waiting saves nothing, and each leaves at once.
 //! - While they crowd, ticks leave on a steady beat. The leader says how long each had to wait for
 //!   *its* beat, and the sender moves its own to just before that, so a request waits only once.
+//!   One that has been kept for a beat, and has missed it, does not wait for the next.
+//! - Where the voters are far apart or slow, answers are late enough already, and the beat is shorter.
 //! - Clients that ask again as soon as they have heard would be held to one answer a beat, and the
 //!   wait would gather nobody else. Their sign is that nearly all requests follow close on an
 //!   answer. The group commit then tries *bypass*, and keeps it up while requests really do come
 //!   much faster. Such clients may go from gateway to gateway, so the others *join in* for as long
 //!   as they hear of it.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
+
+use crate::Beat;
 
 /// How long requests are made to wait for the beat, after two were last seen at once.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
 /// Whether to try bypass is decided after every so many ticks.
-const WATCHED_TICKS: u32 = 5;
+const WATCHED_TICKS: u32 = 4;
 /// It is, if at most one in so many of their requests came by itself. Of a fixed load three in eight
 /// seem to. To ask for none would let a trickle of batches hold up any number of waiting clients.
 const REQUESTS_PER_UNPROMPTED: usize = 6;
 /// Bypass is judged after every so many beats, and must have doubled the requests.
 const TRIAL_BEATS: u32 = 3;
 /// It ends anyhow after this long, as other requests may have joined that would gain by waiting.
-const LONGEST_BYPASS: Duration = Duration::from_secs(3);
+const LONGEST_BYPASS: Duration = Duration::from_secs(6);
 /// After each trial that fails, the next is put off for twice as long, up to this.
 const LONGEST_REST: Duration = Duration::from_secs(8);
+/// A tick should reach the leader so long before its beat.
+const LEAD: Duration = Duration::from_millis(8);
+/// The quickest of so many rounds of consensus counts, so that a stall is not taken for distance.
+const TIMED_ROUNDS: usize = 32;
+/// The beat is shortened in such steps, and so seldom changes.
+const PERIOD_STEP_MS: u64 = 10;
 
 pub(crate) struct GroupCommit {
-    tick: Duration,
-    /// The moment of some past beat.
-    beat: Instant,
+    longest_period: Duration,
+    /// The leader's last rounds of consensus.
+    rounds: VecDeque<Duration>,
+    beat: Beat,
     left: Instant,
     answered: Instant,
     crowded_until: Instant,
@@ -70,8 +81,9 @@ struct Bypass {
 impl GroupCommit {
     pub fn new(tick: Duration, now: Instant) -> Self {
         Self {
-            tick,
-            beat: now,
+            longest_period: tick,
+            rounds: VecDeque::new(),
+            beat: Beat::new(now, tick),
             left: now,
             answered: now,
             crowded_until: now,
@@ -84,15 +96,26 @@ impl GroupCommit {
         }
     }
 
+    fn tick(&self) -> Duration {
+        self.beat.period()
+    }
+
+    /// The beat, unless there is none to wait for.
+    pub fn beat(&self, now: Instant) -> Option<Beat> {
+        let is_kept =
+            now < self.crowded_until && !self.is_bypassing(now) && !self.has_joined_in(now);
+        Some(self.beat).filter(|beat| is_kept && !beat.period().is_zero())
+    }
+
     /// How long a request that comes now must wait, unless there is no beat to wait for.
     pub fn wait(&self, now: Instant) -> Option<Duration> {
-        if now >= self.crowded_until || self.is_bypassing(now) || self.has_joined_in(now) {
-            return None;
-        }
         // A beat that has just been moved must not be struck twice.
-        let earliest = now.max(self.left + self.tick / 2);
-        let past_ns = (earliest - self.beat).as_nanos().checked_rem(self.tick.as_nanos())?;
-        Some(earliest - now + self.tick - Duration::from_nanos(past_ns as u64))
+        Some(self.beat(now)?.first_after(now.max(self.left + self.tick() / 2)) - now)
+    }
+
+    /// Whether a request has been kept elsewhere for a beat that has just passed.
+    pub fn is_missed(&self, now: Instant, kept: Duration) -> bool {
+        kept > self.tick() / 4 && self.wait(now).is_some_and(|wait| wait > self.tick() / 2)
     }
 
     pub fn is_bypassing(&self, now: Instant) -> bool {
@@ -101,31 +124,44 @@ impl GroupCommit {
 
     /// Another replica is bypassing.
     pub fn join_in(&mut self, now: Instant) {
-        self.joined_until = now + 2 * self.tick;
+        self.joined_until = now + 2 * self.tick();
     }
 
     pub fn has_joined_in(&self, now: Instant) -> bool {
         now < self.joined_until
     }
 
-    pub fn note_request(&mut self, now: Instant) {
+    /// Notes a request that its client sent at that moment.
+    pub fn note_request(&mut self, came: Instant) {
         // Clients that take longer to come back could not go twice as fast without the wait.
-        if now - self.answered > self.tick / 2 {
-            self.unprompted.push(now);
+        if came - self.answered > self.tick() / 2 || self.answered - came >= self.tick() / 8 {
+            self.unprompted.push(came);
         }
     }
 
     pub fn note_answer(&mut self, now: Instant) {
         self.answered = now;
         // Their clients may have had the same answer a moment sooner, through another gateway.
-        self.unprompted.retain(|&came| now - came >= self.tick / 8);
+        let moment = self.tick() / 8;
+        self.unprompted.retain(|&came| now - came >= moment);
     }
 
-    /// A tick that was `sent` then had to wait so long at the leader. The next should arrive with
-    /// only a little to spare.
-    pub fn align(&mut self, sent: Instant, waited: Duration) {
-        let ideal = sent + waited.min(self.tick) - self.tick / 8;
-        self.beat = ideal.checked_sub(self.tick).unwrap_or(self.beat);
+    /// Follows the leader's beat, as a tick that is sent from here meets it.
+    pub fn align(&mut self, leaders: Beat) {
+        self.beat = leaders.earlier_by(LEAD.min(leaders.period() / 8));
+    }
+
+    /// On the leader, an entry has taken so long to be committed.
+    pub fn note_round(&mut self, now: Instant, took: Duration) {
+        self.rounds.truncate(TIMED_ROUNDS - 1);
+        self.rounds.push_front(took);
+        let quickest_ms = self.rounds.iter().min().unwrap_or(&took).as_millis() as u64;
+        let spent = Duration::from_millis(quickest_ms - quickest_ms % PERIOD_STEP_MS);
+        let period = self.longest_period.saturating_sub(spent).max(self.longest_period / 3);
+        let period = Duration::from_millis(period.as_millis() as u64);
+        if period != self.tick() {
+            self.beat = Beat::new(self.beat.first_after(now), period);
+        }
     }
 
     /// A tick leaves with so many requests.
@@ -140,11 +176,11 @@ impl GroupCommit {
         self.tally.unprompted += self.unprompted.drain(..).len();
         let per_second = self.tally.per_second(now);
         match &self.bypass {
-            Some(_) if now - self.tally.since < self.tick * TRIAL_BEATS => return,
+            Some(_) if now - self.tally.since < self.tick() * TRIAL_BEATS => return,
             Some(bypass) if now >= bypass.until => self.bypass = None,
             Some(bypass) if per_second >= 2.0 * bypass.to_beat => self.rest = Duration::ZERO,
             Some(_) => {
-                self.rest = (2 * self.rest).max(self.tick).min(LONGEST_REST);
+                self.rest = (2 * self.rest).max(self.tick()).min(LONGEST_REST);
                 (self.bypass, self.rest_until) = (None, now + self.rest);
             }
             None if !was_held || now < self.rest_until => {}
@@ -177,5 +213,18 @@ mod tests {
     fn a_few_requests_that_come_by_themselves_do_not_hide_clients_that_wait() {
         assert!(tries_bypass(2, 0) && tries_bypass(5, 1));
         assert!(!tries_bypass(3, 1) && !tries_bypass(50, 30));
+    }
+
+    #[test]
+    fn distance_shortens_the_beat_and_a_stall_does_not() {
+        let period_after = |rounds_ms: &[u64]| {
+            let now = Instant::now();
+            let mut group_commit = GroupCommit::new(Duration::from_millis(100), now);
+            for &took_ms in rounds_ms.iter().cycle().take(100) {
+                group_commit.note_round(now, Duration::from_millis(took_ms));
+            }
+            group_commit.tick().as_millis()
+        };
+        assert_eq!([&[2, 900][..], &[34, 38], &[400]].map(period_after), [100, 70, 33]);
     }
 }

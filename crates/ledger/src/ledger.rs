@@ -18,7 +18,7 @@ use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Advance, Clause, Commit, Config, Fences, IdentitySet, Inventory, LedgerHead, Lost, Offsets,
+    Advance, Beat, Clause, Commit, Config, Fences, IdentitySet, Inventory, LedgerHead, Lost, Offsets,
     Outcome, Outdated, Parts, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Introduce, Join},
     consensus, feed,
@@ -194,6 +194,11 @@ impl Ledger {
     /// The same without waiting for the next tick, at the price of messages of its own.
     pub async fn newest_at_once(&self) -> Result<Snapshot> {
         self.0.linearizable_read(Lane::Express).await
+    }
+
+    /// When this replica's ticks leave. While requests are few there is no beat, and each leaves at once.
+    pub fn beat(&self) -> Option<Beat> {
+        self.0.ticks.beat()
     }
 
     /// Returns once the workers that follow this replica have been sent what it has applied, or soon

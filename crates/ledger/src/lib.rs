@@ -13,6 +13,7 @@
 //!
 //! This crate must not know about rows.
 
+mod beat;
 mod changes;
 mod cluster;
 mod config;
@@ -43,6 +44,7 @@ mod tails;
 mod ticks;
 mod time;
 
+pub use beat::{Arrival, Beat, RelativeBeat};
 pub use config::{Config, Storage};
 pub use directory::{Ceded, Claimed};
 pub use follower::{Cursor, Follower, Progress, Update};

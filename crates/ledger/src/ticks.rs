@@ -6,7 +6,7 @@
 //! with nothing to write needs a round of heartbeats to prove that the leader still leads. No clock
 //! is trusted either way. Those need no disk, so the reads of a tick that is late go on by themselves.
 //!
-//! When a tick leaves is for the [`GroupCommit`] to say. Reads that cannot wait for that have a
+//! When a tick leaves is for the [`GroupCommit`] to say. Requests that cannot wait for that have a
 //! second queue, the *express* lane, whose ticks follow each other as fast as they are answered.
 
 use std::{
@@ -31,6 +31,7 @@ use tokio::{
 };
 
 use crate::{
+    Arrival, Beat, RelativeBeat,
     cluster::message,
     consensus::{Answers, Commands, Incarnation, unavailable},
     group_commit::GroupCommit,
@@ -52,6 +53,8 @@ const MOST_PATIENCE: Duration = Duration::from_secs(8);
 /// How long a read waits for the writes that it shares a tick with.
 const READ_PATIENCE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
+/// An express tick waits so long for the one before it to be answered.
+const EXPRESS_OVERLAP: Duration = Duration::from_millis(15);
 /// How long a client's request may go on before its token is looked up again.
 pub const TOKEN_RECHECK: Duration = Duration::from_millis(100);
 /// In so long the farthest replica hears of a revocation, and gets its commands through.
@@ -76,6 +79,9 @@ message!(Submit => Submitted, 6, Ledger);
 
 #[derive(Serialize, Deserialize)]
 enum Urgency {
+    /// The sender knows of no beat.
+    Unhurried,
+    /// The sender has kept its requests for the beat.
     OnTheBeat,
     /// The sender is bypassing for its own clients' sake.
     Bypassing,
@@ -86,14 +92,13 @@ enum Urgency {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
     Regular,
-    /// Only for reads.
     Express,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Submitted {
-    /// How long it waited for the leader's beat, if there was one.
-    waited_ms: Option<u32>,
+    /// The leader's beat if it has one, as of the tick's arrival.
+    beat: Option<RelativeBeat>,
     /// Whether the leader is bypassing, for whoever's sake.
     is_bypassing: bool,
     reply: Reply,
@@ -189,6 +194,24 @@ impl Ticks {
         self.pace.lock().is_late
     }
 
+    /// See [`crate::Ledger::beat`].
+    pub fn beat(&self) -> Option<Beat> {
+        self.group_commit.lock().beat(Instant::now())
+    }
+
+    /// The queue for commands that arrive now. Those of statements and the like are few, and each has a
+    /// client that waits. Batches and upkeep take the beat, unless their [`Arrival`] says otherwise.
+    fn lane_for(&self, commands: &[Command]) -> Lane {
+        let is_awaited =
+            |it: &_| matches!(it, Command::Once { .. } | Command::Retract(_) | Command::Advance(_));
+        let (group_commit, now) = (self.group_commit.lock(), Instant::now());
+        let is_pressing = match Arrival::current().kept() {
+            Some(kept) if !commands.iter().any(is_awaited) => group_commit.is_missed(now, kept),
+            _ => group_commit.beat(now).is_some(),
+        };
+        if is_pressing { Lane::Express } else { Lane::Regular }
+    }
+
     /// Lets ticks leave without waiting for the beat, for a moment.
     pub fn join_in(&self) {
         self.group_commit.lock().join_in(Instant::now());
@@ -204,14 +227,13 @@ impl Ticks {
     async fn once_for(
         &self,
         tick: (NodeId, u32),
+        lane: Lane,
         last_revocation: Snapshot,
         commands: Vec<Command>,
     ) -> Result<Reply> {
         let answered = self.awaited.lock().entry(tick).or_default().clone();
-        let reply = answered
-            .get_or_init(|| self.once(Lane::Regular, last_revocation, commands))
-            .await
-            .clone();
+        let reply =
+            answered.get_or_init(|| self.once(lane, last_revocation, commands)).await.clone();
         self.awaited.lock().remove(&tick);
         reply
     }
@@ -229,7 +251,8 @@ impl Ticks {
             mpsc::error::TrySendError::Closed(_) => unavailable("stopped"),
         })?;
         if lane == Lane::Regular {
-            self.group_commit.lock().note_request(Instant::now());
+            let (now, kept) = (Instant::now(), Arrival::current().kept().unwrap_or_default());
+            self.group_commit.lock().note_request(now.checked_sub(kept).unwrap_or(now));
         }
         replied.await.map_err(unavailable)?
     }
@@ -254,7 +277,7 @@ impl Node {
     /// Has the leader carry out commands, trying again through elections for as long as it takes.
     pub async fn submit(&self, commands: Vec<Command>) -> Result<Reply> {
         HAS_SUBMITTED.try_with(|it| it.set(true)).ok();
-        self.submit_in(Lane::Regular, commands).await
+        self.submit_in(self.ticks.lane_for(&commands), commands).await
     }
 
     /// Runs a request whose commands have no nonce. If one was sent twice, the second may have been
@@ -350,13 +373,16 @@ pub(crate) fn serve(node: &Arc<Node>) {
             if let Urgency::Bypassing = urgency {
                 node.ticks.join_in();
             }
-            let (lane, wait) = match urgency {
-                Urgency::Express if commands.is_empty() => (Lane::Express, None),
-                _ => (Lane::Regular, node.ticks.group_commit.lock().wait(Instant::now())),
+            let arrived = Instant::now();
+            let is_missed = || node.ticks.group_commit.lock().is_missed(arrived, Duration::MAX);
+            let (lane, beat) = match urgency {
+                Urgency::Express => (Lane::Express, None),
+                Urgency::OnTheBeat if is_missed() => (Lane::Express, node.ticks.beat()),
+                _ => (Lane::Regular, node.ticks.beat()),
             };
             let reply = match nonce {
                 Some(nonce) => {
-                    node.ticks.once_for((sender, nonce), last_revocation, commands).await
+                    node.ticks.once_for((sender, nonce), lane, last_revocation, commands).await
                 }
                 None => node.ticks.once(lane, last_revocation, commands).await,
             };
@@ -367,11 +393,7 @@ pub(crate) fn serve(node: &Arc<Node>) {
             })?;
             let (group_commit, now) = (node.ticks.group_commit.lock(), Instant::now());
             let is_bypassing = group_commit.is_bypassing(now) || group_commit.has_joined_in(now);
-            Ok(Submitted {
-                waited_ms: wait.map(|wait| wait.as_millis() as u32),
-                is_bypassing,
-                reply,
-            })
+            Ok(Submitted { beat: beat.map(|it| it.relative_to(arrived)), is_bypassing, reply })
         },
     );
 }
@@ -381,22 +403,20 @@ pub(crate) async fn run(node: Arc<Node>, queues: Queues) {
     run_regular(node, queues.regular).await;
 }
 
-/// Sends one tick at a time, so that the more reads there are, the more share each. Over a slow link
-/// they overlap, so that no read waits longer here than it would have for the beat.
+/// Sends one tick at a time, so that the more requests there are, the more share each. Over a slow link
+/// they overlap, so that none waits long here.
 async fn run_express(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
     let in_flight = Arc::new(Semaphore::new(MOST_TICKS_IN_FLIGHT));
     while let Ok(permit) = in_flight.clone().acquire_owned().await {
-        let mut jobs = Vec::new();
-        if queue.recv_many(&mut jobs, MOST_WAITING).await == 0 {
-            return;
-        }
+        let Some(first) = queue.recv().await else { return };
+        let (jobs, _) = fill_tick(first, &mut queue);
         let (ending, ended) = oneshot::channel::<()>();
         let sender = node.clone();
         node.host.spawn(async move {
-            answer(jobs, send(&sender, Lane::Express, Snapshot::EMPTY, &[]).await);
+            carry_out(&sender, Lane::Express, jobs).await;
             drop((ending, permit));
         });
-        let _ = timeout(node.config.tick / 2, ended).await;
+        let _ = timeout(EXPRESS_OVERLAP, ended).await;
     }
 }
 
@@ -419,7 +439,7 @@ async fn run_regular(node: Arc<Node>, mut queue: mpsc::Receiver<Job>) {
         group_commit.lock().note_tick(Instant::now(), jobs.len(), is_crowded);
         let sender = node.clone();
         node.host.spawn(async move {
-            carry_out(&sender, jobs).await;
+            carry_out(&sender, Lane::Regular, jobs).await;
             drop(permit);
         });
     }
@@ -441,15 +461,15 @@ fn fill_tick(first: Job, queue: &mut mpsc::Receiver<Job>) -> (Vec<Job>, bool) {
     (jobs, false)
 }
 
-async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
+async fn carry_out(node: &Node, lane: Lane, mut jobs: Vec<Job>) {
     let commands: Vec<_> = jobs.iter().flat_map(|job| job.commands.clone()).collect();
     let is_read = |job: &Job| job.commands.is_empty();
     let is_mixed = !commands.is_empty() && jobs.iter().any(is_read);
     let known = jobs.iter().filter(|job| !is_read(job)).map(|job| job.last_revocation).min();
-    let mut whole = pin!(send(node, Lane::Regular, known.unwrap_or_default(), &commands));
+    let mut whole = pin!(send(node, lane, known.unwrap_or_default(), &commands));
     let reads_alone = async {
         sleep(READ_PATIENCE).await;
-        send(node, Lane::Regular, Snapshot::EMPTY, &[]).await
+        send(node, lane, Snapshot::EMPTY, &[]).await
     };
     let reply = tokio::select! {
         biased;
@@ -459,7 +479,9 @@ async fn carry_out(node: &Node, mut jobs: Vec<Job>) {
             whole.await
         }
     };
-    node.ticks.group_commit.lock().note_answer(Instant::now());
+    if lane == Lane::Regular {
+        node.ticks.group_commit.lock().note_answer(Instant::now());
+    }
     answer(jobs, reply);
 }
 
@@ -519,7 +541,11 @@ async fn send(
     };
     let (took, mut pace) = (start.elapsed(), pace.lock());
     (*pace.of(commands), pace.is_late) = (took, took >= LEAST_PATIENCE);
+    drop(pace);
     let (snapshot, answers) = reply?;
+    if !is_remote && !commands.is_empty() {
+        node.ticks.group_commit.lock().note_round(Instant::now(), took);
+    }
     if answers.len() != commands.len() {
         return Err(Error::corrupt("the ledger's leader did not answer every command"));
     }
@@ -553,7 +579,8 @@ async fn hand_in(
     let urgency = match lane {
         Lane::Express => Urgency::Express,
         Lane::Regular if group_commit.lock().is_bypassing(sent) => Urgency::Bypassing,
-        Lane::Regular => Urgency::OnTheBeat,
+        Lane::Regular if node.ticks.beat().is_some() => Urgency::OnTheBeat,
+        Lane::Regular => Urgency::Unhurried,
     };
     let submit = Submit {
         urgency,
@@ -562,13 +589,13 @@ async fn hand_in(
         commands,
         seen: node.cluster.high_water_mark.seen(),
     };
-    let Submitted { waited_ms, is_bypassing, reply } =
+    let Submitted { beat, is_bypassing, reply } =
         node.cluster.call(leader, submit, MOST_PATIENCE).await?;
     if is_bypassing {
         node.ticks.join_in();
     }
-    if let Some(waited_ms) = waited_ms {
-        group_commit.lock().align(sent, Duration::from_millis(waited_ms.into()));
+    if let Some(beat) = beat {
+        group_commit.lock().align(beat.seen_from(sent));
     }
     Ok(reply)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyfold_ledger::{Clause, Commit, Ledger, Outcome, Parts};
+use tallyfold_ledger::{Beat, Clause, Commit, Ledger, Outcome, Parts};
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Snapshot,
     TableId, ZoneMap,
@@ -41,6 +41,13 @@ impl LedgerClient {
         match self {
             Self::Gateway { ledger, .. } => ledger.newest().await.map(drop),
             Self::Worker(worker) => worker.newest().await,
+        }
+    }
+
+    pub fn beat(&self) -> Option<Beat> {
+        match self {
+            Self::Gateway { ledger, .. } => ledger.beat(),
+            Self::Worker(worker) => worker.beat(),
         }
     }
 

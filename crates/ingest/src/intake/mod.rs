@@ -23,6 +23,7 @@ mod restore;
 mod route;
 mod stage;
 mod study;
+mod timetable;
 mod visitors;
 mod window;
 mod write;
@@ -39,7 +40,7 @@ use tallyfold_net::Net;
 
 use self::{
     delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, owner_cache::OwnerCache, pack::Packer,
-    relayed::Relayed, stage::SqlProducer, visitors::Visitors, window::Window, write::Parcel,
+    relayed::Relayed, stage::SqlProducer, timetable::Timetable, visitors::Visitors, window::Window, write::Parcel,
     writer::Writer,
 };
 pub use self::{relayed::with_token, restore::Original, stage::StagedBatch};
@@ -92,6 +93,7 @@ struct Shared {
     deltas: DeltaEncoder,
     budget: Budget,
     window: Window,
+    timetable: Timetable,
     stragglers: Budget,
     /// For the rows that open transactions have yet to stage.
     buffers: Budget,
@@ -148,6 +150,7 @@ impl Intake {
             deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes, bases),
             window: Window::new(host.clone(), budget.clone(), config.ledger_tick),
             budget,
+            timetable: Timetable::default(),
             stragglers: Budget::new(config.budget_bytes / 4),
             buffers: Budget::new(config.budget_bytes / 4),
             sql_producer: SqlProducer::new(net.me(), &host),

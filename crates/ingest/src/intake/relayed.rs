@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Clause, Ledger, Outcome, Parts, unless_revoked};
+use tallyfold_ledger::{Arrival, Beat, Clause, Ledger, Outcome, Parts, RelativeBeat, unless_revoked};
 use tallyfold_model::{
     Attempt, BatchId, Entry, KeySet, PartitionId, Result, Shard, Snapshot, TableId, TokenHash,
     ZoneMap,
@@ -32,9 +32,13 @@ const PRODUCERS_BUDGET_BYTES: usize = 16 << 20;
 const SHORTEST_LEASE: u16 = 32;
 /// How often the feed is reminded that a new catalog or layout is awaited.
 const REMIND_EVERY: Duration = Duration::from_secs(1);
+/// How long a gateway is taken to keep the beat that it last told of.
+const BEAT_KNOWN_FOR: Duration = Duration::from_secs(5);
+/// Commits that have been kept for a beat become due together, and should leave in one packet.
+const KEPT_COMMIT_LINGER: Duration = Duration::from_millis(1);
 /// The queries that shared a commit's tick ask its worker for the new rows a moment later. A reply
 /// that leaves with them spares its own packet, and the acknowledgement that two in a row would draw.
-const COMMIT_LINGER: Linger = Linger { request: Duration::ZERO, reply: Duration::from_millis(3) };
+const COMMITTED_LINGER: Duration = Duration::from_millis(5);
 
 tokio::task_local! {
     static TOKEN: Option<TokenHash>;
@@ -81,6 +85,7 @@ struct RelayCommit {
     clause: Option<Clause>,
     /// Whether the reply may wait for a query's request to this worker.
     may_linger: bool,
+    arrival: Arrival,
     token: Option<TokenHash>,
 }
 
@@ -89,6 +94,8 @@ struct Committed {
     outcome: Outcome,
     /// See [`Ledger::home_of_producer`].
     home: Option<PartitionId>,
+    /// The gateway's beat if it has one, as of the commit's arrival.
+    beat: Option<RelativeBeat>,
 }
 
 const fn method(id: u8) -> Method {
@@ -125,14 +132,21 @@ impl Request for RelayCommit {
     const METHOD: Method = method(54);
 
     fn linger(&self) -> Linger {
-        if self.may_linger { COMMIT_LINGER } else { Linger::default() }
+        let mut linger = Linger::default();
+        if matches!(self.arrival, Arrival::Kept { centiseconds: 1.. }) {
+            linger.request = KEPT_COMMIT_LINGER;
+        }
+        if self.may_linger && self.arrival != Arrival::Awaited {
+            linger.reply = COMMITTED_LINGER;
+        }
+        linger
     }
 }
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     net.serve_with(ledger.clone(), |ledger, _, request: RelayCommit| {
-        unless_revoked(request.token, relay_commit(ledger, request))
+        unless_revoked(request.token, request.arrival.scope(relay_commit(ledger, request)))
     });
     net.serve_with(writer.clone(), |writer, worker, TakeLease(count)| writer.lease(worker, count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
@@ -152,6 +166,7 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
 
 async fn relay_commit(ledger: Ledger, request: RelayCommit) -> Result<Committed> {
     let RelayCommit { parts, clause, .. } = request;
+    let arrived = Instant::now();
     let table = parts.table();
     let producer = parts.batch().producer.clone();
     if ledger.catalog().tables.get(&table).is_some_and(|table| has_homes(table)) {
@@ -159,7 +174,8 @@ async fn relay_commit(ledger: Ledger, request: RelayCommit) -> Result<Committed>
         ledger.home(table, parts.batch(), &parts.zone_map(), parts.rows()).await?;
     }
     let outcome = ledger.commit_with(parts, clause).await?;
-    Ok(Committed { outcome, home: ledger.home_of_producer(table, &producer) })
+    let beat = ledger.beat().map(|beat| beat.relative_to(arrived));
+    Ok(Committed { outcome, home: ledger.home_of_producer(table, &producer), beat })
 }
 
 pub struct Relayed {
@@ -168,6 +184,8 @@ pub struct Relayed {
     producers: Mutex<Cache<(TableId, String), Producer>>,
     /// Locked while a new lease is fetched, so that all who wait share it.
     leases: Arc<tokio::sync::Mutex<Leases>>,
+    /// The gateway's beat, and when it was told.
+    beat: Mutex<Option<(Beat, Instant)>>,
 }
 
 #[derive(Default)]
@@ -223,7 +241,11 @@ impl Relayed {
         relay.net.serve_with(leases.clone(), |leases, _, RecallLease(first)| async move {
             Ok(leases.lock().await.give_back(first))
         });
-        Self { relay, bases, producers, leases }
+        Self { relay, bases, producers, leases, beat: Mutex::default() }
+    }
+
+    pub fn beat(&self) -> Option<Beat> {
+        self.beat.lock().filter(|(_, told)| told.elapsed() < BEAT_KNOWN_FOR).map(|(beat, _)| beat)
     }
 
     pub async fn newest(&self) -> Result<()> {
@@ -281,8 +303,10 @@ impl Relayed {
 
     pub async fn commit(&self, parts: Parts, clause: Option<Clause>) -> Result<Outcome> {
         let may_linger = self.relay.net.is_being_queried();
-        let request = RelayCommit { parts, clause, may_linger, token: token() };
-        let Committed { outcome, home } = self.relay.change(&request).await?;
+        let (arrival, sent) = (Arrival::current(), Instant::now());
+        let request = RelayCommit { parts, clause, may_linger, arrival, token: token() };
+        let Committed { outcome, home, beat } = self.relay.change(&request).await?;
+        *self.beat.lock() = beat.map(|beat| (beat.seen_from(sent), sent));
         let (table, zone_map) = (request.parts.table(), request.parts.zone_map());
         let batch = request.parts.first.batch;
         let key = (table, batch.producer);

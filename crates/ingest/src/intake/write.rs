@@ -13,6 +13,7 @@ use tallyfold_model::{
     Attempt, BatchId, Code, Digest, Error, Layout, NodeId, Partition, PartitionId, Placement,
     Result, RowKeys, Shard, Snapshot, Table, WriterId, ZoneMap,
 };
+use tokio::time::{Instant, sleep_until};
 
 use super::{
     Receipt, Shared, conflict,
@@ -117,6 +118,8 @@ pub struct Copier<'a> {
     home: Option<PartitionId>,
     tries: Range<u32>,
     failures: BTreeMap<PartitionId, u32>,
+    /// See [`Keep::leaves`].
+    leaves: Option<Instant>,
 }
 
 impl<'a> Copier<'a> {
@@ -142,6 +145,7 @@ impl<'a> Copier<'a> {
             home,
             tries: 0..MOST_TRIES,
             failures: BTreeMap::new(),
+            leaves: None,
         })
     }
 
@@ -238,7 +242,7 @@ impl<'a> Copier<'a> {
         let epoch = self.epoch_for_commit(partition)?;
 
         let since = epoch.max(table.created);
-        let keep = Keep { shard, attempt, since, form: self.whole_form(parcel) };
+        let keep = Keep { shard, attempt, since, form: self.whole_form(parcel), leaves: self.leaves };
         let mut delta = None;
         // A replica stores a delta under the hash of its rows, which the digest of remains is not. A
         // small part has other keys each time, and so nothing to lean on.
@@ -327,12 +331,16 @@ impl Shared {
         mut permit: Option<Permit<'_>>,
     ) -> Result<Receipt> {
         let Copier { table, parcel, .. } = copier;
+        let (producer, beat) = (&parcel.batch.producer, self.ledger.beat());
+        let mut departure = self.timetable.plan(producer, parcel.copy.len(), beat);
+        copier.leaves = departure.wait_to_copy().await;
         let mut copies = match &mut permit {
             Some(permit) => permit.copy(parcel, Box::pin(copier.copy())).await?,
             None => copier.copy().await?,
         };
         loop {
-            match self.ledger.commit(copies.parts.clone(), clause.cloned()).await? {
+            let commit = self.ledger.commit(copies.parts.clone(), clause.cloned());
+            match departure.commit(commit).await? {
                 Outcome::Saved(snapshot) => {
                     copies.attempts.iter().for_each(OpenAttempt::committed);
                     permit.into_iter().for_each(Permit::committed);
@@ -444,6 +452,10 @@ impl Shared {
         // A replica on this node takes the whole copy, which costs no network and no decoding.
         let delta = delta.filter(|_| to != net.me()).cloned();
         async move {
+            // A call to oneself does not linger, but this copy should share a sync with the others.
+            if let Some(leaves) = whole.leaves.filter(|&at| to == net.me() && Instant::now() < at) {
+                sleep_until(leaves).await;
+            }
             let offer = async |form| net.call(to, &Keep { form, ..whole.clone() }, timeout).await;
             if let Some(delta) = delta {
                 if offer(delta.form.clone()).await? == Kept::Durable {

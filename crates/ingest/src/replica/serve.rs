@@ -82,7 +82,7 @@ impl Replica {
     }
 
     async fn check_and_put(&self, from: NodeId, keep: Keep) -> Result<Kept> {
-        let Keep { shard, attempt, since, form } = keep;
+        let Keep { shard, attempt, since, form, .. } = keep;
         let announced = self.contexts.announce(attempt);
         // Were the copy stored first, an older view could yet arrive and have it deleted.
         if self.view.borrow().through < since {

@@ -166,7 +166,8 @@ impl Watch<'_> {
     /// Takes the three steps, and returns as soon as the leader answers the ping.
     async fn check_on_silence(&self, closed: &Notify) {
         let config = &self.node.config;
-        let longest_usual_gap = config.heartbeat + config.heartbeat_skipped_within();
+        let longest_usual_gap =
+            config.heartbeat_considered_every() + config.heartbeat_skipped_within();
         let _ = timeout(longest_usual_gap, closed.notified()).await;
 
         let least_patience = config.heartbeat.mul_f64(LEAST_SILENT_BEATS) - longest_usual_gap;

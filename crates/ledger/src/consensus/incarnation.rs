@@ -316,7 +316,7 @@ fn raft_config(config: &Config, lease: Duration) -> Result<Arc<openraft::Config>
     let beat_ms = config.heartbeat.as_millis() as u64;
     let lease_ms = lease.as_millis() as u64;
     let raft = openraft::Config {
-        heartbeat_interval: beat_ms,
+        heartbeat_interval: config.heartbeat_considered_every().as_millis() as u64,
         heartbeat_min_interval: Some(config.heartbeat_skipped_within().as_millis() as u64),
         election_timeout_min: lease_ms * 2 / 5,
         election_timeout_max: lease_ms,

@@ -40,7 +40,7 @@ const APPENDS_IN_FLIGHT: usize = 8;
 /// Word of a commit leaves with the answer to the gateway's own tick, which is a moment behind. Its
 /// reply, which nobody needs, leaves with the gateway's next tick.
 const NOTICE: Linger =
-    Linger { request: Duration::from_millis(2), reply: Duration::from_millis(36) };
+    Linger { request: Duration::from_millis(2), reply: Duration::from_millis(110) };
 /// How long an append that has overtaken the one before waits for it.
 const OVERTAKEN_WAIT: Duration = Duration::from_millis(30);
 const SLOWEST_SYNC: Duration = Duration::from_secs(8);

@@ -1,6 +1,6 @@
 //! Moves a [`Session`]'s frames over its stream, and runs the handlers that they call.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::{convert::Infallible, future::poll_fn, io, pin::pin, sync::Arc, task::Poll};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -8,14 +8,14 @@ use tallyfold_model::{Code, Error, NodeId, Result};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     sync::{Notify, oneshot},
-    time::{Instant, timeout_at},
+    time::{Instant, Sleep, sleep_until, timeout_at},
 };
 
 use super::{
     frame::{CallId, Frame, Leg, Packets},
     inbox::{Inbox, Message},
     session::Session,
-    socket::Gauge,
+    socket::{ACKNOWLEDGED_WITHIN, Gauge},
     tls::{Stream, overhead_of},
 };
 use crate::{
@@ -31,15 +31,13 @@ const READ_BUFFER_BYTES: usize = 2048;
 pub struct Connection {
     pub peer: NodeId,
     pub session: Mutex<Session>,
-    /// Signalled after each write.
-    pub wrote: Notify,
     may_write: Notify,
 }
 
 impl Connection {
     pub fn new(peer: NodeId) -> Arc<Self> {
         let session = Mutex::new(Session::new(Instant::now()));
-        Arc::new(Self { peer, session, wrote: Notify::new(), may_write: Notify::new() })
+        Arc::new(Self { peer, session, may_write: Notify::new() })
     }
 
     pub async fn call(&self, method: Method, request: Letter) -> Result<Bytes> {
@@ -50,9 +48,30 @@ impl Connection {
 
     /// Changes the session in a way that may give it something to write.
     pub fn send<T>(&self, change: impl FnOnce(&mut Session) -> T) -> T {
-        let outcome = change(&mut self.session.lock());
-        self.may_write.notify_one();
+        let mut session = self.session.lock();
+        let due = session.due();
+        let outcome = change(&mut session);
+        let has_moved = session.due() != due;
+        drop(session);
+        if has_moved {
+            self.may_write.notify_one();
+        }
         outcome
+    }
+
+    /// Waits for a moment that reads and writes may move or call off. It must be polled in the task
+    /// of [`Self::run`], and after that. They then need not wake it, which would rouse another thread.
+    pub async fn until(&self, moment: impl Fn(&Session) -> Option<Instant>) {
+        let mut alarm = pin!(None::<Sleep>);
+        poll_fn(|task| {
+            let moment = moment(&self.session.lock());
+            // A timer that was only put off would still wake the node at its old time.
+            if alarm.as_ref().as_pin_ref().map(|it| it.deadline()) != moment {
+                alarm.set(moment.map(sleep_until));
+            }
+            alarm.as_mut().as_pin_mut().map_or(Poll::Pending, |alarm| alarm.poll(task))
+        })
+        .await
     }
 
     /// Reads and writes until the stream fails. `site` is the other node's.
@@ -66,18 +85,32 @@ impl Connection {
     ) -> io::Error {
         let overhead = overhead_of(stream);
         let (reader, writer) = tokio::io::split(stream);
-        let (writing, reading) = (
-            self.write(writer, gauge, overhead, endpoint, site),
-            self.read(reader, endpoint, inbox),
-        );
-        let Err(why) = futures::future::try_join(writing, reading).await;
+        let (writing, reading) =
+            (self.write(writer, overhead, endpoint, site), self.read(reader, endpoint, inbox));
+        let delaying = self.keep_delaying_acknowledgements(gauge);
+        let Err(why) = futures::future::try_join3(writing, reading, delaying).await;
         why
+    }
+
+    /// After the last packet of an exchange the kernel sends a bare acknowledgement, and would send
+    /// another at once for the first packet of the next, just before the reply that could carry it.
+    async fn keep_delaying_acknowledgements(&self, gauge: Gauge) -> io::Result<Infallible> {
+        loop {
+            let delayed_at = Instant::now();
+            gauge.delay_acknowledgement();
+            self.until(|Session { pulse, .. }| {
+                let acknowledged_by = pulse.heard_at + ACKNOWLEDGED_WITHIN;
+                let is_answered = (pulse.heard_at..acknowledged_by - ACKNOWLEDGED_WITHIN / 4)
+                    .contains(&pulse.wrote_at);
+                (!is_answered && delayed_at < acknowledged_by).then_some(acknowledged_by)
+            })
+            .await;
+        }
     }
 
     async fn write(
         &self,
         mut stream: impl AsyncWrite + Unpin,
-        gauge: Gauge,
         overhead: fn(usize) -> usize,
         endpoint: &Endpoint,
         site: &Arc<str>,
@@ -94,21 +127,24 @@ impl Connection {
             for (purpose, bytes) in sizes {
                 endpoint.traffic.lock().count(purpose, site, bytes);
             }
-            gauge.delay_acknowledgement();
             stream.write_all(&packet).await?;
             stream.flush().await?;
-            self.wrote.notify_one();
+            self.session.lock().pulse.is_writing = false;
         }
     }
 
     async fn until_due(&self) {
+        let mut has_waited = false;
         loop {
             let due = self.session.lock().due();
             match due {
-                Some(due) if due <= Instant::now() => return,
+                Some(due) if due <= Instant::now() => break,
                 Some(due) => drop(timeout_at(due, self.may_write.notified()).await),
                 None => self.may_write.notified().await,
             }
+            has_waited = true;
+        }
+        if has_waited {
             // Tasks that are about to send too get into this packet, and share its headers.
             tokio::task::yield_now().await;
         }

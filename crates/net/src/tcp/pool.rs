@@ -36,11 +36,9 @@ use crate::{
 
 /// The time allowed to connect and exchange hellos.
 const OPENING: Duration = Duration::from_secs(5);
-/// How often a connection is looked at while it is in use. An idle one is left alone.
-const TICK: Duration = Duration::from_millis(200);
 /// A stalled connection that cannot be replaced is closed after this long.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
-/// An unused connection is closed after this long.
+/// An unused connection is closed after this long, or twice that.
 const LONGEST_IDLE: Duration = Duration::from_secs(600);
 const MAX_ACCEPTED: usize = 8192;
 /// Besides those, for connections that have yet to greet. Each may hold about 85 KiB.
@@ -285,25 +283,30 @@ impl Pool {
     /// Returns once the connection should be closed.
     async fn watch(self: &Arc<Self>, connection: &Connection, gauge: Gauge) -> io::Error {
         loop {
-            sleep(TICK).await;
+            let began = Instant::now();
+            let doubt = connection.until(|it| it.pulse.next_look(it.is_owed_an_answer()));
+            tokio::select! { biased;
+                () = doubt => {}
+                () = sleep(LONGEST_IDLE) => {
+                    let session = connection.session.lock();
+                    if session.pulse.wrote_at <= began && session.is_unused() {
+                        return io::Error::other("the connection was idle");
+                    }
+                }
+            }
             let (now, kernel) = (Instant::now(), gauge.read());
-            let (stalled_since, in_doubt) = connection.send(|session| {
-                let owed = session.is_owed_an_answer();
-                if (owed && session.pulse.is_overdue(now)) || kernel.retrying {
+            let stalled_since = connection.send(|session| {
+                session.pulse.looked(now, !kernel.unacknowledged);
+                if (session.is_owed_an_answer() && session.pulse.is_overdue(now)) || kernel.retrying
+                {
                     session.ping(now);
                 }
-                (session.pulse.stalled_since(now), owed || session.pulse.awaits_pong())
+                session.pulse.stalled_since(now)
             });
-            if let Some(since) = stalled_since {
-                if now - since > LONGEST_STALL || self.replace(connection.peer, since, now) {
-                    return io::Error::new(io::ErrorKind::TimedOut, "the connection went silent");
-                }
-            } else if !in_doubt
-                && !kernel.unacknowledged
-                && timeout(LONGEST_IDLE, connection.wrote.notified()).await.is_err()
-                && connection.session.lock().is_unused()
+            if let Some(since) = stalled_since
+                && (now - since > LONGEST_STALL || self.replace(connection.peer, since, now))
             {
-                return io::Error::other("the connection was idle");
+                return io::Error::new(io::ErrorKind::TimedOut, "the connection went silent");
             }
         }
     }

@@ -11,6 +11,8 @@ use tokio::time::Instant;
 
 /// The silence after which a ping is sent, and after which that ping counts as unanswered.
 pub const PATIENCE: Duration = Duration::from_millis(400);
+/// How often a connection is looked at while it is in doubt, and how long it is silent before the first look.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 pub struct Pulse {
@@ -19,15 +21,51 @@ pub struct Pulse {
     owed_since: Instant,
     last_asked_at: Instant,
     pinged_at: Option<Instant>,
+    pub wrote_at: Instant,
+    /// The first write that nothing has followed from the other side, not even its kernel's acknowledgement.
+    unconfirmed_since: Option<Instant>,
+    /// Whether a packet waits for space in the socket. Nothing confirms that one.
+    pub is_writing: bool,
+    looked_at: Instant,
 }
 
 impl Pulse {
     pub fn new(now: Instant) -> Self {
-        Self { heard_at: now, owed_since: now, last_asked_at: now, pinged_at: None }
+        Self {
+            heard_at: now,
+            owed_since: now,
+            last_asked_at: now,
+            pinged_at: None,
+            wrote_at: now,
+            unconfirmed_since: None,
+            is_writing: false,
+            looked_at: now,
+        }
     }
 
     pub fn heard(&mut self, now: Instant) {
         (self.heard_at, self.pinged_at) = (now, None);
+        self.unconfirmed_since.take_if(|_| !self.is_writing);
+    }
+
+    pub fn wrote(&mut self, now: Instant) {
+        self.wrote_at = now;
+        self.unconfirmed_since.get_or_insert(now);
+    }
+
+    /// Notes a look at the socket, and whether the other kernel had acknowledged all that was written.
+    pub fn looked(&mut self, now: Instant, is_acknowledged: bool) {
+        self.looked_at = now;
+        self.unconfirmed_since.take_if(|_| is_acknowledged && !self.is_writing);
+    }
+
+    /// When to look at the connection next, if there is any doubt. One that is heard from regularly
+    /// is never looked at, since each look wakes the node.
+    pub fn next_look(&self, is_owed_an_answer: bool) -> Option<Instant> {
+        let owed_since = is_owed_an_answer.then_some(self.owed_since);
+        let since =
+            [owed_since, self.pinged_at, self.unconfirmed_since].into_iter().flatten().min()?;
+        Some(since.max(self.heard_at).max(self.looked_at) + LOOK_EVERY)
     }
 
     /// Notes a call whose answer should come soon.
@@ -52,10 +90,6 @@ impl Pulse {
         first
     }
 
-    pub fn awaits_pong(&self) -> bool {
-        self.pinged_at.is_some()
-    }
-
     pub fn stalled_since(&self, now: Instant) -> Option<Instant> {
         self.pinged_at.map(|at| at + PATIENCE).filter(|&since| since <= now)
     }
@@ -75,6 +109,25 @@ pub fn supersedes(opened: Instant, stalled: Instant, now: Instant) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_connection_is_looked_at_only_while_something_is_unconfirmed() {
+        let start = Instant::now();
+        let at = |millis| start + Duration::from_millis(millis);
+        let mut pulse = Pulse::new(start);
+        pulse.wrote(at(1000));
+        pulse.wrote(at(1100));
+        assert_eq!(pulse.next_look(false), Some(at(1200)));
+        pulse.looked(at(1200), false);
+        assert_eq!(pulse.next_look(false), Some(at(1400)));
+        pulse.looked(at(1400), true);
+        assert_eq!(pulse.next_look(false), None);
+
+        pulse.asked(at(2000), false);
+        pulse.wrote(at(2000));
+        pulse.heard(at(2050));
+        assert_eq!((pulse.next_look(true), pulse.next_look(false)), (Some(at(2250)), None));
+    }
 
     #[test]
     fn an_idle_connection_does_not_supersede_one_that_waits_for_a_distant_node() {

@@ -174,6 +174,10 @@ impl Session {
             }
         }
         self.due = self.due.filter(|_| !self.outbox.is_empty());
+        if !frames.is_empty() {
+            self.pulse.wrote(Instant::now());
+            self.pulse.is_writing = true;
+        }
         (frames, sizes)
     }
 

@@ -15,6 +15,9 @@ use tokio::{
 use super::resolver;
 use crate::KernelCounts;
 
+/// Linux holds an acknowledgement back for 40 ms, and its timer may be two ticks late.
+pub const ACKNOWLEDGED_WITHIN: Duration = Duration::from_millis(50);
+
 /// Listens with a backlog that a thousand nodes starting at once do not overflow.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
     let address = tokio::net::lookup_host(address).await?.next();
@@ -83,8 +86,8 @@ impl Gauge {
         }
     }
 
-    /// Has the kernel hold back its next acknowledgement, in case there is data for it to ride on.
-    /// Left alone, Linux stops doing that whenever it has once waited in vain.
+    /// Has the kernel hold back its acknowledgements, in case there is data for them to ride on.
+    /// Linux stops doing that whenever it has waited in vain for [`ACKNOWLEDGED_WITHIN`].
     #[allow(unsafe_code)]
     pub fn delay_acknowledgement(self) {
         #[cfg(target_os = "linux")]
