@@ -29,6 +29,7 @@ use crate::{
     Cursor, Fences,
     cluster::message,
     high_water_mark::{given_up, rows_are_ahead},
+    known_digests::{self, Checksum},
     node::Node,
     rules::{Amendment, Finding, LogPosition, Recorded, TimelineHistory},
     sealing::Epochs,
@@ -66,6 +67,8 @@ pub(crate) struct Follow {
     pub hold: bool,
     /// Whether this poll and its page may wait for a lift.
     pub may_linger: bool,
+    /// Whether the page may leave out its [digests](known_digests).
+    pub knows_digests: bool,
 }
 message!(Follow => Page, 8, Feed, cancellable: true, {
     fn linger(&self) -> Linger {
@@ -91,6 +94,8 @@ pub(crate) struct Page {
     pub fences: Option<Arc<Fences>>,
     /// Only the partitions with news.
     pub news: BTreeMap<PartitionId, News>,
+    /// Given if the [digests](known_digests) of the entries are left out.
+    pub digests: Option<Checksum>,
     /// Only the shards with new epochs.
     pub epochs: Vec<Epochs>,
     /// Only the tables whose removals have changed.
@@ -275,6 +280,7 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
             Amendment::since(follow.seen, &state.membership.layout, &state.membership.stamps)
         }),
         fences: is_new(state.fences.version).then(|| state.fences.clone()),
+        digests: follow.knows_digests.then(|| known_digests::leave_out(&mut all_news)).flatten(),
         news: all_news,
         epochs: unlisted(view, worker, follow)
             .map(|(shard, span)| epochs(view, shard, span))

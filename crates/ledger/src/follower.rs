@@ -13,8 +13,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_host::Host;
 use tallyfold_model::{
-    Catalog, Code, Entry, Error, Layout, Member, NodeId, PartitionId, Removals, Result, Shard,
-    Snapshot, Span, TableId, Tombstone,
+    Attempt, Catalog, Code, Digest, Entry, Error, Layout, Member, NodeId, PartitionId, Removals,
+    Result, Shard, Snapshot, Span, TableId, Tombstone,
 };
 use tallyfold_net::Net;
 use tokio::{
@@ -27,6 +27,7 @@ use crate::{
     cluster::{Cluster, Hello, Introduce},
     feed::{Follow, HOLD, Page, held},
     high_water_mark::{AskWorker, LossAccepted, given_up, rows_are_ahead},
+    known_digests::KnownDigests,
     lineage::Lineage,
     rules::{Finding, TimelineHistory},
     sealing::Archive,
@@ -96,6 +97,7 @@ struct Inner {
     expected: watch::Sender<Snapshot>,
     shunned: Mutex<BTreeMap<NodeId, Instant>>,
     hurries: Mutex<Hurries>,
+    digests: Mutex<KnownDigests>,
 }
 
 #[derive(Default)]
@@ -152,6 +154,7 @@ impl Follower {
             expected: watch::Sender::default(),
             shunned: Mutex::default(),
             hurries: Mutex::default(),
+            digests: Mutex::default(),
         });
         inner.cluster.serve(&inner, |inner, _, LossAccepted(timeline_ids)| async move {
             let Inner { cluster, known, .. } = &*inner;
@@ -187,6 +190,11 @@ impl Follower {
     /// other batches there, this node gets no update, and is [outdated](Self::outdated).
     pub fn note_tail(&self, tail: Tail) {
         self.0.known.lock().tails.insert(tail.shard, tail);
+    }
+
+    /// Says that a new copy has come, whose digest the feed then need not repeat.
+    pub fn note_copy(&self, shard: Shard, attempt: Attempt, digest: Digest) {
+        self.0.digests.lock().note(shard, attempt, digest);
     }
 
     /// See [`Follow::followed`].
@@ -380,18 +388,20 @@ impl Follower {
         }
         let is_level = cursor.values().all(|&followed| Some(followed) >= seen);
         let may_linger = hold && is_level && self.can_wait(source, seen);
-        let listed = self.0.archive.listed();
         let log_position = cluster.high_water_mark.seen();
         let followed = self.followed(cursor);
-        let follow = Follow {
+        let in_full = || Follow {
             seen,
             log_position,
             cursor: cursor.clone(),
             followed,
-            listed,
-            hold,
-            may_linger,
+            listed: self.0.archive.listed(),
+            hold: false,
+            may_linger: false,
+            knows_digests: false,
         };
+        let knows_digests = source != cluster.me.id && self.0.digests.lock().are_complete();
+        let follow = Follow { hold, may_linger, knows_digests, ..in_full() };
         let mut was_hurried = false;
         // The first poll waits for a read of the newest snapshot.
         let limit =
@@ -405,13 +415,16 @@ impl Follower {
             sleep(PATIENCE).await;
             self.0.expected.send_replace(Snapshot::EMPTY);
         };
-        let page = tokio::select! {
+        let mut page = tokio::select! {
             biased;
             page = cluster.call(source, follow, limit) => page?,
             () = overdue, if hold && seen.is_some() => return Ok(None),
         };
         if may_linger {
             self.0.hurries.lock().note(was_hurried);
+        }
+        if !self.0.digests.lock().fill_in(&mut page.news, page.digests) {
+            page = cluster.call(source, in_full(), REPLY_TIMEOUT + slack).await?;
         }
         // The page moves the high-water mark on, which then vouches for all rows.
         self.compare_tails(source, page.through, slack).await?;
@@ -478,6 +491,7 @@ impl Follower {
             layout,
             fences,
             mut news,
+            digests: _,
             epochs,
             removals,
         } = page;

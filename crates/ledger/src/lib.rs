@@ -25,6 +25,7 @@ mod group_commit;
 mod head;
 mod high_water_mark;
 mod isolation;
+mod known_digests;
 mod ledger;
 mod lineage;
 mod move_note;

@@ -125,6 +125,7 @@ impl Replica {
                 (copy, digest, Some(reservation))
             }
         };
+        self.follower.note_copy(shard, attempt, digest);
         self.put(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
     }
 
