@@ -98,6 +98,7 @@ mod tests {
             digest: Digest([serial; 16]),
             rows: 1,
             zone_map: ZoneMap::default(),
+            part: None,
         }
     }
 

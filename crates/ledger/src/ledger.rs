@@ -18,8 +18,9 @@ use tallyfold_net::Net;
 use tokio::time::sleep;
 
 use crate::{
-    Advance, Beat, Clause, Commit, Config, Fences, IdentitySet, Inventory, LedgerHead, Lost, Offsets,
-    Outcome, Outdated, Parts, ShardStatus, Staged, Step, Storage, TableRemovals, Transaction,
+    Advance, Beat, Clause, Commit, Config, Fences, IdentitySet, Inventory, LedgerHead, Lost,
+    Offsets, Outcome, Outdated, Parts, ShardStatus, Staged, Step, Storage, TableRemovals,
+    Transaction,
     cluster::{Card, Cluster, ClusterId, Hello, Introduce, Join},
     consensus, feed,
     high_water_mark::given_up,

@@ -40,8 +40,8 @@ use tallyfold_net::Net;
 
 use self::{
     delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, owner_cache::OwnerCache, pack::Packer,
-    relayed::Relayed, stage::SqlProducer, timetable::Timetable, visitors::Visitors, window::Window, write::Parcel,
-    writer::Writer,
+    relayed::Relayed, stage::SqlProducer, timetable::Timetable, visitors::Visitors, window::Window,
+    write::Parcel, writer::Writer,
 };
 pub use self::{relayed::with_token, restore::Original, stage::StagedBatch};
 use crate::{Config, DeltaBases, Format, Relay, budget::admit};

@@ -11,7 +11,9 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_ledger::{Arrival, Beat, Clause, Ledger, Outcome, Parts, RelativeBeat, unless_revoked};
+use tallyfold_ledger::{
+    Arrival, Beat, Clause, Ledger, Outcome, Parts, RelativeBeat, unless_revoked,
+};
 use tallyfold_model::{
     Attempt, BatchId, Entry, KeySet, PartitionId, Result, Shard, Snapshot, TableId, TokenHash,
     ZoneMap,

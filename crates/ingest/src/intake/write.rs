@@ -242,7 +242,8 @@ impl<'a> Copier<'a> {
         let epoch = self.epoch_for_commit(partition)?;
 
         let since = epoch.max(table.created);
-        let keep = Keep { shard, attempt, since, form: self.whole_form(parcel), leaves: self.leaves };
+        let keep =
+            Keep { shard, attempt, since, form: self.whole_form(parcel), leaves: self.leaves };
         let mut delta = None;
         // A replica stores a delta under the hash of its rows, which the digest of remains is not. A
         // small part has other keys each time, and so nothing to lean on.

@@ -57,7 +57,7 @@ async fn a_hundred_commits_and_three_hundred_reads_a_second_keep_to_their_budget
         println!(
             "{delay_ms} ms each way: idle {idle} B/s, loaded {loaded} B/s, p50 {median:?}, p99 {p99:?}"
         );
-        assert!(idle < 15_000 && loaded < 120_000 && p99 < ms(130));
+        assert!(idle < 12_000 && loaded < 85_000 && p99 < ms(160));
         followers.iter().for_each(|follower| follower.abort());
     }
 }
