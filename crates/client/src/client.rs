@@ -222,16 +222,20 @@ impl Client {
         self.get(&batch_path(table, producer, seq)).await
     }
 
-    /// The same, less only the rows that had been deleted by a snapshot.
+    /// The same, less only the rows that had been deleted by a snapshot. With a `part`, it is just those
+    /// that lie in that partition.
     pub async fn fetch_at(
         &self,
         table: &str,
         batch: &Listed,
+        part: Option<u64>,
         snapshot: u64,
     ) -> Result<Bytes, Failure> {
         // A URL would fold the producers `.` and `..` away, if they stood in its path.
         let path = batch_path(table, "-", batch.seq);
-        self.get(&format!("{path}?snapshot={snapshot}&producer={}", escaped(&batch.producer))).await
+        let part = part.map(|partition| format!("&part={partition}")).unwrap_or_default();
+        self.get(&format!("{path}?snapshot={snapshot}&producer={}{part}", escaped(&batch.producer)))
+            .await
     }
 
     /// The tables, with their columns and views.

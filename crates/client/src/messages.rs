@@ -192,6 +192,10 @@ pub struct Table {
     pub time_column: Option<String>,
     /// The name of the column whose equal values are kept together.
     pub cluster_by: Option<String>,
+    /// The names of the columns of its primary key, if it has one.
+    pub primary_key: Option<Vec<String>>,
+    /// The name of the column whose greatest value wins among the rows of one key.
+    pub version_column: Option<String>,
     /// Its materialized views.
     pub views: Vec<View>,
     /// Present if it is from before the upgrade, and has had a row with a time.
@@ -242,8 +246,20 @@ pub struct Listed {
     pub rows: u64,
     /// The first snapshot that holds it.
     pub snapshot: u64,
-    /// Where it lives.
+    /// Where it lives, or most of it.
     pub partition: u64,
+    /// In a keyed table, each partition that has some of its rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<ListedPart>,
+}
+
+/// The rows that one partition has of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedPart {
+    /// The partition.
+    pub partition: u64,
+    /// How many they are.
+    pub rows: u64,
 }
 
 /// A batch whose identity is taken.

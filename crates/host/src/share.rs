@@ -34,6 +34,8 @@ pub enum Share {
     Rollups,
     /// Key dictionaries.
     Dictionaries,
+    /// Which stored rows are deleted or superseded.
+    Masks,
     /// What repeated queries leave behind.
     Cache,
     /// What is remembered of earlier batches, so that the next travel in fewer bytes.
@@ -53,7 +55,7 @@ impl Share {
         let part = memory_bytes / 64;
         match self {
             Self::DeltaContexts => part / 2,
-            Self::Forks | Self::Cache => part,
+            Self::Forks | Self::Cache | Self::Masks => part,
             Self::Queries => (2 * part).min(64 << 20),
             Self::LongTexts => (2 * part).min(32 << 20),
             Self::Compaction | Self::Dictionaries | Self::Catalog => 2 * part,
@@ -61,7 +63,7 @@ impl Share {
             // Each of these has space for the largest batch.
             Self::Uploads | Self::Unpacking | Self::Fetches | Self::Tiles => 4 * part,
             Self::Sessions | Self::Replies | Self::JoinSides => 4 * part,
-            Self::Groups => 12 * part,
+            Self::Groups => 11 * part,
         }
     }
 }
@@ -88,7 +90,8 @@ mod tests {
         let of_batches = [Uploads, Unpacking, Fetches];
         let of_clients = [Queries, LongTexts, Sessions, Replies];
         let of_queries = [Tiles, Groups, Forks, JoinSides];
-        let of_maintenance = [Compaction, Rollups, Dictionaries, Cache, DeltaContexts, Catalog];
+        let of_maintenance =
+            [Compaction, Rollups, Dictionaries, Masks, Cache, DeltaContexts, Catalog];
         let all = [&of_batches[..], &of_clients, &of_queries, &of_maintenance].concat();
         for whole in [256 << 20, 300_000_000, 1 << 30, 4 << 30, 1 << 40] {
             let sum: usize = all.iter().map(|&share| share.of(whole) / 8 * eighths(share)).sum();

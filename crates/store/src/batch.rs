@@ -1,6 +1,10 @@
 //! What the store remembers of a committed batch, and how a list of them is written.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Bound::{self, Excluded, Included},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyfold_codec::{Reader, Writer};
@@ -28,6 +32,16 @@ impl From<&Entry> for Wanted {
 
 /// A committed batch's place in the order of its shard.
 pub(crate) type Position = (Snapshot, Attempt);
+
+/// A position that no batch of a snapshot comes after.
+pub(crate) fn last_of(snapshot: Snapshot) -> Position {
+    (snapshot, Attempt { writer: WriterId(u64::MAX), serial: u64::MAX })
+}
+
+/// The positions of a span's batches.
+pub(crate) fn positions(span: Span) -> (Bound<Position>, Bound<Position>) {
+    (Excluded(last_of(span.after)), Included(last_of(span.through.max(span.after))))
+}
 
 /// What a copy is kept under. With the digest in it, a copy of other rows can never count.
 pub(crate) type CopyName = (Attempt, [u8; 16]);

@@ -28,6 +28,8 @@ pub struct StoreConfig {
     pub log_slack_bytes: u64,
     /// A segment from another replica is received and synced in chunks of this size.
     pub shipping_chunk_bytes: u64,
+    /// The memory for knowing which rows do not count. Half of it is a cache.
+    pub masks_budget_bytes: usize,
     /// Whether each segment has parity beside it, from which small flaws are mended without a peer.
     pub keeps_parity: bool,
 }
@@ -40,6 +42,7 @@ impl StoreConfig {
         Self {
             block_rows: rows.clamp(usual.block_rows / 16, usual.block_rows),
             blocks_at_once: (rows / usual.block_rows).clamp(1, usual.blocks_at_once),
+            masks_budget_bytes: Share::Masks.of(memory_bytes),
             ..usual
         }
     }
@@ -64,6 +67,7 @@ impl Default for StoreConfig {
             blocks_at_once: 4,
             log_slack_bytes: 64 << 10,
             shipping_chunk_bytes: 1 << 20,
+            masks_budget_bytes: 64 << 20,
             keeps_parity: true,
         }
     }

@@ -10,7 +10,7 @@ use tallyfold_host::Host;
 use tallyfold_model::{Error, Shard, Snapshot, Table, TableId};
 use tokio::sync::Notify;
 
-use crate::config::StoreConfig;
+use crate::{allowance::Allowance, cache::Cache, config::StoreConfig};
 
 /// The newest declaration of a table, if the ledger has been heard and the table exists.
 pub type Tables = Box<dyn Fn(TableId) -> Option<Arc<Table>> + Send + Sync>;
@@ -33,11 +33,19 @@ pub struct StoreContext {
     /// The sizes of the segments that were made from the log alone, and of all others.
     pub flushed_bytes: AtomicU64,
     pub rewritten_bytes: AtomicU64,
+    pub cache: Cache,
+    /// What the resolvers may keep: the newest time of each series, and marks that are in no page yet.
+    pub newest_times: Allowance,
+    pub recent_marks: Allowance,
 }
 
 impl StoreContext {
     pub fn new(host: Host, config: StoreConfig) -> Self {
+        let budget_bytes = config.masks_budget_bytes;
         Self {
+            cache: Cache::new(budget_bytes / 2),
+            newest_times: Allowance::new(budget_bytes / 8 * 3),
+            recent_marks: Allowance::new(budget_bytes / 8),
             host,
             config,
             tables: Default::default(),

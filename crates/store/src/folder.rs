@@ -1,7 +1,10 @@
 //! What all the parts of a shard have in common: its folder, its [`ShardState`], and the signals by
 //! which they wake each other. It knows none of those parts. Its methods that touch the disk block.
 
-use std::{io::ErrorKind, sync::Arc};
+use std::{
+    io::ErrorKind,
+    sync::{Arc, OnceLock},
+};
 
 use parking_lot::Mutex;
 use tallyfold_codec::Reader;
@@ -13,8 +16,10 @@ use crate::{
     batch::Batch,
     batch_copy::{BatchCopy, decode},
     context::{StoreContext, unheard},
+    key::KeyColumns,
     shard_state::ShardState,
     summaries::Summaries,
+    superseded::{Progress, Superseded},
 };
 
 /// Batches that take more memory than this are decoded one at a time, since no scan has space for
@@ -35,6 +40,8 @@ pub struct Folder {
     pub may_need_maintenance: Notify,
     pub removed: CancellationToken,
     pub summaries: Summaries,
+    pub superseded: Superseded,
+    key_columns: OnceLock<Option<Arc<KeyColumns>>>,
 }
 
 impl Folder {
@@ -47,6 +54,8 @@ impl Folder {
         let removed = CancellationToken::new();
         Self {
             summaries: Summaries::new(context.host.clone(), path.clone(), removed.clone()),
+            superseded: Superseded::new(context.clone(), shard, &path),
+            key_columns: OnceLock::new(),
             context,
             shard,
             path,
@@ -85,6 +94,30 @@ impl Folder {
         self.context.tables.get().and_then(|tables| tables(self.shard.table)).ok_or_else(unheard)
     }
 
+    /// The columns of the table's primary key, which never changes. It fails if there is no telling yet.
+    pub fn key_columns(&self) -> Result<Option<&Arc<KeyColumns>>> {
+        if self.key_columns.get().is_none() {
+            let table = self.table()?;
+            self.key_columns.get_or_init(|| KeyColumns::of(&table.spec).map(Arc::new));
+        }
+        Ok(self.key_columns.get().and_then(Option::as_ref))
+    }
+
+    /// How far the superseded list has come, unless it must begin again. Snapshots in which nothing has
+    /// happened to the shard are passed here and now.
+    pub fn resolved(&self, state: &ShardState) -> Option<Progress> {
+        let followed = state.followed();
+        let last_event = state.changed(followed).max(state.removals.last_through(followed));
+        self.superseded.advance(|progress| {
+            if state.is_fed && last_event <= progress.through {
+                progress.through = progress.through.max(followed);
+            }
+        });
+        self.superseded
+            .progress()
+            .filter(|it| it.generation.last_loss == state.generation().last_loss)
+    }
+
     /// Whether a copy of a batch matches its digest. It fails if there is no telling yet.
     pub fn is_right(&self, batch: &Batch, copy: &BatchCopy) -> Result<bool> {
         let table = self.table()?;
@@ -107,6 +140,7 @@ impl Folder {
     /// Has all that was worked out from the shard's rows begin again from nothing, here and, once
     /// the ledger has [heard](crate::Store::uncorrected), on every other node.
     pub fn discard_summaries(&self) -> Result<()> {
+        self.context.cache.clear();
         let discarded = self.summaries.discard();
         self.context.damage_found.notify_one();
         discarded

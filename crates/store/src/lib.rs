@@ -16,20 +16,24 @@
 //! | modules | their job |
 //! | --- | --- |
 //! | `store`, `recovery` | all shards of one node, as others see them and as a start finds them |
-//! | `maintenance` | a shard's two tasks, which drive the next row |
-//! | `reader`, `compaction`, `erasure`, `quarantine`, `shipping` | what is done with a shard |
+//! | `maintenance` | a shard's tasks, which drive the next row |
+//! | `reader`, `compaction`, `erasure`, `quarantine`, `shipping`, `resolver` | what is done with a shard |
+//! | `masks`, `blocks`, `key_lookup` | how its rows are read, less those that do not count |
 //! | `shard` | a shard, put together from the next row |
 //! | `segment_set`, `wal`, `mark`, `notice` | each kind of file in a shard's folder, with its locks |
-//! | `source`, `folder`, `summaries` | what all of those share, and the reporting of damage |
+//! | `source`, `folder`, `summaries`, `superseded` | what all of those share, and the reporting of damage |
 //! | `shard_state` | in memory: which entries are known, and where each batch lies |
 //! | `segment`, `log`, `parity`, `batch`, `batch_copy` | the formats |
 //!
 //! This crate must not know about the network: others bring it entries, missing copies, and the
 //! segments of other replicas (`shipping`).
 
+mod allowance;
 mod batch;
 mod batch_copy;
 mod blobs;
+mod blocks;
+mod cache;
 mod compaction;
 mod config;
 mod context;
@@ -40,10 +44,13 @@ mod frame;
 #[doc(hidden)]
 pub mod import;
 mod index_verification;
+mod key;
+mod key_lookup;
 mod log;
 mod lull;
 mod maintenance;
 mod mark;
+mod masks;
 mod morsels;
 mod notice;
 mod parity;
@@ -53,6 +60,7 @@ mod recovery;
 mod remains;
 mod removed;
 mod removed_search;
+mod resolver;
 mod segment;
 mod segment_handle;
 mod segment_set;
@@ -63,6 +71,7 @@ mod shipping;
 mod source;
 mod store;
 mod summaries;
+mod superseded;
 mod wal;
 
 pub use batch::Wanted;
@@ -73,7 +82,7 @@ pub use context::Tables;
 pub use erasure::{Peers, TrimCheck, TrimVerdict};
 pub use erasure_progress::Erasure;
 pub use morsels::Morsels;
-pub use reader::{Scan, ShardReader};
+pub use reader::{Scan, ShardReader, Sign};
 pub use recovery::has_shards;
 pub use remains::Hole;
 pub use removed::{CompilePredicate, RemovalNews, undeleted};

@@ -1,5 +1,5 @@
-//! A shard's two tasks. One saves copies, in groups. The other reviews the quarantine, erases, flushes,
-//! compacts and frees the log.
+//! A shard's tasks. One saves copies, in groups. Another reviews the quarantine, erases, flushes, compacts
+//! and frees the log. A keyed shard also has its [resolver](crate::resolver).
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,6 +17,7 @@ use crate::{
     lull::Lull,
     quarantine::Quarantine,
     recovery::ROOT,
+    resolver::keep_resolved,
     segment::SegmentMetadata,
     shard::LocalShard,
 };
@@ -34,7 +35,7 @@ pub struct Put {
 
 /// Serves a shard until it is removed, and then deletes its files.
 pub async fn serve(shard: Arc<LocalShard>, peers: SharedPeers, puts: mpsc::UnboundedReceiver<Put>) {
-    tokio::join!(biased; save(&shard, puts), keep_up(&shard, peers));
+    tokio::join!(biased; save(&shard, puts), keep_up(&shard, peers), keep_resolved(&shard));
     let folder = &shard.folder;
     let delete = || {
         let job = folder.clone();

@@ -4,20 +4,25 @@ use std::{iter, sync::Arc};
 
 use arrow::{
     array::{RecordBatch, RecordBatchOptions},
+    buffer::BooleanBuffer,
     datatypes::SchemaRef,
 };
+use hashbrown::HashSet;
 use tallyfold_codec::{Condition, Tile};
 use tallyfold_model::{
-    Code, Error, Generation, KeySet, Result, RetentionWatermark, ShardChange, Snapshot, Span,
-    TimeSpan, ZoneMap,
+    Code, Entry, Error, Generation, KeySet, Result, RetentionWatermark, ShardChange, Snapshot,
+    Span, TimeSpan, ZoneMap,
 };
 
 use crate::{
     blobs::Blobs,
-    morsels::{Morsels, Request},
-    selection::Selection,
+    blocks::Request,
+    key::fingerprints,
+    morsels::Morsels,
+    selection::{Delta, Selection},
     shard::LocalShard,
     shard_state::ShardState,
+    superseded::Needs,
 };
 
 /// Which rows to read. `times` and `keys` only allow rows to be skipped, so the caller still filters.
@@ -33,6 +38,15 @@ pub struct Scan {
     pub columns: Vec<usize>,
 }
 
+/// Which rows of a delta to read. A row that came and went in between is among neither.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sign {
+    /// Those that count now and did not then: the winners of new batches, and revived rows.
+    Began,
+    /// Those that counted then and do not now: deleted, retracted and superseded rows.
+    Ceased,
+}
+
 /// Reads one shard, at one snapshot or before it.
 #[derive(Clone)]
 pub struct ShardReader {
@@ -42,6 +56,8 @@ pub struct ShardReader {
     generation: Generation,
     /// The removals through this snapshot apply to its scans.
     as_of: Snapshot,
+    /// Whether its scans give the rows of a keyed table that are superseded or have expired.
+    gives_losers: bool,
     last_removal: Snapshot,
     erasing: Snapshot,
 }
@@ -59,7 +75,11 @@ impl ShardReader {
             changed: shard_state.changed(through),
             generation: shard_state.generation(),
             as_of: through,
-            last_removal: shard_state.removals.last_through(through),
+            gives_losers: false,
+            last_removal: shard_state
+                .removals
+                .last_through(through)
+                .max(shard.folder.superseded.last_change(through)),
             erasing: shard_state.removals.erasing(),
         }
     }
@@ -98,17 +118,66 @@ impl ShardReader {
         Self { generation: Generation { watermark, ..self.generation }, ..self.clone() }
     }
 
-    /// A snapshot that has the same removals as [`Self::through`]. It is the empty one if the table
-    /// has never had any.
+    /// A snapshot since which no row has been removed, superseded or revived. It is the empty one if
+    /// none ever was.
     pub fn last_removal(&self) -> Snapshot {
         self.last_removal
     }
 
-    /// The retractions and deletions between two snapshots, in either order. Appends are not listed,
-    /// since a scan of the span finds them.
+    /// The retractions and deletions between two snapshots, in either order. Rows that were superseded
+    /// or revived are listed as retracted. Appends are not, since a scan of the span finds them.
     pub fn removals_between(&self, one: Snapshot, other: Snapshot) -> Vec<ShardChange> {
         let span = Span { after: one.min(other), through: one.max(other) };
-        self.shard.folder.shard_state.lock().removals_in(span)
+        let folder = &self.shard.folder;
+        let mut changes = folder.shard_state.lock().removals_in(span);
+        let key = folder.key_columns();
+        if span.is_empty() || matches!(key, Ok(None)) {
+            return changes;
+        }
+        let (Ok(Some(key)), Some((list, changed))) = (key, folder.superseded.changed_rows(span))
+        else {
+            return vec![ShardChange::ANY_REMOVAL];
+        };
+        // The list knows nothing of what erased rows had superseded, but that it had their keys.
+        for change in changes.iter_mut().filter(|_| span.after < list.exact_from) {
+            if let ShardChange::Retraction(rows) | ShardChange::Deletion(rows) = change {
+                let times = key.times_of_rows(rows.times.unwrap_or(TimeSpan::ALL));
+                *rows = ZoneMap { times: Some(times), keys: KeySet::Any };
+            }
+        }
+        changes.extend(changed.into_iter().map(ShardChange::Retraction));
+        changes
+    }
+
+    /// Whether a [delta](Self::scan_delta) since a snapshot can be read.
+    pub fn has_delta_since(&self, since: Snapshot) -> bool {
+        (self.erasing..=self.through).contains(&since)
+    }
+
+    /// Whether any row of the batches through a snapshot may have ceased or begun to count since.
+    pub fn may_have_delta(&self, since: Snapshot) -> bool {
+        since < self.last_removal && !self.removals_between(since, self.through).is_empty()
+    }
+
+    /// For each row of a batch, whether another row with its key outranks it. `rows` are in the order in
+    /// which they were sent, and may lack removed ones. It blocks.
+    pub fn superseded(&self, batch: &Entry, rows: &RecordBatch) -> Result<BooleanBuffer> {
+        let (folder, count) = (&self.shard.folder, rows.num_rows());
+        let Some(columns) = folder.key_columns()? else {
+            return Ok(BooleanBuffer::new_unset(count));
+        };
+        let needs = Needs { first: self.through, last: self.through, generation: self.generation };
+        let marks = folder.superseded.marks_of((batch.snapshot, batch.attempt), Some(needs))?;
+        let Some(marks) = marks else { return Ok(BooleanBuffer::new_unset(count)) };
+        let keys = columns.keys(count, |at| Ok(rows.column(at).clone()))?;
+        let values =
+            if marks.repeats.is_empty() { Vec::new() } else { fingerprints(rows.columns(), count) };
+        let mut won = HashSet::new();
+        let backwards = keys.into_iter().enumerate().rev().map(|(row, key)| {
+            marks.of_key(key).any(|mark| mark.holds_at(self.through))
+                || marks.winner_of(key).is_some_and(|it| it != values[row] || !won.insert(key))
+        });
+        Ok(Vec::from_iter(backwards).into_iter().rev().collect())
     }
 
     /// The last removal whose rows are being erased, or have been. No earlier snapshot can be read.
@@ -121,9 +190,9 @@ impl ShardReader {
         self.shard.folder.shard_state.lock().removals.state().erasing_since
     }
 
-    /// A reader that also gives the removed rows which some readable snapshot still has.
+    /// A reader that also gives superseded rows, and the removed rows which some readable snapshot still has.
     pub fn with_unerased_rows(&self) -> Self {
-        Self { as_of: self.as_of.min(self.erasing), ..self.clone() }
+        Self { as_of: self.as_of.min(self.erasing), gives_losers: true, ..self.clone() }
     }
 
     /// The first deletion whose rows nobody has looked for yet, and a scan for those rows. Until they
@@ -132,16 +201,16 @@ impl ShardReader {
         &self,
         schema: &SchemaRef,
         columns: Vec<usize>,
-    ) -> Result<Option<(Snapshot, Morsels)>> {
-        let Some(filter) = self.shard.folder.shard_state.lock().unlocated(self.through) else {
-            return Ok(None);
-        };
+    ) -> Option<(Snapshot, Morsels)> {
+        let filter = self.shard.folder.shard_state.lock().unlocated(self.through)?;
         let ZoneMap { times, keys } = filter.zone_map().cloned().unwrap_or_default();
         let times = times.filter(|&times| times != TimeSpan::ALL);
         let span = Span::through(filter.through());
         let scan = Scan { span, times, keys, columns };
-        let rows = self.with_unerased_rows().scan_where(scan, schema, vec![filter.matches()?]);
-        Ok(Some((filter.snapshot(), rows)))
+        // This leaves the masks that later scans need in the cache.
+        let (before, after) = (filter.snapshot().previous(), Some(filter.snapshot()));
+        let rows = self.with_unerased_rows().read((before, after), scan, schema, Vec::new());
+        Some((filter.snapshot(), rows))
     }
 
     /// Gives the times of the rows that such a scan has found, if any. They must be
@@ -206,26 +275,76 @@ impl ShardReader {
         schema: &SchemaRef,
         conditions: Vec<Condition>,
     ) -> Morsels {
-        let Scan { span, times, keys, columns } = scan;
+        self.read((self.as_of, None), scan, schema, conditions)
+    }
+
+    /// The same of the rows that have begun or ceased to count since an earlier snapshot, among the
+    /// batches of the scan's span. It fails unless the reader [has that delta](Self::has_delta_since).
+    pub fn scan_delta(
+        &self,
+        since: Snapshot,
+        sign: Sign,
+        mut scan: Scan,
+        schema: &SchemaRef,
+        conditions: Vec<Condition>,
+    ) -> Morsels {
+        if !self.has_delta_since(since) {
+            return Morsels::from_iter([Err(self.shard.folder.overtaken())]);
+        }
+        if sign == Sign::Began {
+            return self.read((self.through, Some(since)), scan, schema, conditions);
+        }
+        scan.span.through = scan.span.through.min(since);
+        self.read((since, Some(self.through)), scan, schema, conditions)
+    }
+
+    /// The rows that count at one snapshot, and not at another if that is given.
+    fn read(
+        &self,
+        (as_of, not_at): (Snapshot, Option<Snapshot>),
+        Scan { span, times, keys, columns }: Scan,
+        schema: &SchemaRef,
+        conditions: Vec<Condition>,
+    ) -> Morsels {
+        let (shard, folder) = (self.shard.clone(), &self.shard.folder);
         let mut selection = Selection {
             times,
             keys,
-            as_of: Some(self.as_of),
+            as_of: Some(as_of),
+            delta: not_at.map(Delta::new),
             ..Selection::everything(span, self.watermark())
         };
-        let selected = if span.through > self.through {
-            Err(Error::new(Code::Internal, format!("{span} is read at snapshot {}", self.through)))
-        } else {
-            self.shard.select(&mut selection).and_then(|selected| {
-                let is_current = selection.last_loss == self.generation.last_loss;
-                is_current.then_some(selected).ok_or_else(|| self.shard.folder.overtaken())
-            })
+        let mut select = || {
+            if span.through > self.through {
+                let message = format!("{span} is read at snapshot {}", self.through);
+                return Err(Error::new(Code::Internal, message));
+            }
+            selection.key = folder.key_columns()?.filter(|_| !self.gives_losers).cloned();
+            let selected = shard.select(&mut selection)?;
+            if selection.last_loss != self.generation.last_loss {
+                return Err(folder.overtaken());
+            }
+            // A mask may rest on a column that was added after the caller had taken its schema.
+            let newest = match selection.key {
+                Some(_) => Some(folder.table()?)
+                    .filter(|it| it.spec.columns.len() > schema.fields().len())
+                    .map(|it| it.spec.arrow_schema()),
+                None => selection
+                    .removed
+                    .schema
+                    .clone()
+                    .filter(|it| it.fields().len() > schema.fields().len()),
+            };
+            Ok((selected, newest.unwrap_or_else(|| schema.clone())))
         };
-        let shard = self.shard.clone();
-        // A deletion may test a column that was added after the caller had taken its schema.
-        let is_wider = |newest: &&SchemaRef| newest.fields().len() > schema.fields().len();
-        let schema = selection.removed.schema.as_ref().filter(is_wider).unwrap_or(schema).clone();
-        Morsels::new(Request { shard, selection, schema, columns, conditions }, selected)
+        match select() {
+            Ok((selected, schema)) => {
+                let request =
+                    Request { shard, selection, schema, columns, conditions, names_batches: false };
+                Morsels::new(request, selected)
+            }
+            Err(error) => Morsels::from_iter([Err(error)]),
+        }
     }
 }
 

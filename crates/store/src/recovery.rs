@@ -28,6 +28,7 @@ use crate::{
     segment_handle::Segment,
     shard::LocalShard,
     source::check_segment,
+    superseded,
     wal::Wal,
 };
 
@@ -70,11 +71,16 @@ pub fn recover(context: &Arc<StoreContext>) -> Result<(Vec<Arc<LocalShard>>, u64
     Ok((folders, found.last().map_or(0, |(generation, _)| *generation)))
 }
 
+/// The folders within a shard's that have only what can be worked out again.
+fn derived_folders(folder: &str) -> impl Iterator<Item = String> {
+    [SUMMARIES, superseded::FOLDER].map(|name| format!("{folder}/{name}")).into_iter()
+}
+
 /// Deletes from a shard's former folder what can be had again, and the folder if that is all it has.
 fn delete_if_spent(host: &Host, folder: &str) -> bool {
     let Ok(names) = host.list(folder) else { return false };
     // Summaries that stay go into the trash.
-    let _ = host.remove(&format!("{folder}/{SUMMARIES}"));
+    derived_folders(folder).for_each(|path| drop(host.remove(&path)));
     let has_rows = |name: &String| name.ends_with(log::SUFFIX) || name.contains(segment::SUFFIX);
     !names.iter().any(has_rows) && host.remove(folder).is_ok()
 }
@@ -161,7 +167,7 @@ fn recover_shard(shard: &LocalShard) -> Result<()> {
     // A draft has never stood for the files that it was made from. A file that was being shipped
     // here is left for its transfer to go on with.
     let parities = BTreeSet::from_iter(paths.iter().filter_map(|it| parity::path_of(it.0)));
-    let former = Vec::from_iter(folder.former_paths.iter().map(|it| format!("{it}/{SUMMARIES}")));
+    let former = Vec::from_iter(folder.former_paths.iter().flat_map(|it| derived_folders(it)));
     let is_remnant = |path: &&String| {
         path.ends_with(&SegmentWriter::draft_path(segment::SUFFIX))
             || former.contains(path)

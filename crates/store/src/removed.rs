@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    ops::Bound::{Excluded, Unbounded},
     sync::{Arc, OnceLock},
 };
 
@@ -18,12 +17,12 @@ use arrow::{
 use bytes::Bytes;
 use tallyfold_codec::{Condition, Expression, Reader, Writer};
 use tallyfold_model::{
-    Attempt, Code, Deletion, Error, KeySet, Predicate, Removals, Result, Snapshot, Span, TimeSpan,
-    WriterId, ZoneMap,
+    Code, Deletion, Error, KeySet, Predicate, Removals, Result, Snapshot, Span, TimeSpan, ZoneMap,
 };
 
 use crate::{
-    batch::{Batch, Position},
+    batch::{Batch, Position, positions},
+    cache::DeletionId,
     context::unheard,
 };
 
@@ -52,6 +51,8 @@ pub enum Locations {
 #[derive(Clone)]
 pub struct Filter {
     deletion: Arc<Deletion>,
+    /// Its place among the deletions of its snapshot.
+    nth: usize,
     compile: CompilePredicate,
     conjuncts: Arc<OnceLock<Arc<[Condition]>>>,
     /// A zone map of the shard's rows that match, or `None` if none do, once somebody has looked.
@@ -60,10 +61,14 @@ pub struct Filter {
 
 impl Filter {
     /// A `TRUNCATE` needs none.
-    pub fn new(deletion: &Arc<Deletion>, compile: CompilePredicate) -> Option<Self> {
+    pub fn new(deletion: &Arc<Deletion>, nth: usize, compile: CompilePredicate) -> Option<Self> {
         deletion.predicate.as_ref()?;
         let deletion = deletion.clone();
-        Some(Self { deletion, compile, conjuncts: Arc::default(), located: OnceLock::new() })
+        Some(Self { deletion, nth, compile, conjuncts: Arc::default(), located: OnceLock::new() })
+    }
+
+    pub fn id(&self) -> DeletionId {
+        (self.snapshot(), self.nth)
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -97,7 +102,7 @@ impl Filter {
     }
 
     /// The condition that a row is kept.
-    pub fn survives(&self) -> Result<Condition> {
+    fn survives(&self) -> Result<Condition> {
         let matches = self.matches()?.test;
         let survives = Expression::new(matches.columns().to_vec(), move |columns, rows| {
             Ok(Arc::new(not(matches.apply(columns, rows)?.as_boolean()).map_err(internal)?))
@@ -145,6 +150,10 @@ impl Filter {
         Ok(self.conjuncts.get_or_init(|| conjuncts.into()))
     }
 
+    pub fn touches_batch(&self, batch: &Batch) -> bool {
+        self.touches(batch.id.snapshot, batch.times, &batch.keys)
+    }
+
     /// Whether it may match a row of some batches, the first of which has this snapshot.
     pub fn touches(&self, first: Snapshot, times: Option<TimeSpan>, keys: &KeySet) -> bool {
         let meets = |zone_map: &ZoneMap| {
@@ -189,7 +198,6 @@ pub struct Removed {
     /// No batch before this snapshot counts.
     pub truncated: Snapshot,
     pub retracted: BTreeSet<Position>,
-    /// In the order of the snapshots that they [reach](Filter::through).
     pub filters: Vec<Arc<Filter>>,
     /// It is known if anything has been removed.
     pub schema: Option<SchemaRef>,
@@ -203,20 +211,17 @@ impl Removed {
 
     /// Whether that may be so of some batch in a span.
     pub fn may_have_whole(&self, span: Span) -> bool {
-        let last = Attempt { writer: WriterId(u64::MAX), serial: u64::MAX };
-        let mut later = self.retracted.range((Excluded((span.after, last)), Unbounded));
         span.after.0.saturating_add(1) < self.truncated.0
-            || later.next().is_some_and(|(snapshot, _)| *snapshot <= span.through)
+            || self.retracted.range(positions(span)).next().is_some()
     }
 
-    pub fn filters_of(&self, batch: &Batch) -> Vec<Arc<Filter>> {
-        let touches = |it: &&Arc<Filter>| it.touches(batch.id.snapshot, batch.times, &batch.keys);
-        self.filters.iter().filter(touches).cloned().collect()
+    fn filters_of(&self, batch: &Batch) -> Vec<Arc<Filter>> {
+        self.filters.iter().filter(|filter| filter.touches_batch(batch)).cloned().collect()
     }
 
     /// Whether some rows of a batch may be removed.
     pub fn may_take_from(&self, batch: &Batch) -> bool {
-        self.has_whole(batch) || !self.filters_of(batch).is_empty()
+        self.has_whole(batch) || self.filters.iter().any(|filter| filter.touches_batch(batch))
     }
 
     /// A batch's copy without its removed rows.
@@ -251,7 +256,7 @@ pub fn undeleted(
     deletions: impl Iterator<Item = Arc<Deletion>>,
     compile: &CompilePredicate,
 ) -> Result<RecordBatch> {
-    let filters = deletions.filter_map(|deletion| Filter::new(&deletion, compile.clone()));
+    let filters = deletions.filter_map(|deletion| Filter::new(&deletion, 0, compile.clone()));
     let schema = rows.schema();
     surviving(rows, &schema, &Vec::from_iter(filters.map(Arc::new)))
 }

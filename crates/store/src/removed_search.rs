@@ -3,39 +3,66 @@
 use std::sync::Arc;
 
 use tallyfold_codec::{BlockReader, Condition, Tile};
-use tallyfold_model::Result;
+use tallyfold_model::{Result, ZoneMap};
 
 use crate::{
     batch::Batch,
+    cache::Subject,
     removed::{Filter, Removed, row_by_row},
     segment::UnitReader,
     source::Source,
 };
 
-/// For each of some units of a segment, the filters that its zone maps and key index leave.
-pub fn filters_by_unit(
-    removed: &Removed,
-    source: &Source,
+/// For each of some units of a segment, which is given with its fingerprint, the filters that its zone
+/// maps and key index leave.
+pub fn filters_by_unit<'a>(
+    filters: impl Iterator<Item = &'a Arc<Filter>>,
+    (source, fingerprint): (&Source, u64),
     wanted: &[usize],
 ) -> Result<Vec<Vec<Arc<Filter>>>> {
-    let units = source.units()?;
+    let (folder, metadata) = (&source.folder, &source.segment.metadata);
+    let (first, ZoneMap { times, keys }) = (metadata.span.after, &metadata.zone_map);
     let mut by_unit = vec![Vec::new(); wanted.len()];
-    for filter in &removed.filters {
-        let mut touched = Vec::from_iter(0..wanted.len());
-        touched.retain(|&nth| {
-            let unit = &units[wanted[nth]].unit;
-            filter.touches(unit.snapshots.0, unit.zone_map.times, &unit.zone_map.keys)
-        });
-        for Condition { test, key_hashes, .. } in filter.conjuncts()?.iter() {
-            if let (Some(hashes), &[column], [_, ..]) = (key_hashes, test.columns(), &touched[..])
-                && let Some(may_have) = source.may_have(column, hashes)
-            {
-                touched.retain(|&nth| may_have[wanted[nth]]);
-            }
-        }
-        touched.into_iter().for_each(|nth| by_unit[nth].push(filter.clone()));
+    for filter in filters.filter(|it| !wanted.is_empty() && it.touches(first, *times, keys)) {
+        let subject = (folder.shard, Subject::DeletedUnits(filter.id(), fingerprint));
+        let units = folder.context.cache.get_or_make(subject, || {
+            let units = units_of(filter, source)?;
+            let bytes = size_of_val(&units[..]);
+            Ok((units, bytes))
+        })?;
+        let places = units.iter().filter_map(|unit| wanted.binary_search(unit).ok());
+        places.for_each(|nth| by_unit[nth].push(filter.clone()));
     }
     Ok(by_unit)
+}
+
+/// The same for all its units, and for an erasure, which relies on nothing that was found before.
+pub fn uncached_filters_by_unit(
+    removed: &Removed,
+    source: &Source,
+) -> Result<Vec<Vec<Arc<Filter>>>> {
+    let mut by_unit = vec![Vec::new(); source.units()?.len()];
+    for filter in &removed.filters {
+        units_of(filter, source)?.into_iter().for_each(|unit| by_unit[unit].push(filter.clone()));
+    }
+    Ok(by_unit)
+}
+
+fn units_of(filter: &Filter, source: &Source) -> Result<Vec<usize>> {
+    let units = source.units()?;
+    let mut touched = Vec::from_iter(0..units.len());
+    touched.retain(|&at| {
+        let unit = &units[at].unit;
+        filter.touches(unit.snapshots.0, unit.zone_map.times, &unit.zone_map.keys)
+    });
+    for Condition { test, key_hashes, .. } in filter.conjuncts()?.iter() {
+        if let (Some(hashes), &[column], [_, ..]) = (key_hashes, test.columns(), &touched[..])
+            && let Some(may_have) = source.may_have(column, hashes)
+        {
+            touched.retain(|&at| may_have[at]);
+        }
+    }
+    Ok(touched)
 }
 
 /// A scan of the predicates' columns costs a small part of what restoring the batches does.

@@ -2,13 +2,17 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_model::{KeySet, LostBatches, RetentionWatermark, Snapshot, Span, TimeSpan, ZoneMap};
+use tallyfold_model::{
+    Generation, KeySet, LostBatches, RetentionWatermark, Snapshot, Span, TimeSpan, ZoneMap,
+};
 
 use crate::{
     batch::{Batch, Position},
-    removed::Removed,
+    key::KeyColumns,
+    removed::{Filter, Removed},
     segment::{SegmentMetadata, Unit},
     shard_state::is_given_up,
+    superseded::{Changed, Needs},
 };
 
 pub struct Selection {
@@ -19,6 +23,8 @@ pub struct Selection {
     /// Batches with none of these times, or with none of these keys, may be left out.
     pub times: Option<TimeSpan>,
     pub keys: KeySet,
+    /// So may those with none of these single times, which are in order.
+    pub instants: Option<Vec<i64>>,
     /// The batches that are damaged in their segments, and are read from the log instead.
     pub repaired: BTreeSet<Position>,
     /// The batches that do not count, even if a segment has them.
@@ -28,6 +34,41 @@ pub struct Selection {
     /// The removals through this snapshot apply, or else none do.
     pub as_of: Option<Snapshot>,
     pub removed: Removed,
+    /// If given, the rows that are superseded at `as_of` are left out, and so are expired rows.
+    pub key: Option<Arc<KeyColumns>>,
+    pub delta: Option<Delta>,
+}
+
+/// Narrows a read to the rows that do not count at another snapshot.
+pub struct Delta {
+    pub not_at: Snapshot,
+    /// The removals that apply there, and not to the read.
+    pub removed: Removed,
+    /// The batches with rows that were superseded or revived between the two.
+    pub changed: Changed,
+}
+
+/// Which of the rows that count a read wants of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    None,
+    All,
+    /// Those that do not count at the other snapshot of its [`Delta`], although the batch does.
+    Changed,
+}
+
+impl Delta {
+    pub fn new(not_at: Snapshot) -> Self {
+        Self { not_at, removed: Removed::default(), changed: Changed::NONE }
+    }
+
+    /// Whether some batches may have rows for it, other than those that were superseded or revived.
+    pub fn may_affect(&self, span: Span, ZoneMap { times, keys }: &ZoneMap) -> bool {
+        let first = Snapshot(span.after.0 + 1);
+        self.not_at < span.through
+            || self.removed.may_have_whole(span)
+            || self.removed.filters.iter().any(|filter| filter.touches(first, *times, keys))
+    }
 }
 
 impl Selection {
@@ -37,22 +78,60 @@ impl Selection {
             watermark,
             times: None,
             keys: KeySet::Any,
+            instants: None,
             repaired: BTreeSet::new(),
             losses: Vec::new(),
             last_loss: None,
             as_of: None,
             removed: Removed::default(),
+            key: None,
+            delta: None,
+        }
+    }
+
+    /// What it asks of the superseded list.
+    pub fn needs(&self) -> Needs {
+        let as_of = self.as_of.unwrap_or_default();
+        let other = self.delta.as_ref().map_or(as_of, |delta| delta.not_at);
+        let generation = Generation { watermark: self.watermark, last_loss: self.last_loss };
+        Needs { first: as_of.min(other), last: as_of.max(other), generation }
+    }
+
+    /// The deletions that bear on it.
+    pub fn filters(&self) -> impl Iterator<Item = &Arc<Filter>> {
+        self.removed
+            .filters
+            .iter()
+            .chain(self.delta.iter().flat_map(|delta| &delta.removed.filters))
+    }
+
+    /// What it wants of a batch, if that counts.
+    pub fn role_of(&self, batch: &Batch) -> Role {
+        let Some(Delta { not_at, removed, changed }) = &self.delta else { return Role::All };
+        if *not_at < batch.id.snapshot || removed.has_whole(batch) {
+            Role::All
+        } else if changed.may_have(batch.id.position()) || removed.may_take_from(batch) {
+            Role::Changed
+        } else {
+            Role::None
         }
     }
 
     /// Whether an erasure through this snapshot may take rows that the read needs.
     pub fn is_overtaken_by(&self, erasing: Snapshot) -> bool {
-        self.as_of.is_some_and(|as_of| as_of < erasing)
+        self.as_of.is_some() && self.needs().first < erasing
     }
 
     fn touches(&self, times: Option<TimeSpan>, keys: &KeySet) -> bool {
         let in_time = |wanted: TimeSpan| times.is_some_and(|times| times.overlaps(wanted));
-        self.times.is_none_or(in_time) && self.keys.overlaps(keys)
+        let has_one = |instants: &Vec<i64>| {
+            let next =
+                |times: TimeSpan| instants.get(instants.partition_point(|&it| it < times.first));
+            times.is_some_and(|times| next(times).is_some_and(|&next| next <= times.last))
+        };
+        self.times.is_none_or(in_time)
+            && self.instants.as_ref().is_none_or(has_one)
+            && self.keys.overlaps(keys)
     }
 
     pub fn takes(&self, batch: &Batch) -> bool {
@@ -70,6 +149,7 @@ impl Selection {
             && !self.watermark.is_above(batch.times)
             && !is_given_up(&self.losses, batch)
             && !self.removed.has_whole(batch)
+            && self.role_of(batch) != Role::None
     }
 
     /// Whether a batch is to be read from its segment.
@@ -81,6 +161,14 @@ impl Selection {
         self.span.after < metadata.last_snapshot
             && self.removed.truncated <= metadata.last_snapshot
             && self.touches_zone_map(&metadata.zone_map)
+            && self.delta.as_ref().is_none_or(|delta| {
+                let span = Span { through: metadata.last_snapshot, ..metadata.span };
+                delta.may_affect(span, &metadata.zone_map)
+                    || delta
+                        .changed
+                        .within(span, self.times)
+                        .is_none_or(|mut it| it.next().is_some())
+            })
     }
 
     pub fn touches_unit(&self, unit: &Unit) -> bool {
@@ -92,8 +180,7 @@ impl Selection {
 
     /// Whether all the batches of a unit are seen to count, without a look at each.
     pub fn covers_unit(&self, unit: &Unit) -> bool {
-        let after = Snapshot(unit.snapshots.0.0.saturating_sub(1));
-        let span = Span { after, through: unit.snapshots.1 };
+        let span = unit.span();
         self.span.contains(unit.snapshots.0)
             && self.span.contains(unit.snapshots.1)
             && unit.zone_map.times.is_none_or(|times| self.watermark.0 <= times.first)

@@ -71,7 +71,17 @@ impl LocalShard {
         selection.losses = shard_state.losses().to_vec();
         selection.last_loss = shard_state.generation().last_loss;
         if let Some(as_of) = selection.as_of {
-            selection.removed = shard_state.removed_from(span, as_of, Locations::Trusted);
+            selection.removed =
+                shard_state.removed_from(span, Span::through(as_of), Locations::Trusted);
+            let needs = selection.needs();
+            if let Some(delta) = &mut selection.delta {
+                let later = Span { after: as_of, through: delta.not_at };
+                delta.removed = shard_state.removed_from(span, later, Locations::Trusted);
+                if selection.key.is_some() {
+                    let changed = self.folder.superseded.changed_batches(needs);
+                    delta.changed = changed.ok_or_else(|| self.folder.overtaken())?;
+                }
+            }
         }
         let mut logged = Vec::new();
         let mut passed_over = Vec::new();

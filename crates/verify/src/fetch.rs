@@ -10,6 +10,8 @@ use tallyfold_client::{self as client, Answer, Client, Listed, Missing, QueryReq
 use tallyfold_model::{Catalog, PlainView, Snapshot, Table, TableId, View, ViewId};
 use tallyfold_sql::{Planner, Statement};
 
+use crate::winners::winners;
+
 const FETCHES_AT_ONCE: usize = 16;
 
 /// Each table's batches, by the table's name.
@@ -24,12 +26,19 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let mut catalog = Catalog::default();
     for (id, table) in (0..).map(TableId).zip(tables) {
-        let columns: Vec<_> =
+        let mut columns: Vec<_> =
             table.columns.iter().map(|c| format!("{} {}", quoted(&c.name), c.sql_type)).collect();
+        let key =
+            table.primary_key.iter().map(|key| Vec::from_iter(key.iter().map(|it| quoted(it))));
+        columns.extend(key.map(|key| format!("PRIMARY KEY ({})", key.join(", "))));
         let sql = format!("CREATE TABLE {} ({})", quoted(&table.name), columns.join(", "));
-        let Statement::CreateTable { spec, .. } = planner.plan(&sql, &catalog, 0)? else {
+        let Statement::CreateTable { mut spec, .. } = planner.plan(&sql, &catalog, 0)? else {
             bail!("the table {} is listed wrongly", table.name);
         };
+        if let Some(key) = &mut spec.primary_key {
+            key.version_column =
+                table.columns.iter().position(|it| Some(&it.name) == table.version_column.as_ref());
+        }
         catalog.tables.insert(id, Arc::new(Table::new(id, Snapshot::EMPTY, spec)));
         for client::View { name, select } in table.views {
             let view = View { id: ViewId(catalog.views.len() as u32), name, table: id, select };
@@ -46,25 +55,44 @@ pub async fn catalog(client: &Client, planner: &Planner) -> Result<(Catalog, Ver
     Ok((catalog, versions))
 }
 
-/// Whether an answer that lacks what is `missing` still holds this batch of a table.
-pub fn is_covered(table: &str, batch: &Listed, missing: &[Missing]) -> bool {
-    let mut gaps =
-        missing.iter().filter(|gap| gap.details.get("table").is_some_and(|of| of == table));
-    !gaps.any(|gap| gap.partition == batch.partition && batch.snapshot > gap.after)
+/// What an answer that lacks what is `missing` still holds of a table's batch: all of it, which is `None`,
+/// or its parts in some partitions.
+pub fn covered(table: &str, batch: &Listed, missing: &[Missing]) -> Vec<Option<u64>> {
+    let gaps = missing.iter().filter(|gap| gap.details.get("table").is_some_and(|of| of == table));
+    let is_held = |partition: &u64| {
+        !gaps.clone().any(|gap| gap.partition == *partition && batch.snapshot > gap.after)
+    };
+    let partitions = batch.parts.iter().map(|part| part.partition);
+    match partitions.clone().chain([batch.partition]).all(|partition| is_held(&partition)) {
+        true => vec![None],
+        false => partitions.filter(is_held).map(Some).collect(),
+    }
 }
 
-pub async fn rows(client: &Client, tables: &[String], answer: &Answer) -> Result<Rows> {
+pub async fn rows(
+    client: &Client,
+    catalog: &Catalog,
+    tables: &[String],
+    answer: &Answer,
+) -> Result<Rows> {
     let mut rows = Rows::new();
     for table in tables {
-        let mut listed = client.batches(table, 0, answer.snapshot).await?;
-        listed.retain(|batch| is_covered(table, batch, &answer.missing));
+        let all = client.batches(table, 0, answer.snapshot).await?;
+        let parts = |batch| {
+            covered(table, batch, &answer.missing).into_iter().map(move |part| (batch, part))
+        };
+        let listed = Vec::from_iter(all.iter().flat_map(parts));
         let progress = ProgressBar::new(listed.len() as u64);
-        let fetches = futures::stream::iter(&listed).map(|batch| async {
-            let fetched = one_batch(client, table, batch, answer.snapshot).await;
+        let fetches = futures::stream::iter(&listed).map(|(batch, part)| async {
+            let fetched = one_batch(client, table, batch, *part, answer.snapshot).await;
             progress.inc(1);
             fetched.with_context(|| format!("batch {}/{} of {table}", batch.producer, batch.seq))
         });
-        rows.insert(table.clone(), fetches.buffered(FETCHES_AT_ONCE).try_collect().await?);
+        let mut batches = fetches.buffered(FETCHES_AT_ONCE).try_collect().await?;
+        if let Some(key) = &catalog.table(table)?.spec.primary_key {
+            batches = winners(key, batches)?;
+        }
+        rows.insert(table.clone(), batches);
         progress.finish_and_clear();
     }
     Ok(rows)
@@ -74,9 +102,10 @@ async fn one_batch(
     client: &Client,
     table: &str,
     batch: &Listed,
+    part: Option<u64>,
     snapshot: u64,
 ) -> Result<RecordBatch> {
-    let body = client.fetch_at(table, batch, snapshot).await?;
+    let body = client.fetch_at(table, batch, part, snapshot).await?;
     let reader = StreamReader::try_new(&body[..], None)?;
     let rows =
         arrow::compute::concat_batches(&reader.schema(), &reader.collect::<Result<Vec<_>, _>>()?)?;

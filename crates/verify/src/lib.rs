@@ -1,7 +1,7 @@
 //! `tallyfold verify`: checks an answer against the rows that it claims to be made of.
 //!
 //! It asks the cluster, fetches every batch of the snapshot that the answer names, less those that
-//! it lists as missing, and runs the query again on this machine. Exact columns must have the same
+//! it lists as missing, keeps one row for each key, and runs the query again on this machine. Exact columns must have the same
 //! bits, and estimates must keep their bounds.
 //!
 //! The check shares the SQL dialect with the engine: parsing, types and scalar functions. It must
@@ -22,6 +22,7 @@ mod subqueries;
 mod tests;
 mod ties;
 mod verdict;
+mod winners;
 
 use std::{ops::ControlFlow, process::ExitCode};
 
@@ -123,7 +124,7 @@ async fn verify_by(
         plan == planner.whole_plan(&sql, catalog, Utc::now().timestamp_micros())?,
         "a view that reads the clock cannot be verified; write its query out"
     );
-    let rows = fetch::rows(client, &recompute::tables(&plan)?, &answer).await?;
+    let rows = fetch::rows(client, catalog, &recompute::tables(&plan)?, &answer).await?;
     compare::judge(&answer, &plan, &rows, query.picked_by_estimate).await
 }
 

@@ -8,7 +8,7 @@ use tallyfold_client::{Listed, Missing};
 use tallyfold_model::{Catalog, Snapshot, Table, TableId};
 use tallyfold_sql::{Accuracy, Planner, Statement};
 
-use crate::{compare::judge, fetch::is_covered, with_the_clock_stopped};
+use crate::{compare::judge, fetch::covered, with_the_clock_stopped};
 
 /// The first word of the verdict on `rows` as the answer, over a table with `n` from 1 to 1000,
 /// `k` = n mod 3, and `x` = 0.1. If there is none, the error.
@@ -310,13 +310,21 @@ async fn what_rests_on_an_estimate_is_not_called_verified() {
 fn a_partial_answer_lacks_only_later_batches_of_its_missing_partitions() {
     let details = [("table".into(), json!("t"))].into_iter().collect();
     let missing = [Missing { partition: 3, after: 10, details }];
-    let batch =
-        |partition, snapshot| Listed { producer: "p".into(), seq: 0, rows: 1, snapshot, partition };
+    let batch = |partition, snapshot| Listed {
+        producer: "p".into(),
+        seq: 0,
+        rows: 1,
+        snapshot,
+        partition,
+        parts: Vec::new(),
+    };
     assert_eq!(
-        [batch(3, 10), batch(3, 11), batch(4, 11)].map(|b| is_covered("t", &b, &missing)),
-        [true, false, true]
+        [batch(3, 10), batch(3, 11), batch(4, 11)].map(|b| covered("t", &b, &missing)),
+        [vec![None], vec![], vec![None]]
     );
-    assert!(is_covered("another", &batch(3, 11), &missing));
+    let parts = [3, 4].map(|partition| tallyfold_client::ListedPart { partition, rows: 1 }).into();
+    assert_eq!(covered("t", &Listed { parts, ..batch(4, 11) }, &missing), [Some(4)]);
+    assert_eq!(covered("another", &batch(3, 11), &missing), [None]);
 }
 
 #[test]

@@ -14,6 +14,11 @@ impl Tile {
         self.reader().index
     }
 
+    /// How many series its block has.
+    pub fn series_in_block(&self) -> usize {
+        self.reader().block.head.series
+    }
+
     /// For each of its ticks, the place in the block of the batch that the tick is of.
     pub fn batches(&self) -> &[u32] {
         &self.reader().head().batches
@@ -21,7 +26,7 @@ impl Tile {
 
     /// A column's value for each series of the block, unless it varies within a series.
     pub fn by_series(&self, column: usize) -> Result<Option<ArrayRef>> {
-        self.by_level(column, Level::Series, self.reader().block.head.series)
+        self.by_level(column, Level::Series, self.series_in_block())
     }
 
     /// A column's value for each of its ticks, unless it varies within a tick.

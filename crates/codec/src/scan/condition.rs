@@ -1,11 +1,16 @@
 //! A conjunct of a filter, with what zone maps and key indexes need to know of it.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use arrow::array::{Array, AsArray};
+use arrow::{
+    array::{Array, AsArray, BooleanArray},
+    compute::cast,
+    datatypes::{DataType, Int64Type},
+};
+use tallyfold_model::TimeSpan;
 
 use super::{Codes, Evaluated, Expression};
-use crate::block::Zone;
+use crate::{block::Zone, corrupt};
 
 /// Something that a row must meet to be read.
 ///
@@ -25,6 +30,27 @@ impl Condition {
     /// A condition of which nothing is known but its test.
     pub fn new(test: Expression) -> Self {
         Self { test, range: None, key_hashes: None }
+    }
+
+    /// That the integer in a column lies in a range, which zone maps can decide.
+    pub fn within(column: usize, range: RangeInclusive<i64>) -> Self {
+        let wanted = range.clone();
+        let test = Expression::new(vec![column], move |columns, _| {
+            let values = cast(&columns[0], &DataType::Int64).map_err(corrupt)?;
+            let values = values.as_primitive::<Int64Type>();
+            Ok(Arc::new(BooleanArray::from_unary(values, |value| wanted.contains(&value))))
+        });
+        Self { range: Some(range), ..Self::new(test) }
+    }
+
+    /// The same for a window of time, and a column of timestamps or dates.
+    pub fn during(data_type: &DataType, column: usize, TimeSpan { first, last }: TimeSpan) -> Self {
+        // A date stands for its midnight, and is stored as a number of days.
+        let day = |micros: i64| micros.div_euclid(TimeSpan::MICROS_PER_DAY);
+        match data_type {
+            DataType::Date32 => Self::within(column, day(first.saturating_sub(1)) + 1..=day(last)),
+            _ => Self::within(column, first..=last),
+        }
     }
 
     /// The outcome for all rows within a zone, if they all have the same.

@@ -50,6 +50,26 @@ impl Mask {
         touching.map(move |it| it.start.max(rows.start)..it.end.min(rows.end))
     }
 
+    /// The rows that it leaves of some series in some ticks. `None` stands for all.
+    pub fn runs_left(
+        &self,
+        tile: &TileReader,
+        series: Option<&[u32]>,
+        ticks: Option<&[u32]>,
+    ) -> Result<Runs> {
+        let starts = tile.series_starts()?;
+        let mut series = series.map_or_else(|| (0..starts.len() as u32 - 1).collect(), Vec::from);
+        let mut later = &self.ranges[..];
+        series.retain(|&series| {
+            let (start, end) = (starts[series as usize], starts[series as usize + 1]);
+            while later.first().is_some_and(|range| range.end <= start) {
+                later = &later[1..];
+            }
+            later.first().is_none_or(|range| start < range.start || range.end < end)
+        });
+        Ok(self.cut(tile, &Runs::of(tile, Some(&series), ticks)?)?.kept)
+    }
+
     /// The holes are listed only if it is sparse.
     pub fn cut(&self, tile: &TileReader, runs: &Runs) -> Result<Cut> {
         let starts = tile.series_starts()?;

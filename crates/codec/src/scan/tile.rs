@@ -47,17 +47,22 @@ impl Tile {
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Vec<Self>> {
-        let readers = (0..block.head.tiles.len()).map(|at| Arc::new(TileReader::new(block, at)));
+        let readers = (0..block.head.tiles.len()).map(|at| TileReader::new(block, at));
         Self::open_all(readers, is_wanted, conditions)
     }
 
-    /// The same tile for another scan, which shares what has been decoded of it. It has no mask.
+    /// The same tile for another scan, without its mask. What that decodes is not kept here.
     pub fn reopened(
         &self,
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Option<Self>> {
-        Ok(Self::open_all([self.reader.clone()], is_wanted, conditions)?.pop())
+        Ok(Self::open_all(
+            [TileReader::new(&self.reader.block, self.reader.index)],
+            is_wanted,
+            conditions,
+        )?
+        .pop())
     }
 
     /// Leaves out the rows at some positions, which are in order and apart. No condition is tried on
@@ -68,12 +73,22 @@ impl Tile {
         Some(self)
     }
 
+    /// Leaves out all other rows than these. It is `None` if there are none.
+    pub fn only(mut self, rows: &[Range<u32>]) -> Option<Self> {
+        self.rows_covered = self.rows_covered.min(rows.iter().map(Range::len).sum());
+        let starts = [0].into_iter().chain(rows.iter().map(|run| run.end));
+        let ends = rows.iter().map(|run| run.start).chain([self.rows() as u32]);
+        let gaps =
+            starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect();
+        self.without(gaps)
+    }
+
     pub(super) fn reader(&self) -> &TileReader {
         &self.reader
     }
 
     fn open_all(
-        readers: impl IntoIterator<Item = Arc<TileReader>>,
+        readers: impl IntoIterator<Item = TileReader>,
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Vec<Self>> {
@@ -103,7 +118,7 @@ impl Tile {
 
     /// Applies the zone maps and the conditions on ticks. It is `None` if no row is left.
     fn open(
-        reader: Arc<TileReader>,
+        reader: TileReader,
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Option<Self>> {
@@ -137,7 +152,7 @@ impl Tile {
             }
         };
         Ok(Some(Self {
-            reader,
+            reader: Arc::new(reader),
             stretch: Arc::new(Stretch { ticks, conditions: left, ..Stretch::default() }),
             cut: None,
             mask: None,
@@ -328,14 +343,11 @@ impl Tile {
         let left = match self.runs.take() {
             Some(runs) => runs,
             None => {
-                let all = Runs::of(
-                    &self.reader,
-                    self.stretch.series.as_deref(),
-                    self.stretch.ticks.as_deref(),
-                )?;
+                let Stretch { series, ticks, .. } = &*self.stretch;
+                let (series, ticks) = (series.as_deref(), ticks.as_deref());
                 match self.mask.as_ref().filter(|mask| !mask.is_sparse) {
-                    Some(dense) => dense.cut(&self.reader, &all)?.kept,
-                    None => all,
+                    Some(dense) => dense.runs_left(&self.reader, series, ticks)?,
+                    None => Runs::of(&self.reader, series, ticks)?,
                 }
             }
         };

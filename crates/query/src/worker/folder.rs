@@ -2,19 +2,14 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{ArrayRef, AsArray, BooleanArray, RecordBatch},
-    compute::cast,
-    datatypes::{DataType, Int64Type},
-};
+use arrow::array::{ArrayRef, RecordBatch};
 use tallyfold_codec::{Condition, Expression, Tile};
-use tallyfold_model::{ColumnType, Result, Span, TableSpec, TimeSpan};
+use tallyfold_model::{Result, Span, TimeSpan};
 use tallyfold_store::{Morsels, Scan, ShardReader};
 use tallyfold_summary::Kind;
 
 use super::{AggregationBypass, dictionary::KeyDictionary};
 use crate::{
-    error::OrModelError,
     fold::{Argument, Cells, Numbering, TEXT_BYTES_A_SLICE, TextMeter, TileFold},
     plan::{GroupPlan, Plan},
 };
@@ -158,26 +153,9 @@ pub fn rows_during(
 ) -> Morsels {
     let (keys, spec) = (plan.region.keys.clone(), &plan.table.spec);
     let scan = Scan { span, times, keys, columns: plan.selection.reads.clone() };
-    let window = spec.time_column.zip(times).map(|(column, times)| within(spec, column, times));
+    let window = spec.time_column.zip(times).map(|(column, times)| {
+        Condition::during(&spec.columns[column].column_type.arrow(), column, times)
+    });
     let conditions = window.into_iter().chain(plan.conditions.iter().cloned()).collect();
     reader.scan_where(scan, &spec.arrow_schema(), conditions)
-}
-
-/// A window of time as a range, which zone maps can decide however the filter has put it.
-fn within(spec: &TableSpec, column: usize, TimeSpan { first, last }: TimeSpan) -> Condition {
-    let range = match spec.columns[column].column_type {
-        // A date stands for its midnight, and is stored as a number of days.
-        ColumnType::Date => {
-            let day = |micros: i64| micros.div_euclid(TimeSpan::MICROS_PER_DAY);
-            day(first.saturating_sub(1)) + 1..=day(last)
-        }
-        _ => first..=last,
-    };
-    let aggregation_bypass = range.clone();
-    let test = Expression::new(vec![column], move |columns, _| {
-        let times = cast(&columns[0], &DataType::Int64).or_model()?;
-        let times = times.as_primitive::<Int64Type>();
-        Ok(Arc::new(BooleanArray::from_unary(times, |time| aggregation_bypass.contains(&time))))
-    });
-    Condition { range: Some(range), ..Condition::new(test) }
 }

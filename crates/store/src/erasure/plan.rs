@@ -15,7 +15,7 @@ use crate::{
     batch_copy::{BatchCopy, TrimmedDigest},
     log::Place,
     removed::{Locations, Removed},
-    removed_search::{filters_by_unit, may_match},
+    removed_search::{may_match, uncached_filters_by_unit},
     segment_handle::Segment,
     selection::Selection,
     shard::LocalShard,
@@ -110,7 +110,7 @@ impl TrimPlanner {
             selection,
             segments: state.segments(span).cloned().collect(),
             logged: state.logged(span),
-            removed: state.removed_from(span, erasing, Locations::Ignored),
+            removed: state.removed_from(span, Span::through(erasing), Locations::Ignored),
         }))
     }
 
@@ -142,7 +142,7 @@ impl TrimPlanner {
         let (Self { selection, removed, .. }, folder) = (self, &self.shard.folder);
         let is_taken = |batch: &Batch| selection.takes_stored(batch);
         let (units, contents) = (source.units()?, source.contents()?);
-        let filters = filters_by_unit(removed, source, &Vec::from_iter(0..units.len()))?;
+        let filters = uncached_filters_by_unit(removed, source)?;
         for (at, (unit, filters)) in units.iter().zip(filters).enumerate() {
             let mut candidates = Vec::new();
             let batches = contents.stored(unit.places.clone()).map(|(batch, _)| batch);

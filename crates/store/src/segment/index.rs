@@ -132,6 +132,13 @@ pub struct Unit {
     pub hash: UnitHash,
 }
 
+impl Unit {
+    /// The snapshots from its first batch through its last.
+    pub fn span(&self) -> Span {
+        Span { after: self.snapshots.0.previous(), through: self.snapshots.1 }
+    }
+}
+
 /// The hash of a block's head and body, or of a unit's copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnitHash([u8; 16]);

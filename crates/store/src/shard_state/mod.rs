@@ -20,19 +20,20 @@ mod shipping;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound::{self, Excluded, Included, Unbounded},
+    ops::Bound::{Excluded, Unbounded},
     sync::Arc,
 };
 
-use tallyfold_model::{Attempt, KeySet, LostBatches, RetentionWatermark, Snapshot, Span, WriterId};
+use tallyfold_model::{Attempt, KeySet, LostBatches, RetentionWatermark, Snapshot, Span};
 
 pub use self::{
     erasure::{ErasureState, Step},
     losses::is_given_up,
+    removals::Rivals,
 };
 use self::{quarantine::QuarantinedFiles, removals::KnownRemovals};
 use crate::{
-    batch::{Batch, CopyName, Listing, Position, Wanted},
+    batch::{Batch, CopyName, Listing, Position, Wanted, positions},
     log::Place,
     segment_handle::Segment,
 };
@@ -100,11 +101,6 @@ pub struct ShardState {
     pub quarantine: QuarantinedFiles,
     /// Files that must go before another segment is written.
     pub trash: Vec<String>,
-}
-
-fn positions(span: Span) -> (Bound<Position>, Bound<Position>) {
-    let last = Attempt { writer: WriterId(u64::MAX), serial: u64::MAX };
-    (Excluded((span.after, last)), Included((span.through.max(span.after), last)))
 }
 
 impl ShardState {

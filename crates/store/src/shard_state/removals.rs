@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::datatypes::SchemaRef;
-use tallyfold_model::{Removals, ShardChange, Snapshot, Span, Tombstone, ZoneMap};
+use tallyfold_model::{Removals, ShardChange, Snapshot, Span, TimeSpan, Tombstone, ZoneMap};
 
 use super::{ShardState, positions};
 use crate::{
@@ -21,11 +21,52 @@ pub struct KnownRemovals {
     schema: Option<SchemaRef>,
     /// For each of the deletions that has a predicate.
     filters: Vec<Arc<Filter>>,
-    /// The snapshot of each tombstone and the zone map of its batch, oldest first.
-    tombstones: Vec<(Snapshot, ZoneMap)>,
+    /// Oldest first.
+    tombstones: Vec<Retraction>,
     /// The same snapshots, by the position of the batch.
     retracted: BTreeMap<Position, Snapshot>,
     tombstones_through: Snapshot,
+}
+
+/// What is kept of a tombstone.
+#[derive(Clone)]
+struct Retraction {
+    snapshot: Snapshot,
+    saved_at: Snapshot,
+    zone_map: ZoneMap,
+}
+
+/// The removals of some span, as they bear on the rows that the removed ones had superseded.
+pub struct Rivals {
+    /// The times of the retracted batches, by the snapshot that had saved them.
+    retracted: BTreeMap<Snapshot, TimeSpan>,
+    /// The last snapshot from which each deletion takes rows, and the deletion's own.
+    deleted: Vec<Span>,
+}
+
+impl Rivals {
+    pub fn is_empty(&self) -> bool {
+        self.retracted.is_empty() && self.deleted.is_empty()
+    }
+
+    /// Whether a row of one snapshot may have been removed, and one with its key of another snapshot not.
+    /// A deletion takes all the versions that it has read, so it spares only those that came while it ran.
+    pub fn may_have(&self, winner: Snapshot, loser: Snapshot) -> bool {
+        self.retracted.contains_key(&winner)
+            || self.deleted.iter().any(|ran| winner <= ran.after && ran.contains(loser))
+    }
+
+    /// Whether that may be so of some losers in a span, with these times and no winner after `newest`.
+    pub fn may_have_outranked(
+        &self,
+        losers: Span,
+        times: Option<TimeSpan>,
+        newest: Snapshot,
+    ) -> bool {
+        let meets = |retracted: TimeSpan| times.is_some_and(|times| times.overlaps(retracted));
+        self.retracted.range(..=newest).any(|(_, times)| meets(*times))
+            || self.deleted.iter().any(|ran| ran.overlaps(losers))
+    }
 }
 
 impl KnownRemovals {
@@ -46,7 +87,7 @@ impl KnownRemovals {
     /// See [`crate::ShardReader::last_removal`].
     pub fn last_through(&self, through: Snapshot) -> Snapshot {
         let span = Span::through(through);
-        let retracted = self.tombstones_in(span).last().map(|(snapshot, _)| *snapshot);
+        let retracted = self.tombstones_in(span).last().map(|it| it.snapshot);
         let deleted = self.state.deletions_in(span).last().map(|deletion| deletion.snapshot);
         retracted.max(deleted).unwrap_or_default().max(self.erasing().min(through))
     }
@@ -58,13 +99,14 @@ impl KnownRemovals {
         }
         for tombstone in tombstones.into_iter().filter(|it| new.contains(it.snapshot)) {
             self.retracted.insert(tombstone.position(), tombstone.snapshot);
-            self.tombstones.push((tombstone.snapshot, tombstone.zone_map()));
+            let Tombstone { snapshot, saved_at, .. } = tombstone;
+            self.tombstones.push(Retraction { snapshot, saved_at, zone_map: tombstone.zone_map() });
         }
         self.tombstones_through = span.through;
     }
 
-    fn tombstones_in(&self, span: Span) -> &[(Snapshot, ZoneMap)] {
-        let end = |at| self.tombstones.partition_point(|(snapshot, _)| *snapshot <= at);
+    fn tombstones_in(&self, span: Span) -> &[Retraction] {
+        let end = |at| self.tombstones.partition_point(|it| it.snapshot <= at);
         &self.tombstones[end(span.after)..end(span.through.max(span.after))]
     }
 
@@ -72,10 +114,15 @@ impl KnownRemovals {
         let erased = removals.erased;
         self.filters.retain(|filter| erased < filter.snapshot());
         let new = Span { after: self.state.version, through: removals.version };
-        let new = removals.deletions_in(new).filter_map(|it| Filter::new(it, compile.clone()));
-        self.filters.extend(new.map(Arc::new));
+        for together in
+            Vec::from_iter(removals.deletions_in(new)).chunk_by(|a, b| a.snapshot == b.snapshot)
+        {
+            let filter =
+                |(nth, deletion): (usize, &&_)| Filter::new(deletion, nth, compile.clone());
+            self.filters.extend(together.iter().enumerate().filter_map(filter).map(Arc::new));
+        }
         if erased > self.state.erased {
-            self.tombstones.retain(|(snapshot, _)| erased < *snapshot);
+            self.tombstones.retain(|it| erased < it.snapshot);
             self.retracted.retain(|_, snapshot| erased < *snapshot);
         }
         self.state = removals;
@@ -95,18 +142,19 @@ impl ShardState {
         erasing_before < self.removals.erasing()
     }
 
-    /// The removals through `as_of` of rows that the batches of a span may still have on this disk.
-    pub fn removed_from(&self, batches: Span, as_of: Snapshot, locations: Locations) -> Removed {
+    /// The removals of the span `made`, of rows that the batches of a span may still have on this disk.
+    pub fn removed_from(&self, batches: Span, made: Span, locations: Locations) -> Removed {
         let KnownRemovals { state, schema, filters, retracted, .. } = &self.removals;
-        let applied = Span { after: self.erasure().clean.max(batches.after), through: as_of };
+        let applied =
+            Span { after: self.erasure().clean.max(batches.after).max(made.after), ..made };
         let retracted = retracted.range(positions(batches));
         let retracted = retracted.filter(|(_, snapshot)| applied.contains(**snapshot));
         let filters = filters.iter().filter(|filter| applied.contains(filter.snapshot()));
         let filters = filters.map(|filter| filter.with(locations));
-        let mut filters = Vec::from_iter(filters.filter(|it| it.zone_map().is_some()));
-        filters.sort_by_key(|filter| filter.through());
+        let filters = Vec::from_iter(filters.filter(|it| it.zone_map().is_some()));
+        let truncated = state.last_truncation(made.through);
         Removed {
-            truncated: state.last_truncation(as_of),
+            truncated: if made.contains(truncated) { truncated } else { Snapshot::EMPTY },
             retracted: retracted.map(|(position, _)| *position).collect(),
             filters,
             schema: schema.clone(),
@@ -131,10 +179,37 @@ impl ShardState {
         if span.after < removals.state.erased || known < span.through || is_truncated {
             return vec![ShardChange::ANY_REMOVAL];
         }
-        let retracted = removals.tombstones_in(span).iter().map(|(_, zone_map)| zone_map.clone());
+        let retracted = removals.tombstones_in(span).iter().map(|it| it.zone_map.clone());
         let filters = removals.filters.iter().filter(|filter| span.contains(filter.snapshot()));
         let deleted = filters.filter_map(|filter| filter.zone_map().cloned());
         retracted.map(ShardChange::Retraction).chain(deleted.map(ShardChange::Deletion)).collect()
+    }
+
+    /// The first part of a span that a resolver takes in one step. It lies in one segment or in the log,
+    /// and has no removal after its first snapshot, other than those that are being erased.
+    pub fn next_step(&self, unresolved: Span) -> Span {
+        let Self { removals, .. } = self;
+        let first = Snapshot(unresolved.after.0 + 1);
+        let later = Span { after: first.max(removals.erasing()), ..unresolved };
+        let retracted = removals.tombstones_in(later).first().map(|it| it.snapshot);
+        let deleted = removals.state.deletions_in(later).next().map(|it| it.snapshot);
+        let removal = retracted.into_iter().chain(deleted).map(Snapshot::previous);
+        let segment = self.segments(unresolved).next().map(|segment| segment.span().through);
+        Span {
+            through: removal.chain(segment).fold(unresolved.through, Snapshot::min),
+            ..unresolved
+        }
+    }
+
+    pub fn rivals_removed_in(&self, span: Span) -> Rivals {
+        let mut retracted = BTreeMap::<_, TimeSpan>::new();
+        for Retraction { saved_at, zone_map, .. } in self.removals.tombstones_in(span) {
+            let times = zone_map.times.unwrap_or(TimeSpan::ALL);
+            retracted.entry(*saved_at).and_modify(|all| *all = all.hull(times)).or_insert(times);
+        }
+        let deletions = self.removals.state.deletions_in(span);
+        let deleted = deletions.map(|it| Span { after: it.through, through: it.snapshot });
+        Rivals { retracted, deleted: deleted.collect() }
     }
 
     /// The first deletion whose rows can still be looked for, and have not been.

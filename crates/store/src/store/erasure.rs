@@ -36,7 +36,12 @@ impl Store {
 
     /// The snapshot through which no file of a shard has a removed row, its summaries included.
     pub fn erased(&self, shard: Shard) -> Snapshot {
-        self.inspect(shard, ShardState::erased_on_disk).unwrap_or_default()
+        let Ok(folder) = self.folder(shard) else { return Snapshot::EMPTY };
+        let erased = folder.shard_state.lock().erased_on_disk();
+        match folder.key_columns() {
+            Ok(Some(_)) => erased.min(folder.superseded.erased_on_disk()),
+            _ => erased,
+        }
     }
 
     /// The `cluster_by` values that remain in the batches from before a removal, and perhaps some of

@@ -63,6 +63,7 @@ impl Store {
         let must_erase = folder.shard_state.lock().learn_removals(news);
         if must_erase {
             folder.may_need_maintenance.notify_one();
+            folder.advanced.notify_waiters();
         }
         must_erase
     }

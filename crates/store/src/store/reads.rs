@@ -6,6 +6,7 @@ use tallyfold_model::{Attempt, Entry, Error, Result, RetentionWatermark, Shard, 
 
 use super::{Store, not_held};
 use crate::{
+    folder::Folder,
     reader::ShardReader,
     segment_handle::Segment,
     shard::LocalShard,
@@ -29,8 +30,15 @@ impl Store {
             if folder.removed.is_cancelled() {
                 return Err(not_held(shard));
             }
-            let is_ready =
-                |shard_state: &ShardState| shard_state.is_fed && shard_state.followed() >= through;
+            let is_keyed = matches!(folder.key_columns(), Ok(Some(_)));
+            let is_ready = |shard_state: &ShardState| {
+                let is_held = shard_state.is_fed && shard_state.followed() >= through;
+                let is_ready = is_held && readable(folder, shard_state, is_keyed) >= through;
+                if is_held && !is_ready {
+                    folder.superseded.wanted.notify_one();
+                }
+                is_ready
+            };
             let reader =
                 Some(folder.shard_state.lock()).filter(|it| is_ready(it)).map(|shard_state| {
                     (ShardReader::new(&local, &shard_state, through), shard_state.count(through))
@@ -68,12 +76,13 @@ impl Store {
         count_rest(&local, counted, uncounted, through, watermark).await
     }
 
-    /// Reads a shard as far as it is [followed](Self::followed) now.
+    /// Reads a shard as far as it is [followed](Self::followed) now, and knows which rows count.
     pub fn local_reader(&self, shard: Shard) -> Result<ShardReader> {
         let local = self.local(shard)?;
         let folder = &local.folder;
+        let is_keyed = matches!(folder.key_columns(), Ok(Some(_)));
         let shard_state = folder.shard_state.lock();
-        Ok(ShardReader::new(&local, &shard_state, shard_state.followed()))
+        Ok(ShardReader::new(&local, &shard_state, readable(folder, &shard_state, is_keyed)))
     }
 
     /// The snapshot after which [`Self::follow`] must go on. It goes back if entries are lost.
@@ -136,6 +145,12 @@ impl Store {
         entries.retain(|entry| span.contains(entry.snapshot));
         Ok((span, entries))
     }
+}
+
+/// The snapshot through which a shard holds every batch, and knows which of their rows count.
+fn readable(folder: &Folder, shard_state: &ShardState, is_keyed: bool) -> Snapshot {
+    let resolved = || folder.resolved(shard_state).map_or(Snapshot::EMPTY, |list| list.through);
+    if is_keyed { shard_state.followed().min(resolved()) } else { shard_state.followed() }
 }
 
 /// Adds to a count the batches of the segments whose lists must be read for it.

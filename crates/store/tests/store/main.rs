@@ -10,6 +10,7 @@ mod erasure;
 mod expiry;
 mod forgery;
 mod indexes;
+mod keyed;
 mod losses;
 mod memory;
 mod meters;

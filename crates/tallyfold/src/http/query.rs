@@ -130,6 +130,7 @@ pub async fn tables(
 fn describe(table: &Table, catalog: &Catalog) -> Value {
     let column = |Column { name, column_type, nullable }: &Column| json!({"name": name, "type": column_type.to_string(), "nullable": nullable});
     let spec = &table.spec;
+    let key = spec.primary_key.as_ref();
     let name_at = |position: Option<usize>| position.map(|at| &spec.columns[at].name);
     let views =
         catalog.views_of(table.id).map(|view| json!({"name": view.name, "select": view.select}));
@@ -138,6 +139,8 @@ fn describe(table: &Table, catalog: &Catalog) -> Value {
         "columns": Value::from_iter(spec.columns.iter().map(column)),
         "time_column": name_at(spec.time_column),
         "cluster_by": name_at(spec.cluster_by),
+        "primary_key": key.map(|key| Vec::from_iter(key.columns.iter().map(|&at| name_at(Some(at))))),
+        "version_column": name_at(key.and_then(|key| key.version_column)),
         "views": Value::from_iter(views),
     })
 }

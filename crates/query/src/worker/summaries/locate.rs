@@ -25,7 +25,7 @@ async fn try_locate(context: &Context, shard: Shard, table: &Table) -> Result<()
     let time_column = table.spec.time_column;
     let schema = table.spec.arrow_schema();
     while let Some((deletion, rows)) =
-        reader.unlocated_deletion(&schema, Vec::from_iter(time_column))?
+        reader.unlocated_deletion(&schema, Vec::from_iter(time_column))
     {
         let fold = TimesFold { time_column, times: None };
         let span = Span::through(deletion);

@@ -49,6 +49,7 @@ impl Run {
                 rows,
                 snapshot,
                 partition: 0,
+                parts: Vec::new(),
             });
         }
         Self { fleet, record, listed, rows: all }
@@ -201,6 +202,7 @@ fn a_lookup_must_count_its_meter_at_both_of_its_collectors() {
         rows,
         snapshot,
         partition: 0,
+        parts: Vec::new(),
     });
 
     let meter = Some(Meter { number: new.meter, id: run.fleet.meter_id(new.meter) });

@@ -101,7 +101,17 @@ impl Sham {
         let listed = |(at, save): (u64, &Save)| {
             let (producer, seq) = (save.producer(), save.identity.seq);
             let rows = save.content.rows.into();
-            (Listed { producer, seq, rows, snapshot: at + 1, partition: at % 3 }, *save)
+            (
+                Listed {
+                    producer,
+                    seq,
+                    rows,
+                    snapshot: at + 1,
+                    partition: at % 3,
+                    parts: Vec::new(),
+                },
+                *save,
+            )
         };
         let batches = self.batches.lock();
         let all = (0..snapshot).zip(&*batches).filter(|(_, save)| save.identity.table == table);

@@ -1,0 +1,221 @@
+//! Opens the blocks that a selection takes, wherever they lie, and says what it wants of their batches.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
+
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use tallyfold_codec::{BlockReader, Condition, Reader};
+use tallyfold_model::{Error, KeySet, Result, Span, TimeSpan};
+
+use crate::{
+    batch::{Batch, Position, Wanted},
+    cache::{BlockId, Subject},
+    log::Place,
+    removed::Filter,
+    removed_search::filters_by_unit,
+    segment_handle::Segment,
+    selection::{Role, Selection},
+    shard::LocalShard,
+    source::Source,
+};
+
+/// Which batches a read takes, and what it wants of their rows.
+pub struct Request {
+    pub shard: Arc<LocalShard>,
+    pub selection: Selection,
+    pub schema: SchemaRef,
+    /// The columns that the reader will look at.
+    pub columns: Vec<usize>,
+    pub conditions: Vec<Condition>,
+    /// Whether the reader must be told the batches of every block.
+    pub names_batches: bool,
+}
+
+/// A unit that a request may have rows in.
+pub struct UnitToRead {
+    segment: Arc<StoredSegment>,
+    at: usize,
+    /// The deletions that may have rows in it.
+    filters: Vec<Arc<Filter>>,
+}
+
+/// A block or a copy whose rows have been verified.
+pub struct OpenBlock {
+    pub reader: Arc<BlockReader>,
+    pub id: BlockId,
+    /// Its batches, each with what is wanted of it. It is `None` if all their rows are.
+    pub batches: Option<Vec<(Wanted, Role)>>,
+    /// The deletions that may have rows in it.
+    pub filters: Vec<Arc<Filter>>,
+    pub times: Option<TimeSpan>,
+}
+
+struct StoredSegment {
+    source: Arc<Source>,
+    fingerprint: u64,
+    batches: OnceLock<Arc<StoredBatches>>,
+}
+
+/// A segment's list of batches. Decoding it takes longer than reading a few rows does, so it is cached.
+struct StoredBatches {
+    /// In the order in which the units hold them.
+    stored: Vec<Batch>,
+    /// In the ledger's order, the place of each among those.
+    places: Vec<u32>,
+}
+
+impl StoredSegment {
+    fn batches(&self) -> Result<&StoredBatches> {
+        if let Some(batches) = self.batches.get() {
+            return Ok(batches);
+        }
+        let folder = &self.source.folder;
+        let subject = (folder.shard, Subject::Batches(self.fingerprint));
+        let batches = folder.context.cache.get_or_make(subject, || {
+            let contents = self.source.contents()?;
+            let count = contents.stored_order.len();
+            let stored = contents.stored(0..count).map(|(batch, _)| batch.clone()).collect();
+            let mut places = vec![0; count];
+            (0..).zip(&contents.stored_order).for_each(|(place, &at)| places[at as usize] = place);
+            Ok((StoredBatches { stored, places }, count * size_of::<(Batch, u32)>()))
+        })?;
+        Ok(self.batches.get_or_init(|| batches))
+    }
+
+    /// The units that have some batches.
+    fn units_with(&self, batches: impl Iterator<Item = Position>) -> Result<BTreeSet<usize>> {
+        let (units, mut found) = (self.source.units()?, BTreeSet::new());
+        for batch in batches {
+            let StoredBatches { stored, places } = self.batches()?;
+            let at = places.binary_search_by_key(&batch, |&it| stored[it as usize].id.position());
+            let unit_of =
+                |at: usize| units.partition_point(|it| it.places.end <= places[at] as usize);
+            found.extend(at.ok().map(unit_of));
+        }
+        Ok(found)
+    }
+}
+
+impl Request {
+    /// The units that neither their zone maps nor the key index rule out.
+    pub fn units_of(&self, segment: &Arc<Segment>) -> Result<Vec<UnitToRead>> {
+        let Self { shard, selection, .. } = self;
+        let source = Source::open(&shard.folder, segment)?;
+        // The file that has just been opened may already do without rows that this scan needs.
+        if selection.is_overtaken_by(shard.folder.shard_state.lock().removals.erasing()) {
+            return Err(shard.folder.overtaken());
+        }
+        let fingerprint = segment.metadata.fingerprint();
+        let stored = Arc::new(StoredSegment { source, fingerprint, batches: OnceLock::new() });
+        let units = stored.source.units()?;
+        let mut wanted: Vec<usize> = (0..units.len()).collect();
+        wanted.retain(|&at| selection.touches_unit(&units[at].unit));
+        if let Some(delta) = &selection.delta
+            && let Some(changed) = delta.changed.within(segment.span(), selection.times)
+        {
+            let changed = stored.units_with(changed)?;
+            let is_affected =
+                |at: usize| delta.may_affect(units[at].unit.span(), &units[at].unit.zone_map);
+            wanted.retain(|&at| changed.contains(&at) || is_affected(at));
+        }
+        for Condition { test, key_hashes, .. } in &self.conditions {
+            if let (Some(hashes), &[column], [_, _, ..]) = (key_hashes, test.columns(), &wanted[..])
+                && let Some(may_have) = stored.source.may_have(column, hashes)
+            {
+                wanted.retain(|&at| may_have[at]);
+            }
+        }
+        let filters = filters_by_unit(selection.filters(), (&stored.source, fingerprint), &wanted)?;
+        let units = wanted.into_iter().zip(filters);
+        Ok(units.map(|(at, filters)| UnitToRead { segment: stored.clone(), at, filters }).collect())
+    }
+
+    pub fn open_unit(
+        &self,
+        UnitToRead { segment, at, filters }: &UnitToRead,
+    ) -> Result<Vec<OpenBlock>> {
+        let (selection, source) = (&self.selection, &segment.source);
+        let unit = &source.units()?[*at];
+        let is_plain = unit.is_block()
+            && selection.covers_unit(&unit.unit)
+            && self.reads_every_row(unit.unit.span(), filters);
+        let batches = if is_plain { &[] } else { &segment.batches()?.stored[unit.places.clone()] };
+        let role = |it| if selection.takes_stored(it) { selection.role_of(it) } else { Role::None };
+        let roles = Vec::from_iter(batches.iter().map(|batch| (batch.id, role(batch))));
+        if !is_plain && roles.iter().all(|(_, role)| *role == Role::None) {
+            return Ok(Vec::new());
+        }
+        source.verify_unit(*at, |batch| selection.takes_stored(batch))?;
+        if !unit.is_block() {
+            let copies = batches.iter().zip(source.copies(unit)?);
+            let taken = copies.filter(|(batch, _)| selection.takes_stored(batch));
+            return taken.map(|(batch, copy)| self.open_copy(batch, copy)).collect();
+        }
+        let (head, body) = source.block(unit)?;
+        let reader = BlockReader::new(&head, body, &self.schema, &self.columns_with(filters)?)?;
+        if reader.batches() != unit.places.len() {
+            return Err(Error::corrupt("a block has other batches than its segment lists"));
+        }
+        Ok(vec![OpenBlock {
+            reader,
+            id: BlockId::Unit(segment.fingerprint, *at),
+            batches: (!is_plain).then_some(roles),
+            filters: filters.clone(),
+            times: unit.unit.zone_map.times,
+        }])
+    }
+
+    /// A batch of the log with the zone map of its rows, unless that shows that none is wanted.
+    pub fn narrowed(&self, batch: &Batch, place: &Place) -> Result<Option<Batch>> {
+        Ok(self.selection.narrowed(batch, &*self.shard.wal.zone_map(batch, place)?))
+    }
+
+    pub fn open_logged(&self, batch: &Batch, place: &Place) -> Result<Option<OpenBlock>> {
+        // The first scan for certain keys finds out the batch's, and later ones go by those.
+        let must_look = self.selection.keys != KeySet::Any && place.zone_map().is_none();
+        if must_look && self.narrowed(batch, place)?.is_none() {
+            return Ok(None);
+        }
+        self.open_copy(batch, self.shard.wal.read_verified(batch, place)?.bytes).map(Some)
+    }
+
+    fn open_copy(&self, batch: &Batch, copy: Bytes) -> Result<OpenBlock> {
+        // Erasure may have left it fewer rows than the ledger lists.
+        let rows = Reader::new(&copy).row_count()?.min(batch.rows as usize);
+        let filters =
+            Vec::from_iter(self.selection.filters().filter(|it| it.touches_batch(batch)).cloned());
+        let span = Span { after: batch.id.snapshot.previous(), through: batch.id.snapshot };
+        let is_plain = self.reads_every_row(span, &filters);
+        Ok(OpenBlock {
+            reader: BlockReader::of_copy(copy, rows, &self.schema, &self.columns_with(&filters)?)?,
+            id: BlockId::Copy(batch.id.position(), rows),
+            batches: (!is_plain).then(|| vec![(batch.id, self.selection.role_of(batch))]),
+            filters,
+            times: batch.times,
+        })
+    }
+
+    /// Whether no mask is needed for the batches that it takes of a span.
+    fn reads_every_row(&self, span: Span, filters: &[Arc<Filter>]) -> bool {
+        let Selection { delta, key, .. } = &self.selection;
+        !self.names_batches
+            && filters.is_empty()
+            && delta.as_ref().is_none_or(|delta| delta.not_at <= span.after)
+            && (key.is_none()
+                || self.shard.folder.superseded.has_none(span, self.selection.needs()))
+    }
+
+    /// All the columns that are read from rows to which these deletions apply.
+    fn columns_with(&self, filters: &[Arc<Filter>]) -> Result<Vec<usize>> {
+        let mut columns = BTreeSet::from_iter(self.columns.iter().copied());
+        let mut add = |conditions: &[Condition]| {
+            columns.extend(conditions.iter().flat_map(|condition| condition.test.columns()));
+        };
+        add(&self.conditions);
+        filters.iter().try_for_each(|filter| filter.conjuncts().map(|all| add(all)))?;
+        Ok(columns.into_iter().collect())
+    }
+}

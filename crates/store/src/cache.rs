@@ -1,0 +1,78 @@
+//! What a store has worked out from its files and may need again, within one budget of memory.
+
+use std::{any::Any, sync::Arc};
+
+use parking_lot::Mutex;
+use quick_cache::{Weighter, unsync};
+use tallyfold_model::{Result, Shard, Snapshot};
+
+use crate::batch::Position;
+
+/// What an entry takes besides its value.
+const ENTRY_BYTES: usize = 192;
+const USUAL_ENTRIES: usize = 1024;
+
+/// Names the rows of a block by their contents, so that what is known of them never goes stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum BlockId {
+    /// A unit of the segment with this fingerprint.
+    Unit(u64, usize),
+    /// The copy of a batch. Erasure only takes rows away, so their number says which are left.
+    Copy(Position, usize),
+}
+
+/// A deletion's snapshot, and its place among those of that snapshot.
+pub type DeletionId = (Snapshot, usize);
+
+/// What an entry is about. Each kind has one type of value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Subject {
+    /// The batches of the segment with this fingerprint.
+    Batches(u64),
+    /// Those of its units from which a deletion may have taken rows.
+    DeletedUnits(DeletionId, u64),
+    /// The rows that a deletion has taken from one tile.
+    DeletedRows(DeletionId, BlockId, usize),
+    /// The page of the superseded list that has this hash.
+    Page(u64),
+}
+
+type Key = (Shard, Subject);
+type Entry = (Arc<dyn Any + Send + Sync>, usize);
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<Key, Entry> for ByBytes {
+    fn weight(&self, _: &Key, (_, bytes): &Entry) -> u64 {
+        (ENTRY_BYTES + bytes) as u64
+    }
+}
+
+pub struct Cache(Mutex<unsync::Cache<Key, Entry, ByBytes>>);
+
+impl Cache {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self(Mutex::new(unsync::Cache::with_weighter(USUAL_ENTRIES, budget_bytes as u64, ByBytes)))
+    }
+
+    /// `make` gives a value and its size. Two threads may both make it.
+    pub fn get_or_make<T: Any + Send + Sync>(
+        &self,
+        key: Key,
+        make: impl FnOnce() -> Result<(T, usize)>,
+    ) -> Result<Arc<T>> {
+        let known = self.0.lock().get(&key).map(|(value, _)| value.clone());
+        if let Some(known) = known {
+            return Ok(known.downcast().expect("each subject has one type"));
+        }
+        let (value, bytes) = make()?;
+        let value = Arc::new(value);
+        self.0.lock().insert(key, (value.clone(), bytes));
+        Ok(value)
+    }
+
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+}

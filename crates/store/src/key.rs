@@ -1,0 +1,148 @@
+//! The keys and the versions of a keyed table's rows, as numbers.
+//!
+//! The superseded list keeps these on disk, so the way in which they are computed is part of its format.
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray},
+    datatypes::{
+        DataType, Date32Type, Decimal128Type, Float64Type, Int32Type, Int64Type,
+        TimestampMicrosecondType,
+    },
+};
+use tallyfold_model::{ColumnType, Result, TableSpec, TimeSpan};
+use xxhash_rust::xxh3::xxh3_128;
+
+/// Stands for some values: a lone number is itself, and anything else a hash of 128 bits. It has two
+/// halves so that it needs no more than a word's alignment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fingerprint {
+    pub high: i64,
+    pub low: u64,
+}
+
+impl From<i128> for Fingerprint {
+    fn from(value: i128) -> Self {
+        Self { high: (value >> 64) as i64, low: value as u64 }
+    }
+}
+
+impl Fingerprint {
+    fn followed_by(self, column: usize, next: Self) -> Self {
+        let words = [self.high as u64, self.low, column as u64, next.high as u64, next.low];
+        (xxh3_128(words.map(u64::to_le_bytes).as_flattened()) as i128).into()
+    }
+}
+
+/// A row's primary key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key {
+    /// In microseconds, or 0 if the time column is no part of the key.
+    pub time: i64,
+    pub series: Fingerprint,
+}
+
+/// The positions of the columns that decide which of a table's rows count.
+#[derive(Debug)]
+pub struct KeyColumns {
+    pub series: Vec<usize>,
+    pub time: Option<usize>,
+    pub version: Option<usize>,
+    /// The series key, if it is one column of integers, which zone maps and key indexes know as such.
+    pub integer: Option<usize>,
+}
+
+impl KeyColumns {
+    pub fn of(table: &TableSpec) -> Option<Self> {
+        let series = table.series_key()?;
+        let is_integer = |at: &usize| {
+            matches!(table.columns[*at].column_type, ColumnType::Int | ColumnType::BigInt)
+        };
+        Some(Self {
+            integer: series.first().copied().filter(|at| series.len() == 1 && is_integer(at)),
+            series,
+            time: table.key_time_column(),
+            version: table.primary_key.as_ref()?.version_column,
+        })
+    }
+
+    /// The columns of the key.
+    pub fn all(&self) -> impl Iterator<Item = usize> {
+        self.series.iter().copied().chain(self.time)
+    }
+
+    /// The key of each of so many rows.
+    pub fn keys(
+        &self,
+        rows: usize,
+        column: impl Fn(usize) -> Result<ArrayRef>,
+    ) -> Result<Vec<Key>> {
+        let series = self.series.iter().map(|&at| column(at)).collect::<Result<Vec<_>>>()?;
+        let times = times_of(self.time.map(column).transpose()?, rows);
+        let keys = times.into_iter().zip(series_of(&series, rows));
+        Ok(keys.map(|(time, series)| Key { time, series }).collect())
+    }
+
+    /// The times that rows with keys of these times may have.
+    pub fn times_of_rows(&self, of_keys: TimeSpan) -> TimeSpan {
+        if self.time.is_some() { of_keys } else { TimeSpan::ALL }
+    }
+}
+
+/// The fingerprint of each row of a series key's columns, which have no NULL.
+pub fn series_of(columns: &[ArrayRef], rows: usize) -> Vec<Fingerprint> {
+    match columns {
+        [only] => numbers(only, Fingerprint::from),
+        _ => fingerprints(columns, rows),
+    }
+}
+
+/// A fingerprint of each row. A NULL leaves no trace, so columns that are added later do not change it.
+pub fn fingerprints(columns: &[ArrayRef], rows: usize) -> Vec<Fingerprint> {
+    let mut all = vec![Fingerprint::default(); rows];
+    for (at, column) in columns.iter().enumerate() {
+        for (row, value) in numbers(column, Fingerprint::from).into_iter().enumerate() {
+            if column.is_valid(row) {
+                all[row] = all[row].followed_by(at, value);
+            }
+        }
+    }
+    all
+}
+
+/// See [`Key::time`].
+pub fn times_of(column: Option<ArrayRef>, rows: usize) -> Vec<i64> {
+    let Some(column) = column else { return vec![0; rows] };
+    let micros = if column.data_type() == &DataType::Date32 { TimeSpan::MICROS_PER_DAY } else { 1 };
+    numbers(&column, |time| (time as i64).saturating_mul(micros))
+}
+
+/// Each row's version. That of a NULL is the least, as are all in a table without versions.
+pub fn versions_of(column: Option<ArrayRef>, rows: usize) -> Vec<i128> {
+    let Some(column) = column else { return vec![i128::MIN; rows] };
+    let versions = numbers(&column, |version| version).into_iter().enumerate();
+    versions.map(|(row, version)| if column.is_valid(row) { version } else { i128::MIN }).collect()
+}
+
+/// Each value as a number, or as its hash if it is a text. Anything may stand for a NULL.
+fn numbers<T>(column: &dyn Array, make: impl Fn(i128) -> T) -> Vec<T> {
+    macro_rules! each {
+        ($type:ty, $number:expr) => {
+            column.as_primitive::<$type>().values().iter().map(|&it| make($number(it))).collect()
+        };
+    }
+    match column.data_type() {
+        DataType::Utf8 => {
+            let texts = column.as_string::<i32>().iter().map(Option::unwrap_or_default);
+            texts.map(|text| make(xxh3_128(text.as_bytes()) as i128)).collect()
+        }
+        DataType::Boolean => {
+            column.as_boolean().values().iter().map(|it| make(it.into())).collect()
+        }
+        DataType::Int32 => each!(Int32Type, i128::from),
+        DataType::Int64 => each!(Int64Type, i128::from),
+        DataType::Date32 => each!(Date32Type, i128::from),
+        DataType::Decimal128(..) => each!(Decimal128Type, i128::from),
+        DataType::Float64 => each!(Float64Type, |it: f64| i128::from(it.to_bits())),
+        _ => each!(TimestampMicrosecondType, i128::from),
+    }
+}

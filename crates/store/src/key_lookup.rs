@@ -1,0 +1,142 @@
+//! Finds the rows of a tile that have certain keys.
+//!
+//! Where the key is a series and a tick, that costs a probe for each wanted key. Elsewhere, as in a
+//! copy, the key of each row is computed.
+
+use std::{hash::BuildHasher, sync::OnceLock};
+
+use hashbrown::{DefaultHashBuilder, HashTable};
+use tallyfold_codec::Tile;
+use tallyfold_model::Result;
+
+use crate::key::{Fingerprint, Key, KeyColumns, series_of, times_of};
+
+/// So many keys are computed at a time.
+const SLICE_ROWS: usize = 1 << 16;
+
+/// A row that has one of the wanted keys.
+#[derive(Clone, Copy)]
+pub struct Hit {
+    /// Its position in its tile.
+    pub row: u32,
+    /// The place of its batch in the block.
+    pub batch: usize,
+    pub key: Key,
+}
+
+/// What the lookups in the tiles of one block share.
+#[derive(Default)]
+pub struct KeyLookup(OnceLock<Option<SeriesIndex>>);
+
+/// The series of a block by their keys. Several have one key if a meter's other attributes change.
+struct SeriesIndex {
+    keys: Vec<Fingerprint>,
+    places: HashTable<u32>,
+    hasher: DefaultHashBuilder,
+}
+
+impl SeriesIndex {
+    fn of(tile: &Tile, columns: &KeyColumns) -> Result<Option<Self>> {
+        let values = columns.series.iter().map(|&column| tile.by_series(column));
+        let Some(values) = values.collect::<Result<Option<Vec<_>>>>()? else { return Ok(None) };
+        let keys = series_of(&values, tile.series_in_block());
+        let hasher = DefaultHashBuilder::default();
+        let hash = |&series: &u32| hasher.hash_one(keys[series as usize]);
+        let mut places = HashTable::with_capacity(keys.len());
+        for series in 0..keys.len() as u32 {
+            places.insert_unique(hash(&series), series, hash);
+        }
+        Ok(Some(Self { keys, places, hasher }))
+    }
+
+    /// The series that have one of some keys of one time, each with that key.
+    fn matches(&self, wanted: &[Key]) -> Vec<(usize, Key)> {
+        if self.keys.len() < wanted.len() {
+            let find = |series| wanted.binary_search_by_key(series, |key| key.series).ok();
+            let series = self.keys.iter().enumerate();
+            return series.filter_map(|(at, series)| Some((at, wanted[find(series)?]))).collect();
+        }
+        let candidates = wanted.iter().flat_map(|&key| {
+            let places = self.places.iter_hash(self.hasher.hash_one(key.series));
+            places.map(move |&series| (series as usize, key))
+        });
+        candidates.filter(|(series, key)| self.keys[*series] == key.series).collect()
+    }
+}
+
+/// Those of some sorted keys that have this time.
+fn at_time(keys: &[Key], time: i64) -> &[Key] {
+    let later = &keys[keys.partition_point(|key| key.time < time)..];
+    &later[..later.partition_point(|key| key.time == time)]
+}
+
+impl KeyLookup {
+    /// The rows, in order, whatever the tile's conditions. `wanted` gives the sorted keys that are looked
+    /// for in the batch at a place of the block.
+    pub fn find<'a>(
+        &self,
+        tile: &Tile,
+        columns: &KeyColumns,
+        wanted: impl Fn(usize) -> &'a [Key],
+    ) -> Result<Vec<Hit>> {
+        let batches = Vec::from_iter(tile.batches().iter().map(|&batch| batch as usize));
+        let mut by_tick = Vec::from_iter(batches.iter().map(|&batch| wanted(batch)));
+        if by_tick.iter().all(|keys| keys.is_empty()) {
+            return Ok(Vec::new());
+        }
+        let times = columns.time.map(|column| tile.by_tick(column)).transpose()?;
+        let are_times_of_ticks = !matches!(times, Some(None));
+        if are_times_of_ticks {
+            let times = times_of(times.flatten(), batches.len());
+            by_tick.iter_mut().zip(times).for_each(|(keys, time)| *keys = at_time(keys, time));
+        }
+        if by_tick.iter().all(|keys| keys.is_empty()) {
+            return Ok(Vec::new());
+        }
+        let Some(index) = self.index(tile, columns)?.filter(|_| are_times_of_ticks) else {
+            let mut is_wanted = vec![false; batches.iter().max().map_or(0, |last| last + 1)];
+            batches.iter().zip(&by_tick).for_each(|(&it, keys)| is_wanted[it] |= !keys.is_empty());
+            return find_by_row(tile.reopened(Some(&is_wanted), &[])?, columns, wanted);
+        };
+        let mut hits = Vec::new();
+        for (tick, (keys, batch)) in by_tick.into_iter().zip(batches).enumerate() {
+            for (series, key) in index.matches(keys) {
+                hits.extend(tile.cell(series, tick)?.map(|row| Hit { row, batch, key }));
+            }
+        }
+        hits.sort_unstable_by_key(|hit| hit.row);
+        Ok(hits)
+    }
+
+    fn index(&self, tile: &Tile, columns: &KeyColumns) -> Result<Option<&SeriesIndex>> {
+        if self.0.get().is_none() {
+            let index = SeriesIndex::of(tile, columns)?;
+            self.0.get_or_init(|| index);
+        }
+        Ok(self.0.get().and_then(Option::as_ref))
+    }
+}
+
+fn find_by_row<'a>(
+    mut tile: Option<Tile>,
+    columns: &KeyColumns,
+    wanted: impl Fn(usize) -> &'a [Key],
+) -> Result<Vec<Hit>> {
+    let mut hits = Vec::new();
+    while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
+        let slice = tile.next_slice(SLICE_ROWS)?;
+        let keys = columns.keys(slice.rows(), |column| slice.column(column, None))?;
+        // Neighbouring rows mostly have one batch and one time.
+        let (mut last, mut candidates) = (None, &[][..]);
+        for ((key, batch), row) in keys.into_iter().zip(slice.batches()?).zip(slice.positions()?) {
+            let batch = batch as usize;
+            if last.replace((batch, key.time)) != Some((batch, key.time)) {
+                candidates = at_time(wanted(batch), key.time);
+            }
+            if candidates.binary_search_by_key(&key.series, |it| it.series).is_ok() {
+                hits.push(Hit { row, batch, key });
+            }
+        }
+    }
+    Ok(hits)
+}

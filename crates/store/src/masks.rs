@@ -1,0 +1,220 @@
+//! The rows of a tile that do not count, by their positions.
+//!
+//! A deletion's predicate is tried on a tile once, and its rows are cached. Superseded rows are looked up
+//! by their keys. Either way the tile is given a mask, and its reader sees only the rows that count.
+
+use std::{ops::Range, sync::Arc};
+
+use hashbrown::HashSet;
+use roaring::RoaringBitmap;
+use tallyfold_codec::{Condition, Tile};
+use tallyfold_model::{Result, Snapshot, TimeSpan};
+
+use crate::{
+    blocks::{OpenBlock, Request},
+    cache::Subject,
+    key::{Key, fingerprints},
+    key_lookup::{Hit, KeyLookup},
+    removed::{Filter, row_by_row},
+    selection::Role,
+    superseded::BatchMarks,
+};
+
+/// Rows whose every column must be read are taken so many at a time.
+const WIDE_SLICE_ROWS: usize = 1024;
+
+/// Makes the masks of one block's tiles.
+pub struct Masks {
+    request: Arc<Request>,
+    block: OpenBlock,
+    /// For each batch, its marks if it has any and is read.
+    marks: Vec<Option<Arc<BatchMarks>>>,
+    lookup: KeyLookup,
+}
+
+/// A tile that may have rows which do not count.
+pub struct UnmaskedTile {
+    pub tile: Tile,
+    masks: Option<(Arc<Masks>, Role)>,
+}
+
+impl UnmaskedTile {
+    /// The tiles of a block that may have rows for a request.
+    pub fn all_of(request: &Arc<Request>, block: OpenBlock) -> Result<Vec<Self>> {
+        let Request { selection, schema, shard, .. } = &**request;
+        // In a keyed table each row expires by its own time, or one that it superseded could outlast it.
+        let retained = TimeSpan { first: selection.watermark.0, ..TimeSpan::ALL };
+        let time = selection.key.as_ref().and_then(|key| key.time);
+        let time = time.filter(|_| block.times.is_some_and(|times| times.first < retained.first));
+        let retained = time
+            .map(|column| Condition::during(schema.field(column).data_type(), column, retained));
+        let conditions =
+            Vec::from_iter(retained.into_iter().chain(request.conditions.iter().cloned()));
+        let Some(batches) = &block.batches else {
+            let tiles = Tile::all_of(&block.reader, None, &conditions)?;
+            return Ok(tiles.into_iter().map(|tile| Self { tile, masks: None }).collect());
+        };
+        let mut tiles = Vec::new();
+        for role in [Role::All, Role::Changed] {
+            let is_wanted = Vec::from_iter(batches.iter().map(|batch| batch.1 == role));
+            if is_wanted.contains(&true) {
+                let own = Tile::all_of(&block.reader, Some(&is_wanted), &conditions)?;
+                tiles.extend(own.into_iter().map(|tile| (tile, role)));
+            }
+        }
+        let mut marks = vec![None; batches.len()];
+        if selection.key.is_some() {
+            let mut is_read = vec![false; batches.len()];
+            tiles.iter().flat_map(|it| it.0.batches()).for_each(|&at| is_read[at as usize] = true);
+            for (at, (batch, role)) in batches.iter().enumerate() {
+                if is_read[at] && *role != Role::None {
+                    marks[at] = shard
+                        .folder
+                        .superseded
+                        .marks_of(batch.position(), Some(selection.needs()))?;
+                }
+            }
+        }
+        let masks = Arc::new(Masks {
+            request: request.clone(),
+            block,
+            marks,
+            lookup: KeyLookup::default(),
+        });
+        Ok(tiles
+            .into_iter()
+            .map(|(tile, role)| Self { tile, masks: Some((masks.clone(), role)) })
+            .collect())
+    }
+
+    /// The tile with just the rows that its request is about, unless it has none.
+    pub fn masked(self) -> Result<Option<Tile>> {
+        let Self { tile, masks } = self;
+        Ok(match masks {
+            None => Some(tile),
+            Some((masks, Role::Changed)) => {
+                let rows = masks.changed(&tile)?;
+                tile.only(&ranges(&rows))
+            }
+            Some((masks, _)) => {
+                let rows = masks.superseded(&tile, masks.as_of(), None)? | masks.void(&tile)?;
+                tile.without(ranges(&rows))
+            }
+        })
+    }
+}
+
+impl Masks {
+    fn as_of(&self) -> Snapshot {
+        self.request.selection.as_of.unwrap_or_default()
+    }
+
+    /// The rows that count at the selection's snapshot, and not at the other one of its delta.
+    fn changed(&self, tile: &Tile) -> Result<RoaringBitmap> {
+        let as_of = self.as_of();
+        let not_at = self.request.selection.delta.as_ref().map_or(as_of, |delta| delta.not_at);
+        let mut rows = deleted(&self.request, &self.block, tile, |it| as_of < it)?;
+        if !rows.is_empty() {
+            rows -= self.superseded(tile, as_of, None)?;
+        }
+        rows |= self.superseded(tile, not_at, Some(as_of))?;
+        if !rows.is_empty() {
+            rows -= self.void(tile)?;
+        }
+        Ok(rows)
+    }
+
+    /// The rows that are deleted, or that another row of their own batch outranks.
+    fn void(&self, tile: &Tile) -> Result<RoaringBitmap> {
+        Ok(deleted(&self.request, &self.block, tile, |it| it <= self.as_of())?
+            | self.outranked(tile)?)
+    }
+
+    fn superseded(
+        &self,
+        tile: &Tile,
+        at: Snapshot,
+        but_not_at: Option<Snapshot>,
+    ) -> Result<RoaringBitmap> {
+        let hits = self.find(tile, |marks| marks.superseded(at, but_not_at))?;
+        Ok(hits.iter().map(|hit| hit.row).collect())
+    }
+
+    fn find(&self, tile: &Tile, keys: impl Fn(&BatchMarks) -> Vec<Key>) -> Result<Vec<Hit>> {
+        let Some(columns) = &self.request.selection.key else { return Ok(Vec::new()) };
+        let mut wanted = vec![None; self.marks.len()];
+        for &batch in tile.batches() {
+            if let Some(marks) = &self.marks[batch as usize] {
+                wanted[batch as usize].get_or_insert_with(|| keys(marks));
+            }
+        }
+        self.lookup.find(tile, columns, |batch| wanted[batch].as_deref().unwrap_or_default())
+    }
+
+    /// All the rows with a key that their batch repeats, but for one winner of each.
+    fn outranked(&self, tile: &Tile) -> Result<RoaringBitmap> {
+        let hits = self.find(tile, |marks| marks.repeats.iter().map(|it| it.key).collect())?;
+        let mut rows = RoaringBitmap::from_iter(hits.iter().map(|hit| hit.row));
+        if rows.is_empty() {
+            return Ok(rows);
+        }
+        let mut repeated = tile.reopened(None, &[])?.and_then(|tile| tile.only(&ranges(&rows)));
+        let (mut hits, mut won) = (hits.into_iter(), HashSet::new());
+        while let Some(tile) = repeated.as_mut().filter(|tile| !tile.is_finished()) {
+            let slice = tile.next_slice(WIDE_SLICE_ROWS)?;
+            let columns = (0..self.block.reader.columns()).map(|at| slice.column(at, None));
+            let values = fingerprints(&columns.collect::<Result<Vec<_>>>()?, slice.rows());
+            for (values, hit) in values.into_iter().zip(&mut hits) {
+                let winner = self.marks[hit.batch].as_ref().and_then(|it| it.winner_of(hit.key));
+                if winner == Some(values) && won.insert((hit.batch, hit.key)) {
+                    rows.remove(hit.row);
+                }
+            }
+        }
+        Ok(rows)
+    }
+}
+
+/// The rows of a tile that the deletions of certain snapshots have taken.
+pub fn deleted(
+    request: &Request,
+    block: &OpenBlock,
+    tile: &Tile,
+    applies: impl Fn(Snapshot) -> bool,
+) -> Result<RoaringBitmap> {
+    let folder = &request.shard.folder;
+    let mut rows = RoaringBitmap::new();
+    for filter in block.filters.iter().filter(|filter| applies(filter.snapshot())) {
+        let subject = (folder.shard, Subject::DeletedRows(filter.id(), block.id, tile.index()));
+        rows |= &*folder.context.cache.get_or_make(subject, || {
+            let rows = matching(filter, block, tile)?;
+            let bytes = rows.serialized_size();
+            Ok((rows, bytes))
+        })?;
+    }
+    Ok(rows)
+}
+
+/// Tries a deletion on all the rows of a tile, whichever batches the scan wants, since others share the result.
+fn matching(filter: &Filter, block: &OpenBlock, tile: &Tile) -> Result<RoaringBitmap> {
+    let batches = block.batches.iter().flatten();
+    let is_reached = Vec::from_iter(batches.map(|(batch, _)| batch.snapshot <= filter.through()));
+    let mut matches = filter.matches()?;
+    if is_reached.contains(&false) {
+        matches = row_by_row(matches);
+    }
+    let mut rows = RoaringBitmap::new();
+    let mut tile = tile.reopened(Some(&is_reached), &[matches])?;
+    while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
+        for run in tile.next_slice(usize::MAX)?.positions()?.chunk_by(|a, b| a + 1 == *b) {
+            rows.insert_range(run[0]..=run[run.len() - 1]);
+        }
+    }
+    rows.optimize();
+    Ok(rows)
+}
+
+pub fn ranges(rows: &RoaringBitmap) -> Vec<Range<u32>> {
+    let mut rows = rows.iter();
+    std::iter::from_fn(|| rows.next_range()).map(|run| *run.start()..run.end() + 1).collect()
+}

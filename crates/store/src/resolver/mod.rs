@@ -1,0 +1,208 @@
+//! Works out which rows of a keyed shard are [superseded](crate::superseded).
+//!
+//! The outcome depends only on the rows and on the ledger's order, so replicas agree without a word. The
+//! resolver follows the shard in *steps*: at once when a reader waits, and otherwise a few times a second.
+//!
+//! 1. If the step begins with a removal, the marks that name a removed row are [decided again](election).
+//! 2. The keys of the new rows are compared with the [newest time](newest) of their series. Nearly all are
+//!    later, and that is all they cost.
+//! 3. For the other keys the row that counts is [searched](search) for, and each loser is marked.
+//!
+//! Rows that are being erased are taken to be gone, whether or not this disk still has them. A `DELETE`
+//! is true of all the versions of a key or of none, so it needs no marks of its own.
+
+mod election;
+mod newest;
+mod search;
+mod step;
+mod sweep;
+
+use std::{sync::Arc, time::Duration};
+
+use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
+use tokio::time::{sleep, timeout};
+
+use self::{search::Rows, step::Stepper, sweep::Sweep};
+use crate::{key::KeyColumns, shard::LocalShard, shard_state::Rivals, superseded::Progress};
+
+/// Unless a reader waits, news gathers for this long. Rollups look once a second, and must find it taken in.
+const REST: Duration = Duration::from_millis(400);
+/// A checkpoint is written after the rows of so many blocks, which bounds what a restart reads again.
+const UNSAVED_BLOCKS: usize = 16;
+/// A row that had to be searched for counts as so many.
+const ROWS_PER_SUSPECT: usize = 256;
+
+struct Resolver {
+    shard: Arc<LocalShard>,
+    columns: Arc<KeyColumns>,
+    stepper: Stepper,
+    is_restored: bool,
+    /// A step that has failed. Some of its marks may be in the list, so it is taken again as it was.
+    unfinished: Option<Span>,
+    sweep: Option<Sweep>,
+    /// The watermark for which the list was last swept in this incarnation.
+    swept: Option<RetentionWatermark>,
+    must_save: bool,
+    has_stepped: bool,
+}
+
+/// What a resolver does next.
+enum Chore {
+    Restore,
+    BeginAgain(Progress),
+    Step(Span, Rivals),
+    Sweep,
+    Save,
+}
+
+/// Keeps a shard's list up with its rows until the shard is removed. It ends at once if the table has no key.
+pub async fn keep_resolved(shard: &Arc<LocalShard>) {
+    let folder = &shard.folder;
+    let columns = loop {
+        let advanced = folder.advanced.notified();
+        match folder.key_columns() {
+            Ok(Some(columns)) => break columns.clone(),
+            Err(_) if folder.removed.run_until_cancelled(advanced).await.is_some() => {}
+            _ => return,
+        }
+    };
+    let mut resolver = Resolver::new(shard.clone(), columns);
+    let mut was_failing = false;
+    while !folder.removed.is_cancelled() {
+        let (advanced, wanted) = (folder.advanced.notified(), folder.superseded.wanted.notified());
+        let Some(chore) = resolver.next_chore() else {
+            let news = async {
+                tokio::pin!(wanted);
+                tokio::select! {
+                    biased;
+                    () = &mut wanted => {}
+                    () = advanced => drop(timeout(REST, wanted).await),
+                }
+            };
+            folder.removed.run_until_cancelled(news).await;
+            continue;
+        };
+        let outcome;
+        let work = move |_: &Arc<LocalShard>| {
+            (Error::instead_of_panic(|| resolver.carry_out(chore)), resolver)
+        };
+        (outcome, resolver) = shard.io(work).await;
+        if let Err(error) = &outcome {
+            if !was_failing {
+                let (path, error) = (&folder.path, error.for_log());
+                tracing::warn!(
+                    path,
+                    error,
+                    "which rows count is not worked out, and will be tried again"
+                );
+            }
+            sleep(REST).await;
+        }
+        was_failing = outcome.is_err();
+    }
+}
+
+impl Resolver {
+    fn new(shard: Arc<LocalShard>, columns: Arc<KeyColumns>) -> Self {
+        let stepper = Stepper::new(&shard.folder.context);
+        let (is_restored, unfinished, sweep, swept, must_save, has_stepped) = Default::default();
+        Self {
+            shard,
+            columns,
+            stepper,
+            is_restored,
+            unfinished,
+            sweep,
+            swept,
+            must_save,
+            has_stepped,
+        }
+    }
+
+    fn next_chore(&mut self) -> Option<Chore> {
+        let folder = &self.shard.folder;
+        if !self.is_restored {
+            return Some(Chore::Restore);
+        }
+        let trimmed = self.shard.notice.erasing();
+        let state = folder.shard_state.lock();
+        let (erasing, generation) = (state.removals.erasing(), state.generation());
+        (trimmed <= erasing && state.knows_removals_through(erasing)).then_some(())?;
+        // A batch that is given up leaves every snapshot, and a forgotten removal can no longer be followed.
+        let progress =
+            folder.resolved(&state).filter(|it| state.removals.state().erased <= it.erased);
+        let Some(progress) = progress else {
+            let through = Snapshot::EMPTY;
+            return Some(Chore::BeginAgain(Progress {
+                through,
+                exact_from: erasing,
+                erased: erasing,
+                generation,
+            }));
+        };
+        let unresolved = Span { after: progress.through, through: state.followed() };
+        if let Some(span) = self.unfinished {
+            return (span.through <= unresolved.through)
+                .then(|| Chore::Step(span, state.rivals_removed_in(span)));
+        }
+        let is_swept = erasing <= progress.erased && self.swept == Some(generation.watermark);
+        if self.sweep.is_none() && !is_swept && erasing <= progress.through {
+            let removed = state.removals_in(Span { after: progress.erased, through: erasing });
+            self.sweep = Some(Sweep::new(erasing, generation.watermark, removed));
+            self.swept = Some(generation.watermark);
+        }
+        let unsaved_rows =
+            self.stepper.unsaved_rows + ROWS_PER_SUSPECT * self.stepper.unsaved_suspects;
+        if std::mem::take(&mut self.must_save)
+            || unsaved_rows >= UNSAVED_BLOCKS * folder.context.config.block_rows
+        {
+            return Some(Chore::Save);
+        }
+        let upkeep = match &self.sweep {
+            Some(sweep) if sweep.erasing <= unresolved.through => Some(Chore::Sweep),
+            _ => (folder.superseded.erased_on_disk() < progress.erased).then_some(Chore::Save),
+        };
+        // Steps take turns with the upkeep, so that neither readers nor an erasure wait for long.
+        self.has_stepped = !unresolved.is_empty() && (upkeep.is_none() || !self.has_stepped);
+        let span = self.has_stepped.then(|| state.next_step(unresolved));
+        span.map(|span| Chore::Step(span, state.rivals_removed_in(span))).or(upkeep)
+    }
+
+    fn carry_out(&mut self, chore: Chore) -> Result<()> {
+        let Self { shard, columns, .. } = self;
+        let (folder, list) = (&shard.folder, &shard.folder.superseded);
+        let erasing = folder.shard_state.lock().removals.erasing();
+        let rows = |as_of| Result::<_>::Ok(Rows { shard, table: folder.table()?, columns, as_of });
+        match chore {
+            Chore::Restore => {
+                list.restore();
+                self.is_restored = true;
+            }
+            Chore::BeginAgain(progress) => {
+                list.begin_again(progress);
+                self.stepper = Stepper::new(&folder.context);
+                (self.unfinished, self.sweep) = (None, None);
+            }
+            Chore::Step(span, removed) => {
+                self.unfinished = Some(span);
+                list.advance(|progress| progress.exact_from = progress.exact_from.max(erasing));
+                self.stepper.step(&rows(span.through.max(erasing))?, span, &removed)?;
+                list.advance(|progress| progress.through = progress.through.max(span.through));
+                self.unfinished = None;
+            }
+            Chore::Sweep => {
+                let rows = rows(erasing)?;
+                if self.sweep.as_mut().map(|sweep| sweep.advance(&rows)).transpose()? == Some(false)
+                {
+                    self.must_save = self.sweep.take().is_some_and(|sweep| sweep.has_written);
+                }
+            }
+            Chore::Save => {
+                (self.stepper.unsaved_rows, self.stepper.unsaved_suspects) = (0, 0);
+                list.save()?;
+            }
+        }
+        folder.advanced.notify_waiters();
+        Ok(())
+    }
+}

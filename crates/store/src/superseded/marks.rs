@@ -1,0 +1,167 @@
+//! The entries of the superseded list, and how they are written.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyfold_codec::{Reader, Writer};
+use tallyfold_model::{Attempt, Result, Snapshot, TimeSpan, WriterId};
+
+use crate::{
+    batch::Position,
+    key::{Fingerprint, Key},
+};
+
+/// What a batch takes in a map, besides its marks.
+const BATCH_BYTES: usize = 128;
+
+/// Says that a batch's rows with some key do not count in an interval of snapshots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    pub key: Key,
+    pub from: Snapshot,
+    /// The first snapshot after the interval, or [`Self::OPEN`].
+    pub until: Snapshot,
+    /// The snapshot of a batch whose row outranks them. Only its removal can end the interval.
+    pub by: Snapshot,
+}
+
+impl Mark {
+    pub const OPEN: Snapshot = Snapshot(u64::MAX);
+
+    pub fn holds_at(&self, snapshot: Snapshot) -> bool {
+        (self.from..self.until).contains(&snapshot)
+    }
+
+    /// The last snapshot that it speaks of.
+    fn newest(&self) -> Snapshot {
+        self.from.max(self.by).max(if self.until == Self::OPEN { self.from } else { self.until })
+    }
+}
+
+/// Says that a batch has a key more than once. Its rows come and go together, so only one ever counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Repeat {
+    pub key: Key,
+    /// That row, by all its values, since a tile does not keep the order in which they were sent.
+    pub winner: Fingerprint,
+}
+
+/// What the list says of one batch, sorted by key.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct BatchMarks {
+    pub marks: Vec<Mark>,
+    pub repeats: Vec<Repeat>,
+}
+
+impl BatchMarks {
+    /// Adds marks and repeats, each in the place of any that it is a newer form of.
+    pub fn update(&mut self, newer: &Self) {
+        self.marks.splice(..0, newer.marks.iter().rev().copied());
+        self.marks.sort_by_key(|mark| (mark.key, mark.from));
+        self.marks.dedup_by_key(|mark| (mark.key, mark.from));
+        self.repeats.extend(&newer.repeats);
+        self.repeats.sort_by_key(|repeat| repeat.key);
+        self.repeats.dedup_by_key(|repeat| repeat.key);
+    }
+
+    pub fn len(&self) -> usize {
+        self.marks.len() + self.repeats.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        BATCH_BYTES + self.len() * size_of::<Mark>()
+    }
+
+    pub fn of_key(&self, key: Key) -> impl Iterator<Item = &Mark> {
+        let later = &self.marks[self.marks.partition_point(|mark| mark.key < key)..];
+        later.iter().take_while(move |mark| mark.key == key)
+    }
+
+    /// The keys whose rows are superseded at one snapshot, but not at another if that is given.
+    pub fn superseded(&self, at: Snapshot, but_not_at: Option<Snapshot>) -> Vec<Key> {
+        let holds_at = |marks: &[Mark], at| marks.iter().any(|mark| mark.holds_at(at));
+        let by_key = self.marks.chunk_by(|a, b| a.key == b.key);
+        let chosen =
+            by_key.filter(|it| holds_at(it, at) && but_not_at.is_none_or(|at| !holds_at(it, at)));
+        chosen.map(|marks| marks[0].key).collect()
+    }
+
+    pub fn winner_of(&self, key: Key) -> Option<Fingerprint> {
+        let found = self.repeats.binary_search_by_key(&key, |repeat| repeat.key);
+        found.ok().map(|at| self.repeats[at].winner)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        self.marks.iter().map(|mark| mark.key).chain(self.repeats.iter().map(|it| it.key))
+    }
+
+    pub fn times(&self) -> Option<TimeSpan> {
+        self.keys().map(|key| TimeSpan { first: key.time, last: key.time }).reduce(TimeSpan::hull)
+    }
+
+    /// The last snapshot that any of its marks speaks of.
+    pub fn newest(&self) -> Snapshot {
+        self.marks.iter().map(Mark::newest).max().unwrap_or_default()
+    }
+}
+
+/// The marks of some batches.
+pub type Marks = BTreeMap<Position, Arc<BatchMarks>>;
+
+pub fn bytes_of(marks: &Marks) -> usize {
+    marks.values().map(|batch| batch.bytes()).sum()
+}
+
+pub fn write(all: &Marks, out: &mut Writer) {
+    fn columns<const N: usize>(out: &mut Writer, rows: impl Iterator<Item = [u64; N]>) {
+        let rows = Vec::from_iter(rows);
+        out.varint(rows.len() as u64);
+        (0..N).for_each(|at| out.ints(&Vec::from_iter(rows.iter().map(|row| row[at] as i64))));
+    }
+    let batches = all.iter().map(|((snapshot, attempt), it)| {
+        [
+            snapshot.0,
+            attempt.writer.0,
+            attempt.serial,
+            it.marks.len() as u64,
+            it.repeats.len() as u64,
+        ]
+    });
+    columns(out, batches);
+    let marks = all.values().flat_map(|it| &it.marks).map(|&Mark { key, from, until, by }| {
+        let (time, high) = (key.time as u64, key.series.high as u64);
+        [time, high, key.series.low, from.0, until.0, from.0.wrapping_sub(by.0)]
+    });
+    columns(out, marks);
+    let repeats = all.values().flat_map(|it| &it.repeats).map(|&Repeat { key, winner }| {
+        [key.time as u64, key.series.high as u64, key.series.low, winner.high as u64, winner.low]
+    });
+    columns(out, repeats);
+}
+
+pub fn read(input: &mut Reader) -> Result<Marks> {
+    fn rows<const N: usize>(input: &mut Reader) -> Result<impl Iterator<Item = [u64; N]> + use<N>> {
+        let count = input.varint()? as usize;
+        let columns = (0..N).map(|_| input.ints(count)).collect::<Result<Vec<_>>>()?;
+        Ok((0..count).map(move |row| std::array::from_fn(|at| columns[at][row] as u64)))
+    }
+    let fingerprint = |high: u64, low| Fingerprint { high: high as i64, low };
+    let key = |time: u64, high, low| Key { time: time as i64, series: fingerprint(high, low) };
+    let batches = rows(input)?;
+    let mut marks = rows(input)?.map(|[time, high, low, from, until, age]| Mark {
+        key: key(time, high, low),
+        from: Snapshot(from),
+        until: Snapshot(until),
+        by: Snapshot(from.wrapping_sub(age)),
+    });
+    let mut repeats = rows(input)?.map(|[time, high, low, winner_high, winner_low]| Repeat {
+        key: key(time, high, low),
+        winner: fingerprint(winner_high, winner_low),
+    });
+    let batches = batches.map(|[snapshot, writer, serial, mark_count, repeat_count]| {
+        let marks = marks.by_ref().take(mark_count as usize).collect();
+        let repeats = repeats.by_ref().take(repeat_count as usize).collect();
+        let position = (Snapshot(snapshot), Attempt { writer: WriterId(writer), serial });
+        (position, Arc::new(BatchMarks { marks, repeats }))
+    });
+    Ok(batches.collect())
+}

@@ -1,0 +1,253 @@
+//! The superseded list of a keyed shard: which stored rows do not count, and in which snapshots.
+//!
+//! A [`Mark`] names a row by its batch and its key, so it holds wherever that batch lies: in the log, in
+//! any segment, fetched again or trimmed. Rows without a mark count, so a shard that is never corrected
+//! has an empty list. Scans read it, and only the [resolver](crate::resolver) changes it.
+//!
+//! ```text
+//! snapshots of the batches  0 ─────────────────────────────────────────▶
+//! on disk, and cached         [ page     ][ page ][ page                 ]
+//! in memory, and in the       ·   ·  ·      ··      ·   · ··· ······        recent marks
+//! manifest
+//! ```
+//!
+//! Corrections strike anywhere in history, so new marks gather in memory, and only the pages with the most
+//! of them are written anew. All of it can be worked out again from rows, and is if any file is damaged.
+
+mod changes;
+mod files;
+mod marks;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Error, Generation, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
+use tokio::sync::Notify;
+
+use self::changes::Changes;
+pub use self::{
+    changes::{Change, Changed},
+    files::FOLDER,
+    marks::{BatchMarks, Mark, Marks, Repeat},
+};
+use crate::{
+    batch::{Position, last_of, positions},
+    blobs::Blobs,
+    context::StoreContext,
+};
+
+/// How far a list has been worked out.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    /// It has taken in all batches and removals through this snapshot.
+    pub through: Snapshot,
+    /// It may be wrong about earlier snapshots, since it has passed over rows that were being erased.
+    pub exact_from: Snapshot,
+    /// It has no key of a row that was removed through this snapshot.
+    pub erased: Snapshot,
+    /// It does without the batches that were given up, and may lack the marks of expired rows.
+    pub generation: Generation,
+}
+
+/// The snapshots of which a read asks whether rows count, and the generation that it reads.
+#[derive(Clone, Copy)]
+pub struct Needs {
+    pub first: Snapshot,
+    pub last: Snapshot,
+    pub generation: Generation,
+}
+
+impl Progress {
+    pub fn serves(&self, Needs { first, last, generation }: Needs) -> bool {
+        self.exact_from <= first
+            && last <= self.through
+            && self.generation.last_loss == generation.last_loss
+            && self.generation.watermark <= generation.watermark
+    }
+}
+
+/// The marks of the batches from one snapshot until the next page's first.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    /// The hash of its file, if it has one.
+    hash: Option<u64>,
+    /// The times of its keys, the recent ones included. It is `None` if there are none.
+    pub times: Option<TimeSpan>,
+    /// The last snapshot that any of its marks speaks of.
+    pub newest: Snapshot,
+}
+
+impl Page {
+    fn include(&mut self, marks: &BatchMarks) {
+        self.times = self.times.into_iter().chain(marks.times()).reduce(TimeSpan::hull);
+        self.newest = self.newest.max(marks.newest());
+    }
+}
+
+#[derive(Default)]
+struct State {
+    /// It is `None` until the files have been read, and once one is found damaged.
+    progress: Option<Progress>,
+    /// By the snapshot after which each begins. The first begins after the empty one.
+    pages: BTreeMap<Snapshot, Page>,
+    recent: Marks,
+    recent_bytes: usize,
+    changes: Changes,
+}
+
+impl State {
+    /// The pages that overlap a span, each with its own.
+    fn pages(&self, span: Span) -> impl Iterator<Item = (Span, Page)> {
+        let first = self.pages.range(..=span.after).next_back().map_or(span.after, |it| *it.0);
+        let ends = self.pages.range(first..).skip(1).map(|it| *it.0).chain([Snapshot(u64::MAX)]);
+        let pages = self.pages.range(first..).zip(ends);
+        let pages = pages.map(|((&after, &page), through)| (Span { after, through }, page));
+        pages.take_while(move |(own, _)| own.after < span.through)
+    }
+
+    fn page_of(&mut self, (snapshot, _): Position) -> &mut Page {
+        let page = self.pages.range_mut(..snapshot).next_back();
+        page.expect("the first page begins before any batch").1
+    }
+}
+
+pub struct Superseded {
+    context: Arc<StoreContext>,
+    shard: Shard,
+    blobs: Blobs,
+    /// Never held through I/O, and taken after the shard's state.
+    state: Mutex<State>,
+    /// How far the list on the disk is [erased](Progress::erased).
+    erased_on_disk: Mutex<Snapshot>,
+    /// Tells the resolver that somebody waits for it.
+    pub wanted: Notify,
+}
+
+impl Superseded {
+    pub fn new(context: Arc<StoreContext>, shard: Shard, shard_path: &str) -> Self {
+        let blobs = Blobs::new(context.host.clone(), format!("{shard_path}/{FOLDER}"));
+        let (state, erased_on_disk, wanted) = Default::default();
+        Self { context, shard, blobs, state, erased_on_disk, wanted }
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        self.state.lock().progress
+    }
+
+    /// Changes the progress, unless the list has been found damaged.
+    pub fn advance(&self, change: impl FnOnce(&mut Progress)) {
+        self.state.lock().progress.as_mut().map(change);
+    }
+
+    pub fn erased_on_disk(&self) -> Snapshot {
+        *self.erased_on_disk.lock()
+    }
+
+    /// See [`Changes::last_through`].
+    pub fn last_change(&self, through: Snapshot) -> Snapshot {
+        self.state.lock().changes.last_through(through)
+    }
+
+    /// The batches whose rows were superseded or revived between a read's snapshots, if it serves that.
+    pub fn changed_batches(&self, needs: Needs) -> Option<Changed> {
+        let state = self.state.lock();
+        state.progress.filter(|progress| progress.serves(needs))?;
+        Some(state.changes.batches(Span { after: needs.first, through: needs.last }))
+    }
+
+    /// See [`Changes::zone_maps`]. It is `None` unless the list has come that far.
+    pub fn changed_rows(&self, span: Span) -> Option<(Progress, Vec<ZoneMap>)> {
+        let state = self.state.lock();
+        let progress = state.progress.filter(|progress| span.through <= progress.through)?;
+        Some((progress, state.changes.zone_maps(span)))
+    }
+
+    /// The pages that have marks and overlap a span, each with its own.
+    pub fn pages(&self, span: Span) -> Vec<(Span, Page)> {
+        self.state.lock().pages(span).filter(|(_, page)| page.times.is_some()).collect()
+    }
+
+    /// Whether it serves a read, and is seen to have no mark for the batches of a span.
+    pub fn has_none(&self, span: Span, needs: Needs) -> bool {
+        let state = self.state.lock();
+        state.progress.is_some_and(|progress| progress.serves(needs))
+            && state.recent.range(positions(span)).next().is_none()
+            && state.pages(span).all(|(_, page)| page.hash.is_none())
+    }
+
+    /// The marks of a batch, for a read or for the resolver. It blocks.
+    pub fn marks_of(
+        &self,
+        batch: Position,
+        needs: Option<Needs>,
+    ) -> Result<Option<Arc<BatchMarks>>> {
+        let (stored, recent) = self.read(batch, needs, |recent| recent.get(&batch).cloned())?;
+        Ok(match (stored.and_then(|stored| stored.get(&batch).cloned()), recent) {
+            (Some(mut marks), Some(recent)) => {
+                Arc::make_mut(&mut marks).update(&recent);
+                Some(marks)
+            }
+            (stored, recent) => stored.or(recent),
+        })
+    }
+
+    /// All the marks of the page with this span. It blocks, and is for the resolver.
+    pub fn marks_of_page(&self, span: Span) -> Result<Marks> {
+        let own =
+            |all: &Marks| Vec::from_iter(all.range(positions(span)).map(|(a, b)| (*a, b.clone())));
+        let (stored, recent) = self.read(last_of(span.through), None, own)?;
+        let mut marks = stored.map(Arc::unwrap_or_clone).unwrap_or_default();
+        for (batch, recent) in recent {
+            Arc::make_mut(marks.entry(batch).or_default()).update(&recent);
+        }
+        Ok(marks)
+    }
+
+    /// The file of a batch's page, and some of the recent marks as they were at the same moment.
+    fn read<T>(
+        &self,
+        batch: Position,
+        needs: Option<Needs>,
+        pick: impl Fn(&Marks) -> T,
+    ) -> Result<(Option<Arc<Marks>>, T)> {
+        let unusable =
+            || Error::unavailable(format!("{} is working out which rows count", self.shard));
+        let mut unreadable = None;
+        loop {
+            let mut state = self.state.lock();
+            state
+                .progress
+                .filter(|it| needs.is_none_or(|needs| it.serves(needs)))
+                .ok_or_else(unusable)?;
+            let (hash, recent) = (state.page_of(batch).hash, pick(&state.recent));
+            let Some(hash) = hash else { return Ok((None, recent)) };
+            // A page that has been replaced meanwhile is not damaged.
+            if unreadable.replace(hash) == Some(hash) {
+                tracing::warn!(shard = %self.shard, "the list of superseded rows is damaged");
+                state.progress = None;
+                self.wanted.notify_one();
+                return Err(unusable());
+            }
+            drop(state);
+            if let Ok(stored) = self.load_page(hash) {
+                return Ok((Some(stored), recent));
+            }
+        }
+    }
+
+    /// Takes in marks, which are of snapshots that the list has yet to reach, and gives the size of all
+    /// the recent ones.
+    pub fn add(&self, marks: BTreeMap<Position, BatchMarks>, changes: Vec<Change>) -> usize {
+        let state = &mut *self.state.lock();
+        for (batch, new) in marks {
+            state.page_of(batch).include(&new);
+            state.recent_bytes -= state.recent.get(&batch).map_or(0, |it| it.bytes());
+            let recent = Arc::make_mut(state.recent.entry(batch).or_default());
+            recent.update(&new);
+            state.recent_bytes += recent.bytes();
+        }
+        changes.into_iter().for_each(|change| state.changes.add(change));
+        state.recent_bytes
+    }
+}

@@ -1,0 +1,86 @@
+//! What the superseded list costs, and what it leaves on the disk.
+
+use tallyfold_host::{Disk, MemoryMachine};
+use tallyfold_model::*;
+use tallyfold_store::StoreConfig;
+
+use super::{model::*, replica::*};
+use crate::world::{rest, tiny};
+
+/// So many rounds of some meters, each of which also corrects the first meter's reading of the round before.
+async fn corrected(meters: i64, rounds: i64, config: StoreConfig) -> (Model, Replica) {
+    let mut model = Model::new(&[METER, TIME], None);
+    let replica = Replica::start(MemoryMachine::new(0), config).await;
+    for round in 1..=rounds {
+        let readings = (0..meters).map(|meter| (meter, round)).chain([(0, round - 1)]);
+        let rows = readings.zip(round * (meters + 1)..).map(|((meter, time), serial)| Row {
+            value: serial * 7919 % 1_000_003,
+            meter,
+            time,
+            version: None,
+            district: 0,
+        });
+        model.newest.0 += 1;
+        replica.put(model.save(0, rows.collect())).await;
+        replica.feed(&model);
+    }
+    rest().await;
+    (model, replica)
+}
+
+fn files_of_list(replica: &Replica) -> Vec<String> {
+    replica.machine.image().files.into_keys().filter(|path| path.contains("superseded/")).collect()
+}
+
+fn paged() -> StoreConfig {
+    StoreConfig { masks_budget_bytes: 1 << 10, ..tiny() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_reads_no_rows_to_know_which_count() {
+    let config = StoreConfig { block_rows: 1000, segment_batches: 8, ..tiny() };
+    let (model, mut replica) = corrected(900, 64, config).await;
+    replica.restart(replica.machine.power_loss()).await;
+    let before = replica.machine.read_bytes();
+    replica.feed(&model);
+    replica.reader(&model, model.newest).await.unwrap();
+    let (read, all) = (replica.machine.read_bytes() - before, replica.machine.used_bytes());
+    assert!(read < all / 10, "{read} of {all} bytes");
+    replica.check(&model, Span { after: Snapshot(60), through: model.newest }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_with_any_file_damaged_or_missing_is_worked_out_again() {
+    let (model, mut replica) = corrected(4, 12, paged()).await;
+    let (sound, files) = (replica.machine.image(), files_of_list(&replica));
+    assert!(files.len() > 2);
+    for (nth, path) in files.iter().enumerate() {
+        let machine = replica.machine.restart_from(sound.clone());
+        if nth % 2 == 0 {
+            drop(machine.flip_bit(path))
+        } else {
+            machine.remove(path).unwrap()
+        }
+        replica.restart(machine).await;
+        replica.check_recovers(&model, &replica).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_ends_only_when_the_list_on_the_disk_has_none_of_its_keys() {
+    let (mut model, replica) = corrected(4, 12, paged()).await;
+    let files = files_of_list(&replica);
+    model.newest.0 += 1;
+    model.delete(Some(0), model.newest.previous());
+    model.order_erasure();
+    replica.machine.fail_removals(Some("superseded"));
+    replica.check_recovers(&model, &replica).await;
+    assert_eq!(replica.erased(), Snapshot::EMPTY);
+
+    replica.machine.fail_removals(None);
+    replica.check_recovers(&model, &replica).await;
+    assert_eq!(replica.erased(), model.newest);
+    // Only the erased meter was ever corrected, so no mark is left.
+    assert!(files.len() > 2 && files_of_list(&replica).len() == 1);
+    assert!(replica.machine.read(&files_of_list(&replica)[0]).unwrap().len() < 100);
+}
