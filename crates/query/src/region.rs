@@ -8,7 +8,7 @@ use datafusion::{
     scalar::ScalarValue,
 };
 use tallyfold_ledger::ShardStatus;
-use tallyfold_model::{ClusterKey, Column, KeySet, TableSpec, TimeSpan, ZoneMap};
+use tallyfold_model::{ClusterKey, Column, ColumnType, KeySet, TableSpec, TimeSpan, ZoneMap};
 
 use crate::grain::Grain;
 
@@ -27,8 +27,9 @@ impl Region {
     pub fn of(conjuncts: &[Expr], table: &TableSpec) -> Self {
         let times = table.time_column_name().and_then(|column| window(conjuncts, column).0);
         let keys = table.cluster_by.and_then(|at| {
-            let allowed =
-                conjuncts.iter().filter_map(|test| keys_passing(test, &table.columns[at]));
+            let allowed = conjuncts
+                .iter()
+                .filter_map(|test| keys_of(&values_passing(test, &table.columns[at])?));
             allowed.reduce(|some, others| &some & &others)
         });
         Self { times, keys: keys.map_or(KeySet::Any, KeySet::Only) }
@@ -104,25 +105,35 @@ pub fn times_passing(test: &Expr, column: &str) -> Option<TimeSpan> {
 }
 
 /// The values of `column` that pass a test, if it names exactly those and looks at nothing else.
-fn keys_passing(test: &Expr, column: &Column) -> Option<BTreeSet<ClusterKey>> {
+pub fn values_passing(test: &Expr, column: &Column) -> Option<Vec<ScalarValue>> {
     let is_column = |expr: &Expr| expr.try_as_col().is_some_and(|c| c.name == column.name);
-    let key = |literal: &ScalarValue| {
-        let usable = !literal.is_null() && literal.data_type() == column.column_type.arrow();
-        ClusterKey::at(&literal.to_array().ok().filter(|_| usable)?, 0)
+    let usable = |literal: &ScalarValue| {
+        let is_of_type = literal.data_type() == column.column_type.arrow();
+        (is_of_type && !literal.is_null() && column.column_type != ColumnType::Double)
+            .then(|| literal.clone())
     };
     match test {
-        Expr::IsNull(value) if is_column(value) => Some([ClusterKey::Null].into()),
+        Expr::IsNull(value) if is_column(value) => {
+            Some(vec![ScalarValue::try_new_null(&column.column_type.arrow()).ok()?])
+        }
         Expr::InList(list) if is_column(&list.expr) && !list.negated => {
-            list.list.iter().map(|item| key(item.as_literal()?)).collect()
+            list.list.iter().map(|item| usable(item.as_literal()?)).collect()
         }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
-            Some(&keys_passing(left, column)? | &keys_passing(right, column)?)
+            let mut values = values_passing(left, column)?;
+            values.extend(values_passing(right, column)?);
+            Some(values)
         }
         _ => match comparison(test)? {
-            (value, Operator::Eq, literal) if is_column(value) => Some([key(literal)?].into()),
+            (value, Operator::Eq, literal) if is_column(value) => Some(vec![usable(literal)?]),
             _ => None,
         },
     }
+}
+
+/// The same as zone maps list them.
+pub fn keys_of(values: &[ScalarValue]) -> Option<BTreeSet<ClusterKey>> {
+    values.iter().map(|value| ClusterKey::at(&value.to_array().ok()?, 0)).collect()
 }
 
 /// A comparison with a literal, turned so that the literal comes last.

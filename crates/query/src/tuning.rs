@@ -188,6 +188,30 @@ pub mod directory {
     pub const WARM_UP_TIMEOUT: Duration = Duration::from_secs(20);
 }
 
+pub mod lookups {
+    use super::*;
+
+    /// The traffic on so many columns is followed at once.
+    pub const MOST_COLUMNS: usize = 32;
+    /// Dashboards for more keys than this would not all fit the cache of partials anyway.
+    pub const KEYS_REMEMBERED: usize = 2048;
+    /// With the next, the first 300 or so new keys are taken for dashboards that are being opened.
+    pub const QUERIES_AVERAGED: f32 = 1024.0;
+    /// Queries are lookups while this share of them names new keys.
+    pub const LEAST_NOVELTY: f32 = 0.25;
+    /// A directory reads a whole column, so it is not made for a question that is asked only a few times.
+    pub const NEW_KEYS_BEFORE_DIRECTORY: u64 = 16;
+    /// What a directory takes for each long key, which it keeps by a hash.
+    pub const DIRECTORY_BYTES_A_KEY: u64 = 17;
+    /// A longer list of keys has some in nearly every partition.
+    pub const MOST_ROUTED_KEYS: usize = 1024;
+    /// A lookup does not wait longer for the partitions that have changed to register.
+    pub const LONGEST_REFRESH: Duration = Duration::from_millis(250);
+    /// With the next, this bounds the memory of plans.
+    pub const MOST_OUTLINES: usize = 64;
+    pub const PLANS_AN_OUTLINE: usize = 8;
+}
+
 pub mod shuffle {
     use super::*;
 

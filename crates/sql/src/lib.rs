@@ -51,6 +51,7 @@ mod joins;
 mod lists;
 mod lookup;
 mod names;
+mod parameterized;
 mod parameters;
 mod parts;
 mod peers;

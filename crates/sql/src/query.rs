@@ -35,6 +35,7 @@ use crate::{
     joins::{JoinPlan, guard_subqueries, place_joins},
     lists,
     lookup::stages::{self, SideFacts},
+    parameterized::Parameter,
     pipeline::Pipeline,
     planner::guarded,
     pruning::pruned,
@@ -103,6 +104,8 @@ pub struct Query {
     pub(crate) joins: JoinPlan,
     /// If it has joins: its plan before they were placed.
     unplaced: Option<Arc<LogicalPlan>>,
+    /// The constants of its text that may be exchanged.
+    pub(crate) parameters: Vec<Parameter>,
     /// As [`Stage::side_keys`].
     pub(crate) side_keys: Option<usize>,
     plan: LogicalPlan,
@@ -180,6 +183,7 @@ impl Query {
             readings: Readings::default(),
             joins: JoinPlan::default(),
             unplaced: None,
+            parameters: Vec::new(),
             side_keys,
             plan,
             prerequisites,
@@ -247,6 +251,13 @@ impl Query {
         }
         self.readings.include(source.readings);
         Some(())
+    }
+
+    /// Its fragment, if it reads nothing else.
+    pub(crate) fn only_fragment(&self) -> Option<&Fragment> {
+        self.fragments
+            .first()
+            .filter(|_| self.fragments.len() == 1 && self.prerequisites.is_empty())
     }
 
     /// What follows its fragment, if it has only one and the steps are simple.

@@ -24,9 +24,10 @@ use datafusion::{
 use tallyfold_model::{Catalog, Table, time::SessionZone};
 
 use crate::{
-    Clock, Planner, Query,
+    Clock, Fragment, Planner, Query,
     clock::Validity,
     error::carry,
+    parameterized,
     planner::guarded,
     syntax,
     walk::{Walk, WalkMut},
@@ -69,11 +70,25 @@ impl Templates {
             if !query.joins.inputs.is_empty() {
                 return Ok(None);
             }
+            let only = match (&conditions[..], query.only_fragment()) {
+                ([condition], Some(Fragment { filter, .. })) => {
+                    let at = filter.iter().position(|it| condition_name(it).is_some());
+                    plain_condition(condition).zip(at.map(|at| (at, filter.len() - at - 1)))
+                }
+                _ => None,
+            };
             for (at, condition) in conditions.into_iter().enumerate() {
                 let planned = planner.select(Box::new(condition), catalog, clock)?;
                 if query.fill_condition(&placeholder(at), planned).is_none() {
                     return Ok(None);
                 }
+            }
+            if let Some((condition, (before, after))) = only {
+                let Fragment { table, filter, .. } = &query.fragments[0];
+                let (table, planned) = (&catalog.tables[table].spec, before..filter.len() - after);
+                let is_utc = clock.zone == SessionZone::UTC;
+                query.parameters =
+                    parameterized::find(sql, &condition, table, filter, planned, is_utc);
             }
             Ok(Some(query))
         };
@@ -99,6 +114,13 @@ impl Templates {
         self.0.truncate(MOST_TEMPLATES - 1);
         Ok(self.0.push_front_mut(template).query.clone())
     }
+}
+
+/// The `WHERE` of a condition's query, unless an alias gives the table's columns other names.
+fn plain_condition(query: &ast::Query) -> Option<ast::Expr> {
+    let select = query.body.as_select()?;
+    let ast::TableFactor::Table { alias, .. } = &select.from.first()?.relation else { return None };
+    select.selection.clone().filter(|_| alias.as_ref().is_none_or(|it| it.columns.is_empty()))
 }
 
 fn placeholder(at: usize) -> String {

@@ -8,6 +8,7 @@
 //! - `repeats::*` does the same for windows that slide, and for crowds that ask for one top ten.
 //! - `crowds::*` does the same for crowds that read the clock, or differ in one constant.
 //! - `windows::*` extends cached windows in every shape, and counts the rows that a window covers.
+//! - `lookups::*` counts the partitions that one meter's history asks.
 //! - `results::*` tries to get a stale or a wrong answer from the result cache.
 //! - `shuffles::*` gives large results hot keys, dying nodes and clients that go away.
 //! - `streams::*` does the same for streamed rows, and counts what windows and first rows move.
@@ -44,6 +45,7 @@ mod frozen;
 mod given_up;
 mod joins;
 mod leader_loss;
+mod lookups;
 mod losses;
 mod medley;
 mod random;
@@ -88,6 +90,7 @@ fn main() {
         ("repeats", repeats::STORIES),
         ("crowds", crowds::STORIES),
         ("windows", windows::STORIES),
+        ("lookups", lookups::STORIES),
         ("results", results::STORIES),
         ("shuffles", shuffles::STORIES),
         ("streams", streams::STORIES),

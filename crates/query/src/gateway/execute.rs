@@ -92,9 +92,21 @@ fn or_if_empty(rows: Rows, otherwise: RecordBatch) -> Rows {
 impl Run<'_> {
     /// Plans a fragment and runs it. It is planned again whenever partitions were out of reach.
     pub async fn fragment(&mut self, fragment: &Fragment) -> Result<Rows> {
+        let (is_lookup, may_cache) = (Box::pin(self.note_keys(fragment)).await?, self.may_cache);
+        self.may_cache &= !is_lookup;
+        let rows = self.plan_and_run(fragment, is_lookup).await;
+        self.may_cache = may_cache;
+        rows
+    }
+
+    async fn plan_and_run(&mut self, fragment: &Fragment, is_lookup: bool) -> Result<Rows> {
         let may_advance = !std::mem::replace(&mut self.is_pinned, true);
         loop {
-            let statistics = self.probed_statistics(fragment).await?;
+            let mut statistics = self.probed_statistics(fragment).await?;
+            if is_lookup {
+                // Rounds would ask every partition.
+                statistics.rounds.from_entries = u64::MAX as _;
+            }
             let planned = planner::plan(&self.gateway.planner, fragment, &statistics)?;
             self.gateway.check_retained(fragment, &statistics.table, self.snapshot)?;
             self.tables.insert(fragment.table);

@@ -26,6 +26,7 @@ use super::{
     Shared, Stats,
     directory::Directory,
     execute::{Attempt, Stop},
+    lookups::Holders,
 };
 use crate::{
     fold::identifying_column,
@@ -106,9 +107,23 @@ impl Scope {
         at: Snapshot,
         left_out: &BTreeSet<PartitionId>,
     ) -> Result<Self> {
+        Self::keeping(gateway, plan, at, left_out, |_| false)
+    }
+
+    /// The same, with some partitions even if they are known to lack the keys that the plan names.
+    fn keeping(
+        gateway: &Shared,
+        plan: &Plan,
+        at: Snapshot,
+        left_out: &BTreeSet<PartitionId>,
+        is_kept: impl Fn(PartitionId) -> bool,
+    ) -> Result<Self> {
         let all = gateway.shards(&plan.table, at)?;
+        let holders = Holders::of(gateway, plan, &all)?;
         let asked = all.iter().filter(|shard| {
-            plan.region.meets(&shard.zone_map) && !left_out.contains(&shard.partition)
+            plan.region.meets(&shard.zone_map)
+                && !left_out.contains(&shard.partition)
+                && (holders.may_include(shard.partition) || is_kept(shard.partition))
         });
         let asked: Vec<_> = asked.cloned().collect();
         let directories =
@@ -239,7 +254,9 @@ impl Gathering {
         self.notes.clear();
         let mut registers_all = false;
         loop {
-            let scope = Scope::of(gateway, &self.plan, snapshot, left_out)?;
+            // To drop a partition would begin the partial again, and all rounds must ask the same ones.
+            let is_kept = |partition| self.focus.is_some() || self.held.contains_key(&partition);
+            let scope = Scope::keeping(gateway, &self.plan, snapshot, left_out, is_kept)?;
             let is_asked = |held: &PartitionId| {
                 scope.asked.binary_search_by_key(held, |it| it.partition).is_ok()
             };

@@ -11,6 +11,7 @@ mod execute;
 mod explain;
 mod gathering;
 mod joins;
+mod lookups;
 mod names;
 mod own_writes;
 mod planner;
@@ -41,7 +42,7 @@ pub use self::request::{Answer, BegunRead, Missing, OnUnreachable, QueryRequest,
 pub use self::results::{CachedRows, EncodedRows};
 use self::{
     cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions,
-    results::ResultCache, scans::Scans,
+    lookups::Lookups, results::ResultCache, scans::Scans,
 };
 use crate::{
     Memory, QueryConfig,
@@ -66,6 +67,7 @@ struct Shared {
     is_warm: watch::Sender<bool>,
     cache: Cache,
     sides: SideVersions,
+    lookups: Lookups,
     results: Arc<ResultCache>,
     clock: SharedClock,
     log: Log,
@@ -91,6 +93,7 @@ impl Gateway {
             is_warm: watch::Sender::new(false),
             results: ResultCache::new(results_bytes),
             sides: SideVersions::default(),
+            lookups: Lookups::default(),
             clock: SharedClock::default(),
             log: Log::new(),
             // So that ids differ from those of its last incarnation.

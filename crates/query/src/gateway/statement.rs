@@ -129,6 +129,9 @@ impl<'a> Statement<'a> {
     }
 
     async fn answer(mut self) -> Result<Answer> {
+        if let Some(query) = self.plan_of_lookup() {
+            return self.run(&query).await;
+        }
         match self.gateway.results.entry(self.request) {
             Some(entry) => entry.answer(self).await,
             None => {
@@ -173,6 +176,9 @@ impl<'a> Statement<'a> {
             self.request.require_writable()?;
         }
         authorize(&self.request.rights, &planned)?;
+        if let Planned::Query(query) = &planned {
+            self.keep_plan_of_lookup(query);
+        }
         Ok(planned)
     }
 

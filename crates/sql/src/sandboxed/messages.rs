@@ -19,7 +19,7 @@ use tallyfold_summary::{hash_seed, set_hash_seed};
 
 use crate::{
     Absence, Accuracy, Caveat, Clock, FormerColumns, JoinStatistics, SideVersion, Statement,
-    Subject, System, pipeline::Pipeline,
+    Subject, System, parameterized::Parameter, pipeline::Pipeline,
 };
 
 /// About the most rows, in bytes, that one message of a stream holds. A single row may be larger.
@@ -177,6 +177,7 @@ pub(super) struct PlanMetadata {
     pub(super) readings: Bytes,
     /// The rest of the last stage, if the node may run that itself.
     pub(super) pipeline: Option<Pipeline>,
+    pub(super) parameters: Vec<Parameter>,
 }
 
 /// The names that a query has looked up in its catalog.

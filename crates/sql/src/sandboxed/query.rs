@@ -32,6 +32,7 @@ use crate::{
     Weight,
     clock::{Readings, Validity},
     error_of,
+    parameterized::{Parameter, bind},
     pipeline::{Picks, Pipeline},
     session::BATCH_ROWS,
     size::{take_piece, total_bytes},
@@ -70,6 +71,7 @@ pub struct PlannedQuery {
     validity: Arc<Validity>,
     /// What follows the last stage's fragment, if that needs no sandbox.
     pipeline: Option<Arc<Pipeline>>,
+    parameters: Arc<[Parameter]>,
     schema: SchemaRef,
     /// The results of the stages so far.
     supplied: Vec<Supplied>,
@@ -145,6 +147,7 @@ impl PlannedQuery {
             later_tables: metadata.later_tables,
             validity: Arc::new(validity),
             pipeline: metadata.pipeline.map(Arc::new),
+            parameters: metadata.parameters.into(),
             schema,
             supplied: Vec::new(),
             joins,
@@ -164,6 +167,21 @@ impl PlannedQuery {
     /// Whether planning its statement at another time, with the same catalog, would give this plan.
     pub fn holds_at(&self, now_micros: i64) -> bool {
         self.validity.includes(now_micros)
+    }
+
+    /// Whether its text has constants that can be exchanged.
+    pub fn has_parameters(&self) -> bool {
+        !self.parameters.is_empty()
+    }
+
+    /// The plan of another text, if that differs only in those constants. What follows the fragment
+    /// does not depend on them, so a sandbox finishes it by the first text's plan.
+    pub fn bound_to(&self, sql: &str) -> Option<Self> {
+        let filter =
+            bind(&self.plan.source.sql, &self.parameters, &self.fragments.first()?.filter, sql)?;
+        let mut bound = self.clone();
+        bound.fragments[0].filter = filter;
+        Some(bound)
     }
 
     /// The tables that are read by the stages after the first.

@@ -205,6 +205,7 @@ impl SqlService {
             join_steps: plan.query.joins.steps.clone(),
             readings: plan.query.readings.encode()?,
             pipeline: plan.query.pipeline(),
+            parameters: plan.query.parameters.clone(),
         };
         let explanation = analyze.map(|analyze| plan.explanation(analyze));
         let columns = write_rows(&plan.query.schema(), &[])?;

@@ -118,3 +118,62 @@ async fn a_pipeline_gives_what_a_sandbox_gives() {
         assert_eq!(database.rows_of(query.clone()).await, streamed.rows_of(query).await, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn a_plan_that_is_bound_to_another_text_is_the_plan_of_that_text() {
+    let database = Database::new();
+    // Each statement, and whether its constant is a parameter.
+    let statements = [
+        ("SELECT sum(kwh) FROM r WHERE id = ?", true),
+        (
+            "SELECT 'é', ts FROM r AS t\nWHERE 'é' <> district AND (t.ID = (CAST(? AS BIGINT))) ORDER BY 2 LIMIT 9",
+            true,
+        ),
+        ("SELECT count(*) FROM r WHERE id = CAST(? AS INT) AND ts < '2028-01-01'", true),
+        ("SELECT count(*) FROM r WHERE feeder BETWEEN ? AND 70000", true),
+        (
+            "SELECT rank() OVER (ORDER BY n) FROM (SELECT count(*) AS n FROM r WHERE district = ?) t",
+            true,
+        ),
+        ("SELECT count(*) FROM r WHERE ts >= ? AND ts < TIMESTAMPTZ '2028-01-01 00:00+01'", true),
+        ("SELECT count(*) FROM r WHERE ts >= CAST(? AS TIMESTAMPTZ)", true),
+        ("SELECT count(*) FROM r WHERE ts >= CAST(? AS TIMESTAMP)", true),
+        ("SELECT count(*) FROM r WHERE day = ?", true),
+        ("SELECT ?, count(*) FROM r WHERE id = ?", false),
+        ("SELECT count(*) FROM r WHERE id = least(?, 2)", false),
+        ("SELECT count(*) FROM r WHERE id = ? AND (id = 1 AND ok OR id = 1 AND feeder > 1)", false),
+        ("SELECT count(*) FROM r WHERE id = ? AND id = 1", false),
+        ("SELECT count(*) FROM r WHERE id = ? OR ok", false),
+        ("SELECT count(*) FROM r WHERE ts >= CAST(? AS DATE)", false),
+        ("SELECT count(*) FROM r WHERE district = CAST(? AS VARCHAR(1))", false),
+        ("SELECT count(*) FROM r AS t (feeder, district, id) WHERE id = ?", false),
+        (
+            "WITH a AS (SELECT 1 FROM r WHERE id = ?) SELECT * FROM (SELECT id FROM r) t WHERE id = 1",
+            false,
+        ),
+    ];
+    let constants = "1|2|007|3000000000|9223372036854775808|1.5|1e1|-1|NULL|'1'|'2'|'+2'|''|'a'|'b'|\
+        'a''b'|'a' OR 'a' = 'a'|'2027-01-02'|'2027-01-03'|'2027-02-30'|'2027-01-02 10:00:00.5'|\
+        '2027-01-02T24:00Z'|'2027-01-02 10:00+02'|'2027-01-02 10:00 CET'|'today'";
+    for (statement, has_parameter) in statements {
+        let (mut plans, mut bindings) = (Vec::new(), 0);
+        for sql in constants.split('|').map(|constant| statement.replace('?', constant)) {
+            let planned =
+                database.planner.sandboxed().plan(&sql, &database.catalog, NOW_MICROS, true);
+            let query =
+                if let Ok(Planned::Query(query)) = planned.await { Some(query) } else { None };
+            plans.push((sql, query));
+        }
+        for (first_sql, first) in plans.iter().filter_map(|(sql, it)| Some((sql, it.as_ref()?))) {
+            for (sql, _) in plans.iter().filter(|(sql, _)| sql != first_sql) {
+                let Some(bound) = first.bound_to(sql) else { continue };
+                let fresh = plan(&database, sql, NOW_MICROS, false).await;
+                assert_eq!(bound.columns, fresh.columns, "{sql}");
+                assert_eq!(bound.fragments, fresh.fragments, "{sql}");
+                assert_eq!(database.rows_of(bound).await, database.rows_of(fresh).await, "{sql}");
+                bindings += 1;
+            }
+        }
+        assert_eq!(bindings > 0, has_parameter, "{statement}");
+    }
+}

@@ -10,13 +10,15 @@ use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table, TableId, View};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Directory, stored};
+use super::{Directory, register::Register, stored, total_rows};
 use crate::{
     error::contained,
+    fingerprint::SAMPLED_ONE_IN,
     gateway::{Shared, Stats},
     tuning::directory::{
-        BUSY_PAUSE, DIRECTORY_REFRESH_TIMEOUT, QUIET_PAUSE, SAVE_PAUSE, WARM_UP_TIMEOUT,
+        BUSY_PAUSE, DIRECTORY_REFRESH_TIMEOUT, MOST_TRIED, QUIET_PAUSE, SAVE_PAUSE, WARM_UP_TIMEOUT,
     },
+    tuning::lookups::DIRECTORY_BYTES_A_KEY,
     worker::RollupPlan,
 };
 
@@ -144,6 +146,34 @@ async fn renewed(gateway: &Shared, old: Arc<Directory>) -> Arc<Directory> {
         _ => {}
     }
     old
+}
+
+/// Makes the directory of a column that lookups go by, if a sample shows that it fits the cache's budget.
+pub async fn make_if_affordable(
+    gateway: Arc<Shared>,
+    table: Arc<Table>,
+    column: usize,
+) -> Result<()> {
+    let Shared { ledger, tree, directories, .. } = &*gateway;
+    let (shards, stats) = (shards_now(&gateway, table.id)?, Stats::default());
+    let Ok(_alone) = directories.sampling.try_lock() else { return Ok(()) };
+    if directories.has_tried(table.id, column, &shards) {
+        return Ok(());
+    }
+    let most_keys = tree.config.cache_budget_bytes as u64 / DIRECTORY_BYTES_A_KEY;
+    if total_rows(&shards) > most_keys {
+        let trial = Directory::new(0, table.id, None, column, Register::trial());
+        let some =
+            Vec::from_iter(shards.iter().step_by(shards.len().div_ceil(MOST_TRIED)).cloned());
+        let scale = SAMPLED_ONE_IN as f64 * total_rows(&shards) as f64 / total_rows(&some) as f64;
+        let sampling = timeout(WARM_UP_TIMEOUT, trial.count_all(tree, ledger, some, &stats)).await;
+        let is_whole = sampling.is_ok_and(|it| it.is_ok_and(|unreached| unreached.is_empty()));
+        if !is_whole || trial.register.lock().counts().0 as f64 * scale > most_keys as f64 {
+            return Ok(());
+        }
+    }
+    while timeout(DIRECTORY_REFRESH_TIMEOUT, count(&gateway, &table, column)).await.is_err() {}
+    Ok(())
 }
 
 fn shards_now(gateway: &Shared, table: TableId) -> Result<Vec<ShardStatus>> {

@@ -238,6 +238,8 @@ pub struct Directories {
     kept: Mutex<Kept>,
     /// For each table, the last removal whose keys have been erased. Whoever writes to the disk holds it.
     erased: tokio::sync::Mutex<BTreeMap<TableId, Snapshot>>,
+    /// Lookups have one directory made at a time.
+    sampling: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -320,6 +322,14 @@ impl Directories {
             directory.read_ledger(shards);
         }
         Some(directory)
+    }
+
+    /// Whether a column's directory is filled, or has been given up for now.
+    fn has_tried(&self, table: TableId, column: usize, shards: &[ShardStatus]) -> bool {
+        self.kept.lock().by_column.get(&(table, column)).is_some_and(|slot| match slot {
+            Slot::InUse(directory) => directory.is_filled.load(Relaxed),
+            Slot::GivenUp(rows) => total_rows(shards) < rows * 2,
+        })
     }
 
     pub fn give_up(&self, directory: &Directory, shards: &[ShardStatus]) {

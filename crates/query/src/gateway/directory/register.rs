@@ -86,6 +86,10 @@ impl Register {
         &self.holders[&partition].values
     }
 
+    pub fn holds(&self, partition: PartitionId, fingerprint: u32) -> bool {
+        self.holders.get(&partition).is_some_and(|holder| holder.values.contains(fingerprint))
+    }
+
     pub fn strays(&self, partition: PartitionId) -> &[u32] {
         self.holders.get(&partition).map_or(&[], |holder| &holder.strays)
     }

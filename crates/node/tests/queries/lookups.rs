@@ -1,0 +1,94 @@
+//! One meter's history asks only the partitions that have it, and misses none that has just gained it.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use futures::{FutureExt, TryStreamExt};
+use tallyfold_query::QueryRequest;
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup, catch_up, text},
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("keyed", || only_holders_are_asked(", PRIMARY KEY (meter, ts)").boxed_local()),
+    ("unkeyed", || only_holders_are_asked("").boxed_local()),
+    ("a_look_back_finds_a_deleted_meter", || a_look_back_finds_a_deleted_meter().boxed_local()),
+];
+
+const SETUP: Setup = Setup { name: "lookups", nodes: 6, sites: 1, tune: |_| {} };
+const PRODUCERS: u64 = 12;
+const METERS_EACH: u64 = 40;
+
+fn id(meter: u64) -> u64 {
+    10_000_000_000_000 + meter * 7_919
+}
+
+/// Each meter has read its own number, once.
+async fn filled(key: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&SETUP).await;
+    let columns = format!("meter BIGINT, ts TIMESTAMP, wh BIGINT{key}");
+    cluster.ask(&format!("CREATE TABLE r ({columns}) WITH (time_column = 'ts')"), None).await?;
+    for producer in 0..PRODUCERS {
+        let meters = producer * METERS_EACH..(producer + 1) * METERS_EACH;
+        let rows = String::from_iter(meters.map(|it| format!("{},2027-01-01,{it}\n", id(it))));
+        cluster.save("r", &format!("p{producer}"), 0, &format!("meter,ts,wh\n{rows}")).await?;
+    }
+    ensure!(BTreeSet::from_iter(cluster.partitions_of("r").await?.into_values()).len() > 3);
+    Ok(cluster)
+}
+
+fn sum_of(meter: u64) -> QueryRequest {
+    QueryRequest::new(format!("SELECT sum(wh) FROM r WHERE meter = {}", id(meter)))
+}
+
+async fn value(cluster: &Cluster, query: QueryRequest) -> Result<String> {
+    Ok(text(&cluster.put_at(0, query).await?.rows[0][0]))
+}
+
+async fn calls(cluster: &Cluster, query: QueryRequest) -> Result<usize> {
+    let answer = cluster.gateway(0).ask(query).await?;
+    answer.rows.try_collect::<Vec<_>>().await?;
+    Ok(answer.stats.tree().len())
+}
+
+/// Asks for so many meters that the gateway takes them for lookups.
+async fn look_up_most(cluster: &Cluster) -> Result<()> {
+    for meter in 0..400 {
+        ensure!(value(cluster, sum_of(meter)).await? == meter.to_string());
+    }
+    catch_up().await;
+    Ok(())
+}
+
+async fn only_holders_are_asked(key: &str) -> Result<()> {
+    let cluster = filled(key).await?;
+    ensure!(key.is_empty() || calls(&cluster, sum_of(399)).await? == 1, "the first is routed");
+    look_up_most(&cluster).await?;
+    ensure!(calls(&cluster, sum_of(400)).await? == 1);
+    ensure!(calls(&cluster, sum_of(400)).await? == 1, "it has been cached");
+    ensure!(calls(&cluster, sum_of(9_999)).await? == 0, "nobody has it");
+    let rows = format!("SELECT ts, wh FROM r WHERE meter IN ({}, {}) ORDER BY 1", id(401), id(402));
+    ensure!(calls(&cluster, QueryRequest::new(rows)).await? == 1);
+
+    // One meter turns up at every producer, and a new one at each.
+    for producer in 0..PRODUCERS {
+        let (old, new, day) = (id(0), 1_000 + producer, producer + 2);
+        let csv = format!("meter,ts,wh\n{old},2027-01-{day},1\n{},2027-01-01,5\n", id(new));
+        cluster.save("r", &format!("p{producer}"), 1, &csv).await?;
+        ensure!(value(&cluster, sum_of(0)).await? == (producer + 1).to_string());
+        ensure!(value(&cluster, sum_of(new)).await? == "5");
+    }
+    Ok(())
+}
+
+async fn a_look_back_finds_a_deleted_meter() -> Result<()> {
+    let cluster = filled("").await?;
+    let before = cluster.ask("SELECT count(*) FROM r", None).await?.snapshot;
+    cluster.ask(&format!("DELETE FROM r WHERE meter = {}", id(450)), None).await?;
+    look_up_most(&cluster).await?;
+    ensure!(cluster.put_at(0, sum_of(450)).await?.rows[0][0].is_null());
+    ensure!(value(&cluster, QueryRequest { as_of: Some(before), ..sum_of(450) }).await? == "450");
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! Lookups: queries for the rows of one meter, or of a few.
+//!
+//! Each asks only the partitions that have its keys (`routing`). They come with ever new keys, so what
+//! one would leave in the caches is of no use to the next. A gateway tells that from the `traffic` on
+//! each column. It then passes the caches over, and keeps one plan for all keys (`plans`).
+
+mod plans;
+mod routing;
+mod traffic;
+
+use datafusion::scalar::ScalarValue;
+use tallyfold_model::Table;
+use tallyfold_sql::Fragment;
+
+pub use self::routing::Holders;
+use self::{plans::Plans, traffic::Traffic};
+use crate::region::values_passing;
+
+/// What a gateway knows of the lookups that it gets.
+#[derive(Default)]
+pub struct Lookups {
+    pub plans: Plans,
+    pub traffic: Traffic,
+}
+
+/// A column of which a filter names the only values that pass.
+pub struct NamedKeys {
+    column: usize,
+    values: Vec<ScalarValue>,
+}
+
+impl NamedKeys {
+    /// Those of each column but the time column.
+    pub fn of(fragment: &Fragment, table: &Table) -> Vec<Self> {
+        let columns = table.spec.columns.iter().enumerate();
+        let columns = columns.filter(|(at, _)| Some(*at) != table.spec.time_column);
+        let named = columns.filter_map(|(column, declared)| {
+            let lists = fragment.filter.iter().filter_map(|test| values_passing(test, declared));
+            Some(Self { column, values: lists.min_by_key(Vec::len)? })
+        });
+        named.collect()
+    }
+}

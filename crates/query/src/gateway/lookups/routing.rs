@@ -1,0 +1,143 @@
+//! Which partitions may have the keys that a filter names.
+//!
+//! The ledger knows the owners of a keyed table's keys. Any other column needs a
+//! [directory](crate::gateway::directory), which vouches only for the partitions that have not changed
+//! since they last registered. So lookups share a refresh of those that have.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use datafusion::scalar::ScalarValue;
+use tallyfold_ledger::ShardStatus;
+use tallyfold_model::{Code, Error, PartitionId, Result, Table, TimeSpan};
+use tallyfold_sql::Fragment;
+use tokio::time::timeout;
+
+use super::{NamedKeys, traffic::Verdict};
+use crate::{
+    error::{OrModelError, contained},
+    fingerprint,
+    gateway::{
+        Shared,
+        directory::{Directory, maintenance},
+        run::Run,
+    },
+    plan::Plan,
+    region::keys_of,
+    tuning::lookups::{LONGEST_REFRESH, MOST_ROUTED_KEYS},
+};
+
+/// The partitions that may have rows which pass a filter.
+pub struct Holders(Option<BTreeSet<PartitionId>>);
+
+impl Holders {
+    /// Those among some shards, as they are at a snapshot that this gateway has applied.
+    pub fn of(gateway: &Shared, plan: &Plan, shards: &[ShardStatus]) -> Result<Self> {
+        let named = NamedKeys::of(&plan.fragment, &plan.table);
+        if let Some(keys) = series_keys(&plan.table, &named).filter(|_| shards.len() > 1) {
+            return owners(gateway, plan, keys).map(|owners| Self(Some(owners)));
+        }
+        let holders =
+            directories(gateway, &plan.table, &named, shards).filter_map(|(keys, directory)| {
+                let fingerprints =
+                    Vec::from_iter(keys_of(&keys.values)?.iter().map(fingerprint::of_key));
+                let register = directory.register.lock();
+                let holding = shards.iter().filter(|shard| {
+                    register.registered(shard.partition) < shard.changed
+                        || fingerprints.iter().any(|&it| register.holds(shard.partition, it))
+                });
+                Some(BTreeSet::from_iter(holding.map(|shard| shard.partition)))
+            });
+        Ok(Self(holders.reduce(|some, others| &some & &others)))
+    }
+
+    pub fn may_include(&self, partition: PartitionId) -> bool {
+        self.0.as_ref().is_none_or(|holders| holders.contains(&partition))
+    }
+}
+
+/// Every combination of the named values, column by column, if those give a table's whole series key.
+fn series_keys(table: &Table, named: &[NamedKeys]) -> Option<Vec<Vec<ScalarValue>>> {
+    let values_of = |column| Some(&named.iter().find(|it| it.column == column)?.values);
+    let lists = table.spec.series_key()?.into_iter().map(values_of).collect::<Option<Vec<_>>>()?;
+    let count = lists.iter().try_fold(1_usize, |count, list| count.checked_mul(list.len()))?;
+    let has_null = lists.iter().copied().flatten().any(ScalarValue::is_null);
+    if lists.is_empty() || has_null || !(1..=MOST_ROUTED_KEYS).contains(&count) {
+        return None;
+    }
+    let mut stride = 1;
+    let columns = lists.into_iter().map(|list| {
+        let column = Vec::from_iter((0..count).map(|row| list[row / stride % list.len()].clone()));
+        stride *= list.len();
+        column
+    });
+    Some(columns.collect())
+}
+
+fn owners(
+    gateway: &Shared,
+    plan: &Plan,
+    keys: Vec<Vec<ScalarValue>>,
+) -> Result<BTreeSet<PartitionId>> {
+    let rows = keys[0].len();
+    let columns = keys.into_iter().map(|values| ScalarValue::iter_to_array(values).or_model());
+    let fingerprints = plan.table.fingerprints(&columns.collect::<Result<Vec<_>>>()?, rows)?;
+    let times = plan.region.times.unwrap_or(TimeSpan::ALL);
+    let owners = gateway.ledger.owners(plan.table.id, &fingerprints)?;
+    Ok(owners.iter().flatten().flat_map(|owners| owners.during(times)).collect())
+}
+
+/// The directories that there are of the named columns.
+fn directories<'a>(
+    gateway: &'a Shared,
+    table: &'a Table,
+    named: &'a [NamedKeys],
+    shards: &'a [ShardStatus],
+) -> impl Iterator<Item = (&'a NamedKeys, Arc<Directory>)> {
+    let routable = named.iter().filter(|keys| is_routable(table, keys, shards));
+    routable.filter_map(|keys| {
+        Some((keys, gateway.directories.get(table, keys.column, shards, false)?))
+    })
+}
+
+/// Zone maps do the same for `cluster_by`, while they can list its values.
+fn is_routable(table: &Table, keys: &NamedKeys, shards: &[ShardStatus]) -> bool {
+    let are_listed = || shards.iter().all(|shard| shard.zone_map.keys.values().is_some());
+    shards.len() > 1
+        && keys.values.len() <= MOST_ROUTED_KEYS
+        && !keys.values.iter().any(ScalarValue::is_null)
+        && !(table.spec.cluster_by == Some(keys.column) && are_listed())
+}
+
+impl Run<'_> {
+    /// Takes note of the keys that a fragment names, and says whether it is a lookup. If it will use no
+    /// cache, the directories that route it are brought up to its snapshot.
+    pub async fn note_keys(&self, fragment: &Fragment) -> Result<bool> {
+        let (gateway, table) = (self.gateway, self.table_of(fragment)?);
+        let named = NamedKeys::of(fragment, &table);
+        let Verdict { is_lookup, worth_a_directory } = gateway.lookups.traffic.note(&table, &named);
+        let is_uncached = is_lookup || !self.may_cache && !named.is_empty();
+        if !is_uncached && worth_a_directory.is_empty() || series_keys(&table, &named).is_some() {
+            return Ok(is_lookup);
+        }
+        let shards = gateway.shards(&table, self.snapshot)?;
+        let routable = named.iter().filter(|keys| is_routable(&table, keys, &shards));
+        for column in routable.map(|keys| keys.column).filter(|it| worth_a_directory.contains(it)) {
+            let making = maintenance::make_if_affordable(gateway.clone(), table.clone(), column);
+            gateway.tree.host.spawn(async move { drop(contained(making).await) });
+        }
+        let reached = shards.iter().filter(|it| !self.left_out.contains(&it.partition));
+        let reached = Vec::from_iter(reached);
+        let due = directories(gateway, &table, &named, &shards).filter(|_| is_uncached);
+        for directory in Vec::from_iter(due.map(|(_, directory)| directory)) {
+            let Shared { tree, ledger, directories, .. } = &**gateway;
+            let refresh = directory.refresh_directory(tree, ledger, &reached, &self.stats);
+            // A partition that has not registered in time is asked like one that has the key.
+            if let Ok(Err(Error { code: Code::Conflict, .. })) =
+                timeout(LONGEST_REFRESH, refresh).await
+            {
+                directories.give_up(&directory, &shards);
+            }
+        }
+        Ok(is_lookup)
+    }
+}
