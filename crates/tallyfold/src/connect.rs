@@ -81,12 +81,19 @@ pub struct KnownTable {
     pub version: String,
     /// Whether its batches could ever expire.
     pub has_times: bool,
+    /// Whether a later row replaces an earlier one, so that the order of its batches matters.
+    pub is_keyed: bool,
 }
 
 impl KnownTable {
     pub fn of(table: &Table) -> Result<Self> {
         let version = table.version.clone();
-        Ok(Self { spec: spec_of(table)?, version, has_times: table.time_column.is_some() })
+        Ok(Self {
+            spec: spec_of(table)?,
+            version,
+            has_times: table.time_column.is_some(),
+            is_keyed: table.primary_key.is_some(),
+        })
     }
 }
 

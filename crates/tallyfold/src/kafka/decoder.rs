@@ -184,7 +184,11 @@ mod tests {
         let n = Column { name: "n".into(), column_type: ColumnType::Int, nullable: false };
         let note = Column { name: "note".into(), column_type: ColumnType::Text, nullable: true };
         let spec = TableSpec::plain("t", vec![n, note]);
-        Decoder::new(KnownTable { spec, version: String::new(), has_times: false }, format, columns)
+        Decoder::new(
+            KnownTable { spec, version: String::new(), has_times: false, is_keyed: false },
+            format,
+            columns,
+        )
     }
 
     /// Decodes the values with every length of batch, and expects the same rows and rejects of each.
@@ -239,7 +243,8 @@ mod tests {
             let mut spec = decoder.table.spec.clone();
             spec.columns[0].name = "note".into();
             spec.columns[1].name = "n".into();
-            let swapped = KnownTable { spec, version: String::new(), has_times: false };
+            let swapped =
+                KnownTable { spec, version: String::new(), has_times: false, is_keyed: false };
             assert_eq!(decoder.for_table(swapped).is_ok(), are_named);
         }
     }

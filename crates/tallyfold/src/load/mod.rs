@@ -66,7 +66,7 @@ pub struct Args {
     /// Save rows that are old enough to have been loaded by a release before febcaf38, and to have expired
     #[arg(long)]
     never_loaded: bool,
-    /// How many batches are sent at once
+    /// How many batches are sent at once, unless the table has a primary key
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=MOST_JOBS as i64))]
     jobs: u8,
     #[command(flatten)]

@@ -141,12 +141,14 @@ impl<'a> Load<'a> {
     ) -> Result<()> {
         let mut failed = false;
         let sound = batches.take_while(|batch| ready(!replace(&mut failed, batch.is_err())));
-        // Until an irregular end is saved, another run may save a batch that reaches over it.
+        // Until an irregular end is saved, another run may save a batch that reaches over it. And in a
+        // keyed table a file's last row must win, so each batch waits for the one before.
         let mut unsaved_end = None;
         let sending = sound.map(|batch| {
-            let must_be_awaited = batch.as_ref().is_ok_and(|it| {
-                !it.has_regular_end && !self.known.spans.contains_key(&it.batch.rows.start)
-            });
+            let must_be_awaited = self.loader.table.is_keyed
+                || batch.as_ref().is_ok_and(|it| {
+                    !it.has_regular_end && !self.known.spans.contains_key(&it.batch.rows.start)
+                });
             let (is_saved, saving) = oneshot::channel();
             let previous = replace(&mut unsaved_end, must_be_awaited.then_some(saving));
             async move {

@@ -42,6 +42,19 @@ async fn holds_once_each(cluster: &Cluster, rows: u64) {
     assert_eq!(found, json!([[rows, rows, rows]]));
 }
 
+#[tokio::test]
+async fn the_last_row_of_a_file_wins_in_a_keyed_table() {
+    let cluster = Cluster::start(3);
+    cluster.rows("CREATE TABLE t (n BIGINT PRIMARY KEY, line BIGINT)").await;
+    // The last batch is short, and would overtake the others.
+    let lines = 3 * BATCH + 10;
+    let rows = (0..lines).map(|line| format!("{},{line}\n", line % BATCH));
+    let file = String::from_iter(["n,line\n".into()].into_iter().chain(rows));
+    load(&cluster, "a.csv", file.as_bytes(), &[]).unwrap();
+    let found = cluster.rows("SELECT count(*), min(line) FROM t").await;
+    assert_eq!(found, json!([[BATCH, lines - BATCH]]));
+}
+
 /// All but the claims of new files.
 async fn batches(cluster: &Cluster) -> Vec<Listed> {
     let mut all = cluster.client(0).all_batches("t").await.unwrap();
