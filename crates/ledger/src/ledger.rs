@@ -624,7 +624,11 @@ impl Ledger {
                 Change::Transact { steps: steps.clone(), staged: staged.clone(), now_micros };
             return match self.verdict_on(change, basis).await {
                 Ok(Ok(Done::Changed(snapshot))) => Ok(snapshot),
-                Ok(Ok(Done::CheckAgain)) => continue,
+                Ok(Ok(Done::CheckAgain)) => {
+                    // It may be waiting for a lock.
+                    tokio::time::sleep(self.0.config.tick / 4).await;
+                    continue;
+                }
                 Ok(Ok(other)) => Err(Error::in_doubt(unexpected(other))),
                 // The rules say that only of a change that is too old for them to know.
                 Ok(Err(refusal)) if refusal.code != Code::Unavailable => Err(refusal),

@@ -28,6 +28,7 @@ mod isolation;
 mod known_digests;
 mod ledger;
 mod lineage;
+mod locking;
 mod move_note;
 mod node;
 mod promotion;
@@ -52,12 +53,14 @@ pub use follower::{Cursor, Follower, Progress, Update};
 pub use head::LedgerHead;
 pub use high_water_mark::Outdated;
 pub use ledger::Ledger;
+pub use locking::Lock;
 pub use removals::{RemovedBatches, TableRemovals};
 pub use rules::{
     Advance, AlterTable, Claim, Clause, Commit, CountedRows, Dependencies, Epoch, ErasureStep,
     Fences, HandOver, OLD_BACKUP_NOTE, Offset, Offsets, Outcome, Parts, RemainingKeys, Route,
     ShardStatus, Staged, Step, Transaction, UPGRADE_NOTE, conflict, has_capacity_for, too_old,
 };
+pub use rules::{CheckedWrites, WriteSet};
 pub use scheduling_lag::is_slow_beside;
 pub use sealing::{Inventory, Lost, Quarantined, TakeInventory};
 pub use storage::IdentitySet;

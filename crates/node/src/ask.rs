@@ -11,8 +11,8 @@ use tallyfold_host::{Reservation, aside};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, CachedRows, EncodedRows, QueryRequest, Stats};
 use tallyfold_sql::{
-    Clock, LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Subject, System, batch_bytes,
-    with_statement_time,
+    Clock, LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Statement, Subject, System,
+    batch_bytes, with_statement_time,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -128,13 +128,8 @@ impl Front {
         let (mut answer, facts) = match before(deadline, self.subject(&request.sql)).await? {
             Subject::Data { sql, facts: wanted } => {
                 let request = QueryRequest { sql, ..request };
-                let mut answer = self.gateway.ask(request.clone()).await?;
-                if answer.insert.is_some()
-                    || answer.uncommitted.is_some()
-                    || !answer.parts.is_empty()
-                {
-                    Box::pin(self.carry_out(&mut answer, writes, &request, deadline)).await?;
-                }
+                let answer = self.gateway.ask(request.clone()).await?;
+                let mut answer = self.finish(answer, writes, &request, deadline).await?;
                 let facts = Facts::of(&answer);
                 facts.fill_in(&mut answer, &wanted)?;
                 (answer, Some(facts))
@@ -187,6 +182,9 @@ impl Front {
             Ok(match self.sandboxed.plan(&sql, &catalog, clock, request.cache).await? {
                 Planned::Query(query) => query.columns,
                 Planned::Explain(..) => vec![OutputColumn::of_explain()],
+                Planned::Change(Statement::Write(write)) => {
+                    write.returning.map_or(Ok(Vec::new()), |it| it.columns())?
+                }
                 Planned::Change(_) => Vec::new(),
             })
         };
@@ -253,7 +251,7 @@ impl Front {
             stats: Stats::default(),
             uncommitted: None,
             dependencies: Default::default(),
-            insert: None,
+            write: None,
             parts: Vec::new(),
             rows_affected: None,
             counted_through: None,

@@ -201,6 +201,7 @@ impl Node {
                 }
             });
             if let Some(Front { gateway, controller, .. }) = node.front.clone() {
+                host.spawn(ledger.clone().break_stale_locks());
                 net.serve(move |_, ProbeKeyErasure(table)| {
                     let (gateway, may_linger) =
                         (gateway.clone(), controller.may_have_quarantined(table));

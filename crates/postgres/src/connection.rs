@@ -183,7 +183,9 @@ impl Connection {
             let in_text = |report: Report| report.after(&text[..bytes.start]);
             let mut rows = self.session.run(&mut self.link, sql, sql).await.map_err(in_text)?;
             // A client must not hear that its last statement is complete if the commit then fails.
-            if !rows.is_table() && Some(bytes) == statements.last() {
+            if (!rows.is_table() || self.session.has_just_written())
+                && Some(bytes) == statements.last()
+            {
                 rows = self.session.end_request_before(&mut self.link, rows).await?;
             }
             if rows.is_table() {

@@ -209,13 +209,21 @@ impl Connection {
         } else {
             // A query is run now rather than planned twice. A change must wait to be executed.
             let mut portal = self.take_portal(&name)?;
-            if self.session.gives_rows(&portal.bound)? {
-                // A format for each column was chosen by the columns that the client knew.
-                let learns_columns = portal.formats.0.len() <= 1;
-                portal.rows = Some(self.rows_of(&mut portal, learns_columns).await?).into();
+            // A format for each column was chosen by the columns that the client knew.
+            let learns_columns = portal.formats.0.len() <= 1;
+            let mut description = None;
+            if portal.rows.get_mut().is_none() && self.session.writes_rows(&portal.bound)? {
+                let columns = self
+                    .session
+                    .columns(&mut self.link, &portal.bound, &portal.statement.sql)
+                    .await?;
+                portal.statement.check_run(&columns, learns_columns)?;
+                description = Some(portal.formats.describe(&columns));
+            } else if self.session.gives_rows(&portal.bound)? {
+                let rows = self.rows_of(&mut portal, learns_columns).await?;
+                description = Some(portal.formats.describe(&rows.columns));
+                portal.rows = Some(rows).into();
             }
-            let description =
-                portal.rows.get_mut().as_ref().map(|it| portal.formats.describe(&it.columns));
             self.session.transaction.portals.insert(name, portal);
             description
         };
@@ -284,7 +292,17 @@ impl Connection {
         if portal.bound.is_empty() {
             return self.link.send(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
+        let is_first_run = portal.rows.get_mut().is_none();
         let mut rows = self.rows_of(&mut portal, false).await?;
+        // A write that commits before the client has heard its outcome can run again if it loses to a rival.
+        let is_sent_whole = max_rows <= 0 || !rows.is_table();
+        if is_first_run
+            && is_sent_whole
+            && self.session.has_just_written()
+            && self.link.is_sync_next()
+        {
+            rows = self.session.end_request_before(&mut self.link, rows).await?;
+        }
         let most = if max_rows > 0 { max_rows as usize } else { usize::MAX };
         let has_more =
             rows.send(&mut self.link, &self.session.cancel, &portal.formats, most).await?;

@@ -10,6 +10,7 @@ use pgwire::messages::{
         MESSAGE_TYPE_BYTE_COPY_DATA as COPY_DATA, MESSAGE_TYPE_BYTE_COPY_DONE as COPY_DONE,
         MESSAGE_TYPE_BYTE_COPY_FAIL as COPY_FAIL,
     },
+    extendedquery::MESSAGE_TYPE_BYTE_SYNC,
 };
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
@@ -23,7 +24,7 @@ use crate::{
 };
 
 /// The largest statement, and space to spare so that its refusal need not end the connection.
-const MOST_BYTES: usize = 2 << 20;
+const MOST_BYTES: usize = 10 << 20;
 /// From a client that has not logged in.
 const MOST_GREETING_BYTES: usize = 10_000;
 /// For a message that has begun to arrive.
@@ -100,6 +101,11 @@ impl Link {
                 return Ok(());
             }
         }
+    }
+
+    /// Whether a `Sync` has arrived, and is the next message.
+    pub fn is_sync_next(&self) -> bool {
+        self.incoming.first() == Some(&MESSAGE_TYPE_BYTE_SYNC)
     }
 
     /// The next bytes of a `COPY … FROM STDIN`, or its end.

@@ -102,7 +102,12 @@ impl Rows {
     }
 
     pub fn none(tag: &str) -> Self {
-        Self { tag: Tag::Fixed(tag.into()), ..Self::of(Vec::new(), stream::empty().boxed(), None) }
+        Self::of(Vec::new(), stream::empty().boxed(), None).completed_as(tag.into())
+    }
+
+    /// The same rows, which are all at hand, of a statement that is no query.
+    pub fn completed_as(self, tag: String) -> Self {
+        Self { tag: Tag::Fixed(tag), ..self }
     }
 
     /// The result of a `SHOW`.
@@ -117,7 +122,7 @@ impl Rows {
             stream::iter([Ok(batch)]).boxed(),
             None,
         );
-        Ok(Self { tag: Tag::Fixed("SHOW".into()), ..rows })
+        Ok(rows.completed_as("SHOW".into()))
     }
 
     /// Whether it is of a statement that gives rows, though they may have no columns.
@@ -180,7 +185,7 @@ impl Rows {
                     .await?;
                 self.piece_sent += count;
                 sent += count;
-            } else if let Some(piece) = cancel.or(link, self.pieces.try_next()).await?? {
+            } else if let Some(piece) = self.next_piece(link, cancel).await? {
                 self.piece = piece;
                 self.piece_sent = 0;
             } else {
@@ -195,6 +200,18 @@ impl Rows {
             }
         }
         link.send(Backend::PortalSuspended(PortalSuspended::new())).await.map(|()| true)
+    }
+
+    /// A write may have committed before its rows are sent, and an error would say that it has not.
+    async fn next_piece(
+        &mut self,
+        link: &mut Link,
+        cancel: &Cancel,
+    ) -> Result<Option<EncodedRows>> {
+        Ok(match self.tag {
+            Tag::Fixed(_) => self.pieces.try_next().await?,
+            Tag::Counted(_) => cancel.or(link, self.pieces.try_next()).await??,
+        })
     }
 }
 

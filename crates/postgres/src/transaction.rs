@@ -63,8 +63,10 @@ pub struct Write {
     pub as_of: Option<Snapshot>,
     /// What kind of statement the client is told that it was.
     pub tag: String,
-    /// How many rows it has added or removed, if it is of such a kind.
+    /// How many rows it has added, changed or removed, if it is of such a kind.
     pub rows_affected: Option<u64>,
+    /// Whether it has a `RETURNING`.
+    pub has_rows: bool,
     /// Whether no other statement has followed it.
     pub is_last: bool,
 }
@@ -146,14 +148,7 @@ impl Transaction {
             // What it has read may be all that it keeps of a table, which must lack no later batch.
             let is_displaced =
                 committed.tables.get(&table.id).is_some_and(|it| steps.displaces(it));
-            let must_be_unchanged = match isolation {
-                Isolation::ReadCommitted => is_displaced,
-                Isolation::RepeatableRead => {
-                    is_displaced || steps.deletions(table.id).next().is_some()
-                }
-                Isolation::Serializable => true,
-            };
-            if must_be_unchanged {
+            if is_displaced || isolation == Isolation::Serializable {
                 writes.require_unchanged(table, *since)?;
             }
         }

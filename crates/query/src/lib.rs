@@ -41,13 +41,13 @@ mod tuning;
 mod worker;
 
 pub use gateway::{
-    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, OwnRows,
+    Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
     QueryRequest, Stats, authorize_step, check_renames,
 };
 pub use log::QueryId;
 pub use memory::Memory;
 pub use messages::Edge;
-pub use predicate::compile_predicate;
+pub use predicate::{compile_predicate, predicate_among};
 pub use rounds::RoundsConfig;
 use tallyfold_host::Share;
 pub use tallyfold_sql::{JoinLimits, JoinSite};

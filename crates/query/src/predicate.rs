@@ -5,7 +5,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, lit};
 use tallyfold_codec::Condition;
 use tallyfold_model::{Catalog, Predicate, Result, Table, TimeSpan, ZoneMap};
-use tallyfold_sql::{Fragment, Planner};
+use tallyfold_sql::{Fragment, Planner, RowSet, among};
 
 use crate::{fold::condition, region::Region};
 
@@ -14,6 +14,16 @@ pub fn predicate_of(fragment: &Fragment, table: &Table) -> Result<Predicate> {
     let Region { times, keys } = Region::of(&fragment.filter, &table.spec);
     let zone_map = ZoneMap { times: times.or(Some(TimeSpan::ALL)), keys };
     Ok(Predicate { fragment: fragment.encode(table)?.into(), zone_map })
+}
+
+/// The predicate that some columns of a row are a row of the set. With no columns, all rows match.
+pub fn predicate_among(
+    table: &Table,
+    columns: &[usize],
+    rows: Option<Arc<RowSet>>,
+) -> Result<Predicate> {
+    let filter = rows.map(|rows| among(&table.spec, columns, rows)).transpose()?;
+    predicate_of(&Fragment::count(table.id, filter.unwrap_or_default()), table)
 }
 
 /// The conditions that a row must all meet to match a predicate.
@@ -40,7 +50,7 @@ pub fn mismatch(planner: &Planner, table: &Table, predicate: &Predicate) -> Resu
     Ok(Expr::Case(Case::new(None, branches, Some(Box::new(lit(false))))))
 }
 
-fn conjuncts_of(planner: &Planner, table: &Table, predicate: &Predicate) -> Result<Vec<Expr>> {
+pub fn conjuncts_of(planner: &Planner, table: &Table, predicate: &Predicate) -> Result<Vec<Expr>> {
     let tables = [(table.id, Arc::new(table.clone()))].into();
     Ok(planner.decode(&predicate.fragment, &Catalog { tables, ..Catalog::default() })?.filter)
 }

@@ -10,7 +10,10 @@ use std::{iter::Sum, ops::Add, sync::Arc};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, ReturnFieldArgs, expr::ScalarFunction};
 
-use crate::size::{constant_bytes, is_fixed};
+use crate::{
+    listed::Listed,
+    size::{constant_bytes, is_fixed},
+};
 
 /// Functions that go once over a text, perhaps looking for a constant at each place. Their result is
 /// at most [`GROWTH`] times as long as their arguments, plus [`FORMATTED_BYTES`].
@@ -94,6 +97,11 @@ impl Walk<'_> {
             Expr::InList(among) => {
                 let is_set = among.list.iter().all(|item| item.as_literal().is_some());
                 self.values(among.list.iter().filter(|_| !is_set).chain([&*among.expr]))?;
+                (DataType::Boolean, FIXED)
+            }
+            _ if let Some((_, values)) = Listed::of(expr) => {
+                let hashed = total_size(&self.values(values)?);
+                self.work = self.work + hashed;
                 (DataType::Boolean, FIXED)
             }
             Expr::Like(like) => self.search(&like.expr, &like.pattern)?,

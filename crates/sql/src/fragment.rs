@@ -16,7 +16,9 @@ use datafusion::{
 use tallyfold_model::{Result, Table, TableId};
 use tallyfold_summary::Statistic;
 
-use crate::{GroupPushdown, RowStream, error_of, lookup::Lookup, type_name, typing::Typer};
+use crate::{
+    GroupPushdown, RowStream, error_of, listed::Listed, lookup::Lookup, type_name, typing::Typer,
+};
 
 /// One pass over one table. Its expressions read the table's columns by their bare names, are
 /// fully typed, and depend on nothing else.
@@ -198,6 +200,7 @@ pub(crate) fn written(expr: &Expr) -> String {
                     value.data_type().is_numeric() || value.data_type() == DataType::Boolean;
                 if is_bare { text } else { format!("'{text}'") }
             }
+            _ if let Some((listed, values)) = Listed::of(&node) => listed.written(values),
             _ if let Some((lookup, arguments)) = Lookup::of(&node) => lookup.written(arguments),
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
                 ("cast", [value, to]) => format!("{value}::{to}"),

@@ -24,7 +24,8 @@
 //! A repeated query skips most of this. `template` plans a statement once for all its filters, `clock`
 //! says for how long a plan holds, and a `pipeline` stands in for step 7 where that is simple.
 //!
-//! Before the first step, `text` binds parameters, and `system` rewrites a query of the catalog.
+//! Before the first step, `text` binds parameters, and `system` rewrites a query of the catalog. `write` makes
+//! queries of the statements that change rows.
 //!
 //! DataFusion's optimizer never sees a fragment, so nothing can reorder a sum or wrap an integer
 //! behind our back. This crate must not know about disks, the network, partitions or snapshots.
@@ -42,12 +43,12 @@ mod cost;
 mod cut;
 mod ddl;
 mod decorrelation;
-mod delete;
 mod error;
 mod expand;
 mod fragment;
 mod insert;
 mod joins;
+mod listed;
 mod lists;
 mod lookup;
 mod names;
@@ -65,6 +66,7 @@ mod pushdown;
 mod query;
 mod recursion;
 mod relations;
+mod row_set;
 mod sandboxed;
 mod scalar;
 mod seal;
@@ -86,6 +88,7 @@ mod typing;
 mod walk;
 mod weight;
 mod wire;
+mod write;
 
 pub use absence::Absence;
 pub use accuracy::{Accuracy, Caveat};
@@ -93,11 +96,11 @@ pub use aggregate::statistic_of;
 pub use bindings::FormerColumns;
 pub use clock::Clock;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
-pub use delete::Delete;
 pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
-pub use insert::{Insert, InsertSource, encode_rows, listed_columns, table_to_write};
+pub use insert::{InsertSource, Values, encode_rows, listed_columns};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
+pub use listed::among;
 pub use lookup::{
     SideBuilder, SidePool, SideStore, SideUse, SideVersion, SmallSide, is_several_matches,
     looked_up_bytes, may_match_several, sides_of,
@@ -108,6 +111,7 @@ pub use planner::Planner;
 pub use program::Program;
 pub use pushdown::GroupPushdown;
 pub use query::{OutputColumn, Query};
+pub use row_set::{RowSet, row_hashes};
 pub use sandboxed::{
     Explanation, NamesRead, Planned, PlannedQuery, Sandboxed, SandboxedPass, SideMetadata,
     SqlService, rows_within,
@@ -122,10 +126,11 @@ pub use syntax::sql_of;
 pub use system::{Fact, Subject, System};
 pub use tallyfold_summary::{Moment, Numeric, Regression, Statistic};
 pub use text::{
-    LONG_TEXT_BYTES, bind, elements, locate, mentions, parameter_count, query_keyword, quoted,
-    quoted_name, repeated_parameters, statements, token_places, with_statement_time,
-    without_constants, words,
+    LONG_TEXT_BYTES, bind, elements, has_returning, locate, mentions, parameter_count,
+    query_keyword, quoted, quoted_name, repeated_parameters, statements, token_places,
+    with_statement_time, without_constants, words, writing_verb,
 };
 pub use types::{PostgresType, postgres_type, type_name};
 pub use walk::{WalkMut, walk_expressions_mut};
 pub use weight::Weight;
+pub use write::{Given, OnConflict, Part, Returning, Verb, Write, table_to_write, unnamed_rows};

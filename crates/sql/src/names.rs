@@ -36,7 +36,7 @@ use datafusion::{
 use tallyfold_model::{Catalog, Code, Error, Table, time::SessionZone};
 
 use crate::{
-    Clock, InputSize, aggregate,
+    Clock, Given, InputSize, aggregate,
     error::{bad_sql, carry, suggestion, unsupported},
     insert::with_uncommitted,
     recursion::WorkTable,
@@ -243,6 +243,9 @@ impl ContextProvider for Names<'_> {
         {
             return Ok(source);
         }
+        if let Some(given) = Given::source(name.table(), self.catalog) {
+            return given;
+        }
         let is_ours = name.schema().is_none_or(|schema| schema == "public");
         if is_ours && self.catalog.has_name(name.table()) {
             self.relations.borrow_mut().insert(name.table().to_owned());
@@ -305,8 +308,8 @@ impl ContextProvider for Names<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        let label = || (name == syntax::LABEL).then(|| scalar::untyped(syntax::LABEL));
-        FUNCTIONS.scalars.get(name).cloned().or_else(label)
+        let internal = [syntax::LABEL, syntax::LISTED_ROWS].into_iter().find(|it| *it == name);
+        FUNCTIONS.scalars.get(name).cloned().or_else(|| internal.map(scalar::untyped))
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {

@@ -18,7 +18,12 @@ use datafusion::{
     sql::sqlparser::ast::{self, Expr, VisitorMut},
 };
 
-use crate::{names::Names, text::parameter_at, types, typing, walk::WalkMut};
+use crate::{
+    names::Names,
+    text::parameter_at,
+    types, typing,
+    walk::{WalkMut, walk_expressions},
+};
 
 /// Some places want a constant of a certain form: a unit of time, a quantile, a zone.
 const EXAMPLES: [&str; 3] = ["day", "1", "UTC"];
@@ -61,6 +66,16 @@ pub(crate) fn infer(
         *unknown = Some(DataType::Utf8);
     }
     Ok(())
+}
+
+/// The parameters that stand in a query, counted from 0.
+pub(crate) fn used_in(query: &ast::Query) -> BTreeSet<usize> {
+    let mut used = BTreeSet::new();
+    let _ = walk_expressions(query, |expr| {
+        used.extend(parameter(expr));
+        ControlFlow::<()>::Continue(())
+    });
+    used
 }
 
 /// Notes the types that the parameters are cast to or meet. Whether the whole query could be typed.

@@ -18,9 +18,9 @@ use crate::{
     Clock, FormerColumns, Fragment, Program, Query, SideStore, Statement, Subject, System, alter,
     bindings,
     clock::Readings,
-    compound, ddl, delete,
+    compound, ddl,
     error::unsupported,
-    error_of, insert,
+    error_of,
     names::Names,
     parameter_count, parameters, plain_view,
     sandboxed::{Sandboxed, SqlService},
@@ -29,7 +29,7 @@ use crate::{
     types::{holds, is_wall_clock},
     typing,
     walk::walk_relations,
-    wire,
+    wire, write,
 };
 
 /// Plans SQL on the calling thread, whatever that may cost. A node sends its clients' statements
@@ -149,16 +149,12 @@ impl Planner {
         // Whatever is wrong with the statement will be said when it is planned with values.
         for system in [None, Some(&System::default())] {
             let names = Names::new(catalog, system, Some(clock));
-            let infer = || {
-                let statement = syntax::parse(sql)?;
-                let is_stored = matches!(statement, ast::Statement::Insert(_));
-                let query = match statement {
-                    ast::Statement::Query(query) => query,
-                    ast::Statement::Insert(it) => insert::query_with_typed_parameters(it, catalog)?,
-                    ast::Statement::Delete(it) => delete::query_with_same_parameters(&it)?,
-                    _ => return Ok(()),
-                };
-                parameters::infer(query, names, is_stored, &mut types)
+            let infer = || match syntax::parse(sql)? {
+                it if write::is_write(&it) => {
+                    write::infer_parameters(it, catalog, clock, &mut types)
+                }
+                ast::Statement::Query(query) => parameters::infer(query, names, false, &mut types),
+                _ => Ok(()),
             };
             if guarded(sql, infer).is_ok() {
                 break;
@@ -251,6 +247,7 @@ impl Planner {
         use ast::ObjectType::{MaterializedView, Table, View};
         let query = |query| self.select(query, catalog, clock);
         Ok(match statement {
+            it if write::is_write(&it) => write::plan(self, it, catalog, clock)?,
             ast::Statement::Query(select) => Statement::Query(query(select)?),
             ast::Statement::Explain { analyze, statement, options, format, .. } => {
                 let ast::Statement::Query(select) = *statement else {
@@ -321,7 +318,6 @@ impl Planner {
                 Some(statement) => statement,
                 None => alter::plan(&alter, catalog, clock)?,
             },
-            ast::Statement::Insert(insert) => insert::plan(self, insert, catalog, clock)?,
             ast::Statement::Drop {
                 object_type: kind @ (Table | View | MaterializedView),
                 if_exists,
@@ -343,8 +339,7 @@ impl Planner {
                     Statement::DropView { name, if_exists }
                 }
             }
-            ast::Statement::Delete(statement) => delete::plan(&statement, catalog)?,
-            ast::Statement::Truncate(statement) => delete::plan_truncate(&statement, catalog)?,
+            ast::Statement::Truncate(statement) => write::plan_truncate(&statement, catalog)?,
             other => {
                 let text = other.to_string();
                 let word = text.split(' ').next().unwrap_or_default();
@@ -352,16 +347,13 @@ impl Planner {
                     "COPY" => format!(
                         "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, send rows as a batch"
                     ),
-                    "UPDATE" | "MERGE" => format!(
-                        "\"{word}\" is not supported, since a saved row never changes: DELETE the rows and INSERT their corrections in one transaction, or replace their batch with PUT …/batches/{{producer}}/{{seq}}?replaces={{producer}}/{{seq}}"
-                    ),
                     "BEGIN" | "START" | "COMMIT" | "END" | "ROLLBACK" | "SAVEPOINT" | "RELEASE" => {
                         format!(
                             "\"{word}\" needs a connection to the PostgreSQL port: over HTTP, each statement commits by itself"
                         )
                     }
                     _ => format!(
-                        "this \"{word}\" is not supported: there are SELECT, EXPLAIN, INSERT, ALTER TABLE, UNDROP TABLE, and CREATE and DROP of a TABLE or a VIEW"
+                        "this \"{word}\" is not supported: there are SELECT, EXPLAIN, INSERT, UPDATE, DELETE, MERGE, TRUNCATE, ALTER TABLE, UNDROP TABLE, and CREATE and DROP of a TABLE or a VIEW"
                     ),
                 }));
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Right, TableId, TableSpec};
 
-use crate::{Delete, Insert, Query};
+use crate::{Query, Write};
 
 /// What some SQL asks for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,8 +43,8 @@ pub enum Statement {
     Several(Right, Vec<String>),
     /// A statement that finds nothing to change.
     Nothing,
-    /// `INSERT`.
-    Insert(Insert),
+    /// `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
+    Write(Box<Write>),
     /// `CREATE MATERIALIZED VIEW`.
     CreateView {
         /// The view.
@@ -78,8 +78,8 @@ pub enum Statement {
         /// Whether its absence is no error.
         if_exists: bool,
     },
-    /// `DELETE` or `TRUNCATE`.
-    Delete(Delete),
+    /// `TRUNCATE`.
+    Truncate(TableId),
     // A plan stays in its sandbox. Serde numbers variants rightly only if the skipped ones come last.
     /// A query.
     #[serde(skip)]

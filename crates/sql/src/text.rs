@@ -53,6 +53,39 @@ pub fn query_keyword(sql: &str) -> Option<&'static str> {
     ["select", "with"].into_iter().find(|keyword| first.eq_ignore_ascii_case(keyword))
 }
 
+/// The verb of a statement that begins with `WITH`, if it writes.
+pub fn writing_verb(sql: &str) -> Result<Option<&'static str>> {
+    const VERBS: [&str; 4] = ["insert", "update", "delete", "merge"];
+    if !VERBS.iter().any(|verb| mentions(sql, verb)) {
+        return Ok(None);
+    }
+    // The verb follows the bracket that closes the last query of the `WITH`.
+    let outermost = outermost_tokens(sql)?;
+    let after_query = outermost.windows(2).find_map(|pair| match pair {
+        [Token::RParen, Token::Word(word)] if word.keyword != Keyword::AS => Some(word),
+        _ => None,
+    });
+    Ok(after_query
+        .and_then(|word| VERBS.into_iter().find(|it| word.value.eq_ignore_ascii_case(it))))
+}
+
+/// Whether a statement that writes has a `RETURNING`.
+pub fn has_returning(sql: &str) -> Result<bool> {
+    let is_it =
+        |token: &Token| matches!(token, Token::Word(it) if it.keyword == Keyword::RETURNING);
+    Ok(mentions(sql, "returning") && outermost_tokens(sql)?.iter().any(is_it))
+}
+
+/// The tokens that stand in no brackets, with the bracket that closes each pair.
+fn outermost_tokens(sql: &str) -> Result<Vec<Token>> {
+    let mut depth = 0_isize;
+    let outermost = tokens(sql)?.map(|(token, _)| token).filter(|token| {
+        depth += isize::from(*token == Token::LParen) - isize::from(*token == Token::RParen);
+        depth == 0
+    });
+    Ok(outermost.collect())
+}
+
 /// Where the statements are that semicolons separate. None is empty.
 pub fn statements(sql: &str) -> Result<Vec<Range<usize>>> {
     let body = sql.trim_ascii_end().trim_end_matches(';');

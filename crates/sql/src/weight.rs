@@ -9,10 +9,12 @@ use datafusion::{
 };
 use tallyfold_model::{Code, Error, Result};
 
-use crate::{Fragment, lookup::Lookup, size::constant_bytes};
+use crate::{Fragment, listed::Listed, lookup::Lookup, size::constant_bytes};
 
 /// Space for a list of 32,000 constants, or for 4 MiB of text.
 pub(crate) const MOST_BYTES: usize = 4 << 20;
+/// The memory of the sets of rows that are tested, which all copies of a fragment share.
+const MOST_SET_BYTES: usize = 256 << 20;
 /// About what a column, a constant or an operator takes in memory.
 const NODE_BYTES: usize = 120;
 /// A little less than a worker decodes, since the gateway may put a fragment's parts together anew.
@@ -28,6 +30,7 @@ const COPIES: usize = 5;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weight {
     bytes: usize,
+    set_bytes: usize,
     depth: usize,
     /// How many nodes DataFusion visits to type them. It walks a `CASE` twice, so each level doubles that.
     visits: usize,
@@ -44,6 +47,7 @@ impl Weight {
         let mut waiting = Vec::from_iter(exprs.into_iter().map(|expr| (expr, 1, 1usize)));
         while let Some((node, depth, visits)) = waiting.pop() {
             weight.bytes += NODE_BYTES + node.as_literal().map_or(0, constant_bytes);
+            weight.set_bytes += Listed::of(node).map_or(0, |(it, _)| it.rows.indexed_bytes());
             weight.depth = weight.depth.max(depth);
             weight.visits = weight.visits.saturating_add(visits);
             let factor = if matches!(node, Expr::Case(_)) { 2 } else { 1 };
@@ -59,19 +63,21 @@ impl Weight {
 
     /// Refuses expressions that are too large to be sent together.
     pub fn check(self) -> Result<()> {
-        let is_within =
-            self.bytes <= MOST_BYTES && self.depth <= DEEPEST && self.visits <= MOST_VISITS;
+        let is_within = self.bytes <= MOST_BYTES
+            && self.set_bytes <= MOST_SET_BYTES
+            && self.depth <= DEEPEST
+            && self.visits <= MOST_VISITS;
         is_within.then_some(()).ok_or_else(too_heavy)
     }
 
     /// Whether compiling them could hold up other tasks.
     pub fn is_heavy(self) -> bool {
-        self.bytes > LIGHT_BYTES || self.visits > LIGHT_VISITS
+        self.bytes + self.set_bytes > LIGHT_BYTES || self.visits > LIGHT_VISITS
     }
 
     /// About the memory that they take once they are compiled.
     pub fn compiled_bytes(self) -> usize {
-        COPIES * self.bytes
+        COPIES * self.bytes + self.set_bytes
     }
 }
 

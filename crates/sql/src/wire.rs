@@ -17,7 +17,8 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Catalog, Code, Error, Result, Table, TableId};
 
 use crate::{
-    Fragment, GroupPushdown, GroupingSet, Measure, Shape, error_of,
+    Fragment, GroupPushdown, GroupingSet, Measure, RowSet, Shape, error_of,
+    listed::{Listed, MOST_FIELDS, Nulls},
     lookup::{Lookup, Output, Side, SideName},
     names::FUNCTIONS,
     scalar, stream,
@@ -47,6 +48,7 @@ const FUNCTION: u8 = 6;
 const DECIMAL: u8 = 7;
 const OTHER_LITERAL: u8 = 8;
 const FAR_COLUMN: u8 = 9;
+const LISTED: u8 = 14;
 const LOOKUP: u8 = 15;
 const LITERAL: u8 = 16;
 const OPERATOR: u8 = 32;
@@ -223,6 +225,11 @@ impl Encoder<'_> {
                 self.node(&[LIKE, like.negated.into()], &[&like.expr, &like.pattern])
             }
             _ if let Some((lookup, arguments)) = Lookup::of(expr) => self.lookup(lookup, arguments),
+            _ if let Some((listed, values)) = Listed::of(expr) => {
+                self.out.raw(&[LISTED, (listed.nulls == Nulls::AreUnknown).into()]);
+                self.out.bytes(listed.rows.encoded());
+                self.list(values)
+            }
             Expr::ScalarFunction(call) => {
                 // The builtins for which no first byte is left go by name.
                 let mut numbered = scalar::builtins().iter().take((COLUMN - BUILTIN).into());
@@ -405,6 +412,7 @@ impl<'a> Decoder<'a> {
                 Expr::Like(Like::new(negated, text, self.expr(depth)?.into(), None, false))
             }
             FUNCTION => self.function(depth)?,
+            LISTED => self.listed(depth)?,
             LOOKUP => self.lookup(depth)?,
             DECIMAL => match (self.input.u8()?, self.input.u8()?) {
                 (precision @ 1..=38, scale) if scale <= precision => {
@@ -440,6 +448,17 @@ impl<'a> Decoder<'a> {
             return Err(malformed());
         }
         Ok(function.call(arguments))
+    }
+
+    fn listed(&mut self, depth: usize) -> Result<Expr> {
+        let nulls = if self.input.u8()? == 0 { Nulls::AreValues } else { Nulls::AreUnknown };
+        let encoded = Bytes::copy_from_slice(self.input.bytes()?);
+        let values = self.list(depth)?;
+        if nulls == Nulls::AreUnknown && values.len() > MOST_FIELDS {
+            return Err(malformed());
+        }
+        let rows = RowSet::decode(&self.types(&values)?, encoded)?;
+        Ok(Listed::new(rows.into(), nulls).call(values))
     }
 
     fn lookup(&mut self, depth: usize) -> Result<Expr> {

@@ -18,6 +18,7 @@ use super::{
     epochs::{Closing, Resealing},
     homes::Stream,
     keys::RemainingKeys,
+    locks::WriteSet,
     membership::MembershipChange,
     offsets::Advance,
     removals::ErasureStep,
@@ -93,6 +94,9 @@ pub enum Command {
     Promote(NodeId),
     NarrowKeys(RemainingKeys),
     Keys(TableId, KeyChange),
+    /// Asks for a [lock](super::locks) with this number. The answer is `CheckAgain` if it must wait.
+    Lock(u64, Vec<WriteSet>),
+    Unlock(u64),
 }
 
 /// A command that would do harm if it took effect twice.
@@ -160,6 +164,7 @@ pub enum Done {
     Writer(WriterId),
     Home(Option<PartitionId>),
     /// What the sender looked up is out of date: batches were sealed or removed since, or a writer opened.
+    /// It is also the answer to a write that must wait for a lock.
     CheckAgain,
     /// The producer is not at the offset that the commit begins at.
     WrongOffset {

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, time::Duration};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Predicate, RetentionWatermark, Snapshot, TableId, TableSpec, ViewId};
 
-use super::{alter::AlterTable, dependencies::Dependencies, offsets::Advance};
+use super::{
+    alter::AlterTable, dependencies::Dependencies, locks::CheckedWrites, offsets::Advance,
+};
 
 /// Far above any id that the ledger gives, and low enough to make a positive PostgreSQL oid.
 pub const FIRST_PENDING_ID: u32 = 1 << 29;
@@ -149,6 +151,8 @@ pub enum Step {
     /// Changes nothing, but fails if the steps before it have grown the catalog to more memory than
     /// this. The gateway names the limit, so replicas agree whatever their own settings are.
     CatalogWithin(u64),
+    /// Changes nothing, but fails if others may have changed rows since the gateway has checked them.
+    Checked(CheckedWrites),
 }
 
 /// The rows that a `DELETE` has counted. No other transaction may have deleted any of them since.

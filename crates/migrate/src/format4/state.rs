@@ -81,6 +81,7 @@ impl From<State> for rules::State {
                 by_table: old.removals,
                 truncations: old.truncations,
             },
+            locks: Arc::default(),
             answers: rules::Answers { latest: old.answers, forgotten: old.forgotten },
             time: rules::Timekeeper { clock: old.clock },
             timeline_ids: old.timeline_ids,

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use arrow::{array::RecordBatch, compute::concat_batches};
 use tallyfold_host::Reservation;
 use tallyfold_ingest::Intake;
-use tallyfold_model::{Code, Error, Result, TableSpec};
+use tallyfold_model::{Result, TableSpec};
 use tallyfold_sql::batch_bytes;
+
+use super::held::too_large;
 
 /// A batch of this size amortises its commit and its syncs, and is still quick to send again.
 const FULL_BYTES: usize = 8 << 20;
@@ -76,6 +78,5 @@ pub(super) fn joined<'a>(
     pieces: impl IntoIterator<Item = &'a RecordBatch>,
 ) -> Result<RecordBatch> {
     let pieces = pieces.into_iter().map(|rows| table.padded(rows)).collect::<Result<Vec<_>>>()?;
-    concat_batches(&table.arrow_schema(), &pieces)
-        .map_err(|error| Error::new(Code::TooLarge, format!("the rows make no batch: {error}")))
+    concat_batches(&table.arrow_schema(), &pieces).map_err(too_large)
 }

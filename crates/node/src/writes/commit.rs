@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tallyfold_ledger::{Staged, Step, conflict};
+use tallyfold_ledger::{CheckedWrites, Staged, Step, conflict};
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
 use tallyfold_query::{QueryRequest, authorize_step, check_renames};
 
-use super::{PendingRows, Writes};
+use super::{PendingRows, Writes, validation::Validation};
 use crate::{Front, ask::before};
 
 impl Front {
@@ -19,16 +19,21 @@ impl Front {
         steps.iter().try_for_each(|step| authorize_step(&request.rights, step))?;
         let deadline = request.deadline();
         before(deadline, self.stage_all(&mut writes)).await?;
+        let mut validation = Validation::new(self, request);
         loop {
             check_renames(&self.ledger, writes.steps.steps())?;
-            let committing = self.ledger.transact_with(writes.steps.clone(), writes.staged());
+            let steps = before(deadline, Box::pin(validation.checked_steps(&writes))).await?;
+            let committing = self.ledger.transact_with(steps, writes.staged());
             match before(deadline, committing).await {
                 Ok(snapshot) => {
                     let batches = writes.rows.values().flat_map(|rows| &rows.staged);
                     batches.for_each(|batch| batch.note_committed());
+                    validation.note_committed();
                     return Ok(snapshot);
                 }
+                Err(error) if error == CheckedWrites::overtaken() => validation.note_refused(),
                 Err(error) if error.code == Code::SerializationFailure => {
+                    validation.note_refused();
                     if !before(deadline, self.stage_all(&mut writes)).await? {
                         return Err(error);
                     }

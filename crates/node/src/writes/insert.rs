@@ -1,4 +1,4 @@
-//! Adding rows to a transaction, from `INSERT` or from `COPY`.
+//! Adding rows to a transaction, from any statement or from `COPY`.
 
 use std::{pin::pin, sync::Arc};
 
@@ -7,14 +7,13 @@ use futures::{
     Stream, StreamExt, TryStreamExt,
     stream::{self, FuturesOrdered},
 };
-use tallyfold_host::aside;
 use tallyfold_ingest::conform;
 use tallyfold_ledger::{Step, Transaction};
 use tallyfold_model::{Result, Right, Table};
-use tallyfold_query::{Answer, QueryRequest};
-use tallyfold_sql::{Insert, InsertSource, batch_bytes, table_to_write};
+use tallyfold_query::QueryRequest;
+use tallyfold_sql::{batch_bytes, table_to_write};
 
-use super::{MOST_BATCHES, PendingRows, Writes, too_many_batches};
+use super::{MOST_BATCHES, PendingRows, Writes, statement::Writer, too_many_batches};
 use crate::{Front, ask::before};
 
 /// So many batches of one statement are copied at once, while the next is being read.
@@ -23,8 +22,6 @@ const BATCHES_IN_FLIGHT: usize = 3;
 const IDLE_BUFFER_BYTES: usize = 1 << 20;
 /// Rows are checked in slices of this many values, counting the NULLs of the columns that they lack.
 const VALUES_A_SLICE: usize = 1 << 18;
-/// Converting more than this is no work for a socket's thread.
-const QUICK_BYTES: usize = 64 << 10;
 
 impl Front {
     /// The table that a `COPY` names, as its transaction sees it, if the client may add rows to it.
@@ -40,6 +37,17 @@ impl Front {
     ///
     /// After an error the transaction has some of the rows, so it must be rolled back.
     pub async fn add_rows(
+        &self,
+        writes: &mut Writes,
+        table: &Arc<Table>,
+        rows: impl Stream<Item = Result<RecordBatch>>,
+        request: &QueryRequest,
+    ) -> Result<u64> {
+        Writer::new(self, writes, table, None, request).insert(rows).await
+    }
+
+    /// The same without a look at their keys.
+    pub(super) async fn buffer_rows(
         &self,
         writes: &mut Writes,
         table: &Arc<Table>,
@@ -80,34 +88,6 @@ impl Front {
         }
         Ok(count as u64)
     }
-
-    /// Runs a planned `INSERT` within a transaction, and says how many rows it has added. What
-    /// its query has read is noted in the statement's `outcome`.
-    pub(crate) async fn insert(
-        &self,
-        writes: &mut Writes,
-        table: &Arc<Table>,
-        insert: &Insert,
-        request: &QueryRequest,
-        outcome: &mut Answer,
-    ) -> Result<u64> {
-        let rows = match insert.source()? {
-            InsertSource::Constants(rows) => stream::iter([Ok(rows)]).left_stream(),
-            InsertSource::Query(select) => {
-                let on_unreachable = request.on_unreachable.never_partial();
-                let select = QueryRequest { sql: select.into(), on_unreachable, ..request.clone() };
-                let answer = Box::pin(self.gateway.ask(select)).await?;
-                outcome.tables = answer.tables;
-                outcome.names = answer.names;
-                outcome.snapshot = answer.snapshot;
-                let assign = |rows: RecordBatch| {
-                    aside(batch_bytes(&rows) > QUICK_BYTES, async move { insert.assign(&rows) })
-                };
-                answer.rows.and_then(assign).right_stream()
-            }
-        };
-        self.add_rows(writes, table, rows.boxed(), request).await
-    }
 }
 
 impl Writes {
@@ -129,7 +109,10 @@ impl Writes {
     }
 }
 
-fn slices_of(rows: RecordBatch, table: &Table) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+pub(super) fn slices_of(
+    rows: RecordBatch,
+    table: &Table,
+) -> impl Stream<Item = Result<RecordBatch>> + use<> {
     let most = VALUES_A_SLICE.div_ceil(table.spec.columns.len());
     let starts = stream::iter((0..rows.num_rows()).step_by(most));
     starts.map(move |start| Ok(rows.slice(start, most.min(rows.num_rows() - start))))

@@ -5,33 +5,48 @@
 //! is copied to its replicas, where it counts for nothing yet. `COMMIT` stages the rest, and sends the
 //! ledger one command with all the steps and the names of all the batches.
 //!
+//! A `statement` that changes rows finds them by queries. It adds their new forms as an `INSERT` would, and
+//! unless they are `keyed` it also makes a step of the old ones' `removal`. No lock is held meanwhile:
+//! the commit's `validation` fails if others have changed what the transaction's `reads` rest on.
+//!
 //! Nothing has to be undone. A transaction that is rolled back, or whose gateway dies, leaves only
 //! uncommitted copies, which the replicas delete once their attempts are fenced.
 
 mod append;
 mod buffer;
 mod commit;
+mod held;
 mod insert;
+mod key_states;
+mod keyed;
 mod own_rows;
+mod reads;
+mod removal;
+mod statement;
+mod validation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use tallyfold_ingest::StagedBatch;
 use tallyfold_ledger::{AlterTable, Step, Transaction};
-use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId};
+use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId, TimeSpan};
 use tallyfold_query::{Answer, QueryRequest};
-use tokio::time::Instant;
+use tallyfold_sql::Verb;
+use tokio::time::{Instant, sleep};
 
 pub use self::append::Append;
-use self::buffer::Buffer;
 pub(crate) use self::own_rows::RowsSoFar;
+use self::{buffer::Buffer, reads::Reads, statement::Writer};
 use crate::{Front, ask::before};
 
 /// The commit names each batch, and other commits wait while it is replicated.
 const MOST_BATCHES: usize = 4096;
+/// A statement that keeps losing to rivals waits twice as long each time, up to this.
+const LONGEST_BACKOFF: Duration = Duration::from_millis(100);
 
 /// All that an open transaction has done. A clone shares the rows, and so serves as a savepoint.
 #[derive(Clone, Default)]
@@ -39,6 +54,8 @@ pub struct Writes {
     steps: Transaction,
     /// By the ids under which the transaction knows their tables.
     rows: BTreeMap<TableId, PendingRows>,
+    /// By the same ids.
+    reads: BTreeMap<TableId, Reads>,
     /// The snapshot at which it first altered or dropped each table.
     claimed: BTreeMap<TableId, Snapshot>,
 }
@@ -76,14 +93,72 @@ impl Writes {
         self.steps.require_same_names(names, since)
     }
 
+    /// Takes note of a step that removes rows which nobody has read, from the only one of some tables.
+    fn note_removal(&mut self, step: &Step, tables: &[Arc<Table>]) {
+        match (step, tables) {
+            (Step::Truncate { id, .. }, _) => {
+                self.forget_rows(*id);
+                self.reads.remove(id);
+            }
+            (Step::DeleteCounted(rows), [table]) if !Transaction::is_pending(table.id) => {
+                let reads = self.reads.entry(table.id).or_default();
+                let times = rows.predicate.zone_map.times.unwrap_or(TimeSpan::ALL);
+                match table.spec.primary_key {
+                    Some(_) => reads.unread_keys = Some(rows.through),
+                    None => reads.note_write(table, times, None, rows.through),
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn staged_batches(&self) -> usize {
         self.rows.values().map(|rows| rows.staged.len()).sum()
     }
 }
 
 impl Front {
-    /// Adds what a statement changes to its transaction. Without one, an `INSERT` commits by itself.
-    pub(crate) async fn carry_out(
+    /// Carries out what the gateway's answer has left to do. Outside a transaction, a write that has lost
+    /// to a rival reads its rows again.
+    pub(crate) async fn finish(
+        &self,
+        mut answer: Answer,
+        mut open: Option<&mut Writes>,
+        request: &QueryRequest,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        let mut backoff = Duration::from_millis(2);
+        while answer.write.is_some() || answer.uncommitted.is_some() || !answer.parts.is_empty() {
+            let is_keyed = answer.tables.iter().any(|it| it.spec.primary_key.is_some());
+            let has_read =
+                answer.write.as_ref().is_some_and(|it| is_keyed || it.verb != Verb::Insert);
+            let may_read_again = has_read && open.is_none() && request.pinned.is_none();
+            match Box::pin(self.carry_out(&mut answer, open.as_deref_mut(), request, deadline))
+                .await
+            {
+                Err(Error { code: Code::SerializationFailure, .. })
+                    if may_read_again && Instant::now() + backoff < deadline =>
+                {
+                    self.pause_within(backoff).await;
+                    backoff = LONGEST_BACKOFF.min(2 * backoff);
+                    let timeout = deadline.saturating_duration_since(Instant::now());
+                    answer =
+                        Box::pin(self.gateway.ask(QueryRequest { timeout, ..request.clone() }))
+                            .await?;
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(answer)
+    }
+
+    /// Waits for a random part of some time, so that rivals do not meet again.
+    async fn pause_within(&self, longest: Duration) {
+        sleep(Duration::from_micros(self.host.random() % longest.as_micros() as u64)).await;
+    }
+
+    /// Adds what a statement changes to its transaction. Without one, it commits by itself.
+    async fn carry_out(
         &self,
         answer: &mut Answer,
         open: Option<&mut Writes>,
@@ -99,7 +174,7 @@ impl Front {
             *answer = before(deadline, Box::pin(self.gateway.ask(part.clone()))).await?;
             self.add_change(writes, answer, &part, deadline).await?;
         }
-        if commits {
+        if commits && !own.is_empty() {
             let timeout = deadline.saturating_duration_since(Instant::now());
             answer.snapshot =
                 self.commit(own, &QueryRequest { timeout, ..request.clone() }).await?;
@@ -122,13 +197,14 @@ impl Front {
             {
                 writes.claimed.entry(id).or_insert(answer.snapshot);
             }
+            writes.note_removal(&step, &answer.tables);
             writes.steps.push(step)?;
             writes.steps.depend_on(std::mem::take(&mut answer.dependencies));
         }
-        if let Some(insert) = answer.insert.take() {
+        if let Some(write) = answer.write.take() {
             let table = answer.tables.pop().ok_or_else(Error::met_a_bug)?;
-            let inserting = self.insert(writes, &table, &insert, request, answer);
-            answer.rows_affected = Some(before(deadline, inserting).await?);
+            let writer = Writer::new(self, writes, &table, Some(&write), request);
+            before(deadline, Box::pin(writer.run(&write, answer))).await?;
         }
         Ok(())
     }

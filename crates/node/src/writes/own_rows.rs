@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use futures::{FutureExt, future::BoxFuture};
 use tallyfold_ingest::Intake;
-use tallyfold_model::{Code, Error, Result, Table};
+use tallyfold_model::{Code, Error, Result, Table, TableId};
 use tallyfold_query::OwnRows;
 
 use super::{PendingRows, Writes, buffer::joined};
@@ -19,19 +19,27 @@ pub(crate) struct RowsSoFar {
 
 impl OwnRows for RowsSoFar {
     fn of<'a>(&'a self, table: &'a Table) -> BoxFuture<'a, Result<RecordBatch>> {
-        let reading = async {
-            match self.writes.rows.get(&table.id) {
-                Some(pending) => pending.read(table, &self.intake).await,
-                None => joined(&table.spec, []),
-            }
-        };
-        reading.boxed()
+        self.writes.rows_of(table, &self.intake).boxed()
+    }
+}
+
+impl Writes {
+    /// The rows that it has added to a table.
+    pub(super) async fn rows_of(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
+        match self.rows.get(&table.id) {
+            Some(pending) => pending.read(table, intake).await,
+            None => joined(&table.spec, []),
+        }
+    }
+
+    pub(super) fn forget_rows(&mut self, table: TableId) {
+        self.rows.entry(table).and_modify(|it| *it = PendingRows::new(it.table.clone()));
     }
 }
 
 impl PendingRows {
     /// All of them, in order, with the columns that the table has by now.
-    pub(super) async fn read(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
+    async fn read(&self, table: &Table, intake: &Intake) -> Result<RecordBatch> {
         if self.bytes > MOST_READ_BYTES {
             let message = format!(
                 "a transaction can read back {} MiB of the rows that it has added to {:?}; commit first",

@@ -4,10 +4,10 @@ use futures::FutureExt;
 use pgwire::messages::response::TransactionStatus;
 use tallyfold_model::{Code, Error};
 use tallyfold_node::{Caller, Front, Writes};
-use tallyfold_query::QueryRequest;
+use tallyfold_query::{Answer, QueryRequest};
 use tokio::time::Instant;
 
-use super::{Session, completion};
+use super::{Session, rows_of};
 use crate::{
     link::Link,
     report::{Report, Result, Severity},
@@ -32,6 +32,11 @@ impl Session {
         self.transaction.is_explicit() || !self.transaction.writes.is_empty()
     }
 
+    /// Whether its last statement was a write.
+    pub fn has_just_written(&self) -> bool {
+        self.transaction.last_write.as_ref().is_some_and(|write| write.is_last)
+    }
+
     /// Commits the transaction if it is implicit. The request that it began in has ended well.
     pub async fn end_request(&mut self, link: &mut Link) -> Result<()> {
         if self.transaction.is_explicit() {
@@ -45,7 +50,7 @@ impl Session {
         if self.transaction.is_explicit() {
             return Ok(last);
         }
-        let is_write = self.transaction.last_write.as_ref().is_some_and(|write| write.is_last);
+        let is_write = self.has_just_written();
         let count = if is_write { Count::Untold } else { Count::Told };
         Ok(self.commit(link, count).await?.filter(|_| is_write).unwrap_or(last))
     }
@@ -151,7 +156,9 @@ impl Session {
         let is_lone = !self.transaction.is_explicit()
             && *statements_run == 1
             && (self.settings.isolation() == Isolation::ReadCommitted || tables_read.is_empty());
-        let lone_write = self.transaction.last_write.take().filter(|_| is_lone);
+        // Another try might return other rows than those which the client has been given.
+        let may_repeat = |write: &Write| is_lone && (count == Count::Untold || !write.has_rows);
+        let lone_write = self.transaction.last_write.take().filter(may_repeat);
         self.transaction.status = TransactionStatus::Idle;
         let mut completion = None;
         if !self.transaction.writes.is_empty() {
@@ -184,8 +191,12 @@ impl Session {
                         pinned: None,
                         ..request
                     };
-                    let rows_affected = write_again(front, alone, told).await?;
-                    Ok::<_, Error>(Some(completion(&write.tag, rows_affected)))
+                    let zone = alone.zone;
+                    Ok::<_, Error>(Some(rows_of(
+                        write_again(front, alone, told).await?,
+                        &write.tag,
+                        zone,
+                    )))
                 }
                 (outcome, _) => outcome.map(|_| None),
             }
@@ -207,10 +218,10 @@ async fn write_again(
     front: &Front,
     mut request: QueryRequest,
     told: Option<u64>,
-) -> tallyfold_model::Result<Option<u64>> {
+) -> tallyfold_model::Result<Answer> {
     let caller = || Caller::plain(super::PROTOCOL);
     if told.is_none() {
-        return Ok(front.ask(request, caller()).await?.0.rows_affected);
+        return Ok(front.ask(request, caller()).await?.0);
     }
     let deadline = request.deadline();
     loop {
@@ -222,7 +233,7 @@ async fn write_again(
         }
         match front.commit(writes, &request).await {
             Err(Error { code: Code::SerializationFailure, .. }) if Instant::now() < deadline => {}
-            outcome => return outcome.map(|_| told),
+            outcome => return outcome.map(|_| answer),
         }
         request.timeout = deadline.saturating_duration_since(Instant::now());
     }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use futures::{FutureExt, future::BoxFuture};
+use tallyfold_model::time::SessionZone;
 use tallyfold_node::{Cadence, Caller, Facts};
 use tallyfold_query::{Answer, QueryRequest};
-use tallyfold_sql::{Fact, OutputColumn, query_keyword, words};
+use tallyfold_sql::{Fact, OutputColumn, has_returning, query_keyword, words, writing_verb};
 
 pub use self::cursors::Cursor;
 use crate::{
@@ -26,9 +27,11 @@ use crate::{
 };
 
 const PROTOCOL: &str = "postgres";
+/// The first words of the statements that may have a `RETURNING`.
+const ROW_VERBS: &[&str] = &["insert", "update", "delete", "merge"];
 /// The first words of the statements that write.
 const WRITING_VERBS: &[&str] =
-    &["insert", "delete", "truncate", "create", "alter", "drop", "undrop"];
+    &["insert", "update", "delete", "merge", "truncate", "create", "alter", "drop", "undrop"];
 
 pub struct Session {
     door: Arc<Door>,
@@ -43,22 +46,35 @@ pub struct Session {
 }
 
 /// A statement's words. Of a query only the first matters here, and finding the rest takes long.
+/// A write that begins with `WITH` is given its verb.
 fn words_of_command(sql: &str) -> Result<Vec<String>> {
-    match query_keyword(sql) {
-        Some(keyword) => Ok(vec![keyword.into()]),
-        None => Ok(words(sql)?),
-    }
+    let words = match query_keyword(sql) {
+        Some(keyword) => vec![keyword.into()],
+        None => words(sql)?,
+    };
+    let verb = if words.first().is_some_and(|it| it == "with") { writing_verb(sql)? } else { None };
+    Ok(verb.map_or(words, |verb| vec![verb.into()]))
 }
 
-/// What the client is told of a statement that gives no rows.
-fn completion(tag: &str, rows_affected: Option<u64>) -> Rows {
-    match rows_affected {
-        // The zero stands where PostgreSQL once had the new row's oid.
-        Some(count) if tag == "INSERT" => Rows::none(&format!("{tag} 0 {count}")),
-        Some(count) if tag == "CREATE TABLE" => Rows::none(&format!("SELECT {count}")),
-        Some(count) => Rows::none(&format!("{tag} {count}")),
-        None => Rows::none(tag),
-    }
+/// Whether a statement is a write that gives rows. Unlike a query, it does nothing until it is executed.
+fn is_returning(sql: &str) -> Result<bool> {
+    let words = words_of_command(sql)?;
+    Ok(words.first().is_some_and(|verb| ROW_VERBS.contains(&verb.as_str())) && has_returning(sql)?)
+}
+
+/// What the client is given for an answer, and is told that its statement was.
+fn rows_of(answer: Answer, tag: &str, zone: SessionZone) -> Rows {
+    // The zero stands where PostgreSQL once had the new row's oid.
+    let completion = match answer.rows_affected {
+        Some(count) if tag == "INSERT" => format!("{tag} 0 {count}"),
+        Some(count) if tag == "CREATE TABLE" => format!("SELECT {count}"),
+        Some(count) => format!("{tag} {count}"),
+        None if has_rows(&answer) => {
+            return Rows::of(answer.columns, answer.rows, answer.cached).in_zone(zone);
+        }
+        None => tag.into(),
+    };
+    Rows::of(answer.columns, answer.rows, None).in_zone(zone).completed_as(completion)
 }
 
 /// A query has rows even if it has no columns.
@@ -96,12 +112,20 @@ impl Session {
         self.transaction.admit(sql)
     }
 
-    /// Whether a statement gives rows, and so changes nothing until they are sent.
+    /// Whether a statement gives rows.
     pub fn gives_rows(&self, sql: &str) -> Result<bool> {
         match words_of_command(sql)?.first().map(String::as_str) {
             Some("show" | "fetch") => Ok(true),
             Some("execute") => self.gives_rows(&self.executed(sql)?),
-            _ => is_query(sql),
+            _ => Ok(is_query(sql)? || is_returning(sql)?),
+        }
+    }
+
+    /// Whether a statement that gives rows also writes, and so must not run when it is only described.
+    pub fn writes_rows(&self, sql: &str) -> Result<bool> {
+        match words_of_command(sql)?.first().map(String::as_str) {
+            Some("execute") => is_returning(&self.executed(sql)?),
+            _ => is_returning(sql),
         }
     }
 
@@ -135,16 +159,11 @@ impl Session {
                 as_of: self.settings.request("")?.as_of,
                 tag: tag_of(&words),
                 rows_affected: answer.rows_affected,
+                has_rows: has_rows(&answer),
                 is_last: true,
             });
         }
-        let rows = match has_rows(&answer) {
-            true => {
-                Rows::of(answer.columns, answer.rows, answer.cached).in_zone(self.settings.zone())
-            }
-            false => completion(&tag_of(&words), answer.rows_affected),
-        };
-        Ok(rows.with(notice))
+        Ok(rows_of(answer, &tag_of(&words), self.settings.zone()).with(notice))
     }
 
     /// Boxed, since [`Self::run`] calls it.
@@ -216,7 +235,7 @@ impl Session {
         let sql = prepared.as_deref().unwrap_or(sql);
         match words_of_command(sql)?.first().map(String::as_str) {
             Some("show" | "fetch") => Ok(self.run(link, sql, original).await?.columns),
-            _ if !is_query(sql)? => Ok(Vec::new()),
+            _ if !is_query(sql)? && !is_returning(sql)? => Ok(Vec::new()),
             _ => {
                 let caller = Caller {
                     protocol: PROTOCOL,
@@ -315,7 +334,7 @@ fn all_settings(settings: &Settings, last: &Option<Facts>) -> Vec<(String, Strin
 /// What PostgreSQL calls a statement that gives no rows.
 fn tag_of(words: &[&str]) -> String {
     let length = match words {
-        ["insert" | "delete" | "analyze", ..] => 1,
+        ["insert" | "update" | "delete" | "merge" | "analyze", ..] => 1,
         ["truncate", ..] => return "TRUNCATE TABLE".into(),
         ["create", "or", ..] => return "CREATE VIEW".into(),
         [_, "materialized", ..] => 3,

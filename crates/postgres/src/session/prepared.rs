@@ -8,7 +8,7 @@ use std::ops::Range;
 use arrow::datatypes::DataType;
 use tallyfold_sql::{bind, parameter_count, postgres_type, token_places, words};
 
-use super::{Session, is_query, words_of_command};
+use super::{ROW_VERBS, Session, is_query, words_of_command};
 use crate::{
     connection::is_heavy,
     link::Link,
@@ -61,8 +61,11 @@ pub(super) fn declared(sql: &str) -> Result<(Named<'_>, &str)> {
         _ => return Err(usage()),
     };
     let verb = words_of_command(body)?.swap_remove(0);
-    if !is_query(body)? && !["insert", "delete"].contains(&verb.as_str()) {
-        return Err(Report::error("42601", "only a query, INSERT or DELETE can be prepared"));
+    if !is_query(body)? && !ROW_VERBS.contains(&verb.as_str()) {
+        return Err(Report::error(
+            "42601",
+            "only a query, INSERT, UPDATE, DELETE or MERGE can be prepared",
+        ));
     }
     Ok((named, body))
 }

@@ -6,13 +6,15 @@
 //! against [a catalog](super::QueryRequest::catalog) that has no others.
 
 use tallyfold_ledger::{Ledger, Step};
-use tallyfold_model::{Result, Right, Rights};
+use tallyfold_model::{Catalog, Result, Right, Rights};
 use tallyfold_sql::{Planned, PlannedQuery, Statement};
 
-pub fn authorize(rights: &Rights, planned: &Planned) -> Result<()> {
+pub fn authorize(rights: &Rights, planned: &Planned, catalog: &Catalog) -> Result<()> {
     match planned {
         Planned::Query(query) | Planned::Explain(query, _) => authorize_query(rights, query),
-        Planned::Change(statement) => rights.require(right_for(statement)),
+        Planned::Change(statement) => {
+            rights_for(statement, catalog).into_iter().try_for_each(|it| rights.require(it))
+        }
     }
 }
 
@@ -30,6 +32,7 @@ pub fn authorize_step(rights: &Rights, step: &Step) -> Result<()> {
         Step::Unchanged { .. }
         | Step::SameNames { .. }
         | Step::SameDependencies(_)
+        | Step::Checked(_)
         | Step::NoLoss { .. } => Right::Read,
         Step::Insert { .. } | Step::Advance { .. } => Right::Write,
         Step::CreateTable(_)
@@ -62,12 +65,12 @@ pub fn check_renames(ledger: &Ledger, steps: &[Step]) -> Result<()> {
     Ok(())
 }
 
-fn right_for(statement: &Statement) -> Right {
-    match statement {
+fn rights_for(statement: &Statement, catalog: &Catalog) -> Vec<Right> {
+    vec![match statement {
         Statement::Query(_) | Statement::Explain { .. } => Right::Read,
         Statement::Several(right, _) => *right,
-        Statement::Insert(_) => Right::Write,
-        Statement::Delete(_) => Right::Remove,
+        Statement::Write(write) => return write.rights(&catalog.tables[&write.table].spec),
+        Statement::Truncate(_) => Right::Remove,
         Statement::CreateTable { .. }
         | Statement::UndropTable(_)
         | Statement::AlterTable { .. }
@@ -76,5 +79,5 @@ fn right_for(statement: &Statement) -> Right {
         | Statement::CreateView { .. }
         | Statement::DropView { .. }
         | Statement::CreatePlainView { .. } => Right::Admin,
-    }
+    }]
 }

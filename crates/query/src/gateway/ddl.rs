@@ -71,8 +71,8 @@ pub fn step_of(
         },
         Statement::Nothing
         | Statement::Several(..)
-        | Statement::Insert(_)
-        | Statement::Delete(_)
+        | Statement::Write(_)
+        | Statement::Truncate(_)
         | Statement::Query(_)
         | Statement::Explain { .. } => Ok(None),
     }

@@ -1,90 +1,141 @@
-//! `DELETE` and `TRUNCATE`. Each becomes a step of the client's transaction, or commits by itself.
+//! `TRUNCATE`, and the `DELETE`s that move no rows. Each becomes a step of the client's transaction, or
+//! commits by itself.
 //!
-//! A `DELETE` first counts its rows. Its step then removes the matching rows of the batches through
-//! the snapshot of that count, so it takes just those, and its predicate has been tried on all of them.
+//! Such a `DELETE` counts its rows. Its step then removes the matching rows of the batches through the
+//! snapshot of that count, so it takes just those, and its predicate has been tried on all of them.
 
 use std::sync::Arc;
 
 use arrow::{array::AsArray, datatypes::Int64Type};
 use futures::TryStreamExt;
-use tallyfold_ledger::{CountedRows, Step, Transaction};
-use tallyfold_model::{Code, Error, Result, Snapshot, Span, Table};
-use tallyfold_sql::{Delete, Fragment, Planned, PlannedQuery, Shape, Weight};
+use tallyfold_ledger::{CountedRows, Step};
+use tallyfold_model::{Catalog, Code, Error, Result, Snapshot, Span, Table, TableId};
+use tallyfold_sql::{Clock, Fragment, Planned, PlannedQuery, Shape, Verb, Weight, Write};
 
-use super::{Answer, QueryRequest, statement::Statement, validity::Footprint};
+use super::{Answer, Gateway, QueryRequest, Shared, statement::Statement, validity::Footprint};
 use crate::predicate::{mismatch, predicate_of};
 
-pub async fn run(statement: &Statement<'_>, Delete { table, count }: Delete) -> Result<Answer> {
-    let Statement { request, catalog, session, stats, .. } = statement;
-    let table = &catalog.tables[&table];
-    let name = table.spec.name.clone();
-    let earlier = request.transaction.clone().unwrap_or_default();
-    if request.as_of.is_some() {
-        return Err(Error::new(
-            Code::BadRequest,
-            "rows cannot be removed as_of an earlier snapshot",
-        ));
-    }
-    if earlier.has_inserted(table.id) {
-        let message = format!(
-            "a transaction cannot remove rows from {name:?} after it has inserted some; remove first"
-        );
-        return Err(Error::new(Code::Unsupported, message));
-    }
-    if count.is_some() && statement.committed_width(table) < table.spec.columns.len() {
-        let message =
-            format!("a transaction cannot DELETE from {name:?} after it has added a column");
-        return Err(Error::new(Code::Unsupported, message));
-    }
-    let tables = Vec::from_iter(count.is_some().then(|| table.clone()));
-    let newest = statement.newest();
-    let (uncommitted, counted) = match count {
-        Some(count) => {
-            let (rows, count) = count_rows(statement, table, &count, &earlier).await?;
-            let through = rows.as_ref().map_or(newest, |rows| rows.through);
-            (rows.map(Step::DeleteCounted), Some((count, through)))
-        }
-        None => {
-            let since = request.transaction.is_some().then_some(newest);
-            (Some(Step::Truncate { id: table.id, name, since }), None)
-        }
-    };
-    let (rows_affected, counted_through) = counted.unzip();
-    let snapshot = counted_through.unwrap_or(newest);
-    let answer = Answer::without_rows(snapshot, session.to_string(), stats.clone());
-    Ok(Answer { uncommitted, rows_affected, counted_through, tables, ..answer })
+/// A `DELETE` of more keys than this does not read them, and so conflicts with any `UPDATE` of its table.
+const MOST_KEYS_READ: u64 = 100_000;
+
+pub fn truncate(statement: &Statement<'_>, id: TableId) -> Result<Answer> {
+    require_present(statement.request)?;
+    let name = statement.catalog.tables[&id].spec.name.clone();
+    let since = statement.request.transaction.is_some().then(|| statement.newest());
+    Ok(Answer { uncommitted: Some(Step::Truncate { id, name, since }), ..statement.nothing() })
 }
 
-/// Plans and runs the query that counts a statement's rows, less those that its transaction has
-/// removed already. It names no rows if none can match.
+/// Carries out a `DELETE` that needs only a count. Any other write is left to the caller.
+pub async fn run_or_pass_on(statement: &Statement<'_>, write: Box<Write>) -> Result<Answer> {
+    let table = &statement.catalog.tables[&write.table];
+    if write.verb != Verb::Insert {
+        require_present(statement.request)?;
+    }
+    let answer = Answer { tables: vec![table.clone()], ..statement.nothing() };
+    let Some((rows, count)) = count_rows(statement, table, &write).await? else {
+        return Ok(Answer { write: Some(write), ..answer });
+    };
+    let snapshot = rows.as_ref().map_or(answer.snapshot, |rows| rows.through);
+    let (uncommitted, counted_through) = (rows.map(Step::DeleteCounted), Some(snapshot));
+    Ok(Answer { uncommitted, rows_affected: Some(count), counted_through, snapshot, ..answer })
+}
+
+impl Statement<'_> {
+    fn nothing(&self) -> Answer {
+        Answer::without_rows(self.newest(), self.session.to_string(), self.stats.clone())
+    }
+}
+
+fn require_present(request: &QueryRequest) -> Result<()> {
+    let refusal = || {
+        Error::new(Code::BadRequest, "rows cannot be changed or removed as_of an earlier snapshot")
+    };
+    request.as_of.is_none().then_some(()).ok_or_else(refusal)
+}
+
+/// Counts a statement's rows, less those that its transaction has removed already. It names no rows if
+/// none can match. `None` if the rows themselves are needed.
 async fn count_rows(
     statement: &Statement<'_>,
     table: &Arc<Table>,
-    count: &str,
-    transaction: &Transaction,
-) -> Result<(Option<CountedRows>, u64)> {
-    let Statement { gateway, catalog, .. } = statement;
-    let planned =
-        gateway.planner.sandboxed().plan(count, catalog, statement.clock(), false).await?;
-    let Planned::Query(query) = planned else { return Err(Error::met_a_bug()) };
-    let is_one_pass = query.is_at_last_stage();
-    let fragment = match &query.fragments[..] {
-        [] if is_one_pass => return Ok((None, 0)),
-        [fragment] if is_one_pass && is_plain_count(fragment, table) => fragment,
-        _ => {
-            let message = "the WHERE of a DELETE must depend on nothing but the row";
-            return Err(Error::new(Code::Unsupported, message));
-        }
-    };
-    if transaction.has_truncated(table.id) {
-        return Ok((None, 0));
+    write: &Write,
+) -> Result<Option<(Option<CountedRows>, u64)>> {
+    let Statement { gateway, catalog, request, .. } = statement;
+    let transaction = request.transaction.clone().unwrap_or_default();
+    let is_keyed = table.spec.primary_key.is_some();
+    let needs_rows = write.verb != Verb::Delete
+        || write.returning.is_some()
+        || transaction.has_inserted(table.id)
+        || is_keyed && transaction.deletions(table.id).next().is_some();
+    if needs_rows {
+        return Ok(None);
     }
-    let predicate = predicate_of(fragment, table)?;
-    let earlier = transaction.deletions(table.id).filter(|it| it.predicate.may_overlap(&predicate));
+    let Some(query) = gateway.plan_count(catalog, statement.clock(), write).await? else {
+        return Ok(None);
+    };
+    let (Some(fragment), false) = (query.fragments.first(), transaction.has_truncated(table.id))
+    else {
+        return Ok(Some((None, 0)));
+    };
+    let rows = counted_rows(fragment, table, Snapshot::EMPTY)?;
+    let earlier =
+        transaction.deletions(table.id).filter(|it| it.predicate.may_overlap(&rows.predicate));
     let counter = Counter { statement, query: &query, footprint: Footprint::of(table, fragment) };
     let (count, through) = counter.count_after(&Vec::from_iter(earlier)).await?;
+    Ok(match count {
+        0 if is_keyed => Some((None, 0)),
+        ..=MOST_KEYS_READ if is_keyed => None,
+        _ => Some((Some(CountedRows { through, ..rows }), count)),
+    })
+}
+
+fn counted_rows(fragment: &Fragment, table: &Table, through: Snapshot) -> Result<CountedRows> {
     let (id, name, are_all) = (table.id, table.spec.name.clone(), fragment.filter.is_empty());
-    Ok((Some(CountedRows { id, name, predicate, are_all, through }), count))
+    Ok(CountedRows { id, name, predicate: predicate_of(fragment, table)?, are_all, through })
+}
+
+impl Gateway {
+    /// The rows that a write has found at a snapshot, by its own `WHERE`, if the ledger can keep that.
+    pub async fn rows_by_where(
+        &self,
+        request: &QueryRequest,
+        write: &Write,
+        through: Snapshot,
+    ) -> Result<Option<CountedRows>> {
+        let catalog = request.catalog(self.0.ledger.catalog())?;
+        let Some(table) = catalog.tables.get(&write.table) else { return Ok(None) };
+        let clock =
+            Clock::new(request.now_micros(self.0.tree.host.wall_clock_micros()), request.zone);
+        let query = self.0.plan_count(&catalog, clock, write).await?;
+        let fragment = query.as_ref().and_then(|it| it.fragments.first());
+        fragment.map(|it| counted_rows(it, table, through)).transpose()
+    }
+}
+
+impl Shared {
+    /// The query that counts a write's rows, if its `WHERE` can be a predicate in the ledger. That reads only
+    /// committed columns. It is true of all versions of a key or of none, so it reads only the key, if there is one.
+    async fn plan_count(
+        &self,
+        catalog: &Arc<Catalog>,
+        clock: Clock,
+        write: &Write,
+    ) -> Result<Option<PlannedQuery>> {
+        let table = &catalog.tables[&write.table];
+        let (key, width) = (&table.spec.primary_key, self.committed_width(table));
+        let may_read =
+            |at: &usize| *at < width && key.as_ref().is_none_or(|it| it.columns.contains(at));
+        let Some(count) =
+            write.count.as_ref().filter(|_| write.tested_columns.iter().all(may_read))
+        else {
+            return Ok(None);
+        };
+        let planned = self.planner.sandboxed().plan(count, catalog, clock, false).await?;
+        let Planned::Query(query) = planned else { return Err(Error::met_a_bug()) };
+        let is_one_pass = query.is_at_last_stage() && query.fragments.len() <= 1;
+        Ok((is_one_pass && query.fragments.iter().all(|it| is_plain_count(it, table)))
+            .then_some(query))
+    }
 }
 
 /// Counts the rows that match one `WHERE`.

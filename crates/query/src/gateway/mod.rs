@@ -13,6 +13,7 @@ mod gathering;
 mod joins;
 mod lookups;
 mod names;
+mod overlay;
 mod own_writes;
 mod planner;
 mod request;
@@ -37,6 +38,7 @@ use tallyfold_sql::Planner;
 use tokio::sync::{oneshot, watch};
 
 pub use self::access::{authorize_step, check_renames};
+pub use self::overlay::Overlay;
 pub use self::own_writes::OwnRows;
 pub use self::request::{Answer, BegunRead, Missing, OnUnreachable, QueryRequest, Stats};
 pub use self::results::{CachedRows, EncodedRows};

@@ -4,17 +4,26 @@
 //! planned a second time, under a catalog that has the [`Uncommitted`] changes. There the table is a
 //! union of its committed rows, with NULL in the columns that the transaction has added, and of the
 //! transaction's own rows, which the gateway has at hand. Only the first part reaches the workers.
+//! What the transaction has removed or replaced is left out there by an [`Overlay`](super::Overlay).
 
 use std::{collections::BTreeSet, fmt, sync::Arc};
 
-use arrow::array::RecordBatch;
-use futures::future::BoxFuture;
-use tallyfold_ledger::Transaction;
-use tallyfold_model::{Catalog, Code, Error, Result, Span, Table, Uncommitted};
-use tallyfold_sql::{PlannedQuery, encode_rows};
+use arrow::{
+    array::{AsArray, RecordBatch},
+    datatypes::Int64Type,
+};
+use futures::{
+    TryStreamExt,
+    future::{BoxFuture, try_join},
+};
+use tallyfold_ledger::{CountedRows, Transaction, conflict};
+use tallyfold_model::{
+    Catalog, Code, Error, Result, Snapshot, Span, Table, TableId, TimeSpan, Uncommitted,
+};
+use tallyfold_sql::{PlannedQuery, RowSet, encode_rows, quoted_name};
 
-use super::{statement::Statement, validity::Footprint};
-use crate::region::Region;
+use super::{Gateway, Overlay, QueryRequest, Shared, statement::Statement, validity::Footprint};
+use crate::{region::Region, stream::Rows};
 
 /// The rows that a transaction has inserted. Whoever saves batches knows where they are.
 pub trait OwnRows: Send + Sync {
@@ -28,14 +37,99 @@ impl fmt::Debug for dyn OwnRows {
     }
 }
 
-impl Statement<'_> {
+impl Shared {
     /// How many of a table's columns the workers know of, or will if it is new.
     pub(super) fn committed_width(&self, table: &Table) -> usize {
-        let committed = self.gateway.ledger.catalog();
+        let committed = self.ledger.catalog();
         committed.tables.get(&table.id).map_or(table, Arc::as_ref).spec.columns.len()
     }
+}
 
-    /// Whether a transaction has removed all of a table's committed rows. It cannot read some of them.
+impl Gateway {
+    /// How many of the columns of a table, as a transaction sees it, are committed.
+    pub fn committed_width(&self, table: &Table) -> usize {
+        self.0.committed_width(table).min(table.spec.columns.len())
+    }
+
+    /// A table that a transaction writes to, without that transaction's changes.
+    pub fn committed_table(&self, id: TableId) -> Result<Arc<Table>> {
+        let table = self.0.ledger.catalog().tables.get(&id).cloned();
+        table.ok_or_else(|| conflict("purged a table that this one writes to".into()))
+    }
+
+    /// Whether a table's rows at some times are sure to be the same at two snapshots.
+    pub fn has_same_rows(&self, table: &Arc<Table>, times: TimeSpan, span: Span) -> bool {
+        let region = Region { times: (times != TimeSpan::ALL).then_some(times), ..Region::ALL };
+        let rows = Footprint { table: table.clone(), region };
+        self.0.is_unchanged(&rows, span.after, span.through).unwrap_or(false)
+    }
+
+    /// How many rows an overlay leaves of a [committed table](Self::committed_table) at a snapshot, whatever the caller's rights.
+    pub async fn count(
+        &self,
+        request: &QueryRequest,
+        table: &Table,
+        overlay: Overlay,
+        at: Snapshot,
+    ) -> Result<u64> {
+        let rows = self.committed(request, table, overlay, at, "count(*)").await?;
+        let rows: Vec<_> = rows.try_collect().await?;
+        Ok(
+            rows.iter()
+                .flat_map(|it| it.column(0).as_primitive::<Int64Type>().values())
+                .sum::<i64>() as u64,
+        )
+    }
+
+    /// Those rows themselves, with all the committed columns.
+    pub async fn rows(
+        &self,
+        request: &QueryRequest,
+        table: &Table,
+        overlay: Overlay,
+        at: Snapshot,
+    ) -> Result<Rows> {
+        self.committed(request, table, overlay, at, "*").await
+    }
+
+    /// Boxed, since a statement that reads its own writes calls it.
+    fn committed<'a>(
+        &'a self,
+        request: &QueryRequest,
+        table: &'a Table,
+        overlay: Overlay,
+        at: Snapshot,
+        items: &str,
+    ) -> BoxFuture<'a, Result<Rows>> {
+        let name = &table.spec.name;
+        let request = QueryRequest {
+            pinned: Some(at),
+            overlay,
+            on_unreachable: request.on_unreachable.never_partial(),
+            timeout: request.timeout,
+            token: request.token,
+            is_looping: true,
+            ..QueryRequest::new(format!("SELECT {items} FROM {}", quoted_name(name)))
+        };
+        let is_same =
+            move |it: &Arc<Table>| it.id == table.id && it.spec.columns == table.spec.columns;
+        Box::pin(async move {
+            match self.ask(request).await {
+                Ok(answer) if answer.tables.iter().all(is_same) => Ok(answer.rows),
+                Ok(_) | Err(Error { code: Code::UnknownTable, .. }) => {
+                    Err(conflict(format!("dropped or altered {name:?}")))
+                }
+                Err(Error { code: Code::Expired, .. }) => {
+                    Err(conflict(format!("erased rows of {name:?}")))
+                }
+                Err(error) => Err(error),
+            }
+        })
+    }
+}
+
+impl Statement<'_> {
+    /// Whether a transaction has removed all of a table's committed rows.
     fn has_emptied(&self, transaction: &Transaction, table: &Arc<Table>) -> Result<bool> {
         if transaction.has_truncated(table.id) {
             return Ok(true);
@@ -49,40 +143,68 @@ impl Statement<'_> {
                 false => Ok(true),
             };
         }
-        if transaction.deletions(table.id).next().is_some() {
-            let name = &table.spec.name;
-            let message =
-                format!("a transaction cannot read {name:?} after a DELETE; commit first");
-            return Err(Error::new(Code::Unsupported, message));
-        }
         Ok(false)
+    }
+
+    /// Leaves out the committed rows that the transaction's deletions will take. A query cannot tell which
+    /// batch a row is from, so this fails if a later batch has rows that match, which will stay.
+    async fn hide_deleted(&mut self, transaction: &Transaction, table: &Arc<Table>) -> Result<()> {
+        let (gateway, request) = (Gateway(self.gateway.clone()), self.request);
+        let newest = request.pinned.unwrap_or_else(|| self.newest());
+        for CountedRows { predicate, through, .. } in transaction.deletions(table.id) {
+            self.overlay.hide(&self.gateway.planner, table, predicate)?;
+            let span = Span { after: *through, through: newest };
+            let times = predicate.zone_map.times.unwrap_or(TimeSpan::ALL);
+            if Transaction::is_pending(table.id) || gateway.has_same_rows(table, times, span) {
+                continue;
+            }
+            let committed = gateway.committed_table(table.id)?;
+            let matching = Overlay::default().matching(&gateway, &committed, predicate)?;
+            let count = |at| gateway.count(request, &committed, matching.clone(), at);
+            let (then, now) = try_join(count(*through), count(newest)).await?;
+            if then != now || self.gateway.ledger.has_retracted(table.id, times, span)? {
+                return Err(
+                    Footprint { table: table.clone(), region: Region::ALL }.changed_meanwhile()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// The catalog under which a query must be planned again, if it reads a table that its
     /// transaction has given rows or columns, or has truncated.
     pub(super) async fn catalog_with_own_writes(
-        &self,
+        &mut self,
         query: &PlannedQuery,
     ) -> Result<Option<Arc<Catalog>>> {
-        let (Some(transaction), Some(own_rows)) =
-            (&self.request.transaction, &self.request.own_rows)
-        else {
+        let request = self.request;
+        let (Some(transaction), Some(own_rows)) = (&request.transaction, &request.own_rows) else {
             return Ok(None);
         };
+        self.fixed = Some(self.newest());
         let first_tables = query.fragments.iter().map(|fragment| fragment.table);
         let mut catalog = None;
         let unwritten = Transaction::default();
         for id in BTreeSet::from_iter(first_tables.chain(query.later_tables().iter().copied())) {
-            let table = &self.catalog.tables[&id];
+            let table = &self.catalog.tables[&id].clone();
             // A look back shows that snapshot's rows, with NULL in the columns that were added since.
-            let transaction = if self.request.as_of.is_some() { &unwritten } else { transaction };
+            let transaction = if request.as_of.is_some() { &unwritten } else { transaction };
             let is_truncated = self.has_emptied(transaction, table)?;
-            let committed_width = (!is_truncated).then(|| self.committed_width(table));
+            if !is_truncated {
+                self.hide_deleted(transaction, table).await?;
+            }
+            let committed_width = (!is_truncated).then(|| self.gateway.committed_width(table));
             if transaction.has_inserted(id) || committed_width < Some(table.spec.columns.len()) {
-                let rows = encode_rows(&match transaction.has_inserted(id) {
+                let rows = match transaction.has_inserted(id) {
                     true => own_rows.of(table).await?,
                     false => RecordBatch::new_empty(table.spec.arrow_schema()),
-                })?;
+                };
+                if let Some(key) = table.spec.primary_key.as_ref().filter(|_| rows.num_rows() > 0) {
+                    let keys =
+                        Vec::from_iter(key.columns.iter().map(|&at| rows.column(at).clone()));
+                    self.overlay.hide_keys(table, &key.columns, RowSet::new(&keys)?)?;
+                }
+                let rows = encode_rows(&rows)?;
                 let catalog = catalog.get_or_insert_with(|| Catalog::clone(&self.catalog));
                 catalog.uncommitted.insert(id, Arc::new(Uncommitted { committed_width, rows }));
             }

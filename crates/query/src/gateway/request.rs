@@ -16,10 +16,10 @@ use tallyfold_model::{
     Catalog, Code, Error, PartitionId, Result, Right, Rights, Snapshot, Table, ZoneMap,
     time::SessionZone,
 };
-use tallyfold_sql::{Caveat, Insert, NamesRead, OutputColumn};
+use tallyfold_sql::{Caveat, NamesRead, OutputColumn, Write};
 use tokio::time::Instant;
 
-use super::{CachedRows, OwnRows};
+use super::{CachedRows, Overlay, OwnRows};
 use crate::{Edge, QueryId};
 
 /// Longer than anyone waits, and short enough to add to the clock.
@@ -62,6 +62,8 @@ pub struct QueryRequest {
     pub is_read_only: bool,
     /// The rows that this transaction has inserted, once it has changed anything.
     pub own_rows: Option<Arc<dyn OwnRows>>,
+    /// Empty, unless it is one of the queries that a write makes.
+    pub overlay: Overlay,
 }
 
 impl QueryRequest {
@@ -77,7 +79,7 @@ impl QueryRequest {
             Some(transaction) => transaction.applied_to(committed)?,
             None => committed,
         };
-        Ok(self.rights.visible(catalog))
+        Ok(self.overlay.catalog(self.rights.visible(catalog)))
     }
 
     /// What `now()` stands for, if this is the time.
@@ -104,7 +106,10 @@ impl QueryRequest {
     pub(crate) fn may_cache(&self) -> bool {
         // Caches go by a table's id, and a pending id means another table in each transaction.
         let has_written = self.transaction.as_ref().is_some_and(|it| !it.steps().is_empty());
-        self.cache && self.as_of.or(self.pinned).is_none() && !has_written
+        self.cache
+            && self.as_of.or(self.pinned).is_none()
+            && !has_written
+            && self.overlay.is_empty()
     }
 
     /// What it is told once its time is up.
@@ -131,6 +136,7 @@ impl QueryRequest {
             begun_reads: None,
             is_read_only: false,
             own_rows: None,
+            overlay: Overlay::default(),
         }
     }
 }
@@ -193,12 +199,12 @@ pub struct Answer {
     pub uncommitted: Option<Step>,
     /// What must still hold when that is committed.
     pub dependencies: Dependencies,
-    /// An `INSERT` into the only one of `tables`. The caller must carry it out, since a gateway's
+    /// A write to the only one of `tables`. The caller must carry it out, since a gateway's
     /// side of a query does not know how batches are saved.
-    pub insert: Option<Insert>,
+    pub write: Option<Box<Write>>,
     /// The statements that it stands for, if it stands for several. The caller must run them in one transaction.
     pub parts: Vec<String>,
-    /// How many rows the statement has added or removed, if it is of such a kind.
+    /// How many rows the statement has added, changed or removed, if it is of such a kind.
     pub rows_affected: Option<u64>,
     /// The snapshot at which a `DELETE` has counted its rows. Later batches keep theirs.
     pub counted_through: Option<Snapshot>,
@@ -223,7 +229,7 @@ impl Answer {
             stats,
             uncommitted: None,
             dependencies: Dependencies::default(),
-            insert: None,
+            write: None,
             parts: Vec::new(),
             rows_affected: None,
             counted_through: None,

@@ -14,7 +14,7 @@ use tallyfold_sql::{
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    Answer, Missing, OnUnreachable, QueryRequest, Shared, Stats,
+    Answer, Missing, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     admitter::Admitter,
     joins::{holding, join_statistics, small_side},
     session::Session,
@@ -34,6 +34,7 @@ pub struct Run<'a> {
     /// Until a fragment has been read, the cache may move it on to a newer one.
     pub snapshot: Snapshot,
     pub may_cache: bool,
+    pub overlay: Overlay,
     pub sees_all_tables: bool,
     pub on_unreachable: OnUnreachable,
     pub deadline: Instant,
@@ -74,6 +75,7 @@ impl<'a> Run<'a> {
             catalog,
             snapshot,
             may_cache: request.may_cache(),
+            overlay: Overlay::default(),
             sees_all_tables: request.rights.scope().is_none(),
             on_unreachable: request.on_unreachable,
             deadline,
@@ -121,7 +123,7 @@ impl<'a> Run<'a> {
             stats: self.stats,
             uncommitted: None,
             dependencies: Default::default(),
-            insert: None,
+            write: None,
             parts: Vec::new(),
             rows_affected: None,
             counted_through: None,
@@ -196,10 +198,11 @@ impl<'a> Run<'a> {
     }
 
     pub async fn finish(&mut self, query: &PlannedQuery) -> Result<Rows> {
-        let weight = Weight::of(&query.fragments);
+        let fragments = self.overlay.fragments(&query.fragments);
+        let weight = Weight::of(fragments.iter());
         let _reserved = self.gateway.planner.sandboxed().reserve(weight).await?;
         let mut inputs = Vec::new();
-        for fragment in &query.fragments {
+        for fragment in fragments.iter() {
             // A stream would meet a row with several matches only when it is too late for another plan.
             if matches!(fragment.shape, Shape::Stream(_)) && may_match_several(fragment) {
                 let count = Fragment::count(fragment.table, fragment.filter.clone());

@@ -12,7 +12,7 @@ use tallyfold_sql::{Clock, LONG_TEXT_BYTES, Planned, PlannedQuery};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    Answer, BegunRead, Gateway, OnUnreachable, QueryRequest, Shared, Stats,
+    Answer, BegunRead, Gateway, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     access::{authorize, authorize_query, check_renames},
     admitter::Admitter,
     names::{check_bindings, check_names, plan_again},
@@ -72,6 +72,10 @@ pub struct Statement<'a> {
     /// The oldest snapshot that it may be answered at. The catalog is that of this snapshot.
     pub required: Snapshot,
     pub now_micros: i64,
+    /// Its request's, with what its transaction has removed or replaced.
+    pub overlay: Overlay,
+    /// The only snapshot at which that is known to be right, if there is any such.
+    pub fixed: Option<Snapshot>,
     place: StatementPlace,
 }
 
@@ -124,6 +128,8 @@ impl<'a> Statement<'a> {
             deadline,
             catalog,
             committed,
+            overlay: request.overlay.clone(),
+            fixed: None,
             place: Arc::new(place.into()),
         })
     }
@@ -137,13 +143,12 @@ impl<'a> Statement<'a> {
             None => {
                 let mut planned = self.plan().await?;
                 if let Planned::Query(query) | Planned::Explain(query, _) = &planned {
-                    let reading = timeout_at(self.deadline, async {
+                    let (deadline, late) = (self.deadline, self.request.too_late());
+                    let reading = timeout_at(deadline, async {
                         check_bindings(self.request, &self.committed, query).await?;
                         self.catalog_with_own_writes(query).await
                     });
-                    if let Some(catalog) =
-                        Box::pin(reading).await.map_err(|_| self.request.too_late())??
-                    {
+                    if let Some(catalog) = Box::pin(reading).await.map_err(|_| late)?? {
                         self.catalog = catalog;
                         planned = self.plan().await?;
                     }
@@ -156,6 +161,9 @@ impl<'a> Statement<'a> {
     /// The newest snapshot that this gateway has, or the required one if the statement's names may
     /// mean something else by now. To plan again instead could go on for ever.
     pub fn newest(&self) -> Snapshot {
+        if let Some(fixed) = self.fixed {
+            return fixed;
+        }
         let newest = self.gateway.ledger.applied().max(self.required);
         if self.gateway.has_no_ddl_after(self.catalog.last_ddl) { newest } else { self.required }
     }
@@ -175,7 +183,7 @@ impl<'a> Statement<'a> {
         if matches!(planned, Planned::Change(_)) {
             self.request.require_writable()?;
         }
-        authorize(&self.request.rights, &planned)?;
+        authorize(&self.request.rights, &planned, &self.catalog)?;
         if let Planned::Query(query) = &planned {
             self.keep_plan_of_lookup(query);
         }
@@ -190,18 +198,18 @@ impl<'a> Statement<'a> {
                 let run = self.start(&query)?;
                 Box::pin(run.explain(&query, &explanation, self.request, session)).await?
             }
-            Planned::Change(tallyfold_sql::Statement::Insert(insert)) => Answer {
-                tables: vec![self.catalog.tables[&insert.table].clone()],
-                insert: Some(insert),
-                ..Answer::without_rows(self.newest(), session.to_string(), self.stats.clone())
-            },
+            Planned::Change(tallyfold_sql::Statement::Truncate(id)) => {
+                super::delete::truncate(&self, id)?
+            }
             Planned::Change(tallyfold_sql::Statement::Several(_, parts)) => Answer {
                 parts,
                 ..Answer::without_rows(self.newest(), session.to_string(), self.stats.clone())
             },
-            Planned::Change(tallyfold_sql::Statement::Delete(delete)) => {
-                let deleting =
-                    timeout_at(self.deadline, Box::pin(super::delete::run(&self, delete)));
+            Planned::Change(tallyfold_sql::Statement::Write(write)) => {
+                let deleting = timeout_at(
+                    self.deadline,
+                    Box::pin(super::delete::run_or_pass_on(&self, write)),
+                );
                 deleting.await.map_err(|_| self.request.too_late())??
             }
             Planned::Change(change) => {
@@ -259,7 +267,16 @@ impl<'a> Statement<'a> {
         let catalog = self.catalog.clone();
         let stats = self.stats.clone();
         let admitter = Admitter::new(self.gateway, self.request, self.place.clone());
-        Run::new(self.gateway, self.request, catalog, self.newest(), self.deadline, stats, admitter)
+        let run = Run::new(
+            self.gateway,
+            self.request,
+            catalog,
+            self.newest(),
+            self.deadline,
+            stats,
+            admitter,
+        )?;
+        Ok(Run { overlay: self.overlay.clone(), ..run })
     }
 
     async fn take_place(&mut self) -> Result<()> {

@@ -27,7 +27,8 @@ impl Footprint {
     /// The failure of a transaction that can go on only while these rows stay the same.
     pub fn changed_meanwhile(&self) -> Error {
         let name = &self.table.spec.name;
-        let message = format!("others have changed {name:?} since this transaction's DELETE");
+        let message =
+            format!("others have changed {name:?} since this transaction removed or updated rows");
         Error::new(Code::SerializationFailure, message)
     }
 }

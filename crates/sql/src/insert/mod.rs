@@ -1,44 +1,41 @@
-//! `INSERT`: which columns it fills, and where its rows come from.
+//! The values that a statement gives to columns: where they come from, and how they take those columns' types.
 
 mod constants;
 mod uncommitted;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use arrow::{
     array::{ArrayRef, RecordBatch},
-    datatypes::{DataType, Field, Schema},
+    datatypes::DataType,
 };
 use bytes::Bytes;
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{self, Expr, SetExpr, TableObject},
+    sql::sqlparser::ast::{self, Expr, SetExpr},
 };
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{
-    Catalog, Code, Column, ColumnType, Error, Table, TableId, time::SessionZone,
-};
+use tallyfold_model::{Catalog, Code, Column, ColumnType, Error, Table, time::SessionZone};
 
 pub use self::uncommitted::encode_rows;
 pub(crate) use self::uncommitted::with_uncommitted;
 use crate::{
-    Clock, OutputColumn, Planner, Statement,
-    ddl::{column_position, relation_name},
-    error::{bad_sql, carry, unsupported},
+    Clock, OutputColumn, Planner,
+    ddl::column_position,
+    error::{bad_sql, carry},
     error_of,
     sandboxed::{read_batch, write_batch},
     scalar,
     syntax::{self, parts_of},
     type_name,
     types::holds,
+    write::named_rows,
 };
 
-/// A planned `INSERT`.
+/// Rows of values for some of a table's columns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Insert {
-    /// The table.
-    pub table: TableId,
-    /// The columns that it gives values for, in the order of those values.
+pub struct Values {
+    /// The columns, in the order of the values. A query may give more values, which stay as they are.
     columns: Vec<Column>,
     source: Source,
 }
@@ -51,15 +48,41 @@ enum Source {
     Query(String, Vec<String>),
 }
 
-/// Where the rows of an `INSERT` come from.
+/// Where some [`Values`] come from.
 pub enum InsertSource<'a> {
     /// They were written in the statement, and have the names and types of their columns.
     Constants(RecordBatch),
-    /// This query gives them. They must go through [`Insert::assign`].
+    /// This query gives them. They must go through [`Values::assign`].
     Query(&'a str),
 }
 
-impl Insert {
+impl Values {
+    /// Those of a query whose columns, as `given`, have been checked for their number.
+    pub(crate) fn of_query(
+        planner: &Planner,
+        select: String,
+        mut given: Vec<OutputColumn>,
+        columns: Vec<Column>,
+        catalog: &Catalog,
+        clock: Clock,
+    ) -> Result<Self> {
+        for (given, column) in given.iter().zip(&columns) {
+            check_assignable(&given.data_type, column)?;
+        }
+        let converted = with_typed_conversions(&select, &given, &columns, clock.zone);
+        if let Some(converted) = &converted {
+            given = planner.select(syntax::parse_query(converted)?, catalog, clock)?.columns;
+        }
+        let types = given.iter().map(OutputColumn::type_name).collect();
+        Ok(Self { columns, source: Source::Query(converted.unwrap_or(select), types) })
+    }
+
+    /// Those of a query that gives these very columns.
+    pub(crate) fn of_own_columns(select: String, columns: Vec<Column>) -> Self {
+        let types = columns.iter().map(|it| type_name(&it.column_type.arrow())).collect();
+        Self { columns, source: Source::Query(select, types) }
+    }
+
     /// Where its rows come from.
     pub fn source(&self) -> tallyfold_model::Result<InsertSource<'_>> {
         Ok(match &self.source {
@@ -70,6 +93,10 @@ impl Insert {
 
     /// Gives some rows of its query the names and types of their columns.
     pub fn assign(&self, rows: &RecordBatch) -> tallyfold_model::Result<RecordBatch> {
+        named(&self.columns, self.converted(rows)?)
+    }
+
+    pub(crate) fn converted(&self, rows: &RecordBatch) -> tallyfold_model::Result<Vec<ArrayRef>> {
         // The query was planned anew, and its conversions hold only for the types that it had before.
         let types = rows.columns().iter().map(|values| type_name(values.data_type()));
         if matches!(&self.source, Source::Query(_, checked) if !types.eq(checked.iter().cloned())) {
@@ -81,17 +108,31 @@ impl Insert {
             converted.map_err(|error| error_of(error).at(format_args!("column {:?}", column.name)))
         };
         let arrays = rows.columns().iter().zip(&self.columns).map(convert);
-        named(&self.columns, arrays.collect::<Result<_, _>>()?).map_err(error_of)
+        arrays.chain(rows.columns()[self.columns.len()..].iter().cloned().map(Ok)).collect()
     }
 }
 
+/// The positions of the columns that an `INSERT` fills, and its values for them.
 pub(crate) fn plan(
     planner: &Planner,
     insert: ast::Insert,
+    table: &Table,
     catalog: &Catalog,
     clock: Clock,
-) -> Result<Statement> {
-    let (table, mut columns, mut query) = parts(insert, catalog)?;
+) -> Result<(Vec<usize>, Values)> {
+    let (columns, query) = parts(insert, table)?;
+    let values = plan_values(planner, columns, query, catalog, clock)?;
+    let positions = values.columns.iter().map(|it| column_position(&table.spec, &it.name));
+    Ok((positions.collect::<Result<_>>()?, values))
+}
+
+fn plan_values(
+    planner: &Planner,
+    mut columns: Targets,
+    mut query: Box<ast::Query>,
+    catalog: &Catalog,
+    clock: Clock,
+) -> Result<Values> {
     if let Some(mut rows) = plain_values(&mut query) {
         let width = rows[0].len();
         if rows.iter().any(|row| row.len() != width) {
@@ -101,34 +142,21 @@ pub(crate) fn plan(
         let cells = rows.iter_mut().flat_map(|row| row.iter_mut());
         cells.filter(|cell| is_default(cell)).for_each(|it| *it = Expr::value(ast::Value::Null));
         if let Some(arrays) = constants::evaluate(&rows, &columns.list, clock.zone)? {
-            let rows = write_batch(&named(&columns.list, arrays)?).map_err(carry)?;
-            let source = Source::Constants(rows.into());
-            return Ok(Statement::Insert(Insert {
-                table: table.id,
-                columns: columns.list,
-                source,
-            }));
+            let rows =
+                named(&columns.list, arrays).and_then(|it| write_batch(&it)).map_err(carry)?;
+            return Ok(Values { columns: columns.list, source: Source::Constants(rows.into()) });
         }
         cast_cells(rows, &columns.list)?;
     }
 
     let select = syntax::sql_of(&query);
-    let mut given = planner.select(query, catalog, clock)?.columns;
+    let given = planner.select(query, catalog, clock)?.columns;
     columns.fit(given.len())?;
-    for (given, column) in given.iter().zip(&columns.list) {
-        check_assignable(&given.data_type, column)?;
-    }
-    let converted = with_typed_conversions(&select, &given, &columns.list, clock.zone);
-    if let Some(converted) = &converted {
-        given = planner.select(syntax::parse_query(converted)?, catalog, clock)?.columns;
-    }
-    let types = given.iter().map(OutputColumn::type_name).collect();
-    let source = Source::Query(converted.unwrap_or(select), types);
-    Ok(Statement::Insert(Insert { table: table.id, columns: columns.list, source }))
+    Values::of_query(planner, select, given, columns.list, catalog, clock)
 }
 
 /// Has the query make the conversions that depend on what only typing knows: whether a double stands for a
-/// numeric, and whether a time has an offset. [`Insert::assign`] makes the others, and names a bad column.
+/// numeric, and whether a time has an offset. [`Values::assign`] makes the others, and names a bad column.
 fn with_typed_conversions(
     select: &str,
     given: &[OutputColumn],
@@ -149,7 +177,8 @@ fn with_typed_conversions(
         (_, DataType::Date32) if zone != SessionZone::UTC => format!("{name}::date"),
         _ => name.clone(),
     };
-    let values = Vec::from_iter(names.iter().zip(given).zip(columns).map(value));
+    let values = names.iter().zip(given).zip(columns).map(value);
+    let values = Vec::from_iter(values.chain(names[columns.len()..].iter().cloned()));
     let (values, names) = (values.join(", "), names.join(", "));
     (values != names).then(|| format!("SELECT {values} FROM ({select}) AS given ({names})"))
 }
@@ -157,9 +186,9 @@ fn with_typed_conversions(
 /// The query of an `INSERT`, in which each parameter that is a whole value is cast to its column's type.
 pub(crate) fn query_with_typed_parameters(
     insert: ast::Insert,
-    catalog: &Catalog,
+    table: &Table,
 ) -> Result<Box<ast::Query>> {
-    let (_, columns, mut query) = parts(insert, catalog)?;
+    let (columns, mut query) = parts(insert, table)?;
     let rows = match &mut *query.body {
         SetExpr::Values(values) => {
             values.rows.iter_mut().map(|row| row.iter_mut().map(Some).collect()).collect()
@@ -175,23 +204,36 @@ pub(crate) fn query_with_typed_parameters(
     };
     for row in rows {
         for (cell, column) in row.into_iter().map_while(|cell| cell).zip(&columns.list) {
-            if matches!(cell, Expr::Value(it) if matches!(it.value, ast::Value::Placeholder(_))) {
-                cast(cell, &sql_type(column.column_type)?);
-            }
+            type_parameter(cell, column)?;
         }
     }
     Ok(query)
 }
 
+/// Casts a value to its column's type, if it is a parameter.
+pub(crate) fn type_parameter(value: &mut Expr, column: &Column) -> Result<()> {
+    if matches!(value, Expr::Value(it) if matches!(it.value, ast::Value::Placeholder(_))) {
+        cast(value, &sql_type(column.column_type)?);
+    }
+    Ok(())
+}
+
 /// The columns that an `INSERT` fills.
-struct Targets {
-    list: Vec<Column>,
+pub(crate) struct Targets {
+    pub list: Vec<Column>,
     are_listed: bool,
 }
 
 impl Targets {
+    pub fn of(table: &Table, names: &[String]) -> Result<Self> {
+        Ok(Self {
+            list: listed_columns(table, names).map_err(carry)?,
+            are_listed: !names.is_empty(),
+        })
+    }
+
     /// Without a list, the values fill the table's first columns.
-    fn fit(&mut self, values: usize) -> Result<()> {
+    pub fn fit(&mut self, values: usize) -> Result<()> {
         if values > self.list.len() {
             return Err(bad_sql("\"INSERT\" has more values than columns"));
         }
@@ -203,45 +245,10 @@ impl Targets {
     }
 }
 
-fn parts(
-    mut insert: ast::Insert,
-    catalog: &Catalog,
-) -> Result<(&Arc<Table>, Targets, Box<ast::Query>)> {
-    if insert.on.is_some() {
-        return Err(unsupported("there is no \"CONFLICT\" to handle, since a table has no keys"));
-    }
-    if insert.returning.is_some() {
-        return Err(unsupported("\"RETURNING\" is not supported; no column has a default"));
-    }
-    let source = insert.source.take();
-    let names = std::mem::take(&mut insert.columns);
-    insert.table_alias = None;
-    let name = match &insert.table {
-        TableObject::TableName(name)
-            if insert.to_string() == format!("INSERT INTO {name} DEFAULT VALUES") =>
-        {
-            relation_name(name)?
-        }
-        _ => {
-            return Err(unsupported("write INSERT INTO table [(columns)], then VALUES or a query"));
-        }
-    };
-    let table = table_to_write(catalog, &name).map_err(carry)?;
-    let names = Vec::from_iter(names.iter().map(|name| parts_of(name).join(".")));
-    let list = listed_columns(table, &names).map_err(carry)?;
-    let query = source.map_or_else(|| syntax::parse_query("VALUES (NULL)"), Ok)?;
-    Ok((table, Targets { list, are_listed: !names.is_empty() }, query))
-}
-
-/// The table with this name, or an error that says why rows cannot be added to it.
-pub fn table_to_write<'a>(
-    catalog: &'a Catalog,
-    name: &str,
-) -> tallyfold_model::Result<&'a Arc<Table>> {
-    catalog.table(name).map_err(|unknown| match catalog.has_name(name) {
-        true => Error::new(Code::Unsupported, format!("{name:?} is a view; write to its table")),
-        false => unknown,
-    })
+fn parts(insert: ast::Insert, table: &Table) -> Result<(Targets, Box<ast::Query>)> {
+    let names = Vec::from_iter(insert.columns.iter().map(|name| parts_of(name).join(".")));
+    let query = insert.source.map_or_else(|| syntax::parse_query("VALUES (NULL)"), Ok)?;
+    Ok((Targets::of(table, &names)?, query))
 }
 
 /// The columns that an `INSERT` or a `COPY` lists, or all of them if it lists none.
@@ -259,10 +266,8 @@ pub fn listed_columns(table: &Table, names: &[String]) -> tallyfold_model::Resul
 
 /// The rows of a query that is `VALUES` and nothing else.
 fn plain_values(query: &mut ast::Query) -> Option<Vec<&mut Vec<Expr>>> {
-    let is_plain = query.with.is_none()
-        && query.order_by.is_none()
-        && query.limit_clause.is_none()
-        && query.fetch.is_none();
+    let is_plain =
+        query.order_by.is_none() && query.limit_clause.is_none() && query.fetch.is_none();
     match &mut *query.body {
         SetExpr::Values(values) if is_plain && !values.rows.is_empty() => {
             Some(values.rows.iter_mut().map(|row| &mut **row).collect())
@@ -271,7 +276,7 @@ fn plain_values(query: &mut ast::Query) -> Option<Vec<&mut Vec<Expr>>> {
     }
 }
 
-fn is_default(cell: &Expr) -> bool {
+pub(crate) fn is_default(cell: &Expr) -> bool {
     matches!(cell, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }
 
@@ -322,8 +327,6 @@ fn converted(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     Ok(if values.data_type() == to { values.clone() } else { scalar::convert(values, to)? })
 }
 
-fn named(columns: &[Column], arrays: Vec<ArrayRef>) -> Result<RecordBatch> {
-    let field = |column: &Column| Field::new(&column.name, column.column_type.arrow(), true);
-    let schema = Schema::new(Vec::from_iter(columns.iter().map(field)));
-    Ok(RecordBatch::try_new(schema.into(), arrays)?)
+fn named(columns: &[Column], arrays: Vec<ArrayRef>) -> tallyfold_model::Result<RecordBatch> {
+    named_rows(columns.iter().map(|it| it.name.clone()), arrays)
 }

@@ -181,7 +181,7 @@ pub(super) struct PlanMetadata {
 }
 
 /// The names that a query has looked up in its catalog.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NamesRead {
     /// Of tables and views.
     pub relations: BTreeSet<String>,

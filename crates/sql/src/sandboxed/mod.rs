@@ -257,6 +257,10 @@ impl Sandboxed {
             return known.clone();
         }
         let number = self.numbers.fetch_add(1, Relaxed);
+        // One with a transaction's rows serves one statement, and must not push the lasting ones out.
+        if !catalog.uncommitted.is_empty() {
+            return NumberedCatalog { number, catalog: catalog.clone() };
+        }
         catalogs.truncate(MOST_CATALOGS - 1);
         catalogs.push_front_mut(NumberedCatalog { number, catalog: catalog.clone() }).clone()
     }

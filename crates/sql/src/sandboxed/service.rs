@@ -90,7 +90,9 @@ impl SqlService {
         let cursor = self.cursor.take().filter(|_| matches!(request, Request::Resume(_)));
         let reply = match request {
             Request::Catalog(number, catalog) => {
-                self.catalogs.retain(|known| known.catalog.version == catalog.version);
+                self.catalogs.retain(|known| {
+                    known.catalog.version == catalog.version && known.catalog.uncommitted.is_empty()
+                });
                 self.catalogs.truncate(MOST_CATALOGS - 1);
                 let templates = Templates::default();
                 self.catalogs.push_front(KnownCatalog { number, catalog, templates });

@@ -10,7 +10,11 @@ use datafusion::{
 };
 
 use super::ANY_ARGUMENTS;
-use crate::{error::bad_sql, syntax::LABEL, types::common};
+use crate::{
+    error::bad_sql,
+    syntax::{LABEL, LISTED_ROWS},
+    types::common,
+};
 
 /// A function that takes any arguments, since only typing can tell a quoted constant from a text.
 pub(crate) fn untyped(name: &'static str) -> Arc<ScalarUDF> {
@@ -32,7 +36,7 @@ impl ScalarUDFImpl for Untyped {
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
         let wider = |one: DataType, other: DataType| match common(&one, &other) {
             _ if self.0 == LABEL && other.is_null() => other,
-            _ if self.0 == LABEL => one,
+            _ if self.0 == LABEL || self.0 == LISTED_ROWS => one,
             Some(shared) => shared,
             None if one == DataType::Utf8 => other,
             None => one,

@@ -43,8 +43,10 @@ pub(crate) use intervals::check_units;
 pub(crate) use labels::LABEL;
 pub(crate) use limits::{check_text, check_tree};
 pub use print::sql_of;
+pub(crate) use rows::{LISTED_ROWS, fields};
 pub(crate) use sources::visit_sources;
 use tallyfold_model::Error;
+pub(crate) use tokens::NOTHING;
 
 use crate::{
     error::{bad_sql, unsupported},
@@ -53,6 +55,7 @@ use crate::{
 
 pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     check_text(sql)?;
+    limits::check_tokens(sql)?;
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location();
     tokens.map_err(|error| syntax_error(error.into()))
 }
@@ -63,7 +66,8 @@ fn parsed<T: Walk + WalkMut>(sql: &str, read: impl FnOnce(&mut Parser) -> Result
     check_constants(&tokens)?;
     let tokens = tokens::with_signs_apart(with_null_tests(tokens));
     let tokens = tokens::with_computed_limits(tokens::with_plain_trims(tokens));
-    let tokens = grouping_sets::write_out(tokens::without_idle_words(tokens))?;
+    let tokens = tokens::with_idle_merge_actions(tokens::without_idle_words(tokens));
+    let tokens = grouping_sets::write_out(tokens)?;
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
     let mut tree = read(&mut parser)?;
     check_tree(&tree)?;

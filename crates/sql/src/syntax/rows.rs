@@ -3,22 +3,32 @@
 //! SQL compares them field by field, and a NULL can leave the answer unknown. DataFusion compares
 //! records, in which NULL is a value like any other.
 
+use std::{collections::BTreeMap, ops::ControlFlow};
+
 use datafusion::error::Result;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator::{self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or},
     Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, SetExpr, TableFactor,
-    UnaryOperator,
+    UnaryOperator, Value,
 };
 
-use super::{parse_query, parts_of};
+use super::{call, parse_query, parts_of};
+use crate::{listed::MOST_FIELDS, walk::walk_expressions};
+
+/// The function that stands for a long list of constant rows, until typing makes a set of them.
+pub(crate) const LISTED_ROWS: &str = "listed rows";
+/// A shorter list is as quick to test row by row.
+const SHORTEST_SET: usize = 8;
 
 /// The same condition on the fields, if it is one on rows that are written out.
 pub(super) fn by_fields(condition: &Expr) -> Option<Expr> {
     match condition {
         Expr::BinaryOp { left, op, right } if fields(left).is_some() => compared(left, op, right),
         Expr::InList { expr, list, negated } if fields(expr).is_some() && !list.is_empty() => {
-            let tests = list.iter().map(|row| compared(expr, &Eq, row)).collect::<Option<_>>();
-            let any = tests.map(|tests| joined(tests, &Or));
+            let any = as_set(expr, list).or_else(|| {
+                let tests = list.iter().map(|row| compared(expr, &Eq, row));
+                Some(joined(tests.collect::<Option<_>>()?, &Or))
+            });
             let not = |any: Expr| Expr::UnaryOp { op: UnaryOperator::Not, expr: any.into() };
             if *negated { any.map(not) } else { any }
         }
@@ -29,6 +39,45 @@ pub(super) fn by_fields(condition: &Expr) -> Option<Expr> {
         }
         _ => None,
     }
+}
+
+/// A call of [`LISTED_ROWS`], if the list is long and constant. Keys repeat their meters and their times,
+/// so each field lists only its distinct constants, which are all that must be planned and typed.
+fn as_set(row: &Expr, list: &[Expr]) -> Option<Expr> {
+    let values = fields(row).filter(|it| it.len() <= MOST_FIELDS && list.len() >= SHORTEST_SET)?;
+    let mut distinct = vec![(BTreeMap::new(), Vec::new()); values.len()];
+    let mut codes = String::new();
+    for listed in list {
+        let items = fields(listed).filter(|it| it.len() == values.len())?;
+        for (item, (known, constants)) in items.into_iter().zip(&mut distinct) {
+            let code = *known.entry(item).or_insert(constants.len());
+            if code == constants.len() {
+                constants.push(is_constant(item).then(|| item.clone())?);
+            }
+            codes.extend([&code.to_string(), " "]);
+        }
+    }
+    let field = |(value, (_, list)): (&Expr, _)| Expr::InList {
+        expr: Expr::Nested(value.clone().into()).into(),
+        list,
+        negated: false,
+    };
+    let codes = Expr::value(Value::SingleQuotedString(codes));
+    Some(call(LISTED_ROWS, values.into_iter().zip(distinct).map(field).chain([codes]).collect()))
+}
+
+/// Whether it is a literal, perhaps with a sign or casts, which have become calls by now.
+fn is_constant(item: &Expr) -> bool {
+    let varies = |part: &Expr| match part {
+        Expr::Value(_) | Expr::Nested(_) | Expr::UnaryOp { .. } | Expr::Cast { .. } => false,
+        Expr::Function(call) => {
+            !["cast", "numeric", "int2", "*"].contains(&&*parts_of(&call.name).concat())
+        }
+        _ => true,
+    };
+    let find =
+        |part: &Expr| if varies(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    walk_expressions(item, find).is_continue()
 }
 
 /// Writes each `(a, b) [NOT] IN (SELECT …)` that is a conjunct of a `WHERE` with `EXISTS`. There it
@@ -65,7 +114,7 @@ pub(super) fn listed_as_exists(condition: &mut Expr) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn fields(row: &Expr) -> Option<Vec<&Expr>> {
+pub(crate) fn fields(row: &Expr) -> Option<Vec<&Expr>> {
     let call = match row {
         Expr::Nested(row) => return fields(row),
         Expr::Function(call) => call,

@@ -117,6 +117,45 @@ pub(super) fn without_idle_words(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
     tokens
 }
 
+/// The column that a `MERGE` sets where it says `DO NOTHING`. Without quotes, no client can write this.
+pub(crate) const NOTHING: &str = "do nothing";
+
+/// Writes the `THEN DO NOTHING` of a `MERGE` as an action that the parser knows.
+pub(super) fn with_idle_merge_actions(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let mut is_matched = None;
+    let mut idle = Vec::new();
+    for three in places_of_words(&tokens).windows(3) {
+        match [0, 1, 2].map(|at| keyword_of(&tokens[three[at]])) {
+            [WHEN, MATCHED, _] => is_matched = Some(true),
+            [WHEN, NOT, MATCHED] => is_matched = Some(false),
+            [THEN, DO, Keyword::NOTHING] => {
+                idle.extend(is_matched.map(|it| (three[1]..=three[2], it)))
+            }
+            _ => {}
+        }
+    }
+    for (words, is_matched) in idle.into_iter().rev() {
+        use Token::{Eq, LParen, RParen};
+        let (word, column) = (Token::make_keyword, Token::make_word(NOTHING, None));
+        let action = match is_matched {
+            true => vec![word("UPDATE"), word("SET"), column, Eq, word("NULL")],
+            false => vec![
+                word("INSERT"),
+                LParen,
+                column,
+                RParen,
+                word("VALUES"),
+                LParen,
+                word("NULL"),
+                RParen,
+            ],
+        };
+        let span = tokens[*words.start()].span;
+        tokens.splice(words, action.into_iter().map(|it| TokenWithSpan::new(it, span)));
+    }
+    tokens
+}
+
 /// Where the tokens are that are not spaces or comments.
 fn places_of_words(tokens: &[TokenWithSpan]) -> Vec<usize> {
     (0..tokens.len()).filter(|&at| !matches!(tokens[at].token, Token::Whitespace(_))).collect()

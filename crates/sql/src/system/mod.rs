@@ -105,7 +105,9 @@ impl Subject {
     pub(crate) fn of(sql: &str) -> Result<Self> {
         let may_be_system = Self::may_be_system(sql) && syntax::parse_undrop(sql).is_none();
         let statement = may_be_system.then(|| syntax::parse(sql)).transpose()?;
-        let Some(ast::Statement::Query(mut query)) = statement else {
+        let Some(ast::Statement::Query(mut query)) =
+            statement.filter(|it| !crate::write::is_write(it))
+        else {
             return Ok(Self::Data { sql: sql.into(), facts: Vec::new() });
         };
         let mut named = Named::default();

@@ -25,6 +25,9 @@ use crate::{
     types::{MOST_DIGITS, TIMESTAMP, digits, is_numeric},
 };
 
+/// A longer list of one value's constants is sent as a set, since each would weigh as an expression.
+const LONGEST_PLAIN_LIST: usize = 16_384;
+
 pub(super) fn compares(op: Operator) -> bool {
     use Operator::*;
     matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
@@ -82,7 +85,7 @@ pub(super) fn with_only_literals(among: InList) -> Expr {
 }
 
 /// The `OR` of at least one test. It is a balanced tree, since a long list would make too deep a chain.
-fn any_of(mut tests: Vec<Expr>) -> Expr {
+pub(super) fn any_of(mut tests: Vec<Expr>) -> Expr {
     if tests.len() == 1 {
         return tests.remove(0);
     }
@@ -178,7 +181,17 @@ impl Typer<'_> {
     }
 
     fn among_constants(&self, value: Expr, constants: Vec<Expr>, negated: bool) -> Result<Expr> {
-        let mut values: Vec<_> = [value].into_iter().chain(constants).collect();
+        let mut list = self.comparable_list([value].into_iter().chain(constants).collect())?;
+        let value = list.remove(0);
+        if list.len() <= LONGEST_PLAIN_LIST {
+            return Ok(with_only_literals(InList::new(value.into(), list, negated)));
+        }
+        let is_among = self.among_rows(vec![value], list.iter().map(|item| vec![item]))?;
+        Ok(if negated { !is_among } else { is_among })
+    }
+
+    /// A value and the constants after it, in a form whose bits are equal whenever they are.
+    pub(super) fn comparable_list(&self, mut values: Vec<Expr>) -> Result<Vec<Expr>> {
         self.read_decimals(&mut values);
         let (own, shared) = (self.type_of(&values[0])?, self.shared_type(&values)?);
         let narrowed = |value: Expr| {
@@ -189,9 +202,7 @@ impl Typer<'_> {
             })
         };
         let list = self.measured(values.into_iter().map(narrowed).collect::<Result<_>>()?)?;
-        let list = list.into_iter().map(|value| self.comparable(value));
-        let mut list = list.collect::<Result<Vec<_>>>()?;
-        Ok(with_only_literals(InList::new(list.remove(0).into(), list, negated)))
+        list.into_iter().map(|value| self.comparable(value)).collect()
     }
 
     pub(super) fn in_subquery(&self, mut among: InSubquery) -> Result<Expr> {

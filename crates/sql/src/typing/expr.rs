@@ -29,7 +29,7 @@ use crate::{
     error::{bad_sql, carry, unsupported},
     parameters, scalar,
     size::{constant_bytes, total_bytes},
-    syntax::LABEL,
+    syntax::{LABEL, LISTED_ROWS},
     template::condition_name,
     types::{MOST_DIGITS, as_shown, canonical, common, holds, is_numeric, type_name},
 };
@@ -280,6 +280,12 @@ impl<'a> Typer<'a> {
 
     #[recursive::recursive]
     pub(crate) fn typed(&self, expr: Expr) -> Result<Expr> {
+        let expr = match expr {
+            Expr::ScalarFunction(call) if call.name() == LISTED_ROWS => {
+                return self.listed_rows(call.args);
+            }
+            other => other,
+        };
         // A text that has been folded looks like a quoted constant, which beside bytes is bytes.
         let has_no_type = |it: &Expr| is_quoted(it) || matches!(it, Expr::Placeholder(_));
         let joins_values = matches!(&expr, Expr::ScalarFunction(call)

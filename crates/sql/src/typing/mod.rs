@@ -13,6 +13,7 @@ mod expr;
 mod functions;
 mod grouping_sets;
 mod intervals;
+mod listed;
 mod numeric;
 mod recursion;
 mod time;

@@ -157,7 +157,8 @@ fn drop_and_explain() {
 #[test]
 fn an_inserted_number_is_no_negative_zero() {
     let sql = "INSERT INTO r (volts) VALUES (-0.0), (-0e0), (-0.0E+5), (-10e-1), ('-0')";
-    let Ok(Statement::Insert(insert)) = Database::new().plan(sql) else { panic!("no INSERT") };
+    let Ok(Statement::Write(write)) = Database::new().plan(sql) else { panic!("no INSERT") };
+    let insert = &write.parts[0].values;
     let Ok(InsertSource::Constants(rows)) = insert.source() else { panic!("no constants") };
     assert_eq!(**rows.column(0), Float64Array::from(vec![0.0, 0.0, 0.0, -1.0, -0.0]));
 }
@@ -165,7 +166,8 @@ fn an_inserted_number_is_no_negative_zero() {
 #[test]
 fn an_insert_takes_no_rows_of_other_types_than_it_was_checked_for() {
     let statement = Database::new().plan("INSERT INTO r (feeder) SELECT count(*) FROM r");
-    let Ok(Statement::Insert(insert)) = statement else { panic!("{statement:?}") };
+    let Ok(Statement::Write(write)) = statement else { panic!("{statement:?}") };
+    let insert = &write.parts[0].values;
     let assign = |values: ArrayRef| {
         let rows = RecordBatch::try_from_iter([("", values)]).unwrap();
         insert.assign(&rows).map(|rows| rows.num_rows()).map_err(|error| error.code)

@@ -36,7 +36,7 @@ use super::{TIMEOUT, within};
 pub const ARROW: &str = "application/vnd.apache.arrow.stream";
 /// What a request takes besides its body, so that the budget also bounds their number.
 const REQUEST_BYTES: usize = 16 << 10;
-const LARGEST_JSON_BYTES: usize = 4 << 20;
+const LARGEST_JSON_BYTES: usize = 10 << 20;
 /// A body is given space for this many times what has arrived of it, up to its announced size.
 const GROWTH: usize = 4;
 /// The longest that a body may take to arrive.

@@ -86,6 +86,12 @@ impl State {
                 let Some(table) = self.definitions.table(id) else { return Ok(Err(dropped(id))) };
                 self.ownership.apply(at, table, change, records.directory())?;
             }
+            Command::Lock(id, writes) => {
+                if !Arc::make_mut(&mut self.locks).take(at, id, writes) {
+                    return Ok(Ok(Done::CheckAgain));
+                }
+            }
+            Command::Unlock(id) => drop(Arc::make_mut(&mut self.locks).held.remove(&id)),
             Command::Close(closing) => {
                 if self.seals.close(at, &closing, &self.definitions) {
                     records.close(closing);
@@ -171,6 +177,9 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
             }
             Change::Membership(change) => self.membership.apply(at, change)?,
+            Change::Transact { steps, staged, .. } if self.must_wait(&steps, &staged.commits) => {
+                return Ok(Done::CheckAgain);
+            }
             Change::Transact { steps, staged, now_micros } => {
                 self.transact(at, &steps, staged, now_micros, records)?;
             }

@@ -45,6 +45,9 @@ impl State {
         if let Some(refusal) = parts.iter().find_map(|commit| self.refusal_of(at, &table, commit)) {
             return Ok(Ok(Done::Commit(refusal)));
         }
+        if parts.iter().any(|commit| self.turns_away(at, commit)) {
+            return Ok(Ok(Done::CheckAgain));
+        }
         self.count_for_home(id, Stream::of(&parts.batch().producer, &zone_map), parts.rows());
         for commit in std::iter::once(parts.first).chain(parts.others) {
             if !table.limit.is_above(commit.zone_map.times) {
@@ -111,6 +114,7 @@ impl State {
     pub(super) fn count_batch(&mut self, at: Snapshot, table: &Table, commit: Commit) -> Record {
         self.ownership.count(&commit);
         let part = commit.part().cloned();
+        self.break_locks(&commit);
         let Commit { shard, batch, attempt, digest, rows, zone_map, .. } = commit;
         let status = self.shards.of_mut(shard);
         Arc::make_mut(&mut status.zone_map).include(&zone_map);

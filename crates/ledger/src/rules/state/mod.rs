@@ -5,6 +5,7 @@ mod commit;
 mod erase;
 mod expire;
 mod give_up;
+mod lock;
 mod retract;
 mod transact;
 
@@ -21,6 +22,7 @@ use super::{
     epochs::Sealing,
     fences::Fences,
     homes::Homes,
+    locks::Locks,
     membership::Membership,
     offsets::ProducerOffsets,
     refusals::dropped,
@@ -47,6 +49,7 @@ pub struct State {
     pub seals: Sealing,
     pub offsets: ProducerOffsets,
     pub removals: RemovalHistory,
+    pub locks: Arc<Locks>,
     pub answers: Answers,
     pub time: Timekeeper,
     pub timeline_ids: TimelineHistory,

@@ -10,6 +10,7 @@ use super::State;
 use crate::rules::{
     command::{Done, Retraction},
     commit::{Outcome, Parts},
+    locks::WriteSet,
     records::Records,
 };
 
@@ -54,12 +55,13 @@ impl State {
         Ok(done)
     }
 
-    /// Whether these parts of a batch are sure to count still, and it has gained no other.
+    /// Whether these parts of a batch are sure to count still, it has gained no other, and no lock keeps it.
     fn may_retract(&self, parts: &[Retraction], records: &impl Records) -> Result<bool> {
         let Some(first) = parts.first() else { return Ok(false) };
         let (table, batch) = (first.shard.table, &first.tombstone.batch);
         let counts = |Retraction { shard, tombstone }: &Retraction| {
             self.tombstone_counts(*shard, tombstone)
+                && !self.locks.exclude(&WriteSet::during(table, tombstone.times), None)
                 && self.removals.last_truncation(table) <= tombstone.saved_at
         };
         let is_other = |entry: &Entry| parts.iter().all(|it| it.tombstone.attempt != entry.attempt);

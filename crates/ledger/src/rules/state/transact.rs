@@ -27,6 +27,7 @@ impl State {
         records: &mut impl Records,
     ) -> Result<()> {
         steps.iter().try_for_each(|step| self.check_removal(at, step))?;
+        self.require_checked(steps)?;
         let mut draft = self.clone();
         draft.take_steps(at, steps, &staged.reserved, now_micros)?;
         draft.definitions.require_space(&self.definitions.catalog)?;
@@ -34,6 +35,9 @@ impl State {
         for (shard, record) in draft.count_staged(at, staged.commits)? {
             records.add(shard, record);
         }
+        // It has waited for the locks that it meets. Its batches alone, whose keys are unknown, would break more.
+        draft.locks = self.locks.clone();
+        draft.release(at, steps);
         *self = draft;
         Ok(())
     }
@@ -99,6 +103,7 @@ impl State {
                         return Err(conflict(format!("changed the rows of {name:?}")));
                     }
                 }
+                Step::Checked(_) => {}
                 Step::NoLoss { id, name, since } => {
                     if since < self.last_loss(id) {
                         return Err(conflict(format!("given up or corrected rows of {name:?}")));
@@ -179,12 +184,9 @@ impl State {
         Ok(())
     }
 
-    /// Fails a removal that would take other rows than its statement saw.
+    /// Fails a truncation that would take other rows than its statement saw.
     fn check_removal(&self, at: Snapshot, step: &Step) -> Result<()> {
         match step {
-            Step::DeleteCounted(rows) if self.removals.may_have_deleted(rows) => {
-                Err(conflict(format!("deleted rows from {:?}", rows.name)))
-            }
             // A truncation spares its own snapshot, which an earlier command of the entry may share.
             Step::Truncate { id, name, since }
                 if self.has_batches_after(*id, since.unwrap_or(at.previous())) =>

@@ -225,7 +225,7 @@ impl CachedQuery {
             stats,
             uncommitted: None,
             dependencies: Default::default(),
-            insert: None,
+            write: None,
             parts: Vec::new(),
             rows_affected: None,
             counted_through: None,

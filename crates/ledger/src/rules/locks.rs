@@ -1,0 +1,100 @@
+//! How a transaction commits writes that rest on rows which it has read.
+//!
+//! The ledger sees no rows. So the gateway checks that those rows are unchanged through some snapshot, and
+//! the ledger sees to the moment between that and the commit: either the table has had no write at all, or
+//! the gateway has held a *lock* since before its check. A lock keeps others from the same times and key
+//! buckets for one check and one commit, and never while a client thinks.
+//!
+//! No promise rests on how long a lock is held. Anyone may break one, and its holder then checks again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Code, Error, Snapshot, TableId, TimeSpan};
+
+/// After a batch has been turned away no lock is given for so many entries, so that the batch gets its turn.
+const ENTRIES_FOR_BATCHES: u64 = 8;
+/// Every batch's commit looks through them all.
+const MOST_LOCKS: usize = 256;
+
+/// The rows of one table that a write may concern.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteSet {
+    /// The table.
+    pub table: TableId,
+    /// They lie within these times. Only [`TimeSpan::ALL`] takes in rows without a time.
+    pub times: TimeSpan,
+    /// Sixteen bits of the hash of each one's key, or of the whole row if there is no key, unless they are unknown.
+    pub buckets: Option<BTreeSet<u16>>,
+}
+
+/// A gateway's word that the rows on which its transaction's writes to a table rest are unchanged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckedWrites {
+    /// The writes.
+    pub writes: WriteSet,
+    /// The snapshot through which it has checked.
+    pub through: Snapshot,
+    /// The lock that it had taken by then, if any.
+    pub lock: Option<u64>,
+    /// Whether it gives keys new rows in place of their old ones.
+    pub overwrites: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Locks {
+    /// By their holders' random numbers.
+    pub held: BTreeMap<u64, Vec<WriteSet>>,
+    /// When a batch was last turned away.
+    last_refusal: Option<Snapshot>,
+    /// When a transaction last [overwrote](CheckedWrites::overwrites) rows of each table.
+    pub last_overwrites: BTreeMap<TableId, Snapshot>,
+}
+
+impl WriteSet {
+    /// Any rows at some times.
+    pub fn during(table: TableId, times: Option<TimeSpan>) -> Self {
+        Self { table, times: times.unwrap_or(TimeSpan::ALL), buckets: None }
+    }
+
+    fn meets(&self, other: &Self) -> bool {
+        let both = self.buckets.as_ref().zip(other.buckets.as_ref());
+        self.table == other.table
+            && self.times.overlaps(other.times)
+            && both.is_none_or(|(ours, theirs)| !ours.is_disjoint(theirs))
+    }
+}
+
+impl CheckedWrites {
+    /// The ledger's refusal if others have written since the check. The gateway then takes a lock.
+    pub fn overtaken() -> Error {
+        Error::new(Code::SerializationFailure, "others keep writing to the same rows")
+    }
+}
+
+impl Locks {
+    /// Whether any lock but `own` keeps a write waiting.
+    pub(super) fn exclude(&self, write: &WriteSet, own: Option<u64>) -> bool {
+        self.held.iter().any(|(&id, sets)| Some(id) != own && sets.iter().any(|it| it.meets(write)))
+    }
+
+    /// Gives a lock for all of some writes or for none, so holders never wait for each other.
+    pub(super) fn take(&mut self, at: Snapshot, id: u64, writes: Vec<WriteSet>) -> bool {
+        let is_free = self.held.len() < MOST_LOCKS
+            && self.last_refusal.is_none_or(|last| last.0 + ENTRIES_FOR_BATCHES < at.0)
+            && !writes.iter().any(|it| self.exclude(it, Some(id)));
+        if is_free {
+            self.held.insert(id, writes);
+        }
+        is_free
+    }
+
+    pub(super) fn note_refusal(&mut self, at: Snapshot) {
+        self.last_refusal = Some(at);
+    }
+
+    /// Breaks the locks that a write has not waited for.
+    pub(super) fn break_for(&mut self, write: &WriteSet) {
+        self.held.retain(|_, sets| !sets.iter().any(|it| it.meets(write)));
+    }
+}

@@ -1,0 +1,101 @@
+//! What [locks](crate::rules::locks) mean for batches and for transactions.
+
+use std::sync::Arc;
+
+use tallyfold_model::{Result, Snapshot, TableId};
+
+use super::State;
+use crate::rules::{
+    commit::Commit,
+    locks::{CheckedWrites, WriteSet},
+    refusals::conflict,
+    step::Step,
+};
+
+impl State {
+    /// Whether a batch must wait for a lock.
+    pub(super) fn turns_away(&mut self, at: Snapshot, commit: &Commit) -> bool {
+        let must_wait = self.written_by(commit).is_some_and(|it| self.locks.exclude(&it, None));
+        if must_wait {
+            Arc::make_mut(&mut self.locks).note_refusal(at);
+        }
+        must_wait
+    }
+
+    /// Every batch that counts passes here, so a lock is sound even against one that has not waited.
+    pub(super) fn break_locks(&mut self, commit: &Commit) {
+        if let Some(write) = self.written_by(commit).filter(|it| self.locks.exclude(it, None)) {
+            Arc::make_mut(&mut self.locks).break_for(&write);
+        }
+    }
+
+    /// Whether a transaction must wait for another's lock.
+    pub(super) fn must_wait(&self, steps: &[Step], commits: &[Commit]) -> bool {
+        let is_unchecked =
+            |write: &WriteSet| checks(steps).all(|it| it.writes.table != write.table);
+        let removed = steps.iter().filter_map(|step| match step {
+            Step::DeleteCounted(rows) => {
+                Some(WriteSet::during(rows.id, rows.predicate.zone_map.times))
+            }
+            Step::Truncate { id, .. } | Step::Delete { id, .. } => {
+                Some(WriteSet::during(*id, None))
+            }
+            _ => None,
+        });
+        let mut unchecked =
+            removed.chain(commits.iter().filter_map(|it| self.written_by(it))).filter(is_unchecked);
+        checks(steps).any(|it| self.locks.exclude(&it.writes, it.lock))
+            || unchecked.any(|it| self.locks.exclude(&it, None))
+    }
+
+    /// Fails if rows may have changed since a transaction's gateway has checked them.
+    pub(super) fn require_checked(&self, steps: &[Step]) -> Result<()> {
+        for CheckedWrites { writes: WriteSet { table, .. }, through, lock, .. } in checks(steps) {
+            let is_changed = match self.is_keyed(*table) {
+                true => self.was_written_since(*table, *through),
+                false => self.last_removal(*table) > *through,
+            };
+            if is_changed && !lock.is_some_and(|id| self.locks.held.contains_key(&id)) {
+                return Err(CheckedWrites::overtaken());
+            }
+        }
+        for step in steps {
+            // Nobody has looked at which keys such a `DELETE` takes, so any change of a row may be of one.
+            if let Step::DeleteCounted(rows) = step
+                && checks(steps).all(|it| it.writes.table != rows.id)
+            {
+                if self.removals.may_have_deleted(rows) {
+                    return Err(conflict(format!("deleted rows from {:?}", rows.name)));
+                }
+                if self.locks.last_overwrites.get(&rows.id).is_some_and(|&at| rows.through < at) {
+                    return Err(conflict(format!("updated rows of {:?}", rows.name)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends a committed transaction's lock.
+    pub(super) fn release(&mut self, at: Snapshot, steps: &[Step]) {
+        for CheckedWrites { writes, lock, overwrites, .. } in checks(steps) {
+            let locks = Arc::make_mut(&mut self.locks);
+            lock.and_then(|id| locks.held.remove(&id));
+            locks.last_overwrites.extend(overwrites.then_some((writes.table, at)));
+            locks.last_overwrites.retain(|id, _| self.definitions.catalog.tables.contains_key(id));
+        }
+    }
+
+    /// The rows that a batch may replace. Without a key it replaces none.
+    fn written_by(&self, Commit { shard, zone_map, .. }: &Commit) -> Option<WriteSet> {
+        let may_matter = !self.locks.held.is_empty() && self.is_keyed(shard.table);
+        may_matter.then(|| WriteSet::during(shard.table, zone_map.times))
+    }
+
+    fn is_keyed(&self, table: TableId) -> bool {
+        self.definitions.table(table).is_some_and(|it| it.is_keyed())
+    }
+}
+
+fn checks(steps: &[Step]) -> impl Iterator<Item = &CheckedWrites> {
+    steps.iter().filter_map(|step| if let Step::Checked(it) = step { Some(it) } else { None })
+}

@@ -1,0 +1,119 @@
+//! What a transaction's writes to one table rest on, for its [commit](super::validation) to check.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use arrow::{
+    array::{ArrayRef, RecordBatch},
+    compute::concat,
+    datatypes::DataType,
+};
+use bytes::Bytes;
+use tallyfold_ledger::WriteSet;
+use tallyfold_model::{Result, Snapshot, Table, TimeSpan};
+use tallyfold_sql::{RowSet, row_hashes};
+
+use super::{held::too_large, key_states::KeyStates};
+
+/// Beyond so many buckets, a write is taken to meet any other at the same times.
+const MOST_BUCKETS: usize = 1024;
+/// Lists of keys are merged up to this length, so that many small statements are checked by few queries.
+const MOST_MERGED_KEYS: usize = 1 << 16;
+
+#[derive(Clone, Default)]
+pub(super) struct Reads {
+    /// The rows that it has written on the strength of a reading, and the first snapshot that it has read.
+    pub written: Option<(WriteSet, Snapshot)>,
+    /// Whether it has put new rows in the place of old ones.
+    pub overwrites: bool,
+    /// Each key that it has written.
+    pub own_keys: KeyStates,
+    /// What those keys had before.
+    pub keys: Vec<Arc<KeysRead>>,
+    /// The snapshot of a `DELETE` of keys that were too many to read.
+    pub unread_keys: Option<Snapshot>,
+}
+
+/// Some keys, and the committed rows that they had.
+pub(super) struct KeysRead {
+    encoded: Bytes,
+    types: Vec<DataType>,
+    count: usize,
+    pub times: TimeSpan,
+    /// None of them was read earlier.
+    pub since: Snapshot,
+    /// The [`digest`] of their rows.
+    pub digest: u128,
+}
+
+impl Reads {
+    /// Notes a write to the rows with these hashes, or to unknown ones.
+    pub fn note_write(
+        &mut self,
+        table: &Table,
+        times: TimeSpan,
+        hashes: Option<&[u128]>,
+        since: Snapshot,
+    ) {
+        let empty = || (WriteSet { table: table.id, times, buckets: Some(BTreeSet::new()) }, since);
+        let (writes, first_read) = self.written.get_or_insert_with(empty);
+        (writes.times, *first_read) = (writes.times.hull(times), since.min(*first_read));
+        writes.buckets = writes.buckets.take().zip(hashes).and_then(|(mut buckets, hashes)| {
+            let has_space = buckets.len() + hashes.len() <= MOST_BUCKETS;
+            has_space.then(|| buckets.extend(hashes.iter().map(|hash| (hash >> 64) as u16)))?;
+            Some(buckets)
+        });
+    }
+
+    /// Notes keys that are written for the first time.
+    pub fn note_keys(
+        &mut self,
+        keys: &[ArrayRef],
+        times: TimeSpan,
+        since: Snapshot,
+        digest: u128,
+    ) -> Result<()> {
+        let mut read = KeysRead::new(keys, times, since, digest)?;
+        while let Some(last) = self
+            .keys
+            .pop_if(|last| last.count <= read.count && last.count + read.count <= MOST_MERGED_KEYS)
+        {
+            let (ours, theirs) = (read.keys()?, last.keys()?);
+            let both = ours.columns().iter().zip(theirs.columns()).map(|(a, b)| concat(&[a, b]));
+            let both = both.collect::<Result<Vec<_>, _>>().map_err(too_large)?;
+            let (times, since) = (read.times.hull(last.times), read.since.min(last.since));
+            read = KeysRead::new(&both, times, since, read.digest.wrapping_add(last.digest))?;
+        }
+        self.keys.push(Arc::new(read));
+        Ok(())
+    }
+}
+
+impl KeysRead {
+    fn new(keys: &[ArrayRef], times: TimeSpan, since: Snapshot, digest: u128) -> Result<Self> {
+        let types = keys.iter().map(|it| it.data_type().clone()).collect();
+        let encoded = RowSet::new(keys)?.encoded().clone();
+        Ok(Self { encoded, types, count: keys[0].len(), times, since, digest })
+    }
+
+    /// Whether decoding its keys could hold up other tasks.
+    pub fn is_long(&self) -> bool {
+        self.count > MOST_BUCKETS
+    }
+
+    pub fn keys(&self) -> Result<RowSet> {
+        RowSet::decode(&self.types, self.encoded.clone())
+    }
+}
+
+/// A hash of some rows in any order. That of more rows is the sum of their parts'.
+pub(super) fn digest(rows: &RecordBatch) -> Result<u128> {
+    Ok(row_hashes(rows.columns())?.into_iter().fold(0, u128::wrapping_add))
+}
+
+/// The times at which another write could meet these rows of a table.
+pub(super) fn times_of(table: &Table, rows: &RecordBatch) -> TimeSpan {
+    let is_keyed = table.spec.primary_key.is_some();
+    let at = if is_keyed { table.spec.key_time_column() } else { table.spec.time_column };
+    let times = at.map(|at| rows.column(at)).filter(|it| it.null_count() == 0);
+    times.and_then(|it| TimeSpan::of(it)).unwrap_or(TimeSpan::ALL)
+}

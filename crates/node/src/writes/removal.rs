@@ -1,0 +1,100 @@
+//! Taking the rows that a statement has found out of a table: the transaction's own, and committed ones.
+//!
+//! Without a key, a row is named by its values. All rows with the same values meet the same conditions,
+//! so a statement has found all of them or none.
+
+use arrow::array::RecordBatch;
+use tallyfold_ledger::{CountedRows, Step};
+use tallyfold_model::{Result, Snapshot};
+use tallyfold_query::predicate_among;
+use tallyfold_sql::{RowSet, Verb, row_hashes};
+
+use super::{
+    buffer::joined,
+    held::{columns_at, rows_where},
+    reads::times_of,
+    statement::{Changes, Writer},
+};
+
+/// Up to so many rows are listed whole, which is what conflicts least with others and prunes best.
+const FEW_ROWS: usize = 4096;
+
+impl Writer<'_> {
+    /// In a table without a key, a changed row is removed and another is added.
+    pub(super) async fn change_rows(&mut self, all: &[Changes]) -> Result<()> {
+        let (table, snapshot) = (self.table, self.snapshot());
+        let pairs = all.iter().map(|it| self.old_and_new(it)).collect::<Result<Vec<_>>>()?;
+        let old = joined(&table.spec, pairs.iter().flat_map(|[old, _]| old))?;
+        if self.had_own_rows {
+            self.remove_own(&old, &Vec::from_iter(0..old.num_columns())).await?;
+        }
+        // A row with a value in a column that the transaction has added is one of its own.
+        let width = self.front.gateway.committed_width(table);
+        let old = rows_where(&old, |row| old.columns()[width..].iter().all(|it| it.is_null(row)))?;
+        if old.num_rows() > 0 && self.sees_committed_rows() {
+            let tested =
+                self.write.filter(|_| old.num_rows() > FEW_ROWS).map(|it| &it.tested_columns);
+            let columns =
+                Vec::from_iter((0..width).filter(|at| tested.is_none_or(|it| it.contains(at))));
+            self.remove_committed(&old, &columns, snapshot).await?;
+            let hashes = tested.is_none().then(|| row_hashes(old.columns())).transpose()?;
+            let reads = self.writes.reads.entry(table.id).or_default();
+            reads.note_write(table, times_of(table, &old), hashes.as_deref(), snapshot);
+            reads.overwrites |= all.iter().any(|it| it.verb == Verb::Update);
+        }
+        self.add(&joined(&table.spec, pairs.iter().flat_map(|[_, new]| new))?).await
+    }
+
+    /// Removes the committed rows that agree with one of these in some columns, through a snapshot.
+    pub(super) async fn remove_committed(
+        &mut self,
+        rows: &RecordBatch,
+        columns: &[usize],
+        through: Snapshot,
+    ) -> Result<()> {
+        if rows.num_rows() == 0 || self.is_removed_by_where || !self.sees_committed_rows() {
+            return Ok(());
+        }
+        let table = self.table;
+        let removes_all_found = |verb| verb == Verb::Delete || table.spec.primary_key.is_none();
+        if let Some(write) =
+            self.write.filter(|it| rows.num_rows() > FEW_ROWS && removes_all_found(it.verb))
+            && let Some(by_where) =
+                self.front.gateway.rows_by_where(&self.request, write, through).await?
+        {
+            self.is_removed_by_where = true;
+            return self.writes.steps.push(Step::DeleteCounted(by_where));
+        }
+        let listed =
+            (!columns.is_empty()).then(|| RowSet::new(&columns_at(rows, columns))).transpose()?;
+        let predicate = predicate_among(table, columns, listed.map(Into::into))?;
+        let (id, name, are_all) = (table.id, table.spec.name.clone(), columns.is_empty());
+        let pushed = self.writes.steps.push(Step::DeleteCounted(CountedRows {
+            id,
+            name,
+            predicate,
+            are_all,
+            through,
+        }));
+        pushed.map_err(|error| error.at("the removed rows must be listed"))
+    }
+
+    /// The same for the rows that the transaction has added.
+    pub(super) async fn remove_own(&mut self, rows: &RecordBatch, columns: &[usize]) -> Result<()> {
+        if rows.num_rows() == 0 {
+            return Ok(());
+        }
+        let own = self.own_rows().await?;
+        let found =
+            RowSet::new(&columns_at(rows, columns))?.positions(&columns_at(&own, columns))?;
+        if found.iter().any(Option::is_some) {
+            self.writes.forget_rows(self.table.id);
+            self.add(&rows_where(&own, |row| found[row].is_none())?).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn own_rows(&self) -> Result<RecordBatch> {
+        self.writes.rows_of(self.table, &self.front.intake).await
+    }
+}

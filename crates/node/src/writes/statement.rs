@@ -1,0 +1,384 @@
+//! Carries out a [`Write`] within a transaction: runs its queries, and has their rows removed and added.
+
+use std::{pin::pin, sync::Arc};
+
+use arrow::array::{ArrayRef, RecordBatch};
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use hashbrown::HashMap;
+use tallyfold_host::aside;
+use tallyfold_ingest::conform;
+use tallyfold_ledger::{Transaction, conflict};
+use tallyfold_model::{Code, Error, Result, Snapshot, Table};
+use tallyfold_query::{Answer, Overlay, QueryRequest};
+use tallyfold_sql::{
+    Given, InsertSource, OnConflict, Part, Returning, RowSet, Verb, Write, batch_bytes,
+    quoted_name, row_hashes, unnamed_rows,
+};
+
+use super::{
+    Writes,
+    held::{HeldRows, columns_at, rows_where},
+    insert::slices_of,
+    key_states::KeyStates,
+};
+use crate::Front;
+
+/// Where nothing needs all of a statement's rows at once, it works on so many at a time.
+const CHUNK_BYTES: usize = 8 << 20;
+/// Working on more than this is no job for a socket's thread.
+const QUICK_BYTES: usize = 64 << 10;
+
+type Rows<'a> = BoxStream<'a, Result<RecordBatch>>;
+
+/// One statement at work on one table.
+pub(super) struct Writer<'a> {
+    pub front: &'a Front,
+    pub writes: &'a mut Writes,
+    pub table: &'a Arc<Table>,
+    /// `None` for a `COPY`.
+    pub write: Option<&'a Write>,
+    /// It sees the transaction as it was before the statement. Once rows have been found, it is pinned.
+    pub request: QueryRequest,
+    /// Whether the transaction had added rows to the table by then.
+    pub had_own_rows: bool,
+    /// Whether the statement's own `WHERE` has become a step, and so takes all the rows that it finds.
+    pub is_removed_by_where: bool,
+    /// The keys that an `ON CONFLICT DO UPDATE` has written so far.
+    pub upserted: KeyStates,
+    count: u64,
+    returned: HeldRows,
+}
+
+/// Some rows and what is done to them, as [`Part::changes`] gives them.
+pub(super) struct Changes {
+    pub verb: Verb,
+    pub rows: RecordBatch,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(
+        front: &'a Front,
+        writes: &'a mut Writes,
+        table: &'a Arc<Table>,
+        write: Option<&'a Write>,
+        request: &QueryRequest,
+    ) -> Self {
+        let request = QueryRequest {
+            sql: String::new(),
+            on_unreachable: request.on_unreachable.never_partial(),
+            // All its queries must agree on `now()`.
+            began_micros: Some(request.began_micros.clone().unwrap_or_default()),
+            ..request.clone()
+        };
+        let had_own_rows = writes.rows.get(&table.id).is_some_and(|it| it.bytes > 0);
+        let (upserted, returned) = (KeyStates::default(), HeldRows::new(&front.sandboxed));
+        Self {
+            front,
+            writes,
+            table,
+            write,
+            request,
+            had_own_rows,
+            is_removed_by_where: false,
+            upserted,
+            count: 0,
+            returned,
+        }
+    }
+
+    /// Notes in `outcome` what the statement has read and written. After an error the transaction has some
+    /// of the changes, so it must be rolled back.
+    pub async fn run(mut self, write: &'a Write, outcome: &mut Answer) -> Result<()> {
+        let spec = &self.table.spec;
+        match &write.parts[..] {
+            [part] if write.verb == Verb::Insert => {
+                let rows = match part.values.source()? {
+                    InsertSource::Constants(rows) => stream::iter([Ok(rows)]).boxed(),
+                    InsertSource::Query(select) => {
+                        converted(self.query(select, outcome).await?, |it| part.values.assign(it))
+                    }
+                };
+                self.insert(rows).await?;
+            }
+            [part] if !write.is_joined && !part.sets_key(spec) && !self.had_own_rows => {
+                let mut rows = self.changes_by(part, outcome).await?.fuse();
+                loop {
+                    let mut held =
+                        HeldRows::read(&self.front.sandboxed, &mut rows, CHUNK_BYTES).await?;
+                    let Some(rows) = held.take()? else { break };
+                    aside(
+                        batch_bytes(&rows) > QUICK_BYTES,
+                        self.change(vec![Changes { verb: part.verb, rows }]),
+                    )
+                    .await?;
+                }
+            }
+            parts => {
+                let (mut all, mut memory) = (Vec::new(), Vec::new());
+                for part in parts {
+                    let mut rows = self.changes_by(part, outcome).await?;
+                    let held = memory.push_mut(
+                        HeldRows::read(&self.front.sandboxed, &mut rows, usize::MAX).await?,
+                    );
+                    all.extend(held.take()?.map(|rows| Changes { verb: part.verb, rows }));
+                }
+                let is_heavy = all.iter().any(|it| batch_bytes(&it.rows) > QUICK_BYTES);
+                let changing = async {
+                    let once = if write.is_joined {
+                        self.each_row_once(all, write.verb).await?
+                    } else {
+                        all
+                    };
+                    self.change(once).await
+                };
+                aside(is_heavy, changing).await?;
+            }
+        }
+        outcome.rows_affected = Some(self.count);
+        if let Some(returning) = &write.returning {
+            outcome.columns = returning.columns()?;
+            outcome.rows = self.returned_rows(returning, outcome).await?.into_stream();
+        }
+        Ok(())
+    }
+
+    /// Adds rows whose columns are matched to the table's by name, and says how many.
+    pub async fn insert(&mut self, rows: impl Stream<Item = Result<RecordBatch>>) -> Result<u64> {
+        let table = self.table;
+        if table.spec.primary_key.is_none() && self.write.is_none_or(|it| it.returning.is_none()) {
+            self.count = self.front.buffer_rows(self.writes, table, rows, &self.request).await?;
+            return Ok(self.count);
+        }
+        let mut seen = 0;
+        let check = |slice: RecordBatch| {
+            let before = seen;
+            seen += slice.num_rows();
+            aside(
+                batch_bytes(&slice) > QUICK_BYTES,
+                async move { conform(&table.spec, &slice, before) },
+            )
+        };
+        let mut rows =
+            pin!(rows.map_ok(|rows| slices_of(rows, table)).try_flatten().and_then(check).fuse());
+        loop {
+            let mut held = HeldRows::read(&self.front.sandboxed, &mut rows, CHUNK_BYTES).await?;
+            let Some(rows) = held.take()? else { return Ok(self.count) };
+            let written = match &table.spec.primary_key {
+                Some(key) => {
+                    let on_conflict = self.write.map_or(&OnConflict::Fail, |it| &it.on_conflict);
+                    aside(
+                        batch_bytes(&rows) > QUICK_BYTES,
+                        self.insert_keys(key, rows, on_conflict),
+                    )
+                    .await?
+                }
+                None => self.add(&rows).await.map(|()| rows)?,
+            };
+            self.note_written(written.columns()).await?;
+        }
+    }
+
+    /// The table's rows as they were, and as they are to be.
+    pub fn old_and_new(
+        &self,
+        Changes { verb, rows }: &Changes,
+    ) -> Result<[Option<RecordBatch>; 2]> {
+        let spec = &self.table.spec;
+        let (old, rest) = rows.columns().split_at(spec.columns.len());
+        let old = (*verb != Verb::Insert).then(|| spec.padded(&unnamed_rows(old.to_vec())?));
+        let new = (*verb != Verb::Delete).then(|| {
+            let named = spec
+                .columns
+                .iter()
+                .zip(rest)
+                .map(|(column, values)| (&column.name, values.clone(), true));
+            conform(
+                spec,
+                &RecordBatch::try_from_iter_with_nullable(named).map_err(super::held::too_large)?,
+                0,
+            )
+        });
+        Ok([old.transpose()?, new.transpose()?])
+    }
+
+    /// Whether rows that others have committed still count for the transaction.
+    pub fn sees_committed_rows(&self) -> bool {
+        !Transaction::is_pending(self.table.id) && !self.writes.steps.has_truncated(self.table.id)
+    }
+
+    /// The snapshot at which the statement finds its rows. An `INSERT` looks its keys up at the newest.
+    pub fn snapshot(&self) -> Snapshot {
+        self.request.pinned.unwrap_or_else(|| self.front.ledger.applied())
+    }
+
+    pub async fn add(&mut self, rows: &RecordBatch) -> Result<()> {
+        if rows.num_rows() > 0 {
+            let rows = stream::iter([Ok(rows.clone())]);
+            self.front.buffer_rows(self.writes, self.table, rows, &self.request).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs a query of rows that the statement has in hand.
+    pub async fn query_given(&self, sql: &str, overlay: Overlay) -> Result<Answer> {
+        let request = QueryRequest {
+            sql: sql.into(),
+            overlay,
+            cache: false,
+            is_looping: true,
+            ..self.request.clone()
+        };
+        Box::pin(self.front.gateway.ask(request)).await
+    }
+
+    async fn change(&mut self, all: Vec<Changes>) -> Result<()> {
+        let table = self.table;
+        match &table.spec.primary_key {
+            Some(key) => self.change_keys(key, &all, self.snapshot()).await?,
+            None => self.change_rows(&all).await?,
+        }
+        for Changes { rows, .. } in all {
+            self.note_written(&rows.columns()[table.spec.columns.len()..]).await?;
+        }
+        Ok(())
+    }
+
+    async fn note_written(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        self.count += columns[0].len() as u64;
+        if self.write.is_some_and(|it| it.returning.is_some()) {
+            self.returned.push(unnamed_rows(columns.to_vec())?).await?;
+        }
+        Ok(())
+    }
+
+    async fn query(&mut self, select: &str, outcome: &mut Answer) -> Result<Rows<'static>> {
+        let request = QueryRequest { sql: select.into(), is_looping: true, ..self.request.clone() };
+        let answer = Box::pin(self.front.gateway.ask(request)).await?;
+        outcome.snapshot = answer.snapshot;
+        note_read(outcome, &answer);
+        Ok(answer.rows)
+    }
+
+    async fn changes_by(&mut self, part: &'a Part, outcome: &mut Answer) -> Result<Rows<'a>> {
+        let InsertSource::Query(select) = part.values.source()? else {
+            return Err(Error::met_a_bug());
+        };
+        let rows = self.query(select, outcome).await?;
+        self.request.pinned = Some(outcome.snapshot);
+        outcome.counted_through = Some(outcome.snapshot);
+        // The query has been planned anew, perhaps under a later catalog than the statement.
+        let table = self.table;
+        let catalog = self.request.catalog(self.front.ledger.catalog())?;
+        if !catalog
+            .table(&table.spec.name)
+            .is_ok_and(|now| now.id == table.id && now.spec.columns == table.spec.columns)
+        {
+            return Err(conflict(format!("altered the table {:?}", table.spec.name)));
+        }
+        Ok(converted(rows, move |it| part.changes(&table.spec, it)))
+    }
+
+    /// A join gives a row once for each match. An `UPDATE` takes any one of them, and a `MERGE` fails.
+    async fn each_row_once(&mut self, all: Vec<Changes>, verb: Verb) -> Result<Vec<Changes>> {
+        let width = self.table.spec.columns.len();
+        let hashes_of = |it: &Changes| match it.verb {
+            Verb::Insert => Ok(Vec::new()),
+            _ => row_hashes(&it.rows.columns()[..width]),
+        };
+        let hashes = all.iter().map(hashes_of).collect::<Result<Vec<_>>>()?;
+        let mut matches = HashMap::<u128, u64>::new();
+        hashes.iter().flatten().for_each(|&hash| *matches.entry(hash).or_default() += 1);
+        // Without a key, the table itself may have a row several times.
+        let mut copies = HashMap::<u128, u64>::new();
+        for (changes, hashes) in all.iter().zip(&hashes).filter(|(it, _)| it.verb != Verb::Insert) {
+            let repeated = rows_where(&changes.rows, |row| {
+                matches[&hashes[row]] > 1 && !copies.contains_key(&hashes[row])
+            })?;
+            if self.table.spec.primary_key.is_none() && repeated.num_rows() > 0 {
+                copies.extend(self.copies_of(&repeated.columns()[..width]).await?);
+            }
+        }
+        let mut once = Vec::new();
+        for (Changes { verb: action, rows }, hashes) in all.into_iter().zip(hashes) {
+            let is_due = |row: usize| {
+                let Some(&hash) = hashes.get(row) else { return true };
+                let left = copies.entry(hash).or_insert(1);
+                left.checked_sub(1).map(|fewer| *left = fewer).is_some()
+            };
+            let kept = rows_where(&rows, is_due)?;
+            if verb == Verb::Merge && kept.num_rows() < rows.num_rows() {
+                return Err(second_time("MERGE"));
+            }
+            once.push(Changes { verb: action, rows: kept });
+        }
+        Ok(once)
+    }
+
+    /// How often the table has each of some rows, by their hashes.
+    async fn copies_of(&self, rows: &[ArrayRef]) -> Result<HashMap<u128, u64>> {
+        let committed = self.front.gateway.committed_width(self.table);
+        let listed = Arc::new(RowSet::new(&rows[..committed])?);
+        let overlay =
+            Overlay::default().among(self.table, &Vec::from_iter(0..committed), listed)?;
+        let select = format!("SELECT * FROM {}", quoted_name(&self.table.spec.name));
+        let mut found = self.query_given(&select, overlay).await?.rows;
+        let mut copies: HashMap<_, _> =
+            row_hashes(rows)?.into_iter().map(|hash| (hash, 0)).collect();
+        while let Some(piece) = found.try_next().await? {
+            for hash in row_hashes(piece.columns())? {
+                copies.entry(hash).and_modify(|count| *count += 1);
+            }
+        }
+        Ok(copies)
+    }
+
+    async fn returned_rows(&self, returning: &Returning, outcome: &mut Answer) -> Result<HeldRows> {
+        let mut results = HeldRows::new(&self.front.sandboxed);
+        for rows in self.returned.pieces() {
+            if let Some(picks) = &returning.picks {
+                let named = outcome.columns.iter().map(|it| &it.name).zip(columns_at(rows, picks));
+                let named = named.map(|(name, values)| (name, values, true));
+                results
+                    .push(
+                        RecordBatch::try_from_iter_with_nullable(named)
+                            .map_err(super::held::too_large)?,
+                    )
+                    .await?;
+                continue;
+            }
+            let overlay =
+                Overlay::default().giving(Given::Returned, self.table, rows.columns().to_vec())?;
+            let mut answer = self.query_given(&returning.select, overlay).await?;
+            note_read(outcome, &answer);
+            outcome.columns = answer.columns;
+            while let Some(piece) = answer.rows.try_next().await? {
+                results.push(piece).await?;
+            }
+        }
+        Ok(results)
+    }
+}
+
+fn note_read(outcome: &mut Answer, answer: &Answer) {
+    let known = Vec::from_iter(outcome.tables.iter().map(|it| it.id));
+    outcome.tables.extend(answer.tables.iter().filter(|it| !known.contains(&it.id)).cloned());
+    Arc::make_mut(&mut outcome.names).relations.extend(answer.names.relations.iter().cloned());
+}
+
+fn converted<'a>(
+    rows: Rows<'a>,
+    convert: impl Fn(&RecordBatch) -> Result<RecordBatch> + Copy + Send + 'a,
+) -> Rows<'a> {
+    rows.and_then(move |rows| {
+        aside(batch_bytes(&rows) > QUICK_BYTES, async move { convert(&rows) })
+    })
+    .boxed()
+}
+
+pub(super) fn second_time(statement: &str) -> Error {
+    let advice = "no two rows of its source may have the same match";
+    Error::new(Code::BadValue, format!("{statement} cannot affect a row a second time; {advice}"))
+}

@@ -1,0 +1,107 @@
+//! What a write's own queries see in place of the plain tables.
+
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+
+use arrow::array::ArrayRef;
+use datafusion::logical_expr::{Expr, lit, utils::conjunction};
+use tallyfold_model::{Catalog, Predicate, Result, Table, TableId, Uncommitted};
+use tallyfold_sql::{Fragment, Given, Planner, RowSet, among};
+
+use super::Gateway;
+use crate::predicate::mismatch;
+
+/// Conditions on the committed rows of some tables, and rows that stand for further tables.
+#[derive(Clone, Debug, Default)]
+pub struct Overlay {
+    filters: BTreeMap<TableId, Vec<Expr>>,
+    given: BTreeMap<TableId, Arc<Uncommitted>>,
+}
+
+impl Overlay {
+    /// Keeps only those of a table's rows that have a row of the set in these columns.
+    pub fn among(mut self, table: &Table, columns: &[usize], rows: Arc<RowSet>) -> Result<Self> {
+        self.filter(table).extend(among(&table.spec, columns, rows)?);
+        Ok(self)
+    }
+
+    /// Keeps only those that match a predicate.
+    pub fn matching(
+        mut self,
+        gateway: &Gateway,
+        table: &Table,
+        predicate: &Predicate,
+    ) -> Result<Self> {
+        self.filter(table).extend(crate::predicate::conjuncts_of(
+            &gateway.0.planner,
+            table,
+            predicate,
+        )?);
+        Ok(self)
+    }
+
+    /// Leaves out those that match a predicate.
+    pub fn without(
+        mut self,
+        gateway: &Gateway,
+        table: &Table,
+        predicate: &Predicate,
+    ) -> Result<Self> {
+        self.hide(&gateway.0.planner, table, predicate).map(|()| self)
+    }
+
+    /// Has a query read some columns, the first of which are like a table's, as the given rows.
+    pub fn giving(mut self, given: Given, table: &Table, columns: Vec<ArrayRef>) -> Result<Self> {
+        self.given.extend([given.entry(&table.spec, columns)?]);
+        Ok(self)
+    }
+
+    pub(super) fn hide(
+        &mut self,
+        planner: &Planner,
+        table: &Table,
+        predicate: &Predicate,
+    ) -> Result<()> {
+        let survives = mismatch(planner, table, predicate)?;
+        self.filter(table).push(survives);
+        Ok(())
+    }
+
+    pub(super) fn hide_keys(
+        &mut self,
+        table: &Table,
+        columns: &[usize],
+        keys: RowSet,
+    ) -> Result<()> {
+        let is_listed = conjunction(among(&table.spec, columns, keys.into())?);
+        self.filter(table).push(!is_listed.unwrap_or(lit(false)));
+        Ok(())
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.filters.is_empty() && self.given.is_empty()
+    }
+
+    pub(super) fn catalog(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
+        match self.given.is_empty() {
+            true => catalog,
+            false => {
+                Arc::new(Catalog { uncommitted: self.given.clone(), ..Catalog::clone(&catalog) })
+            }
+        }
+    }
+
+    /// The conditions come first, since a query's own must not fail on rows that it is not to see.
+    pub(super) fn fragments<'a>(&self, fragments: &'a [Fragment]) -> Cow<'a, [Fragment]> {
+        let mut fragments = Cow::Borrowed(fragments);
+        for at in 0..fragments.len() {
+            if let Some(conditions) = self.filters.get(&fragments[at].table) {
+                fragments.to_mut()[at].filter.splice(..0, conditions.iter().cloned());
+            }
+        }
+        fragments
+    }
+
+    fn filter(&mut self, table: &Table) -> &mut Vec<Expr> {
+        self.filters.entry(table.id).or_default()
+    }
+}

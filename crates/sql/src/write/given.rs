@@ -1,0 +1,107 @@
+//! Rows that a write has in hand, as tables for its own further queries.
+//!
+//! They reach the sandbox as a transaction's uncommitted rows do, under ids that no table has.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, Int64Array, RecordBatch, new_empty_array},
+    datatypes::{DataType, Field, Schema},
+};
+use datafusion::{error::Result, logical_expr::TableSource};
+use tallyfold_model::{Catalog, Table, TableId, TableSpec, Uncommitted};
+
+use crate::{
+    error::carry,
+    error_of,
+    names::in_memory,
+    quoted_name,
+    sandboxed::{read_batch, write_batch},
+};
+
+/// Each has the columns of the table that is written to, and some more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Given {
+    /// What `RETURNING` reads: the rows as they were written, and what was carried for it.
+    Returned,
+    /// The rows of an `INSERT` whose keys are taken, and a number for each.
+    Proposed,
+    /// The rows that have those keys, with the same numbers.
+    Conflicting,
+}
+
+impl Given {
+    const ALL: [Self; 3] = [Self::Returned, Self::Proposed, Self::Conflicting];
+
+    /// The entry of [`Catalog::uncommitted`] by which a query reads these columns under this name.
+    pub fn entry(
+        self,
+        table: &TableSpec,
+        columns: Vec<ArrayRef>,
+    ) -> tallyfold_model::Result<(TableId, Arc<Uncommitted>)> {
+        let names = table.columns.iter().map(|it| it.name.clone()).chain((0..).map(extra_name));
+        let rows = write_batch(&named_rows(names, columns)?)?;
+        Ok((self.id(), Arc::new(Uncommitted { committed_width: None, rows })))
+    }
+
+    /// The rows that have been given under a name, if any have.
+    pub(crate) fn source(name: &str, catalog: &Catalog) -> Option<Result<Arc<dyn TableSource>>> {
+        let given = Self::ALL.into_iter().find(|it| it.name() == name)?;
+        let rows = catalog.uncommitted.get(&given.id())?.rows.clone();
+        Some(read_batch(rows.into()).map_err(carry).and_then(in_memory))
+    }
+
+    pub(super) fn in_sql(self) -> String {
+        quoted_name(self.name())
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Returned => "\u{2}returned",
+            Self::Proposed => "\u{2}proposed",
+            Self::Conflicting => "\u{2}conflicting",
+        }
+    }
+
+    fn id(self) -> TableId {
+        TableId(u32::MAX - self as u32)
+    }
+}
+
+/// The name of a column beyond the table's.
+pub(super) fn extra_name(nth: usize) -> String {
+    format!("\u{2}extra {nth}")
+}
+
+/// The catalog under which queries of given rows are checked, when there are no rows yet.
+pub(super) fn without_rows(
+    catalog: &Catalog,
+    table: &Table,
+    carried: &[DataType],
+) -> Result<Catalog> {
+    let mut catalog = catalog.clone();
+    for given in Given::ALL {
+        let mut columns = RecordBatch::new_empty(table.spec.arrow_schema()).columns().to_vec();
+        match given {
+            Given::Returned => columns.extend(carried.iter().map(new_empty_array)),
+            _ => columns.push(Arc::new(Int64Array::new_null(0))),
+        }
+        catalog.uncommitted.extend([given.entry(&table.spec, columns).map_err(carry)?]);
+    }
+    Ok(catalog)
+}
+
+/// At least one column as a batch. Any of its values may be NULL.
+pub fn unnamed_rows(columns: Vec<ArrayRef>) -> tallyfold_model::Result<RecordBatch> {
+    named_rows(std::iter::repeat(String::new()), columns)
+}
+
+pub(crate) fn named_rows(
+    names: impl Iterator<Item = String>,
+    columns: Vec<ArrayRef>,
+) -> tallyfold_model::Result<RecordBatch> {
+    let field =
+        |(column, name): (&ArrayRef, String)| Field::new(name, column.data_type().clone(), true);
+    let schema = Schema::new(Vec::from_iter(columns.iter().zip(names).map(field)));
+    RecordBatch::try_new(schema.into(), columns).map_err(|error| error_of(error.into()))
+}

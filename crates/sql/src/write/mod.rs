@@ -1,0 +1,294 @@
+//! `INSERT`, `UPDATE`, `DELETE` and `MERGE`, all planned in one way: queries find the rows.
+//!
+//! ```text
+//! UPDATE t SET v = n.v FROM n WHERE n.k = t.k RETURNING t.k, n.note
+//!
+//! SELECT t.k, t.v,    n.v,           n.note    FROM t, n WHERE n.k = t.k
+//!        the old row  what is set    carried for RETURNING
+//! ```
+//!
+//! Each such query is a [`Part`], and a `MERGE` has one for each `WHEN`. The caller runs them all at one
+//! snapshot, and then removes the old rows and adds the new ones. `ON CONFLICT` and `RETURNING` are further
+//! queries, over rows that the caller [gives](Given) them.
+
+mod conflict;
+mod given;
+mod merge;
+mod returning;
+mod target;
+mod truncate;
+mod update;
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{ArrayRef, RecordBatch, new_null_array},
+    datatypes::DataType,
+};
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{self, SetExpr},
+};
+use serde::{Deserialize, Serialize};
+use tallyfold_model::{Catalog, Right, Table, TableId, TableSpec};
+
+pub use self::{
+    conflict::OnConflict,
+    given::{Given, unnamed_rows},
+    returning::Returning,
+};
+pub(crate) use self::{given::named_rows, truncate::plan_truncate};
+use self::{
+    returning::ReturningDraft,
+    target::{PartDraft, Target},
+};
+use crate::{
+    Clock, Planner, Statement, Values, error::unsupported, insert, names::Names, parameters, syntax,
+};
+
+/// A planned statement that adds, changes or removes rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Write {
+    /// The table.
+    pub table: TableId,
+    /// Which statement it is.
+    pub verb: Verb,
+    /// What it does to which rows.
+    pub parts: Vec<Part>,
+    /// If its `WHERE` reads nothing but the row: a query that counts the rows, whose fragment has all of it.
+    pub count: Option<String>,
+    /// Whether its queries may give one row of the table several times.
+    pub is_joined: bool,
+    /// The columns that its conditions may read. Rows that agree in these are all changed, or none is.
+    pub tested_columns: Vec<usize>,
+    /// What an `INSERT` does about a key that is taken.
+    pub on_conflict: OnConflict,
+    /// What the client is to be given for each row.
+    pub returning: Option<Returning>,
+}
+
+/// The kinds of [`Write`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verb {
+    /// `INSERT`.
+    Insert,
+    /// `UPDATE`.
+    Update,
+    /// `DELETE`.
+    Delete,
+    /// `MERGE`, whose parts each have one of the other verbs.
+    Merge,
+}
+
+/// Some rows, and one thing that is done to them all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// What is done.
+    pub verb: Verb,
+    /// Where the rows come from.
+    pub values: Values,
+    /// The positions of the columns that are given new values.
+    pub assigned: Vec<usize>,
+}
+
+impl Write {
+    /// What its client must be allowed. If it turns out to change a key, its commit needs `Remove` too.
+    pub fn rights(&self, table: &TableSpec) -> Vec<Right> {
+        let mut rights = Vec::new();
+        for part in self.parts.iter().chain(self.on_conflict.part()) {
+            let keeps_rows = part.verb == Verb::Insert
+                || part.verb == Verb::Update && table.primary_key.is_some();
+            rights.extend((part.verb != Verb::Delete).then_some(Right::Write));
+            rights.extend((!keeps_rows).then_some(Right::Remove));
+            rights.extend((part.verb != Verb::Insert).then_some(Right::Read));
+        }
+        rights.extend(self.returning.is_some().then_some(Right::Read));
+        rights
+    }
+}
+
+impl Part {
+    /// Whether it gives a value to a column of the primary key.
+    pub fn sets_key(&self, table: &TableSpec) -> bool {
+        table.primary_key.iter().flat_map(|key| &key.columns).any(|at| self.assigned.contains(at))
+    }
+
+    /// Makes of some rows of its query: the table's columns as they were, the same as they are to be, and
+    /// what is carried. An inserted row was all NULL, and a deleted one stays as it was.
+    pub fn changes(
+        &self,
+        table: &TableSpec,
+        rows: &RecordBatch,
+    ) -> tallyfold_model::Result<RecordBatch> {
+        let converted = self.values.converted(rows)?;
+        let null =
+            |it: &tallyfold_model::Column| new_null_array(&it.column_type.arrow(), rows.num_rows());
+        let (old, rest): (Vec<ArrayRef>, _) = match self.verb {
+            Verb::Insert => (table.columns.iter().map(null).collect(), &converted[..]),
+            _ => (converted[..table.columns.len()].to_vec(), &converted[table.columns.len()..]),
+        };
+        let (values, carried) = rest.split_at(self.assigned.len());
+        let mut new = old.clone();
+        self.assigned.iter().zip(values).for_each(|(&at, value)| new[at] = value.clone());
+        unnamed_rows([&old, &new, carried].concat())
+    }
+}
+
+/// A statement as the texts of its queries, whose types are not known yet.
+struct Draft<'a> {
+    target: Target<'a>,
+    verb: Verb,
+    /// That of an `INSERT`.
+    source: Option<ast::Insert>,
+    parts: Vec<PartDraft>,
+    count: Option<String>,
+    is_joined: bool,
+    tested_columns: Vec<usize>,
+    on_conflict: OnConflict<PartDraft>,
+    returning: Option<ReturningDraft>,
+}
+
+/// Whether a statement is for [`plan`].
+pub(crate) fn is_write(statement: &ast::Statement) -> bool {
+    use ast::Statement::{Delete, Insert, Merge, Query, Update};
+    match statement {
+        Query(query) => matches!(
+            *query.body,
+            SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_)
+        ),
+        other => matches!(other, Insert(_) | Update(_) | Delete(_) | Merge(_)),
+    }
+}
+
+pub(crate) fn plan(
+    planner: &Planner,
+    statement: ast::Statement,
+    catalog: &Catalog,
+    clock: Clock,
+) -> Result<Statement> {
+    let Draft {
+        target,
+        verb,
+        source,
+        parts,
+        count,
+        is_joined,
+        tested_columns,
+        on_conflict,
+        returning,
+    } = Draft::of(statement, catalog)?;
+    let carried = returning.as_ref().map_or(&[][..], |it| &it.carried);
+    let mut planned = Vec::new();
+    let mut carried_types = Vec::new();
+    if let Some(insert) = source {
+        let (assigned, values) = insert::plan(planner, insert, target.table, catalog, clock)?;
+        planned.push(Part { verb, values, assigned });
+    }
+    for part in &parts {
+        let (part, types) = part.plan(planner, &target, carried, catalog, clock)?;
+        planned.push(part);
+        carried_types = types;
+    }
+    let returning = returning.map(|it| it.plan(planner, &target, &carried_types, clock));
+    Ok(Statement::Write(Box::new(Write {
+        table: target.table.id,
+        verb,
+        parts: planned,
+        count,
+        is_joined,
+        tested_columns,
+        on_conflict: on_conflict.plan(planner, &target, clock)?,
+        returning: returning.transpose()?,
+    })))
+}
+
+/// Learns the types of a statement's parameters. Each has that of the first query in which it stands.
+pub(crate) fn infer_parameters(
+    statement: ast::Statement,
+    catalog: &Catalog,
+    clock: Clock,
+    types: &mut [Option<DataType>],
+) -> Result<()> {
+    let Draft { target, source, parts, on_conflict, returning, .. } =
+        Draft::of(statement, catalog)?;
+    let mut queries = Vec::new();
+    if let Some(insert) = source {
+        queries.push((insert::query_with_typed_parameters(insert, target.table)?, true));
+    }
+    for part in parts.iter().chain(on_conflict.part()) {
+        queries.push((part.query_with_typed_parameters(&target)?, false));
+    }
+    if let Some(returning) = returning.filter(|it| it.carried.is_empty()) {
+        queries.push((syntax::parse_query(&returning.select)?, false));
+    }
+    let catalog = given::without_rows(catalog, target.table, &[])?;
+    for (query, is_stored) in queries {
+        let used = parameters::used_in(&query);
+        let mut own = vec![None; types.len()];
+        let outcome =
+            parameters::infer(query, Names::new(&catalog, None, Some(clock)), is_stored, &mut own);
+        for at in used {
+            types[at] = types[at].take().or(own[at].take());
+        }
+        outcome?;
+    }
+    Ok(())
+}
+
+impl<'a> Draft<'a> {
+    fn of(statement: ast::Statement, catalog: &'a Catalog) -> Result<Self> {
+        let (with, statement) = match statement {
+            ast::Statement::Query(query) => without_with(*query)?,
+            other => (None, other),
+        };
+        match statement {
+            ast::Statement::Insert(insert) => conflict::draft_insert(insert, with, catalog),
+            ast::Statement::Update(update) => update::draft_update(update, with, catalog),
+            ast::Statement::Delete(delete) => update::draft_delete(delete, with, catalog),
+            ast::Statement::Merge(merge) => merge::draft(merge, with, catalog),
+            _ => unreachable!("it is a write"),
+        }
+    }
+
+    /// One that does nothing yet.
+    fn new(verb: Verb, target: Target<'a>) -> Self {
+        Self {
+            target,
+            verb,
+            source: None,
+            parts: Vec::new(),
+            count: None,
+            is_joined: false,
+            tested_columns: Vec::new(),
+            on_conflict: OnConflict::Fail,
+            returning: None,
+        }
+    }
+}
+
+/// The parser takes a write that begins with `WITH` for the body of a query.
+fn without_with(query: ast::Query) -> Result<(Option<ast::With>, ast::Statement)> {
+    let ast::Query { with, body, order_by, limit_clause, fetch, locks, .. } = query;
+    let is_bare =
+        order_by.is_none() && limit_clause.is_none() && fetch.is_none() && locks.is_empty();
+    match *body {
+        SetExpr::Insert(it) | SetExpr::Update(it) | SetExpr::Delete(it) | SetExpr::Merge(it)
+            if is_bare =>
+        {
+            Ok((with, it))
+        }
+        _ => Err(unsupported("a write takes no ORDER BY, LIMIT or FOR")),
+    }
+}
+
+/// The table with this name, or an error that says why it cannot be written to.
+pub fn table_to_write<'a>(
+    catalog: &'a Catalog,
+    name: &str,
+) -> tallyfold_model::Result<&'a Arc<Table>> {
+    use tallyfold_model::{Code, Error};
+    catalog.table(name).map_err(|unknown| match catalog.has_name(name) {
+        true => Error::new(Code::Unsupported, format!("{name:?} is a view; write to its table")),
+        false => unknown,
+    })
+}
