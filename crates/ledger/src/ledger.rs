@@ -626,7 +626,7 @@ impl Ledger {
                 Ok(Ok(Done::Changed(snapshot))) => Ok(snapshot),
                 Ok(Ok(Done::CheckAgain)) => {
                     // It may be waiting for a lock.
-                    tokio::time::sleep(self.0.config.tick / 4).await;
+                    tokio::time::sleep(self.0.config.tick / 16).await;
                     continue;
                 }
                 Ok(Ok(other)) => Err(Error::in_doubt(unexpected(other))),

@@ -1,12 +1,13 @@
 //! A gateway's side of [locks](crate::rules::locks), and what else it asks when it checks a transaction.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tallyfold_model::{Result, Shard, Span, TableId, TimeSpan};
+use parking_lot::Mutex;
+use tallyfold_model::{Result, Shard, Snapshot, Span, TableId, TimeSpan};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Ledger,
+    Arrival, Ledger,
     rules::{Command, Done, WriteSet},
 };
 
@@ -43,35 +44,85 @@ impl Drop for Lock {
     }
 }
 
-impl Ledger {
-    /// Keeps other writers from some rows, unless another has them. This replica then shows every write to
-    /// them that there has been.
+/// Takes one gateway's locks. Cheap to clone.
+#[derive(Clone)]
+pub struct Locker {
+    ledger: Ledger,
+    /// The last time that a batch of each table was turned away, and when this gateway first saw that.
+    refusals: Arc<Mutex<BTreeMap<TableId, (Snapshot, Instant)>>>,
+}
+
+impl Locker {
+    /// Also begins to break the locks whose holders have died.
+    pub fn start(ledger: Ledger) -> Self {
+        let locker = Self { ledger, refusals: Arc::default() };
+        locker.ledger.0.host.spawn(locker.clone().break_stale_locks());
+        locker
+    }
+
+    /// Keeps other writers from some rows, unless it is their turn. This replica then shows every write
+    /// to those rows that there has been.
     pub async fn try_lock(&self, writes: Vec<WriteSet>) -> Result<Option<Lock>> {
-        let mut lock = Lock { ledger: self.clone(), id: self.0.host.random(), has_ended: false };
-        let (snapshot, mut answers) = self.0.submit(vec![Command::Lock(lock.id, writes)]).await?;
-        lock.has_ended = answers.remove(0)? == Done::CheckAgain;
-        self.reached(snapshot).await;
+        let Self { ledger, .. } = self;
+        let is_taken =
+            ledger.0.state(|state| writes.iter().any(|it| state.locks.exclude(it, None)));
+        let waiting = self.tables_with_waiting_batches();
+        if is_taken || writes.iter().any(|it| waiting.contains(&it.table)) {
+            return Ok(None);
+        }
+        let mut lock =
+            Lock { ledger: ledger.clone(), id: ledger.0.host.random(), has_ended: false };
+        let (snapshot, done) = ledger.submit_at_once(Command::Lock(lock.id, writes)).await?;
+        lock.has_ended = done == Done::CheckAgain;
+        ledger.reached(snapshot).await;
         Ok((!lock.has_ended).then_some(lock))
     }
 
-    /// Breaks the locks whose holders have died, for as long as it runs.
-    pub async fn break_stale_locks(self) {
+    /// A batch that was turned away comes again with the next tick. No new lock is taken until then, so
+    /// that a stream of transactions cannot starve it.
+    fn tables_with_waiting_batches(&self) -> Vec<TableId> {
+        let newest = self.ledger.0.state(|state| state.locks.clone());
+        let mut refusals = self.refusals.lock();
+        refusals.retain(|table, (at, _)| newest.last_refusals.get(table) == Some(at));
+        for (&table, &at) in &newest.last_refusals {
+            refusals.entry(table).or_insert((at, Instant::now()));
+        }
+        let turn = self.ledger.0.config.tick * 5 / 4;
+        refusals
+            .iter()
+            .filter(|(_, (_, seen))| seen.elapsed() < turn)
+            .map(|(&table, _)| table)
+            .collect()
+    }
+
+    async fn break_stale_locks(self) {
         let mut first_seen = BTreeMap::new();
         loop {
             sleep(LOOK_FOR_STALE_LOCKS).await;
-            let held = self.0.state(|state| Vec::from_iter(state.locks.held.keys().copied()));
+            // An old refusal must not look new to the next transaction.
+            self.tables_with_waiting_batches();
+            let held =
+                self.ledger.0.state(|state| Vec::from_iter(state.locks.held.keys().copied()));
             first_seen.retain(|id, _| held.contains(id));
             for id in held {
                 if first_seen.entry(id).or_insert_with(Instant::now).elapsed() >= LONGEST_LOCK {
-                    self.unlock(id).await;
+                    self.ledger.unlock(id).await;
                 }
             }
         }
     }
+}
+
+impl Ledger {
+    /// Others wait for as long as a lock lasts, so its commands wait for no tick.
+    async fn submit_at_once(&self, command: Command) -> Result<(Snapshot, Done)> {
+        let (snapshot, mut answers) = Arrival::Awaited.scope(self.0.submit(vec![command])).await?;
+        Ok((snapshot, answers.remove(0)?))
+    }
 
     /// If this fails, the lock is broken later.
     async fn unlock(&self, id: u64) {
-        let _ = timeout(LONGEST_LOCK, self.0.submit(vec![Command::Unlock(id)])).await;
+        let _ = timeout(LONGEST_LOCK, self.submit_at_once(Command::Unlock(id))).await;
     }
 
     /// Whether a batch with rows at some times has been retracted or replaced within a span.

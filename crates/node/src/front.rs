@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tallyfold_backup::Backups;
 use tallyfold_host::{Budget, Host, Queue};
 use tallyfold_ingest::{Fetcher, Intake, Original, PlacementController, Receipt};
-use tallyfold_ledger::{Advance, IdentitySet, Ledger, Offsets};
+use tallyfold_ledger::{Advance, IdentitySet, Ledger, Locker, Offsets};
 use tallyfold_model::{BatchId, Catalog, NodeId, Result, Snapshot, Table};
 use tallyfold_query::Gateway;
 use tallyfold_sql::Sandboxed;
@@ -27,6 +27,7 @@ pub struct Front {
     /// Reports the cluster's health.
     pub controller: PlacementController,
     pub(crate) ledger: Ledger,
+    pub(crate) locker: Locker,
     pub(crate) host: Host,
     pub(crate) sandboxed: Arc<Sandboxed>,
     pub(crate) running: Running,

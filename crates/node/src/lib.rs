@@ -193,6 +193,7 @@ impl Node {
                     ),
                     controller,
                     ledger: ledger.clone(),
+                    locker: tallyfold_ledger::Locker::start(ledger.clone()),
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
                     running: Default::default(),
@@ -201,7 +202,6 @@ impl Node {
                 }
             });
             if let Some(Front { gateway, controller, .. }) = node.front.clone() {
-                host.spawn(ledger.clone().break_stale_locks());
                 net.serve(move |_, ProbeKeyErasure(table)| {
                     let (gateway, may_linger) =
                         (gateway.clone(), controller.may_have_quarantined(table));

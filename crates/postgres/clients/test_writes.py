@@ -96,8 +96,8 @@ class Insert(Writing):
             ("(n, n) VALUES (1, 1)", errors.SyntaxError, "twice"),
             ("(n, i) VALUES (1)", errors.SyntaxError, "more columns"),
             ("(n) SELECT 1 / (5000 - n) FROM generate_series(1, 9000) n", errors.DivisionByZero, "zero"),
-            ("(n) VALUES (1) ON CONFLICT DO NOTHING", errors.FeatureNotSupported, "no keys"),
-            ("(n) VALUES (1) RETURNING n", errors.FeatureNotSupported, "RETURNING"),
+            ("(n) VALUES (1) ON CONFLICT (n) DO NOTHING", errors.InvalidColumnReference, "PRIMARY KEY"),
+            ("(n) VALUES (1) RETURNING n / 0", errors.DivisionByZero, "zero"),
         ]:
             with self.subTest(rest), self.assertRaisesRegex(error, words):
                 self.db.execute(f"INSERT INTO {self.t} {rest}")

@@ -12,8 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Snapshot, TableId, TimeSpan};
 
-/// After a batch has been turned away no lock is given for so many entries, so that the batch gets its turn.
-const ENTRIES_FOR_BATCHES: u64 = 8;
 /// Every batch's commit looks through them all.
 const MOST_LOCKS: usize = 256;
 
@@ -45,8 +43,8 @@ pub struct CheckedWrites {
 pub struct Locks {
     /// By their holders' random numbers.
     pub held: BTreeMap<u64, Vec<WriteSet>>,
-    /// When a batch was last turned away.
-    last_refusal: Option<Snapshot>,
+    /// When a batch of each table was last turned away.
+    pub last_refusals: BTreeMap<TableId, Snapshot>,
     /// When a transaction last [overwrote](CheckedWrites::overwrites) rows of each table.
     pub last_overwrites: BTreeMap<TableId, Snapshot>,
 }
@@ -74,23 +72,23 @@ impl CheckedWrites {
 
 impl Locks {
     /// Whether any lock but `own` keeps a write waiting.
-    pub(super) fn exclude(&self, write: &WriteSet, own: Option<u64>) -> bool {
+    pub fn exclude(&self, write: &WriteSet, own: Option<u64>) -> bool {
         self.held.iter().any(|(&id, sets)| Some(id) != own && sets.iter().any(|it| it.meets(write)))
     }
 
     /// Gives a lock for all of some writes or for none, so holders never wait for each other.
-    pub(super) fn take(&mut self, at: Snapshot, id: u64, writes: Vec<WriteSet>) -> bool {
-        let is_free = self.held.len() < MOST_LOCKS
-            && self.last_refusal.is_none_or(|last| last.0 + ENTRIES_FOR_BATCHES < at.0)
-            && !writes.iter().any(|it| self.exclude(it, Some(id)));
+    pub(super) fn take(&mut self, id: u64, writes: Vec<WriteSet>) -> bool {
+        let is_free =
+            self.held.len() < MOST_LOCKS && !writes.iter().any(|it| self.exclude(it, Some(id)));
         if is_free {
             self.held.insert(id, writes);
         }
         is_free
     }
 
-    pub(super) fn note_refusal(&mut self, at: Snapshot) {
-        self.last_refusal = Some(at);
+    pub(super) fn forget(&mut self, table: TableId) {
+        self.last_refusals.remove(&table);
+        self.last_overwrites.remove(&table);
     }
 
     /// Breaks the locks that a write has not waited for.

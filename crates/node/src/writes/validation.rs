@@ -76,7 +76,7 @@ impl<'a> Validation<'a> {
                 break;
             }
             let sets: Vec<WriteSet> = written.iter().map(|(_, (set, _))| set.clone()).collect();
-            self.lock = ledger.try_lock(sets).await?;
+            self.lock = self.front.locker.try_lock(sets).await?;
             if self.lock.is_none() {
                 self.front.pause_within(LONGEST_PAUSE).await;
             }

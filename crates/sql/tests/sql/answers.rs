@@ -51,7 +51,7 @@ async fn what_is_sent_to_the_rows_is_bounded() {
         let open = format!("(SELECT {value} AS id FROM ").repeat(times);
         format!("SELECT max(id) FROM {open}r{}", ") t".repeat(times))
     };
-    let list = |count| format!("SELECT count(*) FROM r WHERE id IN (0{})", ", 0".repeat(count));
+    let list = |count| format!("SELECT max(greatest(id{})) FROM r", ", 0".repeat(count));
     let hundred_deep = format!("id{}", " * 1".repeat(100));
     let case = "CASE WHEN NULL THEN 0 ELSE id END";
     let cases = [

@@ -107,11 +107,10 @@ async fn delete_and_truncate_take_only_earlier_rows_and_verify_agrees() {
     assert!(verified.status.success(), "{}", text(&verified.stderr));
 
     for (sql, hint) in [
-        ("UPDATE t SET n = 1", "replaces="),
+        ("UPDATE t SET n = 1 / n", "division by zero"),
         ("DELETE FROM t WHERE 1 / n > 0", "division by zero"),
         ("DELETE FROM t WHERE random() < 0.5", "random"),
-        ("DELETE FROM t WHERE n IN (SELECT 1)", "subquery"),
-        ("DELETE FROM t RETURNING n", "nothing else"),
+        ("DELETE FROM t LIMIT 1", "write DELETE FROM"),
         ("DELETE FROM v", "is a view"),
     ] {
         let refusal = refusal(cluster.client(0).ask(&QueryRequest::new(sql)).await);

@@ -87,7 +87,7 @@ impl State {
                 self.ownership.apply(at, table, change, records.directory())?;
             }
             Command::Lock(id, writes) => {
-                if !Arc::make_mut(&mut self.locks).take(at, id, writes) {
+                if !Arc::make_mut(&mut self.locks).take(id, writes) {
                     return Ok(Ok(Done::CheckAgain));
                 }
             }
@@ -222,6 +222,7 @@ impl State {
         self.removals.by_table.remove(&table);
         self.removals.truncations.remove(&table);
         self.kept_taken.remove(&table);
+        Arc::make_mut(&mut self.locks).forget(table);
         self.last_discard = at;
     }
 }

@@ -17,7 +17,7 @@ impl State {
     pub(super) fn turns_away(&mut self, at: Snapshot, commit: &Commit) -> bool {
         let must_wait = self.written_by(commit).is_some_and(|it| self.locks.exclude(&it, None));
         if must_wait {
-            Arc::make_mut(&mut self.locks).note_refusal(at);
+            Arc::make_mut(&mut self.locks).last_refusals.insert(commit.shard.table, at);
         }
         must_wait
     }
@@ -80,8 +80,9 @@ impl State {
         for CheckedWrites { writes, lock, overwrites, .. } in checks(steps) {
             let locks = Arc::make_mut(&mut self.locks);
             lock.and_then(|id| locks.held.remove(&id));
-            locks.last_overwrites.extend(overwrites.then_some((writes.table, at)));
-            locks.last_overwrites.retain(|id, _| self.definitions.catalog.tables.contains_key(id));
+            if *overwrites && self.definitions.table(writes.table).is_some() {
+                locks.last_overwrites.insert(writes.table, at);
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Takes all the steps of a transaction, or none.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tallyfold_model::{Predicate, Result, RetentionWatermark, Shard, Snapshot, TableId, ViewId};
 
@@ -36,7 +36,7 @@ impl State {
             records.add(shard, record);
         }
         // It has waited for the locks that it meets. Its batches alone, whose keys are unknown, would break more.
-        draft.locks = self.locks.clone();
+        Arc::make_mut(&mut draft.locks).held.clone_from(&self.locks.held);
         draft.release(at, steps);
         *self = draft;
         Ok(())
