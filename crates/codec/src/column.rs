@@ -16,6 +16,7 @@ use crate::{
     LARGEST_COLUMN_BYTES, Reader, Writer, corrupt,
     floats::joined_halves,
     lazy::Ints,
+    text::most_words,
     unpacked::{Unpacked, Values},
     unwritable,
 };
@@ -138,6 +139,32 @@ impl Writer {
                 self.text(text);
             }
             Shape::Other => self.ipc(column)?,
+        }
+        Ok(())
+    }
+
+    /// The same for a column that is not in Arrow's form. Integers and words need not be put into it.
+    pub(crate) fn unpacked(&mut self, column: Unpacked) -> Result<()> {
+        let shape = Shape::of(&column.data_type);
+        match column.values {
+            Values::Ints(Ints::Plain(values))
+                if column.nulls.is_none()
+                    && matches!(shape, Shape::Signed { .. } | Shape::Wide) =>
+            {
+                self.u8(shape.tag() | NO_NULLS);
+                if shape == Shape::Wide {
+                    // No value needs a high half.
+                    self.u8(false.into());
+                }
+                self.ints(&values);
+            }
+            Values::Words { words, codes: Ints::Plain(codes) }
+                if column.nulls.is_none() && words.len() <= most_words(codes.len()) =>
+            {
+                self.u8(shape.tag() | NO_NULLS);
+                self.coded_text(&words, &codes);
+            }
+            values => self.column(&Unpacked { values, ..column }.whole()?)?,
         }
         Ok(())
     }

@@ -7,7 +7,8 @@
 //!
 //! A [`Block`] stores many batches as a matrix of series by ticks, and a scan reads it as [`Tile`]s.
 //!
-//! A [`DeltaContext`] codes a batch as a delta against those that its reader has seen, for sending.
+//! A [`SeriesDictionary`] numbers the things that rows report on, and a [`DeltaStream`] codes a batch
+//! against those that its reader has seen, for sending.
 //!
 //! This crate must not know about disks, sockets or what the numbers mean.
 
@@ -36,12 +37,12 @@ pub use block::{
     BatchMetadata, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
     Totals, hash_of_integer, hash_of_text,
 };
-pub use delta::{DeltaContext, Labels};
+pub use delta::{Decoded, DeltaStream, NumberedRows};
 pub use digest::digest;
 pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
 pub use scan::{Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};
-pub use series::SeriesDictionary;
+pub use series::{LabelSearch, Labels, PageName, PagedDictionary, SeriesDictionary};
 pub use uniform::is_uniform;
 
 /// No column takes more memory than this once it is decoded.

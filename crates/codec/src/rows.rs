@@ -27,6 +27,16 @@ impl Writer {
 
     /// The same, from its columns.
     pub fn columns(&mut self, rows: usize, columns: &[ArrayRef]) -> Result<()> {
+        self.each_column(rows, columns.iter(), |part, column| part.column(column))
+    }
+
+    /// The same, from anything that `write` makes a column of.
+    pub(crate) fn each_column<T>(
+        &mut self,
+        rows: usize,
+        columns: impl ExactSizeIterator<Item = T>,
+        mut write: impl FnMut(&mut Self, T) -> Result<()>,
+    ) -> Result<()> {
         check_size(rows.saturating_mul(size_of::<i128>()))?;
         self.u8(VERSION);
         self.varint(rows as u64);
@@ -34,7 +44,7 @@ impl Writer {
         let mut part = Writer::for_scans();
         for column in columns {
             part.out.clear();
-            part.column(column)?;
+            write(&mut part, column)?;
             self.bytes(&part.out);
         }
         Ok(())

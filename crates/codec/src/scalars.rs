@@ -12,8 +12,6 @@ pub struct Writer {
     pub(crate) for_scans: bool,
     /// Whether it is worth several bits a value.
     pub(crate) for_tiles: bool,
-    /// Whether they will soon be written anew, so that no model of a distribution is worth fitting.
-    pub(crate) is_short_lived: bool,
 }
 
 impl Writer {
@@ -30,11 +28,6 @@ impl Writer {
     /// An empty buffer for a column of a tile, which every scan of it decodes whole.
     pub(crate) fn for_tiles() -> Self {
         Self { for_tiles: true, ..Self::for_scans() }
-    }
-
-    /// An empty buffer for a delta context, which lasts only until the next batch.
-    pub(crate) fn short_lived() -> Self {
-        Self { is_short_lived: true, ..Self::for_scans() }
     }
 
     /// The bytes written so far.

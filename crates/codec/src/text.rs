@@ -17,7 +17,7 @@ const ZSTD_FROM_BYTES: usize = 64;
 const ZSTD_FROM_BYTES_FOR_SCANS: usize = 512;
 const ZSTD_LEVEL: i32 = 1;
 /// Words up to this long are moved and compared in one piece, which is far faster than a call.
-const SHORT_WORD_BYTES: usize = 16;
+pub(crate) const SHORT_WORD_BYTES: usize = 16;
 /// The cache of short words has two to this power lines.
 const CACHE_BITS: u32 = 8;
 
@@ -32,17 +32,20 @@ impl Writer {
     /// A column of text with no NULLs. Its length is not written.
     pub fn text(&mut self, values: &StringArray) {
         // A dictionary of no words stands for none.
-        match dictionary(values, values.len() * 2 / 3) {
-            Some((words, codes)) => {
-                self.varint(words.len() as u64);
-                self.words(&StringArray::from_iter_values(words));
-                self.ints(&codes);
-            }
+        match dictionary(values, most_words(values.len())) {
+            Some((words, codes)) => self.coded_text(&StringArray::from_iter_values(words), &codes),
             None => {
                 self.varint(0);
                 self.words(values);
             }
         }
+    }
+
+    /// A column of text as some words, of which there are any, and each row's place among them.
+    pub(crate) fn coded_text(&mut self, words: &StringArray, codes: &[i64]) {
+        self.varint(words.len() as u64);
+        self.words(words);
+        self.ints(codes);
     }
 
     fn words(&mut self, words: &StringArray) {
@@ -63,6 +66,11 @@ impl Writer {
             self.keep_shorter(start, |writer| writer.bytes(&compressed));
         }
     }
+}
+
+/// A column of so many rows is worth a dictionary if it has at most so many words.
+pub(crate) fn most_words(rows: usize) -> usize {
+    rows * 2 / 3
 }
 
 /// The distinct values in order of appearance and each row's place among them, unless there are
@@ -110,7 +118,7 @@ fn cache_line(short_word: u128) -> usize {
 
 /// A word of under 16 bytes as one number, whose highest byte is the word's length.
 #[inline(always)]
-pub(crate) fn short_word(bytes: &[u8], word: Range<usize>) -> Option<u128> {
+fn short_word(bytes: &[u8], word: Range<usize>) -> Option<u128> {
     static MASKS: [u128; SHORT_WORD_BYTES] = {
         let mut masks = [0; SHORT_WORD_BYTES];
         let mut length = 0;

@@ -13,29 +13,30 @@ use crate::{column::check_size, corrupt};
 #[derive(Clone)]
 pub(crate) struct Words {
     bytes: Vec<u8>,
-    ends: Vec<u32>,
+    /// Where each word starts, and then where the last ends.
+    offsets: Vec<i32>,
     codes: HashTable<u32>,
     limit_bytes: usize,
 }
 
 impl Words {
-    /// A list whose words may take `limit_bytes` together, which must fit 32 bits.
+    /// A list whose words may take `limit_bytes` together, which must fit 31 bits.
     pub fn within(limit_bytes: usize) -> Self {
-        Self { bytes: Vec::new(), ends: Vec::new(), codes: HashTable::new(), limit_bytes }
+        Self { bytes: Vec::new(), offsets: vec![0], codes: HashTable::new(), limit_bytes }
     }
 
     pub fn len(&self) -> usize {
-        self.ends.len()
+        self.offsets.len() - 1
     }
 
     pub fn heap_bytes(&self) -> usize {
         self.bytes.capacity()
-            + size_of::<u32>() * self.ends.capacity()
+            + size_of::<i32>() * self.offsets.capacity()
             + self.codes.allocation_size()
     }
 
     pub fn word(&self, code: i64) -> &[u8] {
-        word_at(&self.bytes, &self.ends, code as usize)
+        word_at(&self.bytes, &self.offsets, code as usize)
     }
 
     pub fn find(&self, word: &[u8]) -> Option<i64> {
@@ -48,14 +49,14 @@ impl Words {
         if let Some(code) = self.find(word) {
             return Ok(code);
         }
-        let Self { bytes, ends, codes, limit_bytes } = self;
+        let Self { bytes, offsets, codes, limit_bytes } = self;
         if bytes.len() + word.len() > *limit_bytes {
             return Err(Error::new(Code::TooLarge, "a column has too much text"));
         }
-        let code = ends.len() as u32;
+        let code = offsets.len() as u32 - 1;
         bytes.extend_from_slice(word);
-        ends.push(bytes.len() as u32);
-        let rehash = |&code: &u32| xxh3_64(word_at(bytes, ends, code as usize));
+        offsets.push(bytes.len() as i32);
+        let rehash = |&code: &u32| xxh3_64(word_at(bytes, offsets, code as usize));
         codes.insert_unique(xxh3_64(word), code, rehash);
         Ok(code.into())
     }
@@ -99,7 +100,6 @@ impl Words {
     }
 }
 
-fn word_at<'a>(bytes: &'a [u8], ends: &[u32], code: usize) -> &'a [u8] {
-    let start = code.checked_sub(1).map_or(0, |before| ends[before]);
-    &bytes[start as usize..ends[code] as usize]
+fn word_at<'a>(bytes: &'a [u8], offsets: &[i32], code: usize) -> &'a [u8] {
+    &bytes[offsets[code] as usize..offsets[code + 1] as usize]
 }

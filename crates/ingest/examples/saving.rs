@@ -16,7 +16,7 @@ use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRandom};
 use rand_distr::LogNormal;
-use tallyfold_codec::{DeltaContext, Labels, Reader, Writer, digest};
+use tallyfold_codec::{Reader, Writer, digest};
 use tallyfold_ingest::{Format, check};
 use tallyfold_model::{Column, ColumnType, TableSpec, ZoneMap};
 
@@ -70,25 +70,9 @@ fn measure(batches: &[RecordBatch], wanted: &str, rounds: usize) -> Outcome<()> 
     time("encode a whole copy", &|at| used(whole_copy(&batches[at])?))?;
     time("decode a whole copy", &|at| used(Reader::new(&copies[at]).rows(&schema, None)?))?;
 
-    let labels = Labels::find(None, &batches[0], &batches[1])?.ok_or("no labels were found")?;
-    let mut contexts = vec![DeltaContext::default()];
-    let mut deltas = Vec::new();
-    for (at, rows) in batches.iter().enumerate() {
-        let (delta, next) = contexts[at].encode(labels, rows)?;
-        deltas.push(delta);
-        contexts.push(next);
-    }
-    time("encode a delta", &|at| used(contexts[at].encode(labels, &batches[at])?))?;
-    time("decode a delta", &|at| used(contexts[at].decode(&schema, &deltas[at])?))?;
-    time("encode a first delta", &|at| used(contexts[0].encode(labels, &batches[at])?))?;
-
-    let mean_bytes = |all: &[Vec<u8>]| all.iter().map(Vec::len).sum::<usize>() / all.len();
-    println!(
-        "  a whole copy takes {} B, a delta {} B and a context {} B",
-        mean_bytes(&copies),
-        mean_bytes(&deltas[1..]),
-        contexts[BATCHES].bytes()
-    );
+    time("digest of a whole copy", &|at| {
+        used(Reader::new(&copies[at]).digest(&schema, usize::MAX)?)
+    })?;
     Ok(())
 }
 

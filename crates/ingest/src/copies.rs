@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_codec::{DeltaContext, Reader, Writer};
+use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec,
@@ -14,7 +14,11 @@ use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tallyfold_store::{BatchCopy, Erasure, Wanted};
 use tokio::time::Instant;
 
-use crate::{bases::ProducerHash, controller::survey::Probe, permits::Permit};
+use crate::{
+    controller::survey::Probe,
+    dictionaries::{DictionaryGeneration, ProducerHash, StreamId},
+    permits::Permit,
+};
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
     let mut writer = Writer::new();
@@ -32,40 +36,17 @@ pub fn read(table: &TableSpec, mut copy: Reader) -> Result<RecordBatch> {
     table.padded(&stored)
 }
 
-/// The rows of a copy, if they are the ones that `digest` names.
-pub fn decode(table: &Table, copy: &[u8], digest: Digest) -> Result<RecordBatch> {
-    let rows = read(&table.spec, Reader::new(copy))?;
-    if !digest.is_verified_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))) {
-        return Err(Error::corrupt("a copy does not hold the rows that its digest names"));
-    }
-    Ok(rows)
+/// Fails unless a copy has the rows that `digest` names.
+pub fn verify(table: &Table, copy: &[u8], digest: Digest) -> Result<()> {
+    let is_right = digest.is_verified_by(digest_of(table, copy)?);
+    is_right
+        .then_some(())
+        .ok_or_else(|| Error::corrupt("a copy does not hold the rows that its digest names"))
 }
 
-/// What a delta stands for.
-pub struct Expanded {
-    pub copy: Bytes,
-    pub digest: Digest,
-    pub next: DeltaContext,
-}
-
-/// Decodes a delta, and fails unless that gives the rows which it was coded from.
-pub fn expand(
-    table: &Table,
-    context: &DeltaContext,
-    coded: &[u8],
-    check: DigestPrefix,
-) -> Result<Expanded> {
-    Error::instead_of_panic(|| {
-        #[cfg(test)]
-        plant_bug(table);
-        let (rows, next) = context.decode(&table.spec.arrow_schema(), coded)?;
-        let rows = table.stored_form(rows);
-        let digest = tallyfold_codec::digest(&rows);
-        if DigestPrefix::of(digest) != check {
-            return Err(Error::corrupt("a delta does not give the rows that it was coded from"));
-        }
-        Ok(Expanded { copy: encode(&rows)?, digest, next })
-    })
+/// The digest of a copy's rows in their [stored form](Table::stored_form).
+pub fn digest_of(table: &Table, copy: &[u8]) -> Result<Digest> {
+    Reader::new(copy).digest(&table.spec.arrow_schema(), table.original_width())
 }
 
 /// Panics for a table named `cursed`, since no input is known that makes the coding of deltas panic.
@@ -74,7 +55,15 @@ pub fn plant_bug(table: &Table) {
     assert_ne!(table.spec.name, "cursed", "a planted bug");
 }
 
-/// Half of a digest, which is ample to catch a delta that was decoded in the wrong context. The
+/// A table of one column, for tests.
+#[cfg(test)]
+pub fn table_of_integers(name: &str) -> Arc<Table> {
+    use tallyfold_model::{Column, ColumnType, TableId};
+    let column = Column { name: "v".into(), column_type: ColumnType::BigInt, nullable: false };
+    Table::new(TableId(0), Snapshot::EMPTY, TableSpec::plain(name, vec![column])).into()
+}
+
+/// Half of a digest, which is ample to catch a delta that was decoded in the wrong state. The
 /// replica stores the copy under the digest that it has worked out itself, and counts it only if all
 /// of that is the ledger's.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,12 +73,6 @@ impl DigestPrefix {
     pub fn of(digest: Digest) -> Self {
         Self(std::array::from_fn(|at| digest.0[at]))
     }
-}
-
-/// About how many bytes it takes to unpack so many rows, or the series of their context if those are
-/// more. Coding or decoding their delta takes time in proportion.
-pub fn delta_work_bytes(table: &TableSpec, rows: usize, context: &DeltaContext) -> usize {
-    rows.max(context.series()).saturating_mul(table.columns.len() * size_of::<i64>())
 }
 
 /// Asks a replica to keep a new copy.
@@ -110,32 +93,39 @@ pub enum Form {
     /// The bytes to store.
     Whole { digest: Digest, copy: Bytes },
     /// The replica stores it whole, so that every stored copy stands alone.
-    Delta {
-        against: Reference,
-        /// Given if the context that this delta leaves becomes its producer's base.
-        renews_base: Option<ProducerHash>,
-        check: DigestPrefix,
-        coded: Bytes,
-    },
+    Delta(DeltaMessage),
     /// The bytes to store, from a transaction that has changed the table and not yet committed.
     Uncommitted { table: Arc<Table>, digest: Digest, copy: Bytes },
 }
 
-/// The context that a delta was coded against.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum Reference {
-    /// An empty one. The result becomes the producer's [base](crate::bases), unless one is stored.
-    Empty(ProducerHash),
-    /// The producer's base, which this attempt left. It stays for others to use.
-    Base(ProducerHash, Attempt),
-    /// The one that the sender's last delta for this producer left. It is used up.
-    Previous(Attempt),
+/// One delta of a [stream](crate::dictionaries).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DeltaMessage {
+    pub stream: StreamId,
+    /// How many deltas the stream has had before.
+    pub seq: u64,
+    pub extras: Option<Arc<DeltaExtras>>,
+    pub check: DigestPrefix,
+    pub coded: Bytes,
+}
+
+/// What few deltas need.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct DeltaExtras {
+    /// For a stream's first delta: its dictionary, by its generation and its labels.
+    pub opening: Option<(DictionaryGeneration, u64)>,
+    /// Whether it is the only delta of its stream, for a replica that has dropped out of the usual one.
+    pub is_alone: bool,
+    /// The stream whose predictions it takes over, with how many deltas that must have had.
+    pub donor: Option<(StreamId, u64)>,
+    /// The series that are new, and who has sent them.
+    pub page: Option<(ProducerHash, Bytes)>,
 }
 
 impl Form {
     pub fn bytes(&self) -> &Bytes {
         let (Self::Whole { copy: bytes, .. }
-        | Self::Delta { coded: bytes, .. }
+        | Self::Delta(DeltaMessage { coded: bytes, .. })
         | Self::Uncommitted { copy: bytes, .. }) = self;
         bytes
     }
@@ -144,8 +134,12 @@ impl Form {
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kept {
     Durable,
-    /// Nothing was stored, as the delta did not give the rows that the digest names.
-    Undecodable,
+    /// It is durable, and the replica has no memory for more series.
+    Crowded,
+    /// Nothing was stored, as the delta has series that the replica lacks. It wants these pages.
+    Lacking(Vec<u64>),
+    /// Nothing was stored, and the replica can decode no later delta of this stream either.
+    OutOfStream(DictionaryGeneration),
 }
 
 impl Request for Keep {
@@ -156,6 +150,20 @@ impl Request for Keep {
         let request = self.leaves.map_or(Duration::ZERO, |at| at - Instant::now());
         Linger { request, reply: Duration::ZERO }
     }
+}
+
+/// Gives a replica the pages that it has asked for.
+#[derive(Serialize, Deserialize)]
+pub struct TakePages {
+    pub shard: Shard,
+    /// Their dictionary, by its generation and its labels.
+    pub dictionary: (DictionaryGeneration, u64),
+    pub pages: Vec<Bytes>,
+}
+
+impl Request for TakePages {
+    type Reply = ();
+    const METHOD: Method = Method { id: 200, purpose: Purpose::Copy, cancellable: false };
 }
 
 /// Asks for stored copies.

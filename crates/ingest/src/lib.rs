@@ -11,12 +11,12 @@
 //!
 //! This crate must not know about HTTP or SQL, nor how a disk is laid out.
 
-mod bases;
 mod budget;
 mod cache;
 mod check;
 mod controller;
 mod copies;
+mod dictionaries;
 mod fetcher;
 mod intake;
 mod permits;
@@ -30,13 +30,13 @@ use tallyfold_codec::Condition;
 use tallyfold_model::{Predicate, Result, Table};
 use tallyfold_store::CompilePredicate;
 
-pub use bases::DeltaBases;
 pub use check::{CsvRecords, Format, check, conform, parse_timestamp, require_one_parquet_file};
 pub use controller::{
     ClusterStatus, ErasureStatus, NodeStatus, PartitionStatus, PlacementController,
     erasure::ProbeKeyErasure,
 };
 pub use copies::ask_holder;
+pub use dictionaries::Dictionaries;
 pub use fetcher::{CopyDecoder, Fetcher};
 pub use intake::{Intake, Original, Receipt, StagedBatch, with_token};
 pub use permits::{Permit, Permits};
@@ -60,7 +60,7 @@ pub struct Config {
     /// The most that a gateway, or a worker, holds of batches on their way. It refuses the next.
     pub budget_bytes: usize,
     /// The most that a gateway, or a worker, remembers of earlier batches so that the next travel in
-    /// fewer bytes. A series takes about six.
+    /// fewer bytes. A series takes about 45, and 20 more for each further measure.
     pub delta_contexts_budget_bytes: usize,
     /// How long a worker may be down before its partitions are given to others.
     pub replace_after: Duration,

@@ -30,7 +30,7 @@ use futures::{FutureExt, future::BoxFuture};
 use tallyfold_backup::{Backups, PartWorker};
 use tallyfold_host::{Budget, Host, Queue, Share};
 use tallyfold_ingest::{
-    DeltaBases, Fetcher, Intake, PlacementController, PredicateCompiler, ProbeKeyErasure, Relay,
+    Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler, ProbeKeyErasure, Relay,
     Replica,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Storage};
@@ -155,8 +155,8 @@ impl Node {
             let planner = planner.clone();
             Arc::new(move |table, predicate| compile_predicate(&planner, table, predicate))
         };
-        let bases = match me.roles.worker {
-            true => Some(DeltaBases::open(&ingest, host.clone()).await),
+        let dictionaries = match me.roles.worker {
+            true => Some(Dictionaries::open(&ingest, host.clone()).await),
             false => None,
         };
 
@@ -181,7 +181,7 @@ impl Node {
                         host.clone(),
                         net.clone(),
                         ledger.clone(),
-                        bases.clone(),
+                        dictionaries.clone(),
                     ),
                     gateway: Gateway::start(
                         host.clone(),
@@ -215,7 +215,7 @@ impl Node {
             node.tokens = Some(Tokens::in_ledger(&net, ledger.clone()));
             let _ = node.ledger.set(ledger);
         }
-        if let Some(bases) = bases {
+        if let Some(dictionaries) = dictionaries {
             let follower =
                 Follower::start(ledger_config.clone(), host.clone(), net.clone()).await?;
             if !me.roles.keeps_ledger() {
@@ -236,7 +236,7 @@ impl Node {
                     host.clone(),
                     net.clone(),
                     relay,
-                    bases.clone(),
+                    dictionaries.clone(),
                 ));
             }
             let opened = Arc::new(SetOnce::new());
@@ -260,7 +260,7 @@ impl Node {
                     net.clone(),
                     (store.clone(), former_stores),
                     follower.clone(),
-                    bases.clone(),
+                    dictionaries.clone(),
                     compiler,
                 );
                 Worker::start(host, net, store.clone(), follower.clone(), planner, query, memory);

@@ -4,7 +4,7 @@
 //! or tick of another block keeps just those values, and the rows point to them. So merging blocks of
 //! meter readings moves one column, and not six.
 
-use std::{borrow::Cow, cell::LazyCell, ops::Range};
+use std::{cell::LazyCell, ops::Range};
 
 use arrow::datatypes::DataType;
 use tallyfold_model::{Code, Error, Result, TimeSpan};
@@ -13,7 +13,7 @@ use super::{
     Level, MOST_BLOCK_ROWS,
     codes::{CodeColumn, Encoded},
 };
-use crate::{Reader, Writer, corrupt};
+use crate::{Reader, Writer, corrupt, series::Comparable};
 
 /// What the owner of a batch knows of it without decoding it.
 #[derive(Clone, Copy, Debug)]
@@ -40,33 +40,6 @@ pub(super) struct Index {
     pub of_row: Vec<u32>,
     /// How many values each column of its level has.
     pub length: usize,
-}
-
-/// One column, in which rows have the same code just if they have the same value.
-pub(super) struct Comparable<'a> {
-    pub codes: Cow<'a, [i64]>,
-    pub index: Option<&'a [u32]>,
-}
-
-impl Comparable<'_> {
-    #[inline(always)]
-    pub fn get(&self, row: usize) -> i64 {
-        self.codes[self.index.map_or(row, |index| index[row] as usize)]
-    }
-
-    pub fn slice(&self, rows: Range<usize>) -> Cow<'_, [i64]> {
-        match self.index {
-            Some(index) => index[rows].iter().map(|&at| self.codes[at as usize]).collect(),
-            None => Cow::Borrowed(&self.codes[rows]),
-        }
-    }
-
-    pub fn is_constant(&self) -> bool {
-        let first = self.get(0);
-        let rows = self.index.unwrap_or_default().iter().map(|&at| self.codes[at as usize]);
-        self.codes.iter().all(|&code| code == first)
-            || self.index.is_some() && rows.into_iter().all(|code| code == first)
-    }
 }
 
 impl Batches {

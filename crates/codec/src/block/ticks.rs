@@ -3,7 +3,8 @@
 //! Stored totals serve a query only if it wants the whole tile in one group. Windows and buckets begin
 //! at whole hours and days, so tiles do too. Hours with few rows, as late batches make them, are pooled.
 
-use super::{Batches, batches::Comparable};
+use super::Batches;
+use crate::series::Comparable;
 
 const HOUR_MICROS: i64 = 3_600_000_000;
 /// The periods at whose starts a tile may begin.

@@ -8,7 +8,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Batches, BlockReader, Level, SHORT_TEXT_BYTES,
-    batches::Comparable,
     codes::{CodeColumn, Encoded},
     head::{Body, ColumnHead, Head, Part, TileHead, Zone},
     order, presence, runs,
@@ -16,7 +15,7 @@ use super::{
     ticks::Ticks,
     totals::{StoredTotals, Total, Totals},
 };
-use crate::{Writer, column::carrier_byte, corrupt};
+use crate::{Writer, column::carrier_byte, corrupt, series::Comparable};
 
 /// A tile of one series has at most this many rows, so that its columns stay in the CPU's cache.
 const MOST_ROWS_WITHOUT_SERIES: usize = 1 << 16;

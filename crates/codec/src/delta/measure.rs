@@ -1,159 +1,472 @@
-//! One measure of a batch, in the shortest of four codings.
+//! One measure of a batch.
 //!
-//! A counter, a clock or a temperature is near its series' last value, so the *difference* is
-//! written. A consumption or a latency scatters round its series' usual level, so the *ratio* is
-//! written. A time that all rows share is a *constant*, written as its distance from the last such.
-//! Anything else is written as a plain column.
+//! A value that all rows share, such as their time, is written as its distance from the last such.
+//! Other numbers go through the model of [`values`](super::values), less what their [`Plan`] takes
+//! from them. Anything else is sent as its copy has it, and so is a column that is already tiny.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
-use arrow::{
-    array::{Array, ArrayRef},
-    datatypes::DataType,
-};
+use arrow::{array::Float64Array, buffer::NullBuffer, datatypes::DataType};
+use multiversion::multiversion;
 use tallyfold_model::Result;
 
 use super::{
-    numbers::{self, Frame},
-    ratios::{self, Smoothing},
-    slots::Slots,
-    walk::Walk,
+    LARGEST_BYTES,
+    grades::{DOUBLING, common_unit, log},
+    numbers::{Naturals, RoundNumbers},
+    plan::Plan,
+    rans::Coder,
+    table::Table,
+    values::{Common, Prediction, Values},
 };
-use crate::{Reader, Writer, corrupt};
+use crate::{
+    Reader, Writer,
+    column::{present, spread},
+    corrupt,
+    floats::Scale,
+    series::reserve_gently,
+    unpacked::{self, Unpacked},
+};
 
-const PLAIN: u8 = 0;
-const DIFFERENCES: u8 = 1;
-const RATIOS: u8 = 2;
-const CONSTANT: u8 = 3;
+const AS_IN_COPY: usize = 0;
+const CONSTANT: usize = 1;
+const MODELLED: usize = 2;
+/// Modelled, with a frame.
+const FRAMED: usize = 3;
 
-/// What a measure's next values are expected to be. Coding a column brings them up to date.
-pub(super) struct Predictions {
-    pub of_slot: Vec<i64>,
-    /// The value of the last batch in which all rows had the same.
-    pub constant: i64,
+/// A column that its copy has in so few rows' bits is not worth modelling.
+const ROWS_PER_TINY_BYTE: usize = 32;
+/// The last value of a series that has had none.
+const NO_VALUE: i64 = i64::MIN;
+/// What all of a batch's values have in common is estimated from about so many.
+const GLANCES: usize = 128;
+/// A batch's shift is a multiple of this, which is half a grade.
+const SHIFT_STEP: i32 = 32;
+
+/// A measure's column, on its way between its copy and its model.
+pub enum Column {
+    AsInCopy(Vec<u8>),
+    Constant(i64),
+    Numbers(Numbers),
 }
 
-impl Predictions {
-    pub fn write(
-        &mut self,
-        walk: &Walk,
-        smoothing: Smoothing,
-        column: &dyn Array,
-        out: &mut Writer,
-    ) -> Result<()> {
-        self.of_slot.resize(walk.slot_count(), 0);
-        if let Some(constant) = numbers::constant(column) {
-            out.u8(CONSTANT);
-            out.signed(constant.wrapping_sub(self.constant));
-            self.constant = constant;
-            return Ok(());
-        }
-        let mut plain = Writer::for_scans();
-        plain.u8(PLAIN);
-        plain.column(column)?;
-        let Some((frame, values)) = varying(column) else {
-            out.raw(&plain.out);
-            return Ok(());
-        };
-        let slots = frame.present_slots(&walk.slots);
-        let begin = |coding| {
-            let mut out = Writer::for_scans();
-            out.u8(coding);
-            frame.write(&mut out);
-            out
-        };
+/// A column of any numeric type as integers, with 0 under each NULL.
+#[derive(Default)]
+pub struct Numbers {
+    pub values: Vec<i64>,
+    nulls: Option<NullBuffer>,
+    /// For doubles.
+    scale: Option<Scale>,
+}
 
-        let mut ratios = begin(RATIOS);
-        let levels = ratios::write(&values, &slots, &self.of_slot, smoothing, &mut ratios);
-
-        let mut differences = begin(DIFFERENCES);
-        let mut lists = [Vec::with_capacity(values.len()), Vec::new()];
-        let mut rest = &values[..];
-        for (list, run) in old_and_new(&slots, walk.known) {
-            let values = rest.split_off(..run.len()).expect("each slot has a value");
-            let last = &mut self.of_slot[run];
-            lists[list].extend(values.iter().zip(&*last).map(|(new, old)| new.wrapping_sub(*old)));
-            last.copy_from_slice(values);
+impl Column {
+    /// Takes a column of a copy, which is `coded` there.
+    pub fn of(
+        coded: &[u8],
+        data_type: &DataType,
+        rows: usize,
+        unpack: impl FnOnce() -> Result<Unpacked>,
+    ) -> Result<Self> {
+        if matches!(data_type, DataType::Utf8 | DataType::Boolean) {
+            return Ok(Self::AsInCopy(coded.to_vec()));
         }
-        lists.iter().for_each(|list| differences.ints(list));
-
-        let mut best = if differences.len() < plain.len() { differences } else { plain };
-        if let Some(levels) = levels.filter(|_| ratios.len() < best.len()) {
-            best = ratios;
-            self.of_slot = levels;
-        }
-        out.raw(&best.out);
-        Ok(())
+        let column = unpack()?;
+        let nulls = column.any_nulls().cloned();
+        let is_tiny = coded.len() * ROWS_PER_TINY_BYTE <= rows;
+        let is_constant = column.is_constant();
+        Ok(match column.values {
+            unpacked::Values::Ints(ints) if is_constant => Self::Constant(ints.pick(Some(&[0]))[0]),
+            _ if is_tiny || is_constant => Self::AsInCopy(coded.to_vec()),
+            unpacked::Values::Ints(ints) => {
+                Self::Numbers(Numbers { values: ints.into_vec(), nulls, scale: None })
+            }
+            unpacked::Values::Array(array) if column.data_type == DataType::Float64 => {
+                let (scale, wholes) = Scale::of(&present(&array));
+                Self::Numbers(Numbers { values: spread(wholes, &nulls), nulls, scale: Some(scale) })
+            }
+            _ => Self::AsInCopy(coded.to_vec()),
+        })
     }
 
-    /// The inverse of [`Self::write`].
-    pub fn read(
-        &mut self,
-        walk: &Walk,
-        smoothing: Smoothing,
-        data_type: &DataType,
-        input: &mut Reader,
-    ) -> Result<ArrayRef> {
-        self.of_slot.resize(walk.slot_count(), 0);
-        let rows = walk.slots.len();
-        let coding = input.u8()?;
-        if coding == CONSTANT {
-            self.constant = self.constant.wrapping_add(input.signed()?);
-            return Frame::default().fill(data_type, vec![self.constant; rows]);
-        }
-        if coding == PLAIN {
-            let column = input.column(data_type, rows)?;
-            if let Some((frame, values)) = varying(&column) {
-                for (run, rows) in frame.present_slots(&walk.slots).placed_runs() {
-                    self.of_slot[run].copy_from_slice(&values[rows]);
-                }
+    pub fn values(&self) -> Option<&[i64]> {
+        let Self::Numbers(numbers) = self else { return None };
+        Some(&numbers.values)
+    }
+
+    /// Writes it as a copy has it.
+    pub fn write(self, data_type: &DataType, rows: usize, out: &mut Writer) -> Result<()> {
+        let Numbers { mut values, nulls, scale } = match self {
+            Self::AsInCopy(coded) => {
+                out.raw(&coded);
+                return Ok(());
             }
-            return Ok(column);
+            Self::Constant(value) => Numbers { values: vec![value; rows], ..Numbers::default() },
+            Self::Numbers(numbers) => numbers,
+        };
+        let Some(scale) = scale else {
+            return out.unpacked(Unpacked::of_integers(data_type, values, nulls));
+        };
+        if let Some(nulls) = &nulls {
+            values = nulls.valid_indices().map(|row| values[row]).collect();
         }
-        let frame = Frame::read(data_type, rows, input)?;
-        let slots = frame.present_slots(&walk.slots);
-        let values = match coding {
-            DIFFERENCES => self.read_differences(walk, &slots, input)?,
-            RATIOS => ratios::read(&slots, &mut self.of_slot, smoothing, input)?,
+        let doubles = Float64Array::new(spread(scale.doubles(values), &nulls).into(), nulls);
+        out.unpacked(Unpacked::finished(Arc::new(doubles)))
+    }
+}
+
+impl Numbers {
+    /// What it takes beside the integers to make the column again. It is empty if that is nothing.
+    fn frame(&self) -> Vec<u8> {
+        let mut out = Writer::for_scans();
+        self.nulls.iter().for_each(|it| out.counts(&Vec::from_iter(it.iter().map(u32::from))));
+        self.scale.iter().for_each(|scale| scale.write(&mut out));
+        if !out.is_empty() {
+            out.u8(self.nulls.is_some().into());
+        }
+        out.into_bytes()
+    }
+
+    /// A column of zeros in a frame.
+    fn framed(frame: &[u8], data_type: &DataType, rows: usize) -> Result<Self> {
+        let (has_nulls, frame) = frame.split_last().unwrap_or((&0, &[]));
+        let mut input = Reader::with_limit(frame, LARGEST_BYTES);
+        let are_valid = (*has_nulls != 0).then(|| input.counts(rows, 1)).transpose()?;
+        let nulls = are_valid.map(|each| NullBuffer::from_iter(each.iter().map(|&it| it == 1)));
+        let count = rows - nulls.as_ref().map_or(0, NullBuffer::null_count);
+        let scale = (*data_type == DataType::Float64).then(|| Scale::read(count, &mut input));
+        Ok(Self { values: vec![0; rows], nulls, scale: scale.transpose()? })
+    }
+}
+
+/// All that a stream has learned about one measure.
+#[derive(Default)]
+pub struct Measure {
+    pub plan: Plan,
+    /// By slot. It is as long as has been needed.
+    predictions: Vec<Prediction>,
+    /// By slot, each series' last value, once a plan has needed that.
+    lasts: Vec<i64>,
+    /// The one prediction of the plans that do not tell series apart.
+    of_all: Prediction,
+    /// It is made when it is first needed.
+    values: Option<Box<Values>>,
+    /// The last constant, or the last of what a plan has taken from all values.
+    constant: i64,
+    /// The last [`Common::level`].
+    level: Option<i32>,
+    settings: Box<Settings>,
+}
+
+/// The models of what is written once for a batch.
+#[derive(Default)]
+struct Settings {
+    kinds: Table,
+    plans: Naturals,
+    lengths: Naturals,
+    constants: RoundNumbers,
+    units: RoundNumbers,
+    signs: Table,
+    shifts: Naturals,
+    levels: Naturals,
+    /// A series' first value, as its distance from the row before.
+    firsts: Naturals,
+}
+
+/// The rows of a batch in which a measure is not NULL.
+struct Rows<'a> {
+    slots: &'a [u32],
+    values: &'a mut [i64],
+    /// The partner's values.
+    others: &'a [i64],
+}
+
+impl Measure {
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<Settings>()
+            + self.predictions.capacity() * size_of::<Prediction>()
+            + self.lasts.capacity() * size_of::<i64>()
+            + self.values.as_ref().map_or(0, |it| size_of::<Values>() + it.heap_bytes())
+    }
+
+    /// Gives the slots from `first` on what another stream has learned of some of its own.
+    pub fn inherit(&mut self, first: usize, donor: &Self, slots: Range<usize>) {
+        fn copy<T: Copy>(from: &[T], slots: &Range<usize>, to: &mut Vec<T>, first: usize, none: T) {
+            if let Some(known) = from.get(slots.clone()) {
+                grow(to, first + known.len(), none);
+                to[first..][..known.len()].copy_from_slice(known);
+            }
+        }
+        if self.values.is_none() {
+            self.plan = donor.plan;
+        }
+        copy(&donor.predictions, &slots, &mut self.predictions, first, Prediction::default());
+        copy(&donor.lasts, &slots, &mut self.lasts, first, NO_VALUE);
+    }
+
+    /// Codes all of a column but its numbers. The decoder is given no column, and no plan.
+    pub fn code_head(
+        &mut self,
+        coder: &mut impl Coder,
+        given: Option<(Column, Plan)>,
+        data_type: &DataType,
+        rows: usize,
+    ) -> Result<Column> {
+        let settings = &mut *self.settings;
+        let (kind, bytes, constant) = match &given {
+            Some((Column::AsInCopy(coded), _)) => (AS_IN_COPY, coded.clone(), 0),
+            Some((Column::Constant(value), _)) => (CONSTANT, Vec::new(), *value),
+            Some((Column::Numbers(numbers), _)) => {
+                let frame = numbers.frame();
+                (if frame.is_empty() { MODELLED } else { FRAMED }, frame, 0)
+            }
+            None => Default::default(),
+        };
+        let frame = match settings.kinds.code_any(coder, kind) {
+            AS_IN_COPY => return settings.lengths.bytes(coder, &bytes).map(Column::AsInCopy),
+            CONSTANT => return Ok(Column::Constant(self.code_constant(coder, constant))),
+            MODELLED => Vec::new(),
+            FRAMED => settings.lengths.bytes(coder, &bytes)?,
             _ => return Err(corrupt("a measure has no known coding")),
         };
-        frame.fill(data_type, values)
-    }
-
-    fn read_differences(
-        &mut self,
-        walk: &Walk,
-        slots: &Slots,
-        input: &mut Reader,
-    ) -> Result<Vec<i64>> {
-        let mut counts = [0, 0];
-        old_and_new(slots, walk.known).for_each(|(list, run)| counts[list] += run.len());
-        let mut lists = [input.ints(counts[0])?, input.ints(counts[1])?].map(Vec::into_iter);
-        let mut values = Vec::with_capacity(slots.len());
-        for (list, run) in old_and_new(slots, walk.known) {
-            let pairs = self.of_slot[run].iter_mut().zip(&mut lists[list]);
-            values.extend(pairs.map(|(last, difference)| {
-                *last = last.wrapping_add(difference);
-                *last
-            }));
+        let plan = given.as_ref().map_or(0, |(_, plan)| plan.number());
+        self.plan = Plan::numbered(settings.plans.count(coder, plan, usize::MAX));
+        match given {
+            Some((column, _)) => Ok(column),
+            None => Numbers::framed(&frame, data_type, rows).map(Column::Numbers),
         }
-        Ok(values)
+    }
+
+    fn code_constant(&mut self, coder: &mut impl Coder, value: i64) -> i64 {
+        let step = self.settings.constants.code(coder, value.wrapping_sub(self.constant));
+        self.constant = self.constant.wrapping_add(step);
+        self.constant
+    }
+
+    /// Codes a column's numbers, which the decoder fills in. `slots` has each row's, of `slot_count`
+    /// in all, and `others` the values of its plan's partner.
+    pub fn code_numbers(
+        &mut self,
+        coder: &mut impl Coder,
+        numbers: &mut Numbers,
+        (slots, slot_count): (&[u32], usize),
+        others: &[i64],
+    ) {
+        if !matches!(self.plan, Plan::AfterRow | Plan::AboveLeast) {
+            grow(&mut self.predictions, slot_count, Prediction::default());
+        }
+        if self.plan.needs_last() || !self.lasts.is_empty() {
+            grow(&mut self.lasts, slot_count, NO_VALUE);
+        }
+        let Some(nulls) = &numbers.nulls else {
+            return self.code_rows(coder, Rows { slots, values: &mut numbers.values, others });
+        };
+        fn present<T: Copy>(all: &[T], nulls: &NullBuffer) -> Vec<T> {
+            nulls.valid_indices().filter_map(|row| all.get(row).copied()).collect()
+        }
+        let (slots, others) = (&present(slots, nulls), &present(others, nulls));
+        let mut values = present(&numbers.values, nulls);
+        self.code_rows(coder, Rows { slots, values: &mut values, others });
+        numbers.values = spread(values, &numbers.nulls);
+    }
+
+    fn code_rows<C: Coder>(&mut self, coder: &mut C, rows: Rows) {
+        let Rows { slots, values, others } = rows;
+        let offset = match self.plan {
+            Plan::AboveLeast | Plan::AfterStep => {
+                let offset = if C::IS_ENCODER { self.offset(slots, values) } else { 0 };
+                self.code_constant(coder, offset)
+            }
+            _ => 0,
+        };
+        // A row that has nothing to be set against is coded apart, so as not to mislead the model.
+        let firsts = self.firsts(slots);
+        let mut first_values = Vec::from_iter(firsts.iter().map(|&row| values[row]));
+        let mut before = if self.plan == Plan::AfterRow { self.constant } else { 0 };
+        for value in &mut first_values {
+            before =
+                before.wrapping_add(self.settings.firsts.signed(coder, value.wrapping_sub(before)));
+            *value = before;
+        }
+        if self.plan == Plan::AfterRow {
+            self.constant = before;
+        }
+
+        let rows = Rows { slots, values, others };
+        let mut rests = match C::IS_ENCODER {
+            true => self.take_anchors(&rows, offset, &firsts),
+            false => vec![0; slots.len()],
+        };
+        let mut start = 0;
+        let common = self.code_common(coder, slots, &rests);
+        for end in firsts.iter().copied().chain([slots.len()]) {
+            let others = if matches!(self.plan, Plan::Like(_)) { &others[start..end] } else { &[] };
+            code_rests(self, coder, &slots[start..end], &mut rests[start..end], others, common);
+            start = end + 1;
+        }
+        if !C::IS_ENCODER {
+            firsts.iter().zip(first_values).for_each(|(&row, value)| rests[row] = value);
+            self.add_anchors(rows, offset, &firsts, &rests);
+        }
+    }
+
+    /// What the plan takes from all values: their least, or their median step.
+    fn offset(&self, slots: &[u32], values: &[i64]) -> i64 {
+        if self.plan == Plan::AboveLeast {
+            return values.iter().copied().min().unwrap_or(0);
+        }
+        // In a batch of several rounds, only a series' first row follows what is known of it here.
+        let mut recent = hashbrown::HashMap::new();
+        let steps = slots.iter().zip(values).take(8 * GLANCES).filter_map(|(&slot, &value)| {
+            let last = recent.insert(slot, value).unwrap_or(self.lasts[slot as usize]);
+            (last != NO_VALUE).then(|| value.wrapping_sub(last))
+        });
+        let mut steps = Vec::from_iter(steps.take(GLANCES));
+        steps.sort_unstable();
+        steps.get(steps.len() / 2).copied().unwrap_or(0)
+    }
+
+    /// The rows from which the plan can take nothing.
+    fn firsts(&mut self, slots: &[u32]) -> Vec<usize> {
+        match self.plan {
+            Plan::AfterRow => Vec::from_iter((!slots.is_empty()).then_some(0)),
+            plan if plan.needs_last() => {
+                let is_first = |&row: &usize| {
+                    let last = &mut self.lasts[slots[row] as usize];
+                    let is_first = *last == NO_VALUE;
+                    *last = if is_first { 0 } else { *last };
+                    is_first
+                };
+                (0..slots.len()).filter(is_first).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Calls `visit` with each row, in order, and what the plan takes from its value. That returns the value.
+    #[inline(always)]
+    fn each_anchor(
+        &mut self,
+        (slots, others): (&[u32], &[i64]),
+        offset: i64,
+        firsts: &[usize],
+        mut visit: impl FnMut(usize, Option<i64>) -> i64,
+    ) {
+        let (mut firsts, mut before) = (firsts.iter().peekable(), 0);
+        for (row, &slot) in slots.iter().enumerate() {
+            let last = self.lasts.get_mut(slot as usize);
+            let known = last.as_deref().copied().unwrap_or(0);
+            let anchor = match self.plan {
+                Plan::Level | Plan::Like(_) | Plan::AboveLeast => offset,
+                Plan::AfterRow => before,
+                Plan::AfterLast | Plan::AfterStep => known.wrapping_add(offset),
+                Plan::SumOf(_) => known.wrapping_add(others[row]),
+            };
+            before = visit(row, firsts.next_if(|&&first| first == row).is_none().then_some(anchor));
+            last.into_iter().for_each(|last| *last = before);
+        }
+    }
+
+    fn has_no_anchors(&self) -> bool {
+        matches!(self.plan, Plan::Level | Plan::Like(_)) && self.lasts.is_empty()
+    }
+
+    /// What is left of each value, with 0 for those of `firsts`.
+    fn take_anchors(&mut self, rows: &Rows, offset: i64, firsts: &[usize]) -> Vec<i64> {
+        let mut rests = rows.values.to_vec();
+        if !self.has_no_anchors() {
+            self.each_anchor((rows.slots, rows.others), offset, firsts, |row, anchor| {
+                rests[row] = anchor.map_or(0, |anchor| rows.values[row].wrapping_sub(anchor));
+                rows.values[row]
+            });
+        }
+        rests
+    }
+
+    /// The inverse of [`Self::take_anchors`], given the values of `firsts` among the rests.
+    fn add_anchors(&mut self, rows: Rows, offset: i64, firsts: &[usize], rests: &[i64]) {
+        rows.values.copy_from_slice(rests);
+        if !self.has_no_anchors() {
+            self.each_anchor((rows.slots, rows.others), offset, firsts, |row, anchor| {
+                rows.values[row] = rests[row].wrapping_add(anchor.unwrap_or(0));
+                rows.values[row]
+            });
+        }
+    }
+
+    fn code_common<C: Coder>(&mut self, coder: &mut C, slots: &[u32], rests: &[i64]) -> Common {
+        let rests = if C::IS_ENCODER { rests } else { &[] };
+        // A few values have a common divisor by chance, which would only blur their grades.
+        let unit = common_unit(rests.iter().map(|rest| rest.unsigned_abs()));
+        let unit = if rests.len() < 8 { 1 } else { unit };
+        let has_negatives = rests.iter().fold(0, |bits, rest| bits | rest) < 0;
+        let (shift, level) = self.shift_and_level(slots, rests);
+        let settings = &mut self.settings;
+        let steps = |steps: i64| steps.clamp(-1024, 1024) as i32 * SHIFT_STEP;
+        let level = settings.levels.count(
+            coder,
+            level.map_or(0, |it| 1 + (it / SHIFT_STEP) as usize),
+            1024,
+        );
+        self.level = level.checked_sub(1).map(|level| steps(level as i64));
+        Common {
+            unit: (settings.units.code(coder, unit as i64) as u64).max(1),
+            has_negatives: settings.signs.code_any(coder, has_negatives.into()) != 0,
+            shift: steps(settings.shifts.signed(coder, (shift / SHIFT_STEP).into())),
+            level: self.level,
+        }
+    }
+
+    /// Estimates [`Common::shift`] and [`Common::level`].
+    fn shift_and_level(&self, slots: &[u32], rests: &[i64]) -> (i32, Option<i32>) {
+        if matches!(self.plan, Plan::AfterRow | Plan::AboveLeast | Plan::Like(_)) {
+            return (0, None);
+        }
+        // The sums, and the sums of squares, of the logarithms and of their distances from the levels.
+        let (mut sums, mut squares, mut count) = ([0i64; 2], [0i64; 2], 0);
+        for (&slot, rest) in slots.iter().zip(rests).step_by(rests.len() / GLANCES + 1) {
+            if let Some(level) = self.predictions[slot as usize].level().filter(|_| *rest != 0) {
+                let log = log(rest.unsigned_abs());
+                for (at, term) in [log, log - level].map(i64::from).into_iter().enumerate() {
+                    sums[at] += term;
+                    squares[at] += term * term;
+                }
+                count += 1;
+            }
+        }
+        if count < 16 {
+            return (0, self.level);
+        }
+        let [mean, shift] = sums.map(|sum| (sum / count) as i32);
+        let [pooled, apart] = [0, 1].map(|at| squares[at] - sums[at].pow(2) / count);
+        // Neither is changed for a difference that may be chance, since the tables would have to learn anew.
+        let is_pooled = 8 * pooled < apart * if self.level.is_some() { 10 } else { 8 };
+        let level = self.level.filter(|level| (level - mean).abs() < DOUBLING).unwrap_or(mean);
+        (if sums[1].pow(2) > 9 * squares[1] { shift } else { 0 }, is_pooled.then_some(level))
     }
 }
 
-/// The slots in runs, each with the list that its differences belong in: 1 for the first values of
-/// new series, and 0 for all others. First values are large, and would widen the others in one list.
-fn old_and_new(slots: &Slots, known: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
-    let mut first_unseen = known;
-    let split = move |run: Range<usize>| {
-        let cut = first_unseen.clamp(run.start, run.end);
-        first_unseen = first_unseen.max(run.end);
-        [(0, run.start..cut), (1, cut..run.end)]
+/// Codes what is left of some values. If there are `others`, each is expected to be in proportion to its own.
+#[multiversion(targets = "simd")]
+fn code_rests<C: Coder>(
+    measure: &mut Measure,
+    coder: &mut C,
+    slots: &[u32],
+    rests: &mut [i64],
+    others: &[i64],
+    common: Common,
+) {
+    let values = &mut **measure.values.get_or_insert_default();
+    let (predictions, mask) = match measure.plan {
+        Plan::AfterRow | Plan::AboveLeast => (std::slice::from_mut(&mut measure.of_all), 0),
+        _ => (&mut measure.predictions[..], u32::MAX),
     };
-    slots.runs().flat_map(split).filter(|(_, run)| !run.is_empty())
+    for (row, (&slot, rest)) in slots.iter().zip(rests).enumerate() {
+        let bias = others.get(row).map_or(common.shift, |other| log(other.unsigned_abs()));
+        *rest = values.code(coder, &mut predictions[(slot & mask) as usize], common, bias, *rest);
+    }
 }
 
-/// A column's numbers, unless it has none or is one value throughout, which is best left plain.
-fn varying(column: &dyn Array) -> Option<(Frame, Vec<i64>)> {
-    Frame::of(column).filter(|(_, values)| values.iter().any(|&value| value != values[0]))
+fn grow<T: Copy>(items: &mut Vec<T>, length: usize, blank: T) {
+    reserve_gently(items, length.saturating_sub(items.len()));
+    items.resize(length.max(items.len()), blank);
 }

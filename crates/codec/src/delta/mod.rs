@@ -1,229 +1,328 @@
-//! Delta coding: a batch is coded against its producer's earlier ones, which the reader has seen too.
+//! Delta coding: a batch is coded against all that its reader has been sent before.
 //!
-//! A producer reports on nearly the same series each time, in nearly the same order. The columns
-//! that name a row's series are its [`Labels`], and the others are *measures*. Writer and reader each
-//! keep a [`DeltaContext`]: every series seen lately, in a numbered *slot*, with a prediction of each
-//! of its measures. A batch then travels as
+//! The labels of a row's series are in a [`PagedDictionary`], which outlasts everything here. One
+//! sender's batches for one shard form a [`DeltaStream`], of which the sender and each receiver keep
+//! the same state. There every series that has been mentioned has a *slot*, whichever producer sent
+//! it, with a prediction of each of its measures. A batch travels as
 //!
-//! - the slot of each row, which costs nothing where it is the next one (`walk`);
-//! - the labels of the series that are new;
+//! - the names of the pages that the stream has not mentioned before, whose series get the next slots;
+//! - the slot of each row, which costs nothing where it is the usual next one (`walk`);
 //! - each measure, as far as it differs from the prediction (`measure`).
 //!
-//! Coding a batch gives both sides the same new context. If theirs were not the same, or two series
-//! had one hash, the reader gets an error or other rows, so the caller must check a digest. No
-//! delta is ever stored, and a stored context that is misread costs only bytes. So this coding is free
-//! to change between versions.
+//! The state needs no labels, so a receiver that lacks a page keeps up with the stream all the same.
+//! When series move to another sender, their predictions are taken over from their former stream.
+//!
+//! Deltas must be decoded in order. If the two states were not the same, the reader gets an error or
+//! other rows, so the caller must check a digest. No delta is ever stored, so this coding is free to
+//! change between versions.
 
-mod labels;
+mod grades;
 mod measure;
 mod numbers;
+mod plan;
 mod rans;
-mod ratios;
-mod slots;
+mod table;
+mod values;
 mod walk;
 
 use arrow::{
-    array::{Array, ArrayRef, RecordBatch, new_empty_array},
-    compute::concat,
-    datatypes::{Schema, SchemaRef},
+    array::new_null_array,
+    datatypes::{DataType, Schema},
 };
+use hashbrown::HashMap;
 use tallyfold_model::Result;
 
-pub use self::labels::Labels;
-use self::{measure::Predictions, ratios::Smoothing, walk::Walk};
-use crate::{Reader, Writer, corrupt};
+use self::{
+    measure::{Column, Measure},
+    numbers::Naturals,
+    plan::{Plan, Trials},
+    rans::{Coder, Decoder, Encoder},
+    walk::{MOST_SLOTS, Walk},
+};
+use crate::{
+    Reader, Writer, corrupt,
+    series::{PageName, PagedDictionary, Spans},
+    unpacked::Unpacked,
+};
 
-/// A series that this many batches in a row have left out is forgotten.
-const MOST_ABSENCES: i64 = 12;
+/// The most rows that a delta or a page has.
+pub(crate) const MOST_ROWS: usize = 1 << 16;
+/// The most memory that the columns of a delta or a page take.
+pub(crate) const LARGEST_BYTES: usize = 16 << 20;
+/// About the least that a slot takes for its link, and for each measure.
+const SLOT_BYTES: usize = 4;
+/// What the bookkeeping of a page takes, about.
+const PAGE_OVERHEAD_BYTES: usize = 56;
 
-/// What is remembered of a producer's batches, in a few bytes for each of its series.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct DeltaContext {
-    labels: Labels,
-    slots: usize,
-    /// About how many values each series has had, up to 255.
-    rounds: u8,
-    /// The columns of labels.
-    names: Vec<u8>,
-    /// How many batches each series has been absent from, and then each measure's predictions.
-    notes: Vec<u8>,
+/// A copy whose series have been looked up in a dictionary, ready to be coded in any stream.
+pub struct NumberedRows {
+    numbers: Vec<u32>,
+    /// The pages that they are in, as positions in the dictionary.
+    pages: Vec<usize>,
+    /// How many columns the copy has.
+    width: usize,
+    measures: Vec<(Column, DataType)>,
+    /// The page of the series that were new, which each receiver needs.
+    pub new_page: Option<Vec<u8>>,
 }
 
-/// A context, unpacked. Each of a table's columns has either names or predictions.
-struct Series {
-    labels: Labels,
-    names: Vec<ArrayRef>,
-    absences: Vec<i64>,
-    predictions: Vec<Predictions>,
+impl NumberedRows {
+    /// Takes what [`Writer::rows`] wrote, of a table with this schema. It is `None` if that is too
+    /// large to be a delta, or has new series and the dictionary may not grow.
+    pub fn of(
+        copy: &[u8],
+        schema: &Schema,
+        dictionary: &mut PagedDictionary,
+        may_grow: bool,
+    ) -> Result<Option<Self>> {
+        let coded = Reader::with_limit(copy, LARGEST_BYTES).coded_rows()?;
+        let (rows, width) = (coded.rows, coded.columns.len());
+        if !fits(rows, width) || width > schema.fields().len() {
+            return Ok(None);
+        }
+        let (mut labels, mut measures) = (Vec::new(), Vec::new());
+        for (at, field) in schema.fields().iter().enumerate() {
+            let data_type = field.data_type();
+            match (dictionary.labels().has(at), coded.columns.get(at)) {
+                (true, Some(_)) => labels.push(coded.unpack(at, data_type)?),
+                (true, None) => labels.push(Unpacked::finished(new_null_array(data_type, rows))),
+                (false, Some(bytes)) => {
+                    let column =
+                        Column::of(bytes, data_type, rows, || coded.unpack(at, data_type))?;
+                    measures.push((column, data_type.clone()));
+                }
+                (false, None) => {}
+            }
+        }
+        let numbered = dictionary.number(&labels, rows, may_grow)?;
+        Ok(numbered.map(|(numbers, new_page)| Self {
+            pages: dictionary.spans.holding(&numbers),
+            numbers,
+            width,
+            measures,
+            new_page,
+        }))
+    }
 }
 
-impl DeltaContext {
-    const MOST_ROWS: usize = 1 << 16;
-    /// The most memory that a batch may take.
-    pub const LARGEST_BYTES: usize = 16 << 20;
+fn fits(rows: usize, width: usize) -> bool {
+    (1..=MOST_ROWS).contains(&rows) && rows * width * size_of::<i64>() <= LARGEST_BYTES
+}
 
-    /// Whether a batch is of a size that can be coded so.
-    pub fn takes(rows: &RecordBatch) -> bool {
-        (1..=Self::MOST_ROWS).contains(&rows.num_rows())
-            && rows.get_array_memory_size() <= Self::LARGEST_BYTES
+/// What a delta was found to hold.
+pub enum Decoded {
+    /// Its rows, as [`Writer::rows`] writes them.
+    Copy(Vec<u8>),
+    /// It has series of these pages, which the dictionary lacks.
+    Lacking(Vec<PageName>),
+}
+
+/// What the sender and the receivers of a sequence of deltas have learned from it. It belongs to one
+/// dictionary. After an error it is of no further use.
+#[derive(Default)]
+pub struct DeltaStream {
+    /// No delta may give it so many series that it would take more than this.
+    limit_bytes: usize,
+    /// The slots of each page that has been mentioned.
+    slots: Spans,
+    names: Vec<PageName>,
+    /// The position of each in `slots`.
+    pages: HashMap<PageName, u32>,
+    walk: Walk,
+    measures: Vec<Measure>,
+    /// Only the sender has them, for each measure.
+    trials: Vec<Trials>,
+    row_counts: Naturals,
+    widths: Naturals,
+    page_counts: Naturals,
+    page_lengths: Naturals,
+}
+
+impl DeltaStream {
+    /// A stream that has had no delta. It refuses one whose series would not fit `limit_bytes`.
+    pub fn within(limit_bytes: usize) -> Self {
+        Self { limit_bytes, ..Self::default() }
     }
 
     /// The memory that it takes.
-    pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.names.len() + self.notes.len()
+    pub fn heap_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.names.len() * PAGE_OVERHEAD_BYTES
+            + self.walk.heap_bytes()
+            + self.measures.iter().map(Measure::heap_bytes).sum::<usize>()
+            + self.trials.iter().map(Trials::heap_bytes).sum::<usize>()
     }
 
-    /// How many series it remembers.
-    pub fn series(&self) -> usize {
-        self.slots
+    /// Whether it can code some rows without giving slots to more series.
+    pub fn has_series_of(&self, rows: &NumberedRows, dictionary: &PagedDictionary) -> bool {
+        rows.pages.iter().all(|&page| self.pages.contains_key(&dictionary.names()[page]))
     }
 
-    /// The columns that name its series.
-    pub fn labels(&self) -> Labels {
-        self.labels
+    /// How many series it could hand on to `heir`, if that were to code some rows.
+    pub fn legacy(&self, heir: &Self, rows: &NumberedRows, dictionary: &PagedDictionary) -> usize {
+        let names = rows.pages.iter().map(|&page| dictionary.names()[page]);
+        let new = names.filter(|name| !heir.pages.contains_key(name));
+        new.filter_map(|name| self.slots_of(name)).map(|slots| slots.len()).sum()
     }
 
-    /// Writes it, to be stored.
-    pub fn write(&self, out: &mut Writer) {
-        out.varint(self.labels.0);
-        out.varint(self.slots as u64);
-        out.u8(self.rounds);
-        out.bytes(&self.names);
-        out.bytes(&self.notes);
+    /// Codes the next delta. The series that are new to this stream take over what a `donor` knows of
+    /// them, which each receiver must then have in the same state.
+    pub fn encode(
+        &mut self,
+        rows: NumberedRows,
+        dictionary: &PagedDictionary,
+        donor: Option<&Self>,
+    ) -> Result<Vec<u8>> {
+        let NumberedRows { numbers: mut slots, pages, width, measures, .. } = rows;
+        let coder = &mut Encoder::with_capacity(slots.len() * (measures.len() + 1));
+        self.code_size(coder, slots.len(), width, measures.len());
+        let named =
+            |&page: &usize| Some((dictionary.names()[page], dictionary.spans.get(page)?.len()));
+        let new = pages.iter().filter_map(named).filter(|it| !self.pages.contains_key(&it.0));
+        self.code_pages(coder, new.collect(), slots.len(), donor)?;
+
+        let start_of =
+            |&page: &usize| self.slots.start(self.pages[&dictionary.names()[page]] as usize);
+        let starts = Vec::from_iter(pages.iter().map(start_of));
+        dictionary
+            .spans
+            .translate(&mut slots, |page| starts[pages.partition_point(|&it| it < page)]);
+        self.walk.code(coder, &self.slots, &mut slots)?;
+
+        self.trials.resize_with(self.measures.len(), Trials::default);
+        let known = self.trials.iter_mut().zip(&self.measures).zip(&measures);
+        let known = known.map(|((trials, it), (column, _))| (trials, it.plan, column.values()));
+        let plans = plan::choose(&slots, &mut Vec::from_iter(known));
+        let given = measures
+            .into_iter()
+            .zip(plans)
+            .map(|((column, kind), plan)| (Some((column, plan)), kind));
+        self.code_measures(coder, &slots, given)?;
+        Ok(std::mem::take(coder).finish())
     }
 
-    /// The inverse of [`Self::write`].
-    pub fn read(input: &mut Reader) -> Result<Self> {
-        let (labels, slots) = read_header(input)?;
-        Ok(Self {
-            labels,
-            slots,
-            rounds: input.u8()?,
-            names: input.bytes()?.into(),
-            notes: input.bytes()?.into(),
-        })
-    }
-
-    /// How many rows a delta has, without decoding it.
-    pub fn rows_in(coded: &[u8]) -> Result<usize> {
-        read_header(&mut Reader::new(coded)).map(|(_, rows)| rows)
-    }
-
-    /// Codes rows of a table that it [`takes`](Self::takes), and gives the context for the next.
-    /// With other labels than last time, all that was remembered is dropped.
-    pub fn encode(&self, labels: Labels, rows: &RecordBatch) -> Result<(Vec<u8>, Self)> {
-        let mut out = Writer::for_scans();
-        out.varint(labels.0);
-        out.varint(rows.num_rows() as u64);
-        let mut series = self.unpack(labels, rows.schema_ref())?;
-        let (names, measures) = labels.split(rows.columns());
-
-        let known = labels::hashes(&series.names, series.absences.len());
-        let walk = Walk::write(known, &labels::hashes(&names, rows.num_rows()), &mut out);
-        for (known, column) in series.names.iter_mut().zip(names) {
-            let new = walk.first_rows.take(column)?;
-            out.column(&new)?;
-            append(known, &new)?;
+    /// The inverse of [`Self::encode`], for a table with this schema.
+    pub fn decode(
+        &mut self,
+        coded: &[u8],
+        schema: &Schema,
+        dictionary: &PagedDictionary,
+        donor: Option<&Self>,
+    ) -> Result<Decoded> {
+        let mut coder = Decoder::new(coded)?;
+        let labels = dictionary.labels();
+        let measured = (0..schema.fields().len()).filter(|&at| !labels.has(at));
+        let (rows, width) = self.code_size(&mut coder, 0, 0, measured.clone().count());
+        if !fits(rows, width) || width > schema.fields().len() {
+            return Err(corrupt("it has too many rows or columns"));
         }
-        let smoothing = Smoothing::after(self.rounds_after(&walk));
-        for (predictions, column) in series.predictions.iter_mut().zip(measures) {
-            predictions.write(&walk, smoothing, column, &mut out)?;
-        }
-        Ok((out.into_bytes(), self.successor(series, &walk)?))
-    }
+        self.code_pages(&mut coder, Vec::new(), rows, donor)?;
+        let mut slots = vec![0; rows];
+        self.walk.code(&mut coder, &self.slots, &mut slots)?;
+        let types = measured.take_while(|&at| at < width).map(|at| schema.field(at).data_type());
+        let measures =
+            self.code_measures(&mut coder, &slots, types.map(|it| (None, it.clone())))?;
+        coder.finish()?;
 
-    /// The inverse of [`Self::encode`].
-    pub fn decode(&self, schema: &SchemaRef, coded: &[u8]) -> Result<(RecordBatch, Self)> {
-        let mut input = Reader::with_limit(coded, Self::LARGEST_BYTES);
-        let (labels, rows) = read_header(&mut input)?;
-        let mut series = self.unpack(labels, schema)?;
-        let walk = Walk::read(series.absences.len(), rows, &mut input)?;
-
-        let mut names = Vec::new();
-        for known in &mut series.names {
-            append(known, &input.column(known.data_type(), walk.first_rows.len())?)?;
-            input.afford(walk.slots.text_bytes(known).unwrap_or(0), 1)?;
-            names.push(walk.slots.take(known)?);
-        }
-        let smoothing = Smoothing::after(self.rounds_after(&walk));
-        let mut measures = Vec::new();
-        let (_, fields) = labels.split(schema.fields());
-        for (predictions, field) in series.predictions.iter_mut().zip(fields) {
-            measures.push(predictions.read(&walk, smoothing, field.data_type(), &mut input)?);
-        }
-        input.finish()?;
-        let rows = RecordBatch::try_new(schema.clone(), labels.join(names, measures));
-        Ok((rows.map_err(corrupt)?, self.successor(series, &walk)?))
-    }
-
-    fn unpack(&self, labels: Labels, schema: &Schema) -> Result<Series> {
-        let slots = if labels == self.labels { self.slots } else { 0 };
-        let mut names = Reader::new(&self.names);
-        let mut notes = Reader::new(&self.notes);
-        let (named, measured) = labels.split(schema.fields());
-        let names = named.iter().map(|field| match slots {
-            0 => Ok(new_empty_array(field.data_type())),
-            _ => names.column(field.data_type(), slots),
-        });
-        let names = names.collect::<Result<_>>()?;
-        let absences = notes.ints(slots)?;
-        let predictions = measured.iter().map(|_| {
-            // Nothing is known of a column that has been added to the table since the last batch.
-            if slots == 0 || notes.remaining() == 0 {
-                return Ok(Predictions { constant: 0, of_slot: vec![0; slots] });
+        let pages = self.slots.holding(&slots);
+        let start_of = |&page: &usize| {
+            let numbers = dictionary.spans.get(dictionary.position(self.names[page])?)?;
+            (numbers.len() == self.slots.get(page)?.len()).then_some(numbers.start)
+        };
+        let Some(starts) = pages.iter().map(start_of).collect::<Option<Vec<_>>>() else {
+            let lacking = pages.iter().filter(|page| start_of(page).is_none());
+            return Ok(Decoded::Lacking(lacking.map(|&page| self.names[page]).collect()));
+        };
+        self.slots.translate(&mut slots, |page| starts[pages.partition_point(|&it| it < page)]);
+        let mut names = dictionary.series.unpacked_labels(&slots)?.into_iter();
+        let (mut measures, mut out) = (measures.into_iter(), Writer::new());
+        out.each_column(rows, 0..width, |out, at| match labels.has(at) {
+            true => out.unpacked(names.next().expect("the dictionary has each label")),
+            false => {
+                let column = measures.next().expect("each measure has been decoded");
+                column.write(schema.field(at).data_type(), rows, out)
             }
-            Ok(Predictions { constant: notes.signed()?, of_slot: notes.ints(slots)? })
-        });
-        Ok(Series { labels, names, absences, predictions: predictions.collect::<Result<_>>()? })
+        })?;
+        Ok(Decoded::Copy(out.into_bytes()))
     }
 
-    fn rounds_after(&self, walk: &Walk) -> u8 {
-        let before = if walk.known == 0 { 0 } else { self.rounds };
-        let rounds = walk.slots.len().div_ceil(walk.slot_count().max(1));
-        before.saturating_add(rounds.try_into().unwrap_or(u8::MAX))
+    fn slots_of(&self, name: PageName) -> Option<std::ops::Range<usize>> {
+        let slots = self.slots.get(*self.pages.get(&name)? as usize)?;
+        Some(slots.start as usize..slots.end as usize)
     }
 
-    /// Packs the series anew, in the order in which the walk has left them.
-    fn successor(&self, series: Series, walk: &Walk) -> Result<Self> {
-        let Series { labels, names, mut absences, predictions } = series;
-        absences.iter_mut().for_each(|absences| *absences += 1);
-        absences.resize(walk.slot_count(), 0);
-        walk.slots.runs().for_each(|run| absences[run].fill(0));
-        let kept = walk.order(|slot| absences[slot] < MOST_ABSENCES);
-        let names_bytes: usize = names.iter().map(|names| names.get_array_memory_size()).sum();
-        if kept.len() > Self::MOST_ROWS || names_bytes > Self::LARGEST_BYTES {
-            return Ok(Self::default());
+    /// Codes the numbers of rows and of columns, of which at most so many are `measures`.
+    fn code_size(
+        &mut self,
+        coder: &mut impl Coder,
+        rows: usize,
+        width: usize,
+        measures: usize,
+    ) -> (usize, usize) {
+        self.measures.resize_with(self.measures.len().max(measures), Measure::default);
+        (
+            self.row_counts.count(coder, rows, MOST_ROWS + 1),
+            self.widths.count(coder, width, 1 << 16),
+        )
+    }
+
+    /// Codes the names and the lengths of the pages that are new to the stream, and gives them slots.
+    fn code_pages(
+        &mut self,
+        coder: &mut impl Coder,
+        mut new: Vec<(PageName, usize)>,
+        rows: usize,
+        donor: Option<&Self>,
+    ) -> Result<()> {
+        new.resize(self.page_counts.count(coder, new.len(), rows), (PageName(0), 0));
+        for (name, length) in new {
+            let name = PageName(coder.bits(name.0, PageName::BITS));
+            let length = self.page_lengths.count(coder, length, MOST_ROWS);
+            let first = self.slots.end() as usize;
+            let most =
+                (self.limit_bytes / (SLOT_BYTES * (1 + self.measures.len()))).min(MOST_SLOTS);
+            if first + length >= most || self.pages.insert(name, self.names.len() as u32).is_some()
+            {
+                return Err(corrupt("it has too many series, or a page twice"));
+            }
+            self.names.push(name);
+            self.slots.push(length);
+            if let Some(donor) = donor
+                && let Some(slots) = donor.slots_of(name).filter(|slots| slots.len() == length)
+            {
+                let pairs = self.measures.iter_mut().zip(&donor.measures);
+                pairs.for_each(|(heir, donor)| heir.inherit(first, donor, slots.clone()));
+            }
         }
+        self.walk.grow(self.slots.end() as usize);
+        (self.slots.end() > 0).then_some(()).ok_or_else(|| corrupt("it has no series"))
+    }
 
-        let mut notes = Writer::short_lived();
-        notes.ints(&kept.gather(&absences));
-        for Predictions { of_slot, constant } in predictions {
-            notes.signed(constant);
-            notes.ints(&kept.gather(&of_slot));
+    /// Codes the measures, each of which the decoder knows only the type of.
+    fn code_measures(
+        &mut self,
+        coder: &mut impl Coder,
+        slots: &[u32],
+        given: impl Iterator<Item = (Option<(Column, Plan)>, DataType)>,
+    ) -> Result<Vec<Column>> {
+        let heads = self.measures.iter_mut().zip(given);
+        let heads = heads.map(|(it, (given, kind))| it.code_head(coder, given, &kind, slots.len()));
+        let mut columns: Vec<Column> = heads.collect::<Result<_>>()?;
+        let mut order = Vec::from_iter(0..columns.len());
+        order.sort_by_key(|&at| self.measures[at].plan.partner().is_some());
+        for at in order {
+            let Column::Numbers(numbers) = &mut columns[at] else { continue };
+            let (mut numbers, measure) = (std::mem::take(numbers), &mut self.measures[at]);
+            let others = match measure.plan.partner() {
+                Some(other) => {
+                    columns.get(other).and_then(Column::values).filter(|it| !it.is_empty())
+                }
+                None => Some(&[][..]),
+            };
+            let others = others.ok_or_else(|| corrupt("a measure rests on one that it cannot"))?;
+            measure.code_numbers(coder, &mut numbers, (slots, self.slots.end() as usize), others);
+            columns[at] = Column::Numbers(numbers);
         }
-        let mut packed_names = Writer::short_lived();
-        if walk.slot_count() == walk.known && kept.are_first(walk.known) {
-            packed_names.raw(&self.names);
-        } else {
-            names.iter().try_for_each(|column| packed_names.column(&kept.take(column)?))?;
-        }
-        let [names, notes] = [packed_names, notes].map(|it| it.out.into_boxed_slice().into_vec());
-        Ok(Self { labels, slots: kept.len(), rounds: self.rounds_after(walk), names, notes })
+        Ok(columns)
     }
-}
-
-/// The labels of a delta or a context, and how many rows or series it has.
-fn read_header(input: &mut Reader) -> Result<(Labels, usize)> {
-    let labels = Labels(input.varint()?);
-    match input.count()? {
-        rows @ ..=DeltaContext::MOST_ROWS => Ok((labels, rows)),
-        _ => Err(corrupt("it has too many rows")),
-    }
-}
-
-fn append(known: &mut ArrayRef, new: &dyn Array) -> Result<()> {
-    if !new.is_empty() {
-        *known = concat(&[known, new]).map_err(corrupt)?;
-    }
-    Ok(())
 }

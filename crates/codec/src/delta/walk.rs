@@ -1,205 +1,257 @@
-//! Which series each row belongs to, as a walk round the series in the order in which they last came.
+//! Which series each row belongs to.
 //!
-//! Most rows belong to the next series of the ring, and only the exceptions are written: a step over
-//! a few absent series, a new series, or a jump. A new series, and one that was jumped to, moves to
-//! the place after the row before it. So the ring follows the producer's order when that changes.
+//! Each slot remembers the one that came after it. Most rows belong to that one, and only the *turns*
+//! are written: a step over a few absent series, a repeat or a jump. A jump is remembered, so the
+//! links follow a producer's order when it changes, and a series that stays away is unlinked.
+//!
+//! A batch in no such order, as a topic's is, is *scattered*. It names the pages that it has rows of,
+//! and then each row's place among their series.
 
-use std::ops::Range;
-
-use hashbrown::HashMap;
 use tallyfold_model::Result;
 
-use super::slots::Slots;
-use crate::{Reader, Writer, corrupt};
+use super::{
+    grades::{DOUBLING, log},
+    numbers::Naturals,
+    rans::Coder,
+    table::Table,
+};
+use crate::{
+    corrupt,
+    series::{Spans, reserve_gently},
+};
 
-/// An exception is the number of series that are stepped over, or one of these.
-const NEW: i64 = -1;
-const JUMP: i64 = -2;
-const LONGEST_STEP: i64 = 5;
+/// A turn up to this number steps over so many series.
+const LONGEST_STEP: usize = 12;
+/// All further rows follow the links.
+const END: usize = 0;
+/// The series of the row before, for some rows.
+const REPEAT: usize = LONGEST_STEP + 1;
+/// To the slot after the one that was last jumped to, as for series that were added together.
+const NEXT_JUMP: usize = REPEAT + 1;
+const JUMP: usize = NEXT_JUMP + 1;
+/// Back to where the link led that the last jump replaced, or up to three series beyond.
+const RESUME: usize = JUMP + 1;
+const RESUMES: usize = 4;
 
-/// A batch's way through the slots.
-pub(super) struct Walk {
-    /// How many slots there were before this batch. New series get the next ones, in turn.
-    pub known: usize,
-    /// The slot of each row.
-    pub slots: Slots,
-    /// The row at which each new series first came.
-    pub first_rows: Slots,
-    /// The ring, in which link 0 marks the start and link n + 1 stands for slot n.
-    links: Vec<Link>,
-    /// The link of the last row.
-    at: usize,
+/// A link's high bits count how often in a row its series has been stepped over.
+const SLOT_BITS: u32 = 30;
+pub const MOST_SLOTS: usize = 1 << SLOT_BITS;
+const MOST_ABSENCES: u32 = 3;
+
+/// The way of a batch is chosen by so many of its rows.
+const GLANCES: usize = 64;
+
+#[derive(Default)]
+pub struct Walk {
+    links: Vec<u32>,
+    ways: Table,
+    drifting: Table,
+    /// By whether the last was a jump.
+    turns: [Table; 2],
+    gaps: Naturals,
+    repeats: Naturals,
+    page_counts: Naturals,
+    page_gaps: Naturals,
+    drifts: Naturals,
 }
 
-#[derive(Clone, Copy)]
-struct Link {
-    before: u32,
-    after: u32,
+/// Where a walk along the links has got to.
+#[derive(Default)]
+struct Position {
+    at: u32,
+    jumped_to: u32,
+    replaced: u32,
+    has_jumped: bool,
 }
 
 impl Walk {
-    fn new(known: usize) -> Self {
-        let link = |at: u32| Link { before: at.wrapping_sub(1), after: at + 1 };
-        let mut links: Vec<_> = (0..known as u32 + 1).map(link).collect();
-        links[0].before = known as u32;
-        links[known].after = 0;
-        Self { known, slots: Slots::default(), first_rows: Slots::default(), links, at: 0 }
+    pub fn heap_bytes(&self) -> usize {
+        self.links.capacity() * size_of::<u32>()
     }
 
-    /// Finds and writes the way of some rows through some series, both given by their hashes.
-    pub fn write(mut series: Vec<u64>, rows: &[u64], out: &mut Writer) -> Self {
-        let mut walk = Self::new(series.len());
-        // The count of ordinary rows before each exception, the exceptions, and the jumps' targets.
-        let mut gaps = Vec::new();
-        let mut exceptions = Vec::new();
-        let mut jumps = Vec::new();
-        // Most batches never need this index.
-        let mut slot_of: Option<HashMap<u64, usize>> = None;
+    /// Adds slots until there are so many. Each is expected after the one before it.
+    pub fn grow(&mut self, slots: usize) {
+        let known = self.links.len();
+        reserve_gently(&mut self.links, slots - known);
+        self.links.extend(known as u32 + 1..=slots as u32);
+    }
+
+    /// Codes each row's slot, which the decoder fills in. There must be rows, and slots.
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        pages: &Spans,
+        slots: &mut [u32],
+    ) -> Result<()> {
+        let is_scattered = C::IS_ENCODER && self.is_scattered(slots);
+        match self.ways.code_any(coder, is_scattered.into()) {
+            0 => self.code_linked(coder, slots),
+            _ => self.code_scattered(coder, pages, slots),
+        }
+    }
+
+    #[inline(always)]
+    fn next(&self, slot: u32) -> u32 {
+        let next = self.links[slot as usize] % MOST_SLOTS as u32;
+        if (next as usize) < self.links.len() { next } else { 0 }
+    }
+
+    /// How many steps along the links lead from one slot to another, if fewer than `most` do.
+    fn steps(&self, from: u32, to: u32, most: usize) -> Option<usize> {
+        std::iter::successors(Some(from), |&it| Some(self.next(it)))
+            .take(most)
+            .position(|it| it == to)
+    }
+
+    fn is_scattered(&self, slots: &[u32]) -> bool {
+        let is_near = |&&[from, to]: &&[u32; 2]| self.steps(from, to, LONGEST_STEP).is_some();
+        2 * glances(slots).filter(is_near).count() < glances(slots).len()
+    }
+
+    fn code_linked<C: Coder>(&mut self, coder: &mut C, slots: &mut [u32]) -> Result<()> {
+        slots[0] = coder.below(slots[0], self.links.len() as u32);
+        let mut position = Position { at: slots[0], ..Position::default() };
+        let mut rest = &mut slots[1..];
         loop {
-            let gap = walk.follow(|row, slot| rows.get(row) == Some(&series[slot]));
-            let Some(&hash) = rows.get(walk.slots.len()) else { break };
-            gaps.push(gap as i64);
-            let near = (0..=LONGEST_STEP).zip(walk.ahead()).find(|&(_, slot)| series[slot] == hash);
-            if let Some((step, slot)) = near {
-                walk.visit(slot..slot + 1);
-                exceptions.push(step);
+            let (gap, turn) =
+                if C::IS_ENCODER { self.next_turn(&position, rest) } else { (0, END) };
+            let turn = self.turns[usize::from(position.has_jumped)].code_any(coder, turn);
+            let gap =
+                if turn == END { rest.len() } else { self.gaps.count(coder, gap, rest.len()) };
+            let followed;
+            (followed, rest) = rest.split_at_mut(gap);
+            for slot in followed {
+                position.at = self.next(position.at);
+                self.links[position.at as usize] %= MOST_SLOTS as u32;
+                *slot = position.at;
+            }
+            if turn == END {
+                return Ok(());
+            }
+            let target = *rest.first().ok_or_else(astray)?;
+            let mut rows = 1;
+            match turn {
+                ..=LONGEST_STEP => self.step_over(turn, &mut position),
+                REPEAT => {
+                    let more = rest[1..].iter().take_while(|&&it| C::IS_ENCODER && it == target);
+                    rows += self.repeats.count(coder, more.count(), rest.len() - 1);
+                }
+                _ => self.jump(coder, turn, target, &mut position),
+            }
+            position.has_jumped = turn == NEXT_JUMP || turn == JUMP || turn == REPEAT;
+            rest.split_off_mut(..rows).ok_or_else(astray)?.fill(position.at);
+        }
+    }
+
+    /// How many of some rows follow the links, and the turn that the next one takes.
+    fn next_turn(&self, position: &Position, slots: &[u32]) -> (usize, usize) {
+        let mut at = position.at;
+        for (gap, &slot) in slots.iter().enumerate() {
+            if slot != self.next(at) {
+                let turn = match self.steps(at, slot, LONGEST_STEP + 2) {
+                    Some(0) => REPEAT,
+                    Some(steps) => steps - 1,
+                    None if slot == position.jumped_to + 1 => NEXT_JUMP,
+                    None => {
+                        self.steps(position.replaced, slot, RESUMES).map_or(JUMP, |it| RESUME + it)
+                    }
+                };
+                return (gap, turn);
+            }
+            at = slot;
+        }
+        (slots.len(), END)
+    }
+
+    fn step_over(&mut self, absent: usize, position: &mut Position) {
+        let mut before = position.at;
+        let mut slot = self.next(before);
+        for _ in 0..absent {
+            let after = self.next(slot);
+            match self.links[slot as usize] >> SLOT_BITS {
+                MOST_ABSENCES => self.link(before, after),
+                _ => {
+                    self.links[slot as usize] += 1 << SLOT_BITS;
+                    before = slot;
+                }
+            }
+            slot = after;
+        }
+        self.links[slot as usize] %= MOST_SLOTS as u32;
+        position.at = slot;
+    }
+
+    fn jump(&mut self, coder: &mut impl Coder, turn: usize, target: u32, position: &mut Position) {
+        let count = self.links.len() as u32;
+        let slot = match turn {
+            NEXT_JUMP => (position.jumped_to + 1) % count,
+            JUMP => coder.below(target, count),
+            _ => (RESUME..turn).fold(position.replaced, |slot, _| self.next(slot)),
+        };
+        if turn < RESUME {
+            (position.jumped_to, position.replaced) = (slot, self.next(position.at));
+        }
+        self.link(position.at, slot);
+        self.links[slot as usize] %= MOST_SLOTS as u32;
+        position.at = slot;
+    }
+
+    fn link(&mut self, from: u32, to: u32) {
+        let link = &mut self.links[from as usize];
+        *link = *link >> SLOT_BITS << SLOT_BITS | to;
+    }
+
+    fn code_scattered<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        pages: &Spans,
+        slots: &mut [u32],
+    ) -> Result<()> {
+        let mut used = if C::IS_ENCODER { pages.holding(slots) } else { Vec::new() };
+        used.resize(self.page_counts.count(coder, used.len(), slots.len()), 0);
+        // The series of these pages are laid end to end.
+        let (mut places, mut next) = (Spans::default(), 0);
+        for page in &mut used {
+            *page = next + self.page_gaps.count(coder, page.saturating_sub(next), pages.len());
+            places.push(pages.get(*page).ok_or_else(astray)?.len());
+            next = *page + 1;
+        }
+        let count = Some(places.end()).filter(|&count| count > 0).ok_or_else(astray)?;
+        if C::IS_ENCODER {
+            pages.translate(slots, |page| places.start(used.partition_point(|&it| it < page)));
+        }
+        let is_drifting = C::IS_ENCODER && is_drifting(slots, count);
+        let is_drifting = self.drifting.code_any(coder, is_drifting.into()) != 0;
+        let mut centre = 0;
+        for place in &mut *slots {
+            if !is_drifting {
+                *place = coder.below(*place, count);
                 continue;
             }
-            let index = slot_of.get_or_insert_with(|| {
-                let mut index = HashMap::with_capacity(series.len().max(rows.len()));
-                index.extend(series.iter().copied().zip(0..));
-                index
-            });
-            let slot = *index.entry(hash).or_insert(series.len());
-            if slot < series.len() {
-                walk.jump(slot);
-                jumps.push(slot as i64);
-                exceptions.push(JUMP);
-            } else {
-                walk.add();
-                series.push(hash);
-                exceptions.push(NEW);
-            }
+            let drift = self.drifts.signed(coder, i64::from(*place) - centre);
+            *place = centre.wrapping_add(drift).clamp(0, i64::from(count) - 1) as u32;
+            centre = (*place).into();
         }
-        out.varint(exceptions.len() as u64);
-        [gaps, exceptions, jumps].iter().for_each(|column| out.ints(column));
-        walk
-    }
-
-    /// The inverse of [`Self::write`].
-    pub fn read(known: usize, rows: usize, input: &mut Reader) -> Result<Self> {
-        let astray = || corrupt("its rows are not of the series that are known here");
-        let count = Some(input.count()?).filter(|&count| count <= rows).ok_or_else(astray)?;
-        let gaps = input.ints(count)?;
-        let exceptions = input.ints(count)?;
-        let jump_count = exceptions.iter().filter(|&&exception| exception == JUMP).count();
-        let mut jumps = input.ints(jump_count)?.into_iter();
-
-        let mut walk = Self::new(known);
-        for (gap, exception) in gaps.into_iter().zip(exceptions) {
-            let end = walk.slots.len().saturating_add(gap as usize);
-            if end >= rows || walk.follow(|row, _| row < end) != gap as usize {
-                return Err(astray());
-            }
-            match exception {
-                NEW => walk.add(),
-                JUMP => {
-                    let slot = jumps.next().map(|slot| slot as usize);
-                    walk.jump(slot.filter(|&slot| slot < walk.slot_count()).ok_or_else(astray)?);
-                }
-                step @ 0..=LONGEST_STEP => {
-                    let slot = walk.ahead().nth(step as usize).ok_or_else(astray)?;
-                    walk.visit(slot..slot + 1);
-                }
-                _ => return Err(astray()),
-            }
+        places.translate(slots, |nth| pages.start(used[nth]));
+        for &[from, to] in slots.array_windows() {
+            self.links[from as usize] = to;
         }
-        walk.follow(|row, _| row < rows);
-        if walk.slots.len() == rows { Ok(walk) } else { Err(astray()) }
+        Ok(())
     }
+}
 
-    /// How many slots there are, with those of the new series.
-    pub fn slot_count(&self) -> usize {
-        self.links.len() - 1
-    }
+/// Some pairs of neighbouring rows, from all over a batch.
+fn glances(slots: &[u32]) -> impl ExactSizeIterator<Item = &[u32; 2]> {
+    slots.array_windows().step_by(slots.len() / GLANCES + 1)
+}
 
-    /// The slots that are to be kept, in the order in which the next batch is expected.
-    pub fn order(&self, is_kept: impl Fn(usize) -> bool) -> Slots {
-        let mut order = Slots::default();
-        let mut link = 0;
-        while let Some(first) = (self.links[link].after as usize).checked_sub(1) {
-            let run = self.run_from(first, &is_kept);
-            link = run.end.max(first + 1);
-            order.push(run);
-        }
-        order
-    }
+/// Whether each of some places among so many lies near the one before, as when each series has its
+/// own moment in a round. A difference takes about three bits more than its logarithm.
+fn is_drifting(places: &[u32], count: u32) -> bool {
+    let costs = glances(places).map(|&[from, to]| log(from.abs_diff(to).into()) + 3 * DOUBLING);
+    costs.sum::<i32>() < glances(places).len() as i32 * log(count.into())
+}
 
-    /// Visits the next slots of the ring for as long as each `fits` the next row, and counts them.
-    fn follow(&mut self, fits: impl Fn(usize, usize) -> bool) -> usize {
-        let rows_before = self.slots.len();
-        loop {
-            let row = self.slots.len();
-            let first = self.ahead().next();
-            let run = first.map(|first| self.run_from(first, |it| fits(row + (it - first), it)));
-            match run.filter(|run| !run.is_empty()) {
-                Some(run) => self.visit(run),
-                None => return row - rows_before,
-            }
-        }
-    }
-
-    /// The longest run of slots from `first` on that pass a test and are neighbours in the ring.
-    /// No load here depends on the one before, which makes this faster than following the links.
-    fn run_from(&self, first: usize, passes: impl Fn(usize) -> bool) -> Range<usize> {
-        for (slot, link) in (first..).zip(&self.links[first + 1..]) {
-            if !passes(slot) {
-                return first..slot;
-            }
-            if link.after as usize != slot + 2 {
-                return first..slot + 1;
-            }
-        }
-        unreachable!("the last link has no higher one to point to")
-    }
-
-    /// The slots after the last row's, once round the ring. A batch may go round many times.
-    fn ahead(&self) -> impl Iterator<Item = usize> {
-        let mut link = self.at;
-        let links = std::iter::repeat_with(move || {
-            link = self.links[link].after as usize;
-            link
-        });
-        links.take(self.links.len()).filter_map(|link| link.checked_sub(1))
-    }
-
-    fn visit(&mut self, run: Range<usize>) {
-        self.at = run.end;
-        self.slots.push(run);
-    }
-
-    fn add(&mut self) {
-        let link = self.links.len() as u32;
-        let row = self.slots.len();
-        self.links.push(Link { before: link, after: link });
-        self.first_rows.push(row..row + 1);
-        self.jump(link as usize - 1);
-    }
-
-    fn jump(&mut self, slot: usize) {
-        let link = slot as u32 + 1;
-        let at = self.at as u32;
-        if link != at {
-            let Link { before, after } = self.links[link as usize];
-            self.connect(before, after);
-            self.connect(link, self.links[self.at].after);
-            self.connect(at, link);
-        }
-        self.visit(slot..slot + 1);
-    }
-
-    fn connect(&mut self, before: u32, after: u32) {
-        self.links[before as usize].after = after;
-        self.links[after as usize].before = before;
-    }
+fn astray() -> tallyfold_model::Error {
+    corrupt("its rows are not of the series that are known here")
 }

@@ -97,6 +97,11 @@ impl SeriesDictionary {
         Ok(self.tuples.number(&fields, rows))
     }
 
+    /// Gives each row the next number, even if its series has one already.
+    pub(crate) fn append_unpacked(&mut self, labels: &[Unpacked], rows: usize) -> Result<()> {
+        self.new_fields(labels, rows).map(|fields| self.tuples.append(&fields, rows))
+    }
+
     /// A series that is not known has the number [`UNKNOWN`].
     pub(crate) fn find_unpacked(&self, labels: &[Unpacked], rows: usize) -> Result<Vec<u32>> {
         let mut fields = Vec::new();

@@ -83,6 +83,16 @@ impl Tuples {
         }
     }
 
+    /// Gives each row the next number, even if its tuple has one already.
+    pub fn append(&mut self, fields: &[Field], rows: usize) {
+        self.make_room(fields);
+        let first = self.len();
+        let keys = self.pack(fields, rows);
+        reserve_gently(&mut self.words, keys.len());
+        self.words.extend(keys);
+        (first..self.len()).for_each(|number| self.index(number));
+    }
+
     /// One field of the tuples that have these numbers.
     pub fn field(&self, field: usize, numbers: &[u32]) -> Field {
         let (place @ Place { word, shift, bits }, stride) = (self.places[field], self.stride);

@@ -1,15 +1,12 @@
-//! Codes a copy as a delta against what the same replicas have been sent before.
+//! Codes a copy as the next delta of this node's [stream](crate::dictionaries) to its shard's replicas.
 //!
-//! For each producer and shard, the sender and each replica keep the same [`DeltaContext`], named by
-//! the attempt that made it. A producer's deltas thus form a chain. The next link is coded as soon as
-//! the last one is, without a wait for the replicas, so a backfill gains as much as live batches do.
-//!
-//! Chains are in memory only, and nobody checks who still has one: a replica that lacks a link says
-//! so, and then the next batch begins a new chain. Each sender has its own chains, so senders need not
-//! agree on anything. One that is itself a replica begins a chain from the producer's
-//! [base](crate::bases), and any other from nothing.
+//! The next delta is coded as soon as the last one is, without a wait for the replicas, so a backfill
+//! gains as much as live batches do. A replica that drops out of the stream is sent each delta alone,
+//! without predictions, until a new stream begins. That costs all replicas their predictions, so it
+//! is done ever more seldom for one that keeps dropping out.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -17,273 +14,410 @@ use std::{
     time::Duration,
 };
 
-use arrow::array::RecordBatch;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_codec::{DeltaContext, Labels, Reader};
+use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PageName};
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Catalog, Error, Shard, Table};
-use tokio::time::timeout;
+use tallyfold_model::{Attempt, Catalog, Error, NodeId, Result, Shard, Table, TableId};
+use tallyfold_net::Net;
+use tokio::time::Instant;
 
-use super::{study::Studies, write::Parcel};
+use super::{study::Study, write::Parcel};
 use crate::{
-    DeltaBases,
-    bases::{Base, ProducerHash},
-    cache::Cache,
-    copies::{self, DigestPrefix, Form, Reference},
+    Dictionaries,
+    copies::{DeltaExtras, DeltaMessage, DigestPrefix, Form, Keep, Kept, TakePages},
+    dictionaries::{Context, DictionaryGeneration, ProducerHash, ShardDictionary, StreamId},
 };
 
 /// Beyond this a batch has enough in itself to be coded well, and is not worth unpacking again.
 const LARGEST_COPY_BYTES: usize = 1 << 20;
-/// Producers share this many locks, so that few of them ever wait for another's batch.
-const LOCKS: usize = 1024;
-/// How long a batch waits for its producer's earlier ones to be coded, before it begins a new chain.
-const LONGEST_LOCK_WAIT: Duration = Duration::from_millis(50);
-/// A base is renewed after so many deltas. It is about as large as one copy, so that adds a
-/// sixty-fourth to what the replicas write.
-const DELTAS_PER_BASE: u32 = 64;
+/// The pause before a new stream doubles between these, while streams are short.
+const LEAST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A stream that has lasted this long is forgiven the troubles before it.
+const CALM: Duration = Duration::from_secs(600);
+/// A dictionary is begun anew at this age, and sheds the series that have stopped. That costs each
+/// of the others a few bytes. One that has had to turn series away is begun anew sooner.
+const LONGEST_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
+const LONGEST_CROWDED_LIFE: Duration = Duration::from_secs(2 * 24 * 3600);
+/// The pages that a replica lacks are sent up to about this size at a time.
+const PAGES_BYTES: usize = 4 << 20;
 
-pub struct DeltaEncoder {
-    host: Host,
-    chains: Mutex<Cache<(Shard, String), Chain>>,
-    /// One of these is held while a producer's chain is out of the cache.
-    locks: Vec<tokio::sync::Mutex<()>>,
-    studies: Studies,
-    /// Only a worker has them.
-    bases: Option<DeltaBases>,
-}
-
-/// The replicas that a delta is sent to.
-#[derive(Clone, Copy)]
-pub struct Audience {
-    pub includes_us: bool,
-    pub all_answer: bool,
-}
-
-/// A copy as a delta.
+/// Cheap to clone.
 #[derive(Clone)]
-pub struct Delta {
-    pub form: Form,
-    is_chain_broken: Arc<AtomicBool>,
-    coder: Coder,
+pub struct DeltaEncoder(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    dictionaries: Dictionaries,
+    studies: Mutex<BTreeMap<TableId, Arc<Mutex<Option<Study>>>>>,
+    streams: Mutex<BTreeMap<Shard, Arc<Outgoing>>>,
+}
+
+/// How the replicas fare with one of this node's streams.
+struct Outgoing {
+    id: StreamId,
+    begun: Instant,
+    /// How long it must last before another begins for a replica's sake.
+    pause: Duration,
+    /// Whether one of its deltas was never sent, so that no replica can go on.
+    is_broken: AtomicBool,
+    /// The replicas that have dropped out, each with whether it cannot even take a delta alone.
+    dropped_out: Mutex<BTreeMap<NodeId, bool>>,
+    /// When a replica last said that it has no memory for more series.
+    crowded: Mutex<Option<Instant>>,
+    /// The pages that are on their way to a replica which has asked for them.
+    underway: Mutex<BTreeSet<(NodeId, u64)>>,
+}
+
+/// A copy as a delta. Cheap to clone.
+#[derive(Clone)]
+pub struct Delta(Arc<Coded>);
+
+struct Coded {
+    encoding: Encoding,
+    /// Its dictionary, by its generation and its labels.
+    dictionary: (DictionaryGeneration, u64),
+    message: DeltaMessage,
+    stream: Arc<Outgoing>,
+    is_offered: AtomicBool,
+}
+
+/// The work of coding one copy.
+#[derive(Clone)]
+struct Encoding {
+    encoder: DeltaEncoder,
+    table: Arc<Table>,
     shard: Shard,
     producer: ProducerHash,
-    /// The producer's base as it was before this delta, and where that is kept.
-    base: Option<(Base, DeltaBases)>,
-}
-
-/// The end of a producer's chain of deltas.
-struct Chain {
-    reference: Reference,
-    context: Arc<DeltaContext>,
-    deltas_since_base: u32,
-    /// See [`DeltaBases::generation`].
-    generation: u64,
-    is_broken: Arc<AtomicBool>,
-}
-
-/// A copy, ready to be coded against any context.
-#[derive(Clone)]
-struct Coder {
-    host: Host,
-    table: Arc<Table>,
-    labels: Labels,
+    check: DigestPrefix,
     copy: Bytes,
     rows: usize,
+    /// The name of the stream, should one begin.
+    fresh_id: StreamId,
+    now: Instant,
 }
 
 impl DeltaEncoder {
-    pub fn new(host: Host, budget_bytes: usize, bases: Option<DeltaBases>) -> Self {
-        Self {
-            studies: Studies::new(host.clone()),
+    pub fn new(host: Host, dictionaries: Dictionaries) -> Self {
+        Self(Arc::new(Shared {
             host,
-            chains: Cache::new(budget_bytes).into(),
-            locks: std::iter::repeat_with(Default::default).take(LOCKS).collect(),
-            bases,
-        }
+            dictionaries,
+            studies: Mutex::default(),
+            streams: Mutex::default(),
+        }))
     }
 
     pub fn forget_dropped_tables(&self, catalog: &Catalog) {
-        self.studies.forget_dropped_tables(catalog);
+        let mut studies = self.0.studies.lock();
+        if studies.extract_if(.., |table, _| !catalog.tables.contains_key(table)).count() > 0 {
+            self.0.streams.lock().retain(|shard, _| catalog.tables.contains_key(&shard.table));
+            self.0.dictionaries.forget_dropped_tables(catalog);
+        }
     }
 
-    /// The copy as a delta, if that is worth sending. It is coded from the copy and not from the
-    /// client's rows, so a replica that finds the right digest in it has verified the whole copy
-    /// too.
+    /// The copy as a delta, if it has series. It is coded from the copy and not from the client's
+    /// rows, so a replica that finds the right digest in it has verified the whole copy too.
     pub async fn encode(
         &self,
         table: &Arc<Table>,
         shard: Shard,
         attempt: Attempt,
         parcel: &Parcel,
-        audience: Audience,
+        is_replica: bool,
     ) -> Option<Delta> {
-        let Parcel { batch, copy, rows, .. } = parcel;
-        if copy.len() > LARGEST_COPY_BYTES {
+        if parcel.copy.len() > LARGEST_COPY_BYTES {
             return None;
         }
-        let producer = ProducerHash::of(&batch.producer);
-        let bases = self.bases.as_ref().filter(|_| audience.includes_us);
-        let find_base = || bases?.get(shard, producer);
-        let used_before = find_base().map(|base| base.context.labels());
-        let labels = self.studies.labels(table, &batch.producer, copy, used_before)?;
-        let coder = Coder {
-            host: self.host.clone(),
-            table: table.clone(),
-            labels,
-            copy: copy.clone(),
-            rows: *rows as usize,
-        };
-
-        let _locked = timeout(LONGEST_LOCK_WAIT, self.locks[producer.index(LOCKS)].lock()).await;
-        let generation = bases.map_or(0, DeltaBases::generation);
-        let base = find_base().filter(|base| base.context.labels() == labels);
-        let key = (shard, batch.producer.clone());
-        let chain = self.chains.lock().take(&key);
-        let chain = chain.filter(|it| !it.is_broken.load(Relaxed) && it.context.labels() == labels);
-        let chain = chain.filter(|it| it.generation == generation);
-        let chain = chain.unwrap_or_else(|| Chain::begin(producer, base.as_ref(), generation));
-        let (coded, context) = coder.encode(chain.context.clone()).await?;
-
-        // A replica that misses a renewal would come back with a base that nobody else has.
-        let renews = bases.is_some() && audience.all_answer && chain.wants_renewal(base.as_ref());
-        let renews_base = renews.then_some(producer);
-        if let Some(bases) = bases {
-            bases.note_delta(generation, shard, attempt, chain.reference, renews_base, &context);
+        if is_replica {
+            self.0.dictionaries.hold(shard);
         }
-        let bytes = context.bytes();
-        let longer = Chain {
-            reference: Reference::Previous(attempt),
-            context,
-            deltas_since_base: if renews { 0 } else { chain.deltas_since_base.saturating_add(1) },
-            generation,
-            is_broken: chain.is_broken.clone(),
-        };
-        self.chains.lock().put(key, longer, bytes);
-        Some(Delta {
-            form: Form::Delta {
-                against: chain.reference,
-                renews_base,
-                check: DigestPrefix::of(parcel.digest),
-                coded,
-            },
-            is_chain_broken: chain.is_broken,
-            coder,
+        let encoding = Encoding {
+            encoder: self.clone(),
+            table: table.clone(),
             shard,
-            producer,
-            base: base.zip(bases.cloned()),
-        })
+            producer: ProducerHash::of(&parcel.batch.producer),
+            check: DigestPrefix::of(parcel.digest),
+            copy: parcel.copy.clone(),
+            rows: parcel.rows as usize,
+            fresh_id: StreamId(self.0.host.random() as u32),
+            now: Instant::now(),
+        };
+        let work_bytes = encoding.rows.saturating_mul(table.spec.columns.len() * size_of::<i64>());
+        let encode = move || Error::instead_of_panic(|| encoding.run(attempt));
+        self.0.host.bulk_of(work_bytes, encode).await.ok()?
     }
 }
 
-impl Chain {
-    fn begin(producer: ProducerHash, base: Option<&Base>, generation: u64) -> Self {
-        let (reference, context) = match base {
-            Some(base) => (Reference::Base(producer, base.attempt), base.context.clone()),
-            None => (Reference::Empty(producer), Arc::default()),
-        };
-        Self { reference, context, deltas_since_base: 0, generation, is_broken: Arc::default() }
+impl Encoding {
+    fn run(&self, attempt: Attempt) -> Result<Option<Delta>> {
+        let Shared { dictionaries, studies, .. } = &*self.encoder.0;
+        let spec = &self.table.spec;
+        let study = studies.lock().entry(self.table.id).or_default().clone();
+        let begin = || Study::new(spec, dictionaries.labels_in_use(self.table.id));
+        let labels = study.lock().get_or_insert_with(begin).labels(spec, &self.copy, self.rows);
+        let Some(labels) = labels else { return Ok(None) };
+
+        let dictionary = dictionaries.of(self.shard);
+        let (mut new_series, mut age) = (0, Duration::ZERO);
+        let delta = dictionary.with_context(spec, labels, self.now, |context| {
+            let known = context.dictionary.series();
+            let delta = self.code(&dictionary, labels, context);
+            (new_series, age) = (context.dictionary.series() - known, self.now - context.begun);
+            delta
+        })?;
+        if new_series > 0 {
+            dictionary.note_producer(self.producer);
+            dictionaries.note_page(self.shard, attempt);
+        }
+        let is_turned_away = delta.is_none() && dictionaries.is_crowded();
+        let new_series = if is_turned_away { self.rows } else { new_series };
+        study.lock().iter_mut().for_each(|study| study.note_new_series(new_series));
+        if age > if is_turned_away { LONGEST_CROWDED_LIFE } else { LONGEST_LIFE } {
+            dictionaries.join(self.shard, dictionary.generation.next());
+        }
+        dictionaries.tidy(&dictionary, self.now);
+        Ok(delta)
     }
 
-    /// Whether the next link should become the base. A producer's very first batch never does, so
-    /// one that sends only once costs the disks nothing.
-    fn wants_renewal(&self, base: Option<&Base>) -> bool {
-        let is_first = matches!(self.reference, Reference::Empty(_));
-        let is_stored = base.is_some_and(|base| base.is_stored);
-        !is_first && (!is_stored || self.deltas_since_base >= DELTAS_PER_BASE)
+    fn code(
+        &self,
+        dictionary: &ShardDictionary,
+        labels: Labels,
+        context: &mut Context,
+    ) -> Result<Option<Delta>> {
+        #[cfg(test)]
+        crate::copies::plant_bug(&self.table);
+        let Shared { dictionaries, streams, .. } = &*self.encoder.0;
+        let last = streams.lock().get(&self.shard).cloned();
+        let is_crowded =
+            last.as_ref().and_then(|it| *it.crowded.lock()).is_some_and(|it| self.now < it + CALM);
+        let may_grow = !is_crowded && !dictionaries.is_crowded();
+        let known = context.dictionary.series();
+        let rows = NumberedRows::of(
+            &self.copy,
+            &self.table.spec.arrow_schema(),
+            &mut context.dictionary,
+            may_grow,
+        );
+        let Ok(Some(mut rows)) = rows else { return Ok(None) };
+
+        let outgoing = match last {
+            Some(last) if context.streams.contains_key(&last.id) && !self.must_end(&last) => last,
+            _ if !dictionaries.has_room() => return Ok(None),
+            last => self.begin(last.as_deref(), context),
+        };
+        if !may_grow
+            && !dictionaries.has_room()
+            && !context.streams[&outgoing.id].state.has_series_of(&rows, &context.dictionary)
+        {
+            return Ok(None);
+        }
+        // Should anything fail from here on, the stream is gone, and the next copy begins another.
+        let mut stream = context.streams.remove(&outgoing.id).expect("it has just been found");
+        let may_inherit = outgoing.pause.is_zero() || self.now > outgoing.begun + CALM;
+        let donors = context.streams.iter().filter(|(_, it)| may_inherit && it.is_shared);
+        let donors = donors.map(|(&id, it)| {
+            (it.state.legacy(&stream.state, &rows, &context.dictionary), it.seq, id)
+        });
+        let donor = donors.filter(|it| it.0 > 0).max().map(|(_, seq, id)| (id, seq));
+        let extras = DeltaExtras {
+            opening: (stream.seq == 0).then_some((dictionary.generation, labels.0)),
+            is_alone: false,
+            donor,
+            page: rows.new_page.take().map(|page| (self.producer, page.into())),
+        };
+        let donor = donor.map(|(id, _)| &context.streams[&id].state);
+        let message = DeltaMessage {
+            stream: outgoing.id,
+            seq: stream.seq,
+            extras: (extras != DeltaExtras::default()).then(|| extras.into()),
+            check: self.check,
+            coded: stream.state.encode(rows, &context.dictionary, donor)?.into(),
+        };
+        context.advance(
+            outgoing.id,
+            stream,
+            (self.rows, context.dictionary.series() - known),
+            self.now,
+        );
+        Ok(Some(Delta(Arc::new(Coded {
+            encoding: self.clone(),
+            dictionary: (dictionary.generation, labels.0),
+            message,
+            stream: outgoing,
+            is_offered: false.into(),
+        }))))
+    }
+
+    fn must_end(&self, stream: &Outgoing) -> bool {
+        let is_awaited = !stream.dropped_out.lock().is_empty();
+        stream.is_broken.load(Relaxed) || is_awaited && self.now >= stream.begun + stream.pause
+    }
+
+    fn begin(&self, last: Option<&Outgoing>, context: &mut Context) -> Arc<Outgoing> {
+        let Shared { dictionaries, streams, .. } = &*self.encoder.0;
+        let failed = last
+            .filter(|it| context.streams.contains_key(&it.id) && !it.dropped_out.lock().is_empty());
+        if failed.is_some() {
+            // A replica that has dropped out of this stream may have lost the others too.
+            context.streams.values_mut().for_each(|stream| stream.is_shared = false);
+        }
+        let pause = failed.map_or(Duration::ZERO, |it| match self.now < it.begun + CALM {
+            true => (2 * it.pause).clamp(LEAST_PAUSE, LONGEST_PAUSE),
+            false => LEAST_PAUSE,
+        });
+        context.open(self.fresh_id, None, dictionaries.budget_bytes(), self.now);
+        let stream = Arc::new(Outgoing {
+            id: self.fresh_id,
+            begun: self.now,
+            pause,
+            is_broken: false.into(),
+            dropped_out: Mutex::default(),
+            crowded: last.and_then(|it| *it.crowded.lock()).into(),
+            underway: Mutex::default(),
+        });
+        streams.lock().insert(self.shard, stream.clone());
+        stream
     }
 }
 
 impl Delta {
-    /// Says that a replica has not taken this delta, and so can take no later one of its chain.
-    pub fn break_chain(&self) {
-        self.is_chain_broken.store(true, Relaxed);
-    }
-
-    /// Says that a replica lacks the context that one form of this copy was coded against.
-    pub fn was_undecodable(&self, form: &Form) {
-        self.break_chain();
-        if let Form::Delta { against: Reference::Base(..), .. } = form
-            && let Some((_, bases)) = &self.base
-        {
-            bases.discard(self.shard, self.producer);
+    /// Sends it to a replica in place of the `whole` copy, and says whether that has made it durable.
+    pub async fn offer(
+        &self,
+        net: &Net,
+        to: NodeId,
+        whole: &Keep,
+        timeout: Duration,
+    ) -> Result<bool> {
+        let Coded { encoding, message, stream, is_offered, .. } = &*self.0;
+        let Shared { host, dictionaries, .. } = &*encoding.encoder.0;
+        // A replica on this node takes the whole copy, which costs no network and no decoding.
+        if to == net.me() {
+            return Ok(false);
+        }
+        is_offered.store(true, Relaxed);
+        loop {
+            let is_forgetful = stream.dropped_out.lock().get(&to).copied();
+            let message = match is_forgetful {
+                None => Some(message.clone()),
+                Some(false) => self.alone().await,
+                Some(true) => None,
+            };
+            let Some(message) = message else { return Ok(false) };
+            let keep = Keep { form: Form::Delta(message), ..whole.clone() };
+            match net.call(to, &keep, timeout).await? {
+                Kept::Durable => return Ok(true),
+                Kept::Crowded => {
+                    *stream.crowded.lock() = Some(Instant::now());
+                    return Ok(true);
+                }
+                Kept::Lacking(names) => {
+                    host.spawn(self.clone().send_pages(net.clone(), to, names, timeout));
+                    return Ok(false);
+                }
+                Kept::OutOfStream(generation) => {
+                    dictionaries.join(whole.shard, generation);
+                    *stream.dropped_out.lock().entry(to).or_default() |= is_forgetful.is_some();
+                }
+            }
         }
     }
 
-    /// The same copy against the producer's base, for a replica that has lost the chain.
-    pub async fn against_base(&self) -> Option<Form> {
-        let Form::Delta { against: Reference::Previous(_), check, .. } = self.form else {
-            return None;
+    /// Works on its dictionary, unless a later generation has begun.
+    async fn with_context<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Coded, &mut Context) -> Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let coded = self.0.clone();
+        let job = move || {
+            let (Encoding { encoder, table, shard, now, .. }, (generation, labels)) =
+                (&coded.encoding, coded.dictionary);
+            let dictionary =
+                Some(encoder.0.dictionaries.of(*shard)).filter(|it| it.generation == generation);
+            let done = dictionary.map(|it| {
+                it.with_context(&table.spec, Labels(labels), *now, |it| work(&coded, it))
+            });
+            done.transpose()
         };
-        let (base, _) = self.base.as_ref()?;
-        let (coded, _) = self.coder.encode(base.context.clone()).await?;
-        let against = Reference::Base(self.producer, base.attempt);
-        Some(Form::Delta { against, renews_base: None, check, coded })
+        self.0.encoding.encoder.0.host.bulk(|| Error::instead_of_panic(job)).await.ok()?
+    }
+
+    /// The same copy as the only delta of a stream.
+    async fn alone(&self) -> Option<DeltaMessage> {
+        let encode = |Coded { encoding, .. }: &Coded, context: &mut Context| {
+            let schema = encoding.table.spec.arrow_schema();
+            let mut stream = DeltaStream::within(encoding.encoder.0.dictionaries.budget_bytes());
+            let rows = NumberedRows::of(&encoding.copy, &schema, &mut context.dictionary, false)?;
+            rows.map(|rows| stream.encode(rows, &context.dictionary, None)).transpose()
+        };
+        let coded = self.with_context(encode).await??.into();
+        let DeltaMessage { stream, extras, check, .. } = self.0.message.clone();
+        let page = extras.and_then(|extras| extras.page.clone());
+        let extras =
+            DeltaExtras { opening: Some(self.0.dictionary), is_alone: true, donor: None, page };
+        Some(DeltaMessage { stream, seq: 0, extras: Some(extras.into()), check, coded })
+    }
+
+    async fn send_pages(self, net: Net, to: NodeId, mut names: Vec<u64>, timeout: Duration) {
+        let Coded { encoding, dictionary, stream, .. } = &*self.0;
+        names.retain(|&name| stream.underway.lock().insert((to, name)));
+        let wanted = names.clone();
+        let spell = move |_: &Coded, context: &mut Context| {
+            let (mut pages, mut bytes) = (Vec::new(), 0);
+            for &name in &wanted {
+                if bytes < PAGES_BYTES
+                    && let Some(page) = context.dictionary.page(PageName(name))?
+                {
+                    bytes += page.len();
+                    pages.push(Bytes::from(page));
+                }
+            }
+            Ok(pages)
+        };
+        if !names.is_empty()
+            && let Some(pages) = self.with_context(spell).await
+        {
+            // The replica asks again if these do not reach it.
+            let pages = TakePages { shard: encoding.shard, dictionary: *dictionary, pages };
+            let _ = net.call(to, &pages, timeout).await;
+        }
+        names.iter().for_each(|&name| _ = stream.underway.lock().remove(&(to, name)));
     }
 }
 
-impl Coder {
-    /// The delta and the context that it leaves, unless the whole copy is clearly shorter.
-    async fn encode(&self, context: Arc<DeltaContext>) -> Option<(Bytes, Arc<DeltaContext>)> {
-        let work_bytes = copies::delta_work_bytes(&self.table.spec, self.rows, &context);
-        let Self { table, labels, copy, .. } = self.clone();
-        let code = move || context.encode(labels, &unpack(&table, &copy)?).ok();
-        let code = move || Error::instead_of_panic(|| Ok(code())).ok()?;
-        let (coded, next) = self.host.bulk_of(work_bytes, code).await?;
-        // A first batch has nothing to lean on, and may cost a little for the sake of the next.
-        let is_short = coded.len() <= self.copy.len() + self.copy.len() / 8;
-        is_short.then(|| (coded.into(), Arc::new(next)))
+impl Drop for Coded {
+    fn drop(&mut self) {
+        if !*self.is_offered.get_mut() {
+            self.stream.is_broken.store(true, Relaxed);
+        }
     }
-}
-
-/// The rows of a copy, unless they are too many to be coded as a delta.
-pub fn unpack(table: &Table, copy: &[u8]) -> Option<RecordBatch> {
-    #[cfg(test)]
-    copies::plant_bug(table);
-    let reader = Reader::with_limit(copy, DeltaContext::LARGEST_BYTES);
-    copies::read(&table.spec, reader).ok().filter(DeltaContext::takes)
 }
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::Int64Array;
+    use arrow::array::{Int64Array, RecordBatch};
     use tallyfold_host::MemoryMachine;
-    use tallyfold_model::{Code, Column, ColumnType, Placement, Snapshot, TableId, TableSpec};
+    use tallyfold_model::{BatchId, PartitionId, WriterId};
 
     use super::*;
-
-    fn table(name: &str) -> Table {
-        let column = Column { name: "v".into(), column_type: ColumnType::BigInt, nullable: false };
-        let spec = TableSpec {
-            name: name.into(),
-            columns: vec![column],
-            time_column: None,
-            cluster_by: None,
-            retention: None,
-            placement: Placement::Packed,
-            primary_key: None,
-        };
-        Table::new(TableId(0), Snapshot::EMPTY, spec)
-    }
+    use crate::{Config, copies::table_of_integers};
 
     #[tokio::test(start_paused = true)]
-    async fn a_panic_in_coding_or_decoding_a_delta_costs_only_that_delta() {
-        let schema = table("t").spec.arrow_schema();
-        let values = Int64Array::from_iter_values((0..500).map(|it| it * it * it % 100_003));
-        let rows = RecordBatch::try_new(schema.clone(), vec![Arc::new(values)]).unwrap();
-        let coder = |name| Coder {
-            host: Host::new(MemoryMachine::new(0)),
-            table: table(name).into(),
-            labels: Labels::guess(&schema),
-            copy: copies::encode(&rows).unwrap(),
-            rows: rows.num_rows(),
-        };
-        assert!(coder("cursed").encode(Arc::default()).await.is_none());
-        let (coded, _) = coder("t").encode(Arc::default()).await.unwrap();
-
-        let check = DigestPrefix::of(tallyfold_codec::digest(&rows));
-        let expand = |name| copies::expand(&table(name), &DeltaContext::default(), &coded, check);
-        assert_eq!(expand("cursed").err().map(|error| error.code), Some(Code::Internal));
-        assert!(expand("t").is_ok());
+    async fn a_panic_in_coding_a_delta_costs_only_that_delta() {
+        let dictionaries = Dictionaries::in_memory(&Config::default());
+        let encoder = DeltaEncoder::new(Host::new(MemoryMachine::new(0)), dictionaries);
+        for (name, is_coded) in [("cursed", false), ("t", true)] {
+            let table = table_of_integers(name);
+            let values = Arc::new(Int64Array::from_iter_values(0..500));
+            let rows = RecordBatch::try_new(table.spec.arrow_schema(), vec![values]).unwrap();
+            let parcel =
+                Parcel::of(&table, BatchId { producer: "p".into(), seq: 0 }, rows).unwrap();
+            let shard = Shard { table: table.id, partition: PartitionId(0) };
+            let attempt = Attempt { writer: WriterId(1), serial: 0 };
+            let delta = encoder.encode(&table, shard, attempt, &parcel, false).await;
+            assert_eq!(delta.is_some(), is_coded);
+        }
     }
 }

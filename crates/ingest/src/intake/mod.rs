@@ -44,7 +44,7 @@ use self::{
     write::Parcel, writer::Writer,
 };
 pub use self::{relayed::with_token, restore::Original, stage::StagedBatch};
-use crate::{Config, DeltaBases, Format, Relay, budget::admit};
+use crate::{Config, Dictionaries, Format, Relay, budget::admit};
 
 /// The name is in every ledger record of the producer's.
 const LONGEST_PRODUCER_BYTES: usize = 256;
@@ -103,19 +103,19 @@ struct Shared {
 }
 
 impl Intake {
-    /// Starts taking batches on a gateway, and relaying the commits of workers. It has `bases` if it
+    /// Starts taking batches on a gateway, and relaying the commits of workers. It has `dictionaries` if it
     /// is a worker too.
     pub fn on_gateway(
         config: &Config,
         host: Host,
         net: Net,
         ledger: Ledger,
-        bases: Option<DeltaBases>,
+        dictionaries: Option<Dictionaries>,
     ) -> Self {
         let writer = Writer::start(&host, net.clone(), ledger.clone());
         relayed::serve(&net, &ledger, &writer);
         relayed_keys::serve(&net, &ledger);
-        Self::start(config, host, net, LedgerClient::Gateway { ledger, writer }, bases)
+        Self::start(config, host, net, LedgerClient::Gateway { ledger, writer }, dictionaries)
     }
 
     /// Starts taking batches on a worker that is no gateway.
@@ -124,10 +124,10 @@ impl Intake {
         host: Host,
         net: Net,
         relay: Relay,
-        bases: DeltaBases,
+        dictionaries: Dictionaries,
     ) -> Self {
-        let ledger = LedgerClient::Worker(Box::new(Relayed::new(relay, bases.clone())));
-        Self::start(config, host, net, ledger, Some(bases))
+        let ledger = LedgerClient::Worker(Box::new(Relayed::new(relay, dictionaries.clone())));
+        Self::start(config, host, net, ledger, Some(dictionaries))
     }
 
     fn start(
@@ -135,7 +135,7 @@ impl Intake {
         host: Host,
         net: Net,
         ledger: LedgerClient,
-        bases: Option<DeltaBases>,
+        dictionaries: Option<Dictionaries>,
     ) -> Self {
         let unpacking = Budget::new(config.unpacked_bytes);
         let budget = Budget::new(config.budget_bytes);
@@ -147,7 +147,10 @@ impl Intake {
             urls: Urls::start(host.clone(), net.clone(), config.url.clone()),
             packer: Packer::new(host.clone(), config.unpacked_bytes, unpacking.clone()),
             restorer: Packer::new(host.clone(), restored_bytes, unpacking),
-            deltas: DeltaEncoder::new(host.clone(), config.delta_contexts_budget_bytes, bases),
+            deltas: DeltaEncoder::new(
+                host.clone(),
+                dictionaries.unwrap_or_else(|| Dictionaries::in_memory(config)),
+            ),
             window: Window::new(host.clone(), budget.clone(), config.ledger_tick),
             budget,
             timetable: Timetable::default(),

@@ -25,7 +25,7 @@ use super::{
     write::has_homes,
     writer::{Lease, OpenAttempt, RecallLease, Writer},
 };
-use crate::{DeltaBases, Relay, bases::ProducerHash, cache::Cache};
+use crate::{Dictionaries, Relay, cache::Cache, dictionaries::ProducerHash};
 
 /// Enough for about 30,000 producers.
 const PRODUCERS_BUDGET_BYTES: usize = 16 << 20;
@@ -182,7 +182,7 @@ async fn relay_commit(ledger: Ledger, request: RelayCommit) -> Result<Committed>
 
 pub struct Relayed {
     pub relay: Relay,
-    bases: DeltaBases,
+    dictionaries: Dictionaries,
     producers: Mutex<Cache<(TableId, String), Producer>>,
     /// Locked while a new lease is fetched, so that all who wait share it.
     leases: Arc<tokio::sync::Mutex<Leases>>,
@@ -237,13 +237,13 @@ impl Names {
 }
 
 impl Relayed {
-    pub fn new(relay: Relay, bases: DeltaBases) -> Self {
+    pub fn new(relay: Relay, dictionaries: Dictionaries) -> Self {
         let producers = Cache::new(PRODUCERS_BUDGET_BYTES).into();
         let leases = Arc::<tokio::sync::Mutex<Leases>>::default();
         relay.net.serve_with(leases.clone(), |leases, _, RecallLease(first)| async move {
             Ok(leases.lock().await.give_back(first))
         });
-        Self { relay, bases, producers, leases, beat: Mutex::default() }
+        Self { relay, dictionaries, producers, leases, beat: Mutex::default() }
     }
 
     pub fn beat(&self) -> Option<Beat> {
@@ -351,8 +351,8 @@ impl Relayed {
     /// comes here for the first time was most likely told to, and that partition is its home.
     fn partition_with_rows_of(&self, table: TableId, producer: &str) -> Option<PartitionId> {
         let producer = ProducerHash::of(producer);
-        let has_base =
-            |&partition: &_| self.bases.get(Shard { table, partition }, producer).is_some();
-        self.relay.follower.layout().partitions.keys().copied().find(has_base)
+        let has_sent =
+            |&partition: &_| self.dictionaries.has_series_of(Shard { table, partition }, producer);
+        self.relay.follower.layout().partitions.keys().copied().find(has_sent)
     }
 }

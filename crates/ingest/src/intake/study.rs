@@ -1,97 +1,112 @@
-//! Finds out, by trials on the batches that pass, which of each table's columns name its series.
+//! Decides when to search for a table's labels among the batches that pass, and when to believe a search.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tallyfold_codec::{LabelSearch, Labels};
+use tallyfold_model::TableSpec;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-use tallyfold_codec::Labels;
-use tallyfold_host::Host;
-use tallyfold_model::{Catalog, Error, Table, TableId};
-use tokio::time::Instant;
+/// A guess from the columns' types serves until so many rows have shown no series.
+const GUESSED_ROWS: usize = 1 << 16;
+/// The first search sees so many rows. Each later one sees more, so that series which come ever more
+/// seldom are seen twice.
+const FIRST_SEARCH_ROWS: usize = 1 << 20;
+const MOST_SEARCH_ROWS: usize = 1 << 26;
+const GROWTH: usize = 4;
+/// After a search, so many times its rows pass unsearched.
+const REST: usize = 16;
+/// Labels are in doubt if more than one row in so many has a new series.
+const ROWS_PER_NEW_SERIES: usize = 64;
 
-use super::delta::unpack;
-
-/// A table's labels are tried out at first, and again at pauses that double up to the longest.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(120);
-/// How long a trial waits for the next batch of the producer that it has picked.
-const SAMPLE_WAIT: Duration = Duration::from_secs(900);
-
-pub struct Studies {
-    host: Host,
-    of_table: Arc<Mutex<BTreeMap<TableId, Study>>>,
+/// What is known of a table's labels.
+pub struct Study {
+    /// None if it has no series.
+    labels: Option<Labels>,
+    trust: Trust,
+    search: Option<LabelSearch>,
+    /// How many rows the present or the last search is to see.
+    search_rows: usize,
+    /// How many it must have seen for its next verdict, or how many are to pass until the next search.
+    due_rows: usize,
+    /// The rows that have passed since the last search, and how many of them had new series.
+    rows: usize,
+    new_series: usize,
 }
 
-/// What is known of a table's columns.
-struct Study {
-    /// None if its batches do not resemble each other.
-    labels: Option<Labels>,
-    /// What the last trial found.
-    found: Option<Option<Labels>>,
-    /// A producer and its last copy, for the next trial.
-    sample: Option<(String, Bytes)>,
-    /// When to pick a new sample.
-    due: Instant,
-    pause: Duration,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trust {
+    Guessed,
+    /// They give way to each verdict that has series.
+    Provisional,
+    /// A change costs the whole dictionary, so they give way only to a search's last verdict.
+    Settled,
 }
 
 impl Study {
-    /// One odd producer must not cost all the others their contexts, so only the first guess gives
-    /// way to a single trial.
-    fn conclude(&mut self, found: Option<Labels>) {
-        if self.found.replace(found).is_none_or(|before| before == found) {
-            self.labels = found;
+    /// It begins with the labels that are `in_use` for the table's batches, or else with a guess.
+    pub fn new(table: &TableSpec, in_use: Option<Labels>) -> Self {
+        let guess =
+            Some(Labels::guess(&table.arrow_schema(), &varying(table))).filter(|it| it.0 != 0);
+        Self {
+            labels: in_use.or(guess),
+            trust: if in_use.is_some() { Trust::Settled } else { Trust::Guessed },
+            search: in_use.is_none().then(|| search_for(table)),
+            search_rows: FIRST_SEARCH_ROWS,
+            due_rows: if in_use.is_some() { FIRST_SEARCH_ROWS } else { 0 },
+            rows: 0,
+            new_series: 0,
         }
+    }
+
+    /// Notes how many series were new among a batch's.
+    pub fn note_new_series(&mut self, count: usize) {
+        self.new_series += count;
+    }
+
+    /// The labels for a batch of so many rows, which may be searched first.
+    pub fn labels(&mut self, table: &TableSpec, copy: &[u8], rows: usize) -> Option<Labels> {
+        let Some(search) = &mut self.search else {
+            self.rest(table, rows);
+            return self.labels;
+        };
+        if search.add(copy).is_err() || search.rows() < self.due_rows {
+            return self.labels;
+        }
+        let (found, seen) = (search.labels(), search.rows());
+        let is_last = seen >= self.search_rows;
+        self.due_rows = (2 * seen).min(self.search_rows);
+        match self.trust {
+            _ if is_last => {
+                self.labels = found;
+                self.trust = if found.is_some() { Trust::Settled } else { Trust::Provisional };
+                (self.search, self.due_rows, self.rows, self.new_series) =
+                    (None, REST * seen, 0, 0);
+            }
+            Trust::Settled => self.due_rows = self.search_rows,
+            _ if found.is_some() => (self.labels, self.trust) = (found, Trust::Provisional),
+            Trust::Guessed if seen >= GUESSED_ROWS => self.labels = None,
+            Trust::Guessed | Trust::Provisional => {}
+        }
+        self.labels
+    }
+
+    fn rest(&mut self, table: &TableSpec, rows: usize) {
+        self.rows += rows;
+        if self.rows < self.due_rows {
+            return;
+        }
+        if self.labels.is_none() || self.new_series * ROWS_PER_NEW_SERIES > self.rows {
+            self.search = Some(search_for(table));
+            (self.search_rows, self.due_rows) =
+                ((GROWTH * self.search_rows).min(MOST_SEARCH_ROWS), 0);
+        }
+        (self.rows, self.new_series) = (0, 0);
     }
 }
 
-impl Studies {
-    pub fn new(host: Host) -> Self {
-        Self { host, of_table: Arc::default() }
-    }
+fn search_for(table: &TableSpec) -> LabelSearch {
+    LabelSearch::new(table.arrow_schema(), table.time_column, &varying(table))
+}
 
-    pub fn forget_dropped_tables(&self, catalog: &Catalog) {
-        self.of_table.lock().retain(|table, _| catalog.tables.contains_key(table));
-    }
-
-    /// The table's labels as they are known now. Two batches of one producer start a trial, which
-    /// runs in the background. Until the first, they are those that were `used_before`, or a guess.
-    pub fn labels(
-        &self,
-        table: &Arc<Table>,
-        producer: &str,
-        copy: &Bytes,
-        used_before: Option<Labels>,
-    ) -> Option<Labels> {
-        let mut studies = self.of_table.lock();
-        let now = Instant::now();
-        let study = studies.entry(table.id).or_insert_with(|| {
-            let labels = used_before.unwrap_or_else(|| Labels::guess(&table.spec.arrow_schema()));
-            Study { labels: Some(labels), found: None, sample: None, due: now, pause: FIRST_PAUSE }
-        });
-        if let Some((_, earlier)) = study.sample.take_if(|(sampled, _)| sampled == producer) {
-            study.due = now + study.pause;
-            study.pause = LONGEST_PAUSE.min(2 * study.pause);
-            self.start_trial(table.clone(), study.labels, [earlier, copy.clone()]);
-        } else if now >= study.due {
-            study.sample = Some((producer.into(), copy.clone()));
-            study.due = now + SAMPLE_WAIT;
-        }
-        study.labels
-    }
-
-    fn start_trial(&self, table: Arc<Table>, in_use: Option<Labels>, [earlier, later]: [Bytes; 2]) {
-        let id = table.id;
-        let trial =
-            move || Labels::find(in_use, &unpack(&table, &earlier)?, &unpack(&table, &later)?).ok();
-        let host = self.host.clone();
-        let studies = self.of_table.clone();
-        self.host.spawn(async move {
-            if let Ok(Some(found)) =
-                host.bulk(move || Error::instead_of_panic(|| Ok(trial()))).await
-            {
-                studies.lock().entry(id).and_modify(|study| study.conclude(found));
-            }
-        });
-    }
+/// The columns that are declared to change from one row of a series to the next.
+fn varying(table: &TableSpec) -> Vec<usize> {
+    let version = table.primary_key.as_ref().and_then(|key| key.version_column);
+    table.time_column.into_iter().chain(version).collect()
 }

@@ -16,13 +16,8 @@ use tallyfold_model::{
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    Receipt, Shared, conflict,
-    delta::{Audience, Delta},
-    parts::Rest,
-    place::place,
-    route::Share,
-    window::Permit,
-    writer::OpenAttempt,
+    Receipt, Shared, conflict, delta::Delta, parts::Rest, place::place, route::Share,
+    window::Permit, writer::OpenAttempt,
 };
 use crate::{
     budget,
@@ -253,14 +248,11 @@ impl<'a> Copier<'a> {
             && self.failures.is_empty()
             && partition.replicas != [intake.net.me()]
         {
-            let audience = intake.audience(partition);
+            let is_replica = partition.replicas.contains(&intake.net.me());
             intake.deltas.forget_dropped_tables(&intake.ledger.catalog());
-            delta = intake.deltas.encode(table, shard, attempt, parcel, audience).await;
+            delta = intake.deltas.encode(table, shard, attempt, parcel, is_replica).await;
         }
-        if let Err(error) = intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await {
-            delta.iter().for_each(Delta::break_chain);
-            return Err(error);
-        }
+        intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await?;
         let Parcel { batch, digest, rows, zone_map, .. } = parcel;
         Ok(Commit {
             shard,
@@ -439,8 +431,7 @@ impl Shared {
         Ok(())
     }
 
-    /// Has one replica make a copy durable: from the delta, or else from one against the producer's
-    /// base, or else from the whole copy.
+    /// Has one replica make a copy durable: from the delta, or else from the whole copy.
     fn send(
         &self,
         to: NodeId,
@@ -450,37 +441,21 @@ impl Shared {
     ) -> impl Future<Output = Result<()>> + use<> {
         let net = self.net.clone();
         let whole = whole.clone();
-        // A replica on this node takes the whole copy, which costs no network and no decoding.
-        let delta = delta.filter(|_| to != net.me()).cloned();
+        let delta = delta.cloned();
         async move {
             // A call to oneself does not linger, but this copy should share a sync with the others.
             if let Some(leaves) = whole.leaves.filter(|&at| to == net.me() && Instant::now() < at) {
                 sleep_until(leaves).await;
             }
-            let offer = async |form| net.call(to, &Keep { form, ..whole.clone() }, timeout).await;
-            if let Some(delta) = delta {
-                if offer(delta.form.clone()).await? == Kept::Durable {
-                    return Ok(());
-                }
-                delta.was_undecodable(&delta.form);
-                if let Some(form) = delta.against_base().await {
-                    if offer(form.clone()).await? == Kept::Durable {
-                        return Ok(());
-                    }
-                    delta.was_undecodable(&form);
-                }
+            if let Some(delta) = delta
+                && delta.offer(&net, to, &whole, timeout).await?
+            {
+                return Ok(());
             }
             match net.call(to, &whole, timeout).await? {
                 Kept::Durable => Ok(()),
-                Kept::Undecodable => Err(Error::corrupt(format!("{to} refuses a whole copy"))),
+                _ => Err(Error::corrupt(format!("{to} refuses a whole copy"))),
             }
-        }
-    }
-
-    fn audience(&self, partition: &Partition) -> Audience {
-        Audience {
-            includes_us: partition.replicas.contains(&self.net.me()),
-            all_answer: self.answering(&partition.replicas) == partition.replicas.len(),
         }
     }
 

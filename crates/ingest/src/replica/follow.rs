@@ -11,7 +11,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyfold_ledger::{Cursor, Progress, Tail, Update};
+use parking_lot::Mutex;
+use tallyfold_ledger::{Cursor, Fences, Progress, Tail, Update};
 use tallyfold_model::{Catalog, PartitionId, Shard, Snapshot, Span, Table, TableId};
 use tallyfold_store::RemovalNews;
 
@@ -47,14 +48,14 @@ impl Replica {
                 let is_ours = partition.is_some_and(|it| it.is_held_by(self.net.me()));
                 if !is_ours || !catalog.tables.contains_key(&shard.table) {
                     self.store.remove(shard);
-                    self.bases.forget(shard);
+                    self.dictionaries.remove(shard);
                 }
             }
             if layout.version != self.view.borrow().layout.version {
-                self.bases.keep_only(self.store.shards());
+                self.dictionaries.keep_only(self.store.shards());
             }
             let fences = fences.unwrap_or_else(|| self.view.borrow().fences.clone());
-            self.store.collect(through, |attempt| fences.covers(attempt));
+            self.collect(through, &fences);
             let view = View { through, catalog, layout, cursor: cursor.clone(), fences };
             self.view.send_replace(view);
             self.start_repairs();
@@ -106,15 +107,24 @@ impl Replica {
         let Some(removals) = self.follower.removals(table.id) else { return };
         self.store
             .note_timeline_ids(shard, self.follower.timeline_ids_leading_to(removals.erasing));
+        self.dictionaries.erase(shard, removals.erasing);
         let news = RemovalNews {
             removals,
             schema: table.spec.arrow_schema(),
             compile: compiler_for(&self.compiler, table),
         };
-        if self.store.remove_rows(shard, news) {
-            // A chain of deltas remembers series that have stopped, and would store them again.
-            self.contexts.clear(|| self.bases.forget(shard));
-        }
+        self.store.remove_rows(shard, news);
+    }
+
+    /// Drops the copies that can never be committed, and the series that only they have brought.
+    pub(super) fn collect(&self, through: Snapshot, fences: &Fences) {
+        let garbage = Mutex::new(Vec::new());
+        self.store.collect(through, |attempt| {
+            let is_fenced = fences.covers(attempt);
+            garbage.lock().extend(is_fenced.then_some(attempt));
+            is_fenced
+        });
+        self.dictionaries.note_garbage(&garbage.into_inner());
     }
 
     /// Says that a shard is waiting for its entries through a snapshot.

@@ -4,7 +4,7 @@
 //! assigned partition all look the same from here: the store's cursor is behind, or it lacks some
 //! batches. `follow` and `replay` mend the first, and `repair` the second.
 
-mod contexts;
+mod deltas;
 mod disk;
 mod follow;
 mod quarantine;
@@ -38,8 +38,8 @@ use tokio::{
     time::sleep,
 };
 
-use self::{contexts::Contexts, disk::DiskHealth, throttle::Throttle};
-use crate::{Config, DeltaBases, PredicateCompiler, controller::restart::AnnounceStart};
+use self::{disk::DiskHealth, throttle::Throttle};
+use crate::{Config, Dictionaries, PredicateCompiler, controller::restart::AnnounceStart};
 
 /// The scrubber waits this long before each round, so that a small disk is not read over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -58,9 +58,7 @@ pub struct Replica {
     follower: Follower,
     view: watch::Sender<View>,
     budget: Budget,
-    /// What the last delta of each producer, from each sender, has left for the next.
-    contexts: Contexts,
-    bases: DeltaBases,
+    dictionaries: Dictionaries,
     compiler: PredicateCompiler,
     /// The copies that have arrived and are not yet on the disk.
     arriving: Mutex<BTreeSet<Attempt>>,
@@ -108,7 +106,7 @@ impl Replica {
         net: Net,
         (store, former_stores): (Store, Vec<Store>),
         follower: Follower,
-        bases: DeltaBases,
+        dictionaries: Dictionaries,
         compiler: PredicateCompiler,
     ) -> Arc<Self> {
         let ledger = follower.clone();
@@ -122,8 +120,7 @@ impl Replica {
             follower,
             view: watch::Sender::default(),
             budget: Budget::new(config.budget_bytes),
-            contexts: Contexts::new(config.delta_contexts_budget_bytes),
-            bases,
+            dictionaries,
             compiler,
             arriving: Mutex::default(),
             repairing: Mutex::default(),

@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use tallyfold_codec::DeltaContext;
+use bytes::Bytes;
 use tallyfold_ledger::{Inventory, TakeInventory};
 use tallyfold_model::{
-    Code, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+    Attempt, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
+    TableId,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,7 +19,7 @@ use crate::{
         sizes::ProbeSizes,
         survey::{Probe, Report},
     },
-    copies::{self, Expanded, Fetch, Form, Keep, Kept, Reference},
+    copies::{self, Fetch, Form, Keep, Kept, TakePages},
 };
 
 /// How long a copy waits for this worker to hear of a new table or layout.
@@ -28,6 +29,8 @@ impl Replica {
     pub(super) fn serve(self: &Arc<Self>) {
         let replica = self.clone();
         self.net.serve(move |from, keep: Keep| replica.clone().keep(from, keep));
+        let replica = self.clone();
+        self.net.serve(move |_, pages: TakePages| replica.clone().take_pages(pages));
         let replica = self.clone();
         self.net.serve(move |_, probe: Probe| replica.clone().report(probe));
         let store = self.store.clone();
@@ -83,7 +86,6 @@ impl Replica {
 
     async fn check_and_put(&self, from: NodeId, keep: Keep) -> Result<Kept> {
         let Keep { shard, attempt, since, form, .. } = keep;
-        let announced = self.contexts.announce(attempt);
         // Were the copy stored first, an older view could yet arrive and have it deleted.
         if self.view.borrow().through < since {
             self.follower.expect(since);
@@ -92,52 +94,29 @@ impl Replica {
             heard.map(drop).map_err(|_| Error::unavailable("it is behind the ledger"))?;
         }
         let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
-        let (copy, digest, _reservation) = match form {
+        let (table, digest, copy) = match form {
             Form::Whole { digest, copy } if self.is_verified_elsewhere(from, shard) => {
-                (copy, digest, None)
+                return self.put_new(shard, attempt, digest, copy).await.map(|()| Kept::Durable);
             }
-            Form::Whole { digest, copy } => {
-                let check = move || copies::decode(&table, &copy, digest).map(|_| copy);
-                (self.host.bulk(check).await?, digest, None)
-            }
-            Form::Uncommitted { table, digest, copy } => {
-                let check = move || copies::decode(&table, &copy, digest).map(|_| copy);
-                (self.host.bulk(check).await?, digest, None)
-            }
-            Form::Delta { against, renews_base, check, coded } => {
-                let generation = self.bases.generation();
-                let Some(last) = self.context(shard, against).await else {
-                    return Ok(Kept::Undecodable);
-                };
-                let rows = DeltaContext::rows_in(&coded).unwrap_or(0);
-                let work_bytes = copies::delta_work_bytes(&table.spec, rows, &last);
-                let expand = move || copies::expand(&table, &last, &coded, check);
-                let Ok(Expanded { copy, digest, next }) =
-                    self.host.bulk_of(work_bytes, expand).await
-                else {
-                    return Ok(Kept::Undecodable);
-                };
-                let next = Arc::new(next);
-                self.bases.note_delta(generation, shard, attempt, against, renews_base, &next);
-                // A chain that an erasure has overtaken would hand the erased values on to a later base.
-                announced.put_if(next, || self.bases.generation() == generation);
-                let reservation = budget::admit(&self.budget, copy.len())?;
-                (copy, digest, Some(reservation))
-            }
+            Form::Whole { digest, copy } => (table, digest, copy),
+            Form::Uncommitted { table, digest, copy } => (table, digest, copy),
+            Form::Delta(delta) => return self.keep_delta(from, table, shard, attempt, delta).await,
         };
-        self.follower.note_copy(shard, attempt, digest);
-        self.put(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
+        let check = move || copies::verify(&table, &copy, digest).map(|()| copy);
+        let copy = self.host.bulk(check).await?;
+        self.put_new(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
     }
 
-    async fn context(&self, shard: Shard, reference: Reference) -> Option<Arc<DeltaContext>> {
-        match reference {
-            Reference::Empty(_) => Some(Arc::default()),
-            Reference::Previous(attempt) => self.contexts.take(attempt).await,
-            Reference::Base(producer, attempt) => {
-                let base = self.bases.get(shard, producer)?;
-                (base.attempt == attempt).then_some(base.context)
-            }
-        }
+    /// Makes a copy durable that its sender has yet to commit.
+    pub(super) async fn put_new(
+        &self,
+        shard: Shard,
+        attempt: Attempt,
+        digest: Digest,
+        copy: Bytes,
+    ) -> Result<()> {
+        self.follower.note_copy(shard, attempt, digest);
+        self.put(shard, attempt, digest, copy).await
     }
 
     /// Whether a whole copy needs no check here. This node's own intake has just made the copy and
@@ -179,21 +158,22 @@ impl Replica {
         let view = self.view.borrow();
         let mut quarantine = self.former_stores.iter().flat_map(|it| it.shards());
         let is_quarantined = quarantine.any(|shard| shard.table == table);
-        self.bases.keep_only(self.store.shards());
-        if view.through < removals.erasing_since || self.bases.must_erase() || is_quarantined {
+        if view.through < removals.erasing_since || is_quarantined {
             return Snapshot::EMPTY;
         }
         // A copy that came after its fence would otherwise stay until a fence rises again.
-        self.store.collect(view.through, |attempt| view.fences.covers(attempt));
+        self.collect(view.through, &view.fences);
+        self.dictionaries.keep_only(self.store.shards());
         let shards = self.store.shards().into_iter().filter(|shard| shard.table == table);
         let erased = shards.map(|shard| {
+            self.dictionaries.erase(shard, removals.erasing);
             self.store.excuse(shard, |it| view.fences.was_staged_at(it, removals.erasing_since));
             self.store.erased(shard)
         });
         let erased = erased.fold(removals.erasing, Snapshot::min);
         // This is asked last, so that a shard which is removed meanwhile is in one list or the other.
         let lingers = self.store.undeleted_shards().iter().any(|shard| shard.table == table);
-        if lingers { Snapshot::EMPTY } else { erased }
+        if lingers || self.dictionaries.must_erase() { Snapshot::EMPTY } else { erased }
     }
 
     /// How much of the disk a partition takes.
@@ -233,7 +213,7 @@ impl Replica {
 
 impl View {
     /// The shard's table, if it exists and this node is one of the partition's replicas.
-    fn table_to_keep(&self, me: NodeId, shard: Shard) -> Result<Arc<Table>> {
+    pub(super) fn table_to_keep(&self, me: NodeId, shard: Shard) -> Result<Arc<Table>> {
         let partition = self.layout.partitions.get(&shard.partition);
         if !partition.is_some_and(|partition| partition.replicas.contains(&me)) {
             return Err(Error::unavailable("it is no longer a replica"));

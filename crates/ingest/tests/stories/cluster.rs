@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tallyfold_codec::{Condition, Expression};
 use tallyfold_host::{Host, MemoryMachine};
 use tallyfold_ingest::{
-    ClusterStatus, Config, DeltaBases, Fetcher, Format, Intake, Permit, PlacementController,
+    ClusterStatus, Config, Dictionaries, Fetcher, Format, Intake, Permit, PlacementController,
     PredicateCompiler, ProbeKeyErasure, Receipt, Relay, Replica,
 };
 use tallyfold_ledger::{Follower, Ledger, Outdated, Step, Storage};
@@ -146,11 +146,20 @@ impl Cluster {
         } else {
             let store = Store::open(host.clone(), self.store_config.clone()).await.unwrap();
             let follower = Follower::start(joining, host.clone(), net.clone()).await.unwrap();
-            let bases = DeltaBases::open(config, host.clone()).await;
+            let dictionaries = Dictionaries::open(config, host.clone()).await;
             let relay = Relay::new(net.clone(), follower.clone());
-            let intake = Intake::on_worker(config, host.clone(), net.clone(), relay, bases.clone());
+            let intake =
+                Intake::on_worker(config, host.clone(), net.clone(), relay, dictionaries.clone());
             let stores = (store.clone(), std::mem::take(&mut self.former_stores));
-            Replica::start(config, host.clone(), net, stores, follower.clone(), bases, negatives());
+            Replica::start(
+                config,
+                host.clone(),
+                net,
+                stores,
+                follower.clone(),
+                dictionaries,
+                negatives(),
+            );
             Node {
                 machine,
                 host,

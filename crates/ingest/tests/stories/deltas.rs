@@ -75,7 +75,7 @@ async fn restart(cluster: &mut Cluster, nodes: &[u32]) {
 }
 
 fn stored_bases_bytes(cluster: &Cluster, worker: u32) -> usize {
-    cluster.machine(worker).read("delta-bases.1").map_or(0, |file| file.len())
+    cluster.machine(worker).read("delta-bases.2").map_or(0, |file| file.len())
 }
 
 async fn assert_all_are_held(cluster: &Cluster, batches: u64) {
@@ -208,9 +208,9 @@ async fn a_replica_that_returns_is_sent_one_delta_in_vain_and_no_whole_copy() {
 #[tokio::test(start_paused = true)]
 async fn bases_that_are_damaged_or_old_cost_a_few_whole_copies() {
     let mut cluster = cluster_with_a_home().await;
-    let old = cluster.machine(4).read("delta-bases.1").unwrap();
+    let old = cluster.machine(4).read("delta-bases.2").unwrap();
     save_at(&cluster, 3, 12..90).await;
-    cluster.machine(4).replace("delta-bases.1", &old).unwrap();
+    cluster.machine(4).replace("delta-bases.2", &old).unwrap();
     cluster.machine(5).flip_bit("delta-bases");
     restart(&mut cluster, &[3, 4, 5]).await;
     save_at(&cluster, 3, 90..96).await;
@@ -248,10 +248,10 @@ async fn stored_bases_stay_small_and_go_with_their_table() {
 #[tokio::test(start_paused = true)]
 async fn bases_go_whose_shard_went_just_before_a_power_loss() {
     let mut cluster = cluster_with_a_home().await;
-    let unwritten = cluster.machine(4).read("delta-bases.1").unwrap();
+    let unwritten = cluster.machine(4).read("delta-bases.2").unwrap();
     replace_table(cluster.ledger(0), table_of("other")).await;
     seconds(5).await;
-    cluster.machine(4).replace("delta-bases.1", &unwritten).unwrap();
+    cluster.machine(4).replace("delta-bases.2", &unwritten).unwrap();
     restart(&mut cluster, &[4]).await;
     seconds(5).await;
     assert_eq!(stored_bases_bytes(&cluster, 4), 0);
@@ -260,10 +260,10 @@ async fn bases_go_whose_shard_went_just_before_a_power_loss() {
 #[tokio::test(start_paused = true)]
 async fn a_torn_base_of_a_shard_that_has_gone_does_not_stay() {
     let mut cluster = cluster_with_a_home().await;
-    let old = cluster.machine(4).read("delta-bases.1").unwrap();
+    let old = cluster.machine(4).read("delta-bases.2").unwrap();
     replace_table(cluster.ledger(0), table_of("v")).await;
     seconds(5).await;
-    cluster.machine(4).replace("delta-bases.1", &old[..old.len() / 8]).unwrap();
+    cluster.machine(4).replace("delta-bases.2", &old[..old.len() / 8]).unwrap();
     restart(&mut cluster, &[4]).await;
     seconds(5).await;
     assert_eq!(stored_bases_bytes(&cluster, 4), 0);
@@ -272,24 +272,24 @@ async fn a_torn_base_of_a_shard_that_has_gone_does_not_stay() {
 #[tokio::test(start_paused = true)]
 async fn a_draft_of_bases_that_a_crash_has_left_does_not_stay() {
     let mut cluster = cluster_with_a_home().await;
-    let old = cluster.machine(4).read("delta-bases.1").unwrap();
+    let old = cluster.machine(4).read("delta-bases.2").unwrap();
     replace_table(cluster.ledger(0), table_of("v")).await;
     seconds(5).await;
-    cluster.machine(4).replace("delta-bases.1.draft", &old).unwrap();
+    cluster.machine(4).replace("delta-bases.2.draft", &old).unwrap();
     restart(&mut cluster, &[4]).await;
     seconds(5).await;
-    assert!(cluster.machine(4).read("delta-bases.1.draft").is_err());
+    assert!(cluster.machine(4).read("delta-bases.2.draft").is_err());
 }
 
 #[tokio::test(start_paused = true)]
 async fn bases_that_could_not_be_read_at_the_start_do_not_stay() {
     let mut cluster = cluster_with_a_home().await;
-    let old = cluster.machine(4).read("delta-bases.1").unwrap();
+    let old = cluster.machine(4).read("delta-bases.2").unwrap();
     replace_table(cluster.ledger(0), table_of("v")).await;
     seconds(5).await;
-    cluster.machine(4).replace("delta-bases.1", &old).unwrap();
+    cluster.machine(4).replace("delta-bases.2", &old).unwrap();
     let machine = cluster.kill(4);
-    machine.fail_opens(Some("delta-bases.1"));
+    machine.fail_opens(Some("delta-bases.2"));
     cluster.start(4, machine).await;
     cluster.machine(4).fail_opens(None);
     seconds(5).await;
@@ -315,7 +315,77 @@ async fn a_delta_that_an_erasure_overtakes_leaves_no_base() {
     join(cluster.save_csv(3, 1, &report(&[])), erase(&cluster, 0)).await.0.unwrap();
     seconds(10).await;
     for worker in 3..6 {
-        let file = cluster.machine(worker).read("delta-bases.1").unwrap_or_default();
+        let file = cluster.machine(worker).read("delta-bases.2").unwrap_or_default();
         assert!(!file.windows(SECRET.len()).any(|it| it == SECRET.as_bytes()), "at {worker}");
     }
+}
+
+/// Whether a worker's stored dictionaries have a text.
+fn has_stored(cluster: &Cluster, worker: u32, text: &str) -> bool {
+    let file = cluster.machine(worker).read("delta-bases.2").unwrap_or_default();
+    file.windows(text.len()).any(|it| it == text.as_bytes())
+}
+
+#[tokio::test(start_paused = true)]
+async fn erased_labels_do_not_come_back_from_a_gateway_that_remembers_them() {
+    const SECRET: &str = "Zq7-private-Xk2";
+    let report = |seq: u64, names: &[&str]| {
+        let names = names.iter().map(|it| it.to_string()).chain((0..50).map(|it| format!("m{it}")));
+        format!("name,v\n{}", String::from_iter(names.map(|name| format!("{name},{seq}\n"))))
+    };
+    let cluster = Cluster::of(3).await;
+    let mut table = TableSpec { placement: Placement::Packed, ..table_of("v") };
+    let name = Column { name: "name".into(), column_type: ColumnType::Text, nullable: false };
+    table.columns.insert(0, name);
+    replace_table(cluster.ledger(0), table).await;
+    for seq in 0..12 {
+        let secrets: &[_] = if seq == 1 { &[SECRET] } else { &[] };
+        cluster.save_csv(0, seq, &report(seq, secrets)).await.unwrap();
+        seconds(1).await;
+    }
+    assert!(has_stored(&cluster, 4, SECRET));
+    erase(&cluster, 1).await;
+    for seq in 12..24 {
+        cluster.save_csv(0, seq, &report(seq, &[])).await.unwrap();
+        seconds(1).await;
+    }
+    assert!((3..6).all(|it| has_stored(&cluster, it, "m49") && !has_stored(&cluster, it, SECRET)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_producer_that_sends_once_a_day_is_not_forgotten() {
+    let cluster = cluster_with_a_home().await;
+    tokio::time::advance(Duration::from_secs(25 * 3600)).await;
+    cluster.heal().await;
+    let bytes = save_at(&cluster, 3, 12..13).await;
+    assert!(bytes < 1.4, "{bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_with_an_empty_disk_is_sent_each_page_once() {
+    let mut cluster = cluster_with_a_home().await;
+    cluster.kill(4);
+    cluster.start(4, MemoryMachine::new(4)).await;
+    cluster.heal().await;
+    save_at(&cluster, 3, 12..16).await;
+    let bytes = save_at(&cluster, 3, 16..20).await;
+    assert!(bytes < 1.25, "{bytes}");
+    assert_all_are_held(&cluster, 20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_take_turns_without_waiting_for_each_other_soon_send_short_deltas() {
+    let cluster = cluster_with_a_home().await;
+    let delay = Duration::from_millis(15);
+    cluster.wires.set_weather(Weather { delay: delay..=delay, ..Weather::default() });
+    let send = async |seq: u64| cluster.save_csv(3 + seq as u32 % 3, seq, &csv(seq)).await.unwrap();
+    let mut before = 0;
+    for first in (12..72).step_by(12) {
+        before = cluster.sent_bytes(Purpose::Copy);
+        join_all((first..first + 12).map(send)).await;
+        seconds(1).await;
+    }
+    let bytes = (cluster.sent_bytes(Purpose::Copy) - before) as f64 / (2 * METERS * 12) as f64;
+    assert!(bytes < 1.2, "{bytes}");
+    assert_all_are_held(&cluster, 72).await;
 }

@@ -1,0 +1,266 @@
+//! Turns a delta back into its copy, when its turn in its stream has come.
+//!
+//! A sender does not wait for the reply to one delta before it sends the next. So the delta before
+//! may still be being decoded, or have been overtaken on the way, and is worth a short wait.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tallyfold_codec::{Decoded, DeltaStream, Labels, Reader};
+use tallyfold_model::{Attempt, Digest, Error, NodeId, Result, Shard, Table};
+use tokio::time::{Instant, timeout};
+
+use super::Replica;
+use crate::{
+    Dictionaries, budget,
+    copies::{self, DeltaMessage, DigestPrefix, Kept, TakePages},
+    dictionaries::{Context, ShardDictionary, StreamId, Turn},
+};
+
+/// How long a delta waits for any sign of its stream, which a restart has mostly made this node forget.
+const ARRIVAL_WAIT: Duration = Duration::from_millis(10);
+/// How long it then waits while its stream does not move.
+const LONGEST_WAIT: Duration = Duration::from_millis(300);
+/// A dictionary whose deltas give wrong rows so often is taken to be wrong itself.
+const MOST_MISMATCHES: u32 = 3;
+/// A delta's rows take about so many times its bytes once they are unpacked.
+const EXPANSION: usize = 48;
+
+/// The work of decoding one delta.
+struct Decoding {
+    dictionaries: Dictionaries,
+    dictionary: Arc<ShardDictionary>,
+    table: Arc<Table>,
+    from: NodeId,
+    delta: DeltaMessage,
+    now: Instant,
+}
+
+/// A copy with its digest, or the reply that asks for it whole.
+type Expanded = std::result::Result<(Bytes, Digest), Kept>;
+
+impl Replica {
+    pub(super) async fn keep_delta(
+        &self,
+        from: NodeId,
+        table: Arc<Table>,
+        shard: Shard,
+        attempt: Attempt,
+        delta: DeltaMessage,
+    ) -> Result<Kept> {
+        let (dictionaries, id) = (self.dictionaries.clone(), delta.stream);
+        dictionaries.hold(shard);
+        let extras = delta.extras.clone().unwrap_or_default();
+        let dictionary = match extras.opening {
+            Some((generation, _)) => dictionaries.join(shard, generation),
+            None => self.dictionary_with(shard, id).await,
+        };
+        if extras.opening.is_some() && !extras.is_alone {
+            dictionary.turns.send_modify(|turns| _ = turns.entry(id).or_insert(Turn::Opening));
+        }
+        let mut is_its_turn = match extras.opening {
+            Some((generation, _)) => generation == dictionary.generation && dictionaries.has_room(),
+            None => await_turn(&dictionary, id, delta.seq).await,
+        };
+        if let Some((donor, seq)) = extras.donor {
+            self.dictionary_with(shard, donor).await;
+            is_its_turn = is_its_turn && await_turn(&dictionary, donor, seq).await;
+        }
+        if extras.page.is_some() {
+            dictionaries.note_page(shard, attempt);
+        }
+
+        let work_bytes =
+            EXPANSION * (delta.coded.len() + extras.page.as_ref().map_or(0, |it| it.1.len()));
+        let decoding =
+            Decoding { dictionaries, dictionary, table, from, delta, now: Instant::now() };
+        let expanded =
+            self.host.bulk_of(work_bytes, move || decoding.run(shard, is_its_turn)).await;
+        let (copy, digest) = match expanded {
+            Ok(expanded) => expanded,
+            Err(reply) => return Ok(reply),
+        };
+        let _reservation = budget::admit(&self.budget, copy.len())?;
+        self.put_new(shard, attempt, digest, copy).await?;
+        Ok(if self.dictionaries.is_crowded() { Kept::Crowded } else { Kept::Durable })
+    }
+
+    /// A shard's dictionary, after a wait if it knows nothing of a stream. The stream's first delta
+    /// may have been overtaken, and be about to begin another generation.
+    async fn dictionary_with(&self, shard: Shard, id: StreamId) -> Arc<ShardDictionary> {
+        let dictionary = self.dictionaries.of(shard);
+        if dictionary.turns.borrow().contains_key(&id) {
+            return dictionary;
+        }
+        let mut turns = dictionary.turns.subscribe();
+        drop(dictionary);
+        let _ = timeout(ARRIVAL_WAIT, turns.wait_for(|turns| turns.contains_key(&id))).await;
+        self.dictionaries.of(shard)
+    }
+
+    pub(super) async fn take_pages(self: Arc<Self>, request: TakePages) -> Result<()> {
+        let TakePages { shard, dictionary: (generation, labels), pages } = request;
+        let _reservation = budget::admit(&self.budget, pages.iter().map(Bytes::len).sum())?;
+        let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
+        let (dictionaries, now) = (self.dictionaries.clone(), Instant::now());
+        let take = move || {
+            let dictionary = dictionaries.of(shard);
+            if dictionary.generation == generation && dictionaries.has_room() {
+                dictionary.with_context(&table.spec, Labels(labels), now, |context| {
+                    pages.iter().try_for_each(|page| context.dictionary.add_page(page))
+                })?;
+                dictionaries.tidy(&dictionary, now);
+            }
+            Ok(())
+        };
+        self.host.bulk(|| Error::instead_of_panic(take)).await
+    }
+}
+
+/// Waits until a stream has had so many deltas, for as long as it moves, and says whether it has.
+async fn await_turn(dictionary: &ShardDictionary, id: StreamId, wanted: u64) -> bool {
+    let seq_in = |turns: &BTreeMap<StreamId, Turn>| match turns.get(&id)? {
+        Turn::Opening => Some(0),
+        Turn::Next { seq, .. } => Some(*seq),
+        Turn::Ended => None,
+    };
+    let mut turns = dictionary.turns.subscribe();
+    loop {
+        let seq = seq_in(&turns.borrow());
+        if seq.is_none_or(|seq| seq >= wanted) {
+            return seq.is_some();
+        }
+        if timeout(LONGEST_WAIT, turns.wait_for(|turns| seq_in(turns) != seq)).await.is_err() {
+            return false;
+        }
+    }
+}
+
+impl Decoding {
+    fn run(&self, shard: Shard, is_its_turn: bool) -> Expanded {
+        let id = self.delta.stream;
+        let turn = self.dictionary.turns.borrow().get(&id).copied();
+        let out_of_stream = || Kept::OutOfStream(self.dictionaries.of(shard).generation);
+        let extras = self.delta.extras.clone().unwrap_or_default();
+        let labels = match (turn, extras.opening) {
+            (_, Some((_, labels))) => Some(Labels(labels)),
+            (Some(Turn::Next { labels, .. }), None) => Some(labels),
+            _ => None,
+        };
+        let expand = |labels| Error::instead_of_panic(|| self.expand(shard, labels)).ok();
+        let expanded = labels.filter(|_| is_its_turn).and_then(expand);
+        if expanded.is_none() {
+            self.dictionary.end(id);
+        }
+        self.dictionaries.tidy(&self.dictionary, self.now);
+        expanded.unwrap_or_else(|| Err(out_of_stream()))
+    }
+
+    /// After an error, the stream is of no further use.
+    fn expand(&self, shard: Shard, labels: Labels) -> Result<Expanded> {
+        let Self { dictionary, table, delta, .. } = self;
+        let copy =
+            match dictionary.with_context(&table.spec, labels, self.now, |it| self.decode(it))? {
+                Decoded::Copy(copy) => copy,
+                Decoded::Lacking(names) => {
+                    let wanted = names.iter().filter(|_| self.dictionaries.has_room());
+                    return Ok(Err(Kept::Lacking(wanted.map(|name| name.0).collect())));
+                }
+            };
+        // The stream's next delta is being decoded meanwhile.
+        let digest = copies::digest_of(table, &copy)?;
+        if DigestPrefix::of(digest) == delta.check {
+            return Ok(Ok((copy.into(), digest)));
+        }
+        let count = |context: &mut Context| {
+            context.mismatches += 1;
+            Ok(context.mismatches)
+        };
+        if dictionary.with_context(&table.spec, labels, self.now, count)? >= MOST_MISMATCHES {
+            self.dictionaries.join(shard, dictionary.generation.next());
+        }
+        Err(Error::corrupt("a delta does not give the rows that it was coded from"))
+    }
+
+    fn decode(&self, context: &mut Context) -> Result<Decoded> {
+        #[cfg(test)]
+        copies::plant_bug(&self.table);
+        let DeltaMessage { stream: id, seq, extras, coded, .. } = &self.delta;
+        let extras = extras.clone().unwrap_or_default();
+        let (schema, budget_bytes) =
+            (self.table.spec.arrow_schema(), self.dictionaries.budget_bytes());
+        let lost = || Error::unavailable("its stream has been dropped");
+        let known = context.dictionary.series();
+        if let Some((producer, page)) = &extras.page {
+            self.dictionaries.has_room().then_some(()).ok_or_else(lost)?;
+            context.dictionary.add_page(page)?;
+            self.dictionary.note_producer(*producer);
+        }
+        if extras.is_alone {
+            return DeltaStream::within(budget_bytes).decode(
+                coded,
+                &schema,
+                &context.dictionary,
+                None,
+            );
+        }
+        if extras.opening.is_some() && !context.streams.contains_key(id) {
+            context.open(*id, Some(self.from), budget_bytes, self.now);
+        }
+        let Entry::Occupied(stream) = context.streams.entry(*id) else { return Err(lost()) };
+        // A message that has come twice is asked for whole, and does its stream no harm.
+        if stream.get().seq > *seq {
+            return Ok(Decoded::Lacking(Vec::new()));
+        }
+        let mut stream = Some(stream.remove()).filter(|it| it.seq == *seq).ok_or_else(lost)?;
+        let donor = extras.donor.map(|(donor, _)| context.streams.get(&donor).ok_or_else(lost));
+        let donor = donor.transpose()?.map(|donor| &donor.state);
+        let decoded = stream.state.decode(coded, &schema, &context.dictionary, donor)?;
+        let rows =
+            if let Decoded::Copy(copy) = &decoded { Reader::new(copy).row_count()? } else { 0 };
+        context.advance(*id, stream, (rows, context.dictionary.series() - known), self.now);
+        Ok(decoded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyfold_model::PartitionId;
+
+    use super::*;
+    use crate::{
+        Config,
+        copies::{DeltaExtras, table_of_integers},
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn a_panic_in_decoding_a_delta_costs_only_its_stream() {
+        let (dictionaries, table) =
+            (Dictionaries::in_memory(&Config::default()), table_of_integers("cursed"));
+        let shard = Shard { table: table.id, partition: PartitionId(0) };
+        let dictionary = dictionaries.of(shard);
+        let generation = dictionary.generation;
+        let delta = DeltaMessage {
+            stream: StreamId(1),
+            seq: 0,
+            extras: Some(
+                DeltaExtras { opening: Some((generation, 1)), ..DeltaExtras::default() }.into(),
+            ),
+            check: DigestPrefix::of(Digest([0; 16])),
+            coded: Bytes::new(),
+        };
+        let decoding = Decoding {
+            dictionaries,
+            dictionary,
+            table,
+            from: NodeId(0),
+            delta,
+            now: Instant::now(),
+        };
+        assert!(decoding.run(shard, true) == Err(Kept::OutOfStream(generation)));
+    }
+}
