@@ -130,17 +130,19 @@ pub async fn tables(
 fn describe(table: &Table, catalog: &Catalog) -> Value {
     let column = |Column { name, column_type, nullable }: &Column| json!({"name": name, "type": column_type.to_string(), "nullable": nullable});
     let spec = &table.spec;
-    let key = spec.primary_key.as_ref();
     let name_at = |position: Option<usize>| position.map(|at| &spec.columns[at].name);
     let views =
         catalog.views_of(table.id).map(|view| json!({"name": view.name, "select": view.select}));
-    json!({
+    let mut described = json!({
         "name": spec.name,
         "columns": Value::from_iter(spec.columns.iter().map(column)),
         "time_column": name_at(spec.time_column),
         "cluster_by": name_at(spec.cluster_by),
-        "primary_key": key.map(|key| Vec::from_iter(key.columns.iter().map(|&at| name_at(Some(at))))),
-        "version_column": name_at(key.and_then(|key| key.version_column)),
         "views": Value::from_iter(views),
-    })
+    });
+    if let Some(key) = &spec.primary_key {
+        described["primary_key"] = key.columns.iter().map(|&at| json!(name_at(Some(at)))).collect();
+        described["version_column"] = json!(name_at(key.version_column));
+    }
+    described
 }
