@@ -30,9 +30,11 @@ use crate::{
 
 const AS_IN_COPY: usize = 0;
 const CONSTANT: usize = 1;
+/// Modelled, in the same frame as last time. That is mostly empty, or says how many decimals doubles have.
 const MODELLED: usize = 2;
-/// Modelled, with a frame.
-const FRAMED: usize = 3;
+const MODELLED_IN_A_NEW_FRAME: usize = 3;
+/// A longer frame has NULLs or corrections, and is not remembered.
+const LONGEST_KEPT_FRAME: usize = 8;
 
 /// A column that its copy has in so few rows' bits is not worth modelling.
 const ROWS_PER_TINY_BYTE: usize = 32;
@@ -154,6 +156,7 @@ pub struct Measure {
     constant: i64,
     /// The last [`Common::level`].
     level: Option<i32>,
+    frame: Vec<u8>,
     settings: Box<Settings>,
 }
 
@@ -217,17 +220,20 @@ impl Measure {
             Some((Column::Constant(value), _)) => (CONSTANT, Vec::new(), *value),
             Some((Column::Numbers(numbers), _)) => {
                 let frame = numbers.frame();
-                (if frame.is_empty() { MODELLED } else { FRAMED }, frame, 0)
+                (if frame == self.frame { MODELLED } else { MODELLED_IN_A_NEW_FRAME }, frame, 0)
             }
             None => Default::default(),
         };
         let frame = match settings.kinds.code_any(coder, kind) {
             AS_IN_COPY => return settings.lengths.bytes(coder, &bytes).map(Column::AsInCopy),
             CONSTANT => return Ok(Column::Constant(self.code_constant(coder, constant))),
-            MODELLED => Vec::new(),
-            FRAMED => settings.lengths.bytes(coder, &bytes)?,
+            MODELLED => self.frame.clone(),
+            MODELLED_IN_A_NEW_FRAME => settings.lengths.bytes(coder, &bytes)?,
             _ => return Err(corrupt("a measure has no known coding")),
         };
+        if frame.len() <= LONGEST_KEPT_FRAME {
+            self.frame.clone_from(&frame);
+        }
         let plan = given.as_ref().map_or(0, |(_, plan)| plan.number());
         self.plan = Plan::numbered(settings.plans.count(coder, plan, usize::MAX));
         match given {
