@@ -7,7 +7,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
 
 use crate::{
-    Statistic, pair,
+    Remainder, Statistic, pair,
     summary::Summary,
     value::{Raw, Value},
     wire,
@@ -19,15 +19,24 @@ pub struct ArgExtreme<V, R, const GREATEST: bool>(Option<(V, R)>);
 
 impl<V: Value, R: Value, const GREATEST: bool> ArgExtreme<V, R, GREATEST> {
     #[inline]
-    fn offer(&mut self, value: Raw<'_, V>, rank: Raw<'_, R>) {
+    fn would_take(&self, value: Raw<'_, V>, rank: Raw<'_, R>) -> bool {
         let is_better = |(held_value, held_rank): &(V, R)| {
             let by_rank = held_rank.compare(rank);
             let by_rank = if GREATEST { by_rank.reverse() } else { by_rank };
             by_rank.then_with(|| held_value.compare(value)).is_gt()
         };
-        if self.0.as_ref().is_none_or(is_better) {
+        self.0.as_ref().is_none_or(is_better)
+    }
+
+    #[inline]
+    fn offer(&mut self, value: Raw<'_, V>, rank: Raw<'_, R>) {
+        if self.would_take(value, rank) {
             self.0 = Some((V::own(value), R::own(rank)));
         }
+    }
+
+    fn beats(&self, other: &Self) -> bool {
+        self.0.as_ref().is_some_and(|(value, rank)| other.would_take(value.raw(), rank.raw()))
     }
 }
 
@@ -48,6 +57,20 @@ impl<V: Value, R: Value, const GREATEST: bool> Summary for ArgExtreme<V, R, GREA
     fn merge(&mut self, other: &Self) {
         if let Some((value, rank)) = &other.0 {
             self.offer(value.raw(), rank.raw());
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        Remainder::exact_if(removed.is_empty() || self.beats(removed))
+    }
+
+    fn discard_known(&mut self, known: &Self) {
+        if !self.beats(known) {
+            self.0 = None;
         }
     }
 

@@ -8,12 +8,13 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 
 use crate::{
-    Numeric, Regression, Statistic,
+    Numeric, Regression, Remainder, Statistic,
     count::{Count, count_array},
     exact::{Dyadic, Products, Specials},
     moments,
     numeric::{self, Totals},
     pair,
+    subtraction::subtract_total,
     sum::{self, decoded_total},
     summary::Summary,
     value::Raw,
@@ -48,6 +49,13 @@ impl<T: Products> Variable<T> {
         self.sum.merge(&other.sum);
         self.squares.merge(&other.squares);
         self.specials.include(other.specials);
+    }
+
+    /// Says whether it could.
+    fn subtract(&mut self, removed: &Self) -> bool {
+        removed.is_finite()
+            && subtract_total(&mut self.sum, &removed.sum)
+            && subtract_total(&mut self.squares, &removed.squares)
     }
 
     fn heap_bytes(&self) -> usize {
@@ -179,6 +187,17 @@ impl<T: Products> Summary for Comoments<T> {
         self.y.merge(&other.y);
         self.x.merge(&other.x);
         self.products.merge(&other.products);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.count.is_empty()
+    }
+
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        let is_exact = self.y.subtract(&removed.y)
+            && self.x.subtract(&removed.x)
+            && subtract_total(&mut self.products, &removed.products);
+        self.count.subtract(&removed.count).max(Remainder::exact_if(is_exact))
     }
 
     fn heap_bytes(&self) -> usize {

@@ -9,7 +9,7 @@ use arrow::{
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 
-use crate::{Statistic, summary::Summary, wire};
+use crate::{Remainder, Statistic, summary::Summary, wire};
 
 /// n.
 #[derive(Clone, Copy, Default)]
@@ -42,6 +42,14 @@ impl Summary for Count {
     #[inline]
     fn merge(&mut self, other: &Self) {
         self.0 = add_counts(self.0, other.0);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0 == 0
+    }
+
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        Remainder::exact_if(self.0.checked_sub(removed.0).map(|rest| self.0 = rest).is_some())
     }
 
     fn encode(states: &[&Self], writer: &mut Writer) {

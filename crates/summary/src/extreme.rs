@@ -5,7 +5,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 
 use crate::{
-    Statistic,
+    Remainder, Statistic,
     summary::Summary,
     value::{Raw, Value},
     wire,
@@ -21,12 +21,19 @@ pub type Max<V> = Extreme<V, true>;
 pub struct Extreme<V, const GREATEST: bool>(Option<V>);
 
 impl<V: Value, const GREATEST: bool> Extreme<V, GREATEST> {
-    fn offer(&mut self, challenger: Option<Raw<'_, V>>) {
-        let Some(challenger) = challenger else { return };
+    fn would_take(&self, challenger: Raw<'_, V>) -> bool {
         let order = self.0.as_ref().map(|holder| holder.compare(challenger));
-        if order.is_none_or(|order| if GREATEST { order.is_lt() } else { order.is_gt() }) {
+        order.is_none_or(|order| if GREATEST { order.is_lt() } else { order.is_gt() })
+    }
+
+    fn offer(&mut self, challenger: Option<Raw<'_, V>>) {
+        if let Some(challenger) = challenger.filter(|&it| self.would_take(it)) {
             self.0 = Some(V::own(challenger));
         }
+    }
+
+    fn beats(&self, other: &Self) -> bool {
+        self.0.as_ref().is_some_and(|value| other.would_take(value.raw()))
     }
 }
 
@@ -41,6 +48,20 @@ impl<V: Value, const GREATEST: bool> Summary for Extreme<V, GREATEST> {
 
     fn merge(&mut self, other: &Self) {
         self.offer(other.0.as_ref().map(V::raw));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        Remainder::exact_if(removed.is_empty() || self.beats(removed))
+    }
+
+    fn discard_known(&mut self, known: &Self) {
+        if !self.beats(known) {
+            self.0 = None;
+        }
     }
 
     fn heap_bytes(&self) -> usize {

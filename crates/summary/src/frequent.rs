@@ -20,7 +20,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{
-    Statistic,
+    Remainder, Statistic,
     count::{add_counts, count_array},
     statistic::top_k_fields,
     summary::Summary,
@@ -80,6 +80,11 @@ impl<V: Value> Frequent<V> {
         }
     }
 
+    /// Whether it has every value with its true count. A cut takes credit from all that it keeps.
+    fn is_uncut(&self) -> bool {
+        self.counters.values().all(|counter| counter.credit == counter.seen)
+    }
+
     /// The most often seen first, and of those seen equally often, the least.
     fn top(&self, k: usize) -> Vec<(Reverse<u64>, &V)> {
         let all = self.counters.iter().map(|(value, counter)| (Reverse(counter.seen), value));
@@ -109,6 +114,31 @@ impl<V: Value> Summary for Frequent<V> {
             self.count(value.raw(), *counter);
         }
         self.cut_if_due();
+    }
+
+    fn is_empty(&self) -> bool {
+        self.counters.is_empty()
+    }
+
+    /// The error of a cut state is a share of all the rows that it has had, so it may be spent already.
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        if !(removed.is_empty() || self.is_uncut() && removed.is_uncut()) {
+            return Remainder::Unknown;
+        }
+        for (value, fewer) in &removed.counters {
+            let seen = self.counters.get(value).and_then(|it| it.seen.checked_sub(fewer.seen));
+            match seen {
+                None => return Remainder::Unknown,
+                Some(0) => {
+                    self.counters.remove(value);
+                    self.value_bytes -= V::heap_bytes(value.raw());
+                }
+                Some(seen) => {
+                    _ = self.counters.insert(value.clone(), Counter { credit: seen, seen })
+                }
+            }
+        }
+        Remainder::Exact
     }
 
     fn heap_bytes(&self) -> usize {

@@ -12,7 +12,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
 
 use crate::{
-    Statistic,
+    Remainder, Statistic,
     count::add_counts,
     mode, percentile,
     summary::Summary,
@@ -142,6 +142,36 @@ impl<V: Value> Histogram<V> {
         for (value, count) in &other.outside {
             self.put(value.raw(), *count);
         }
+    }
+
+    /// Uncounts another histogram's values. Says whether it had them all; if not, it is left in disorder.
+    fn take_out(&mut self, removed: &Self) -> bool {
+        let Some(rows) = self.rows.checked_sub(removed.rows) else { return false };
+        self.rows = rows;
+        let mut has_zeros = false;
+        for (value, count) in removed.unordered() {
+            let place = V::to_integer(value.raw()).map(|it| it.wrapping_sub(self.base) as usize);
+            if let Some(counter) = place.and_then(|place| self.window.get_mut(place)) {
+                let Some(rest) = u64::from(*counter).checked_sub(count) else { return false };
+                *counter = rest as u32;
+                continue;
+            }
+            if self.settled < self.outside.len() {
+                self.outside = sorted(mem::take(&mut self.outside), self.settled);
+                self.settled = self.outside.len();
+            }
+            let found = self.outside.binary_search_by(|entry| entry.0.cmp(&value));
+            let Some(entry) = found.ok().map(|at| &mut self.outside[at]) else { return false };
+            let Some(rest) = entry.1.checked_sub(count) else { return false };
+            entry.1 = rest;
+            has_zeros |= rest == 0;
+        }
+        if has_zeros {
+            self.outside.retain(|entry| entry.1 > 0);
+            self.settled = self.outside.len();
+            self.value_bytes = self.outside.iter().map(|entry| V::heap_bytes(entry.0.raw())).sum();
+        }
+        true
     }
 
     /// If it is time, settles the list. Should there be over `most_values` distinct values, `reduce`
@@ -335,6 +365,18 @@ impl<V: Value> Summary for Histogram<V> {
     fn merge(&mut self, other: &Self) {
         self.absorb(other);
         self.settle_if_due(usize::MAX, |_| ());
+    }
+
+    fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        let is_exact = self.take_out(removed);
+        if !is_exact || self.rows == 0 {
+            *self = Self::default();
+        }
+        Remainder::exact_if(is_exact)
     }
 
     fn heap_bytes(&self) -> usize {

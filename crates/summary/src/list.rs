@@ -15,7 +15,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{
-    Statistic, pair,
+    Remainder, Statistic, pair,
     summary::Summary,
     value::{Raw, Text, Value},
     wire,
@@ -86,6 +86,21 @@ impl<V: Value, const DISTINCT: bool> Summary for List<V, DISTINCT> {
 
     fn merge(&mut self, other: &Self) {
         self.extend(other.items.iter().cloned());
+    }
+
+    fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        if DISTINCT || removed.is_empty() {
+            return Remainder::exact_if(removed.is_empty());
+        }
+        let mut leaving = removed.sorted().into_iter().peekable();
+        self.items.sort();
+        self.items.retain(|item| leaving.next_if_eq(&item).is_none());
+        self.item_bytes = self.items.iter().map(Item::heap_bytes).sum();
+        Remainder::exact_if(leaving.next().is_none())
     }
 
     fn heap_bytes(&self) -> usize {

@@ -11,9 +11,10 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Error, Result};
 
 use crate::{
-    Kind, Statistic,
+    Kind, Remainder, Statistic,
     exact::{Dyadic, Total},
     numeric,
+    subtraction::subtract_total,
     sum::{self, Sum},
     summary::Summary,
     value::Raw,
@@ -81,6 +82,15 @@ impl<T: Total> Summary for Moments<T> {
     fn merge(&mut self, other: &Self) {
         self.sum.merge(&other.sum);
         self.squares.merge(&other.squares);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.sum.is_empty()
+    }
+
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        let squares = Remainder::exact_if(subtract_total(&mut self.squares, &removed.squares));
+        self.sum.subtract(&removed.sum).max(squares)
     }
 
     fn heap_bytes(&self) -> usize {

@@ -15,7 +15,7 @@ use tallyfold_host::job::spread;
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{
-    Kind, Statistic,
+    Kind, Remainder, Statistic,
     arg_extreme::ArgExtreme,
     comoments::Comoments,
     count::Count,
@@ -148,8 +148,25 @@ impl States {
         Ok(())
     }
 
+    /// For each pair `(theirs, ours)`, takes the rows of that group of `removed` out of this one of
+    /// ours, which must have taken them in. Says what is left of each.
+    pub fn subtract(&mut self, removed: &Self, pairs: &[(usize, usize)]) -> Result<Vec<Remainder>> {
+        removed.check(self.kind, &self.input)?;
+        Ok(self.column.subtract(&*removed.column, self.kind, pairs))
+    }
+
+    /// Makes a group one that has seen no rows.
+    pub fn clear(&mut self, group: usize) {
+        self.column.clear(group);
+    }
+
+    /// Whether a group stands for any value.
+    pub fn has_values(&self, group: usize) -> bool {
+        self.column.has_values(group)
+    }
+
     /// For each pair `(theirs, ours)`, drops from our group what would change nothing when it is
-    /// merged into that group of `known`. Only sets and their sketches have anything to drop.
+    /// merged into that group of `known`. Only extremes, sets and sketches have anything to drop.
     pub fn discard_known(&mut self, known: &Self, pairs: &[(usize, usize)]) -> Result<()> {
         known.check(self.kind, &self.input)?;
         self.column.discard_known(&*known.column, self.kind, pairs);
@@ -346,6 +363,14 @@ trait AnyColumn: Any + Send + Sync {
     fn add_totals(&mut self, groups: &[usize], totals: &Totals);
     fn part(&self, group: usize, kind: Kind) -> &dyn Any;
     fn merge(&mut self, other: &dyn AnyColumn, kind: Kind, pairs: &[(usize, usize)]);
+    fn subtract(
+        &mut self,
+        removed: &dyn AnyColumn,
+        kind: Kind,
+        pairs: &[(usize, usize)],
+    ) -> Vec<Remainder>;
+    fn clear(&mut self, group: usize);
+    fn has_values(&self, group: usize) -> bool;
     fn rows(&self, group: usize) -> u64;
     fn is_coarse(&self, group: usize) -> bool;
     fn coarsen(&mut self, group: usize);
@@ -579,6 +604,29 @@ impl<S: Summary> AnyColumn for Column<S> {
             let known = known.part(theirs, kind).downcast_ref().expect("the kinds were checked");
             self.change(ours, |state| state.discard_known(known));
         }
+    }
+
+    fn subtract(
+        &mut self,
+        removed: &dyn AnyColumn,
+        kind: Kind,
+        pairs: &[(usize, usize)],
+    ) -> Vec<Remainder> {
+        let subtract = |&(theirs, ours): &(usize, usize)| {
+            let theirs = removed.part(theirs, kind).downcast_ref().expect("the kinds were checked");
+            let mut remainder = Remainder::Unknown;
+            self.change(ours, |state| remainder = state.subtract(theirs));
+            remainder
+        };
+        pairs.iter().map(subtract).collect()
+    }
+
+    fn clear(&mut self, group: usize) {
+        self.change(group, |state| *state = S::default());
+    }
+
+    fn has_values(&self, group: usize) -> bool {
+        !self.states[group].is_empty()
     }
 
     fn is_coarse(&self, group: usize) -> bool {

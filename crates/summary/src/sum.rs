@@ -14,10 +14,11 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
 
 use crate::{
-    Kind, Statistic,
+    Kind, Remainder, Statistic,
     count::Count,
     exact::{Dyadic, Specials, Total},
     numeric::{self, Totals},
+    subtraction::subtract_total,
     summary::Summary,
     value::{Raw, Value},
     wire,
@@ -114,6 +115,17 @@ impl<T: Total> Summary for Sum<T> {
         self.count.merge(&other.count);
         self.total.merge(&other.total);
         self.specials.include(other.specials);
+    }
+
+    fn is_empty(&self) -> bool {
+        self.count.is_empty()
+    }
+
+    /// Infinities and NaN are not counted, so nothing says whether the last of them has left.
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        let is_exact =
+            removed.specials.sum().is_none() && subtract_total(&mut self.total, &removed.total);
+        self.count.subtract(&removed.count).max(Remainder::exact_if(is_exact))
     }
 
     fn heap_bytes(&self) -> usize {

@@ -1,7 +1,8 @@
 //! What every state must be able to do.
 //!
 //! The laws, which `tests/summary/laws.rs` checks for each kind: the default state is the identity of
-//! `merge`; rows may be split, ordered and merged in any way; and `decode` undoes `encode`.
+//! `merge`; rows may be split, ordered and merged in any way; `subtract` undoes `merge` unless it says
+//! otherwise; and `decode` undoes `encode`.
 
 use std::any::Any;
 
@@ -10,7 +11,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::Result;
 
 use crate::{
-    Kind, Statistic,
+    Kind, Remainder, Statistic,
     value::{Input, Raw},
 };
 
@@ -30,6 +31,14 @@ pub trait Summary: Default + Clone + Send + Sync + 'static {
 
     /// Takes in all that another state has taken in.
     fn merge(&mut self, other: &Self);
+
+    /// Whether it stands for no value.
+    fn is_empty(&self) -> bool;
+
+    /// Takes out values that it has taken in.
+    fn subtract(&mut self, removed: &Self) -> Remainder {
+        Remainder::exact_if(removed.is_empty())
+    }
 
     /// May forget whatever would change nothing in a merge with `known`, or with any state that
     /// has taken in all that `known` has.

@@ -176,6 +176,14 @@ impl<V: Value> Summary for DistinctSketch<V> {
         self.0.merge(&other.0);
     }
 
+    fn is_empty(&self) -> bool {
+        match &self.0 {
+            Form::Ids { ids, .. } => ids.is_empty(),
+            Form::Coupons(coupons) => coupons.is_empty(),
+            Form::Registers(_) => false,
+        }
+    }
+
     fn discard_known(&mut self, known: &Self) {
         self.0.discard_known(&known.0);
     }

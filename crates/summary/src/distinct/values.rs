@@ -51,6 +51,10 @@ impl<V: Value> Summary for DistinctValues<V> {
         other.values.iter().for_each(|value| self.insert(value.raw()));
     }
 
+    fn is_empty(&self) -> bool {
+        self.values.is_empty()
+    }
+
     fn discard_known(&mut self, known: &Self) {
         *self = Self::of(self.values.drain().filter(|it| !known.values.contains(it)).collect());
     }

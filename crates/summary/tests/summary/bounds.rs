@@ -7,7 +7,7 @@ use arrow::{
     datatypes::Int64Type,
 };
 use rand::{RngExt, seq::SliceRandom};
-use tallyfold_summary::{Kind, States, Statistic};
+use tallyfold_summary::{Kind, Remainder, States, Statistic};
 
 use crate::{Random, encode, finish, fold, merge, merge_in_any_tree, random, share};
 
@@ -143,6 +143,67 @@ fn check_quantiles(rows: i64, workers: usize, seeds: u64) {
         assert!(states.heap_bytes() < 1 << 20, "seed {seed} takes {} bytes", states.heap_bytes());
     }
     assert_99_in_100_within(0.005, errors, &format!("quantiles of {rows} rows on {workers}"));
+}
+
+/// A gateway's view of a group: every state comes lightened, and it asks for all again when it must.
+/// Each step removes a thousandth of the rows: by turns at random, or the neighbours of one quantile.
+fn check_quantiles_under_removals(is_replaced: bool) {
+    const ROWS: usize = 30_000;
+    let (mut errors, mut gatherings, seeds, steps) = (Vec::new(), 0, 40, 200);
+    for seed in 0..seeds {
+        let mut random = random(seed);
+        let mut values = shaped(seed, ROWS as i64, &mut random);
+        let aim: f64 = random.random_range(0.1..0.9);
+        let send = |values: &[i64], whole: Option<&States>, random: &mut Random| {
+            let wholes = whole.map(|whole| (whole, &[0][..]));
+            fold_all(Kind::Quantiles, values).lightened(&[0], wholes, random.random())
+        };
+        let mut states = send(&values, None, &mut random);
+        values.sort_unstable();
+        for _ in 0..steps {
+            let mut take = |values: &mut Vec<i64>| {
+                let share = if seed % 2 == 0 { aim } else { random.random() };
+                values.remove((share * values.len() as f64) as usize)
+            };
+            let removed = Vec::from_iter((0..ROWS / 1000).map(|_| take(&mut values)));
+            let mut added = removed.clone();
+            added.retain(|_| is_replaced);
+            added.fill_with(|| values[random.random_range(0..values.len())] + 1);
+            values.extend(&added);
+            values.sort();
+            let whole = states.clone();
+            merge(&mut states, &send(&added, Some(&whole), &mut random));
+            let removed = send(&removed, Some(&whole), &mut random);
+            if states.subtract(&removed, &[(0, 0)]).unwrap() == [Remainder::Unknown] {
+                states = send(&values, None, &mut random);
+                gatherings += 1;
+            }
+            let quantile = |q| integer(&states, &Statistic::ApproxQuantile(share(q)));
+            assert_eq!([quantile(0.0), quantile(1.0)], [values[0], values[values.len() - 1]]);
+            for q in [aim, 0.99, random.random()] {
+                let (answer, n) = (quantile(q), values.len() as f64);
+                let below = values.partition_point(|&value| value < answer) as f64;
+                let up_to = values.partition_point(|&value| value <= answer) as f64;
+                errors.push((below / n - q).max(q - up_to / n).max(0.0));
+            }
+        }
+    }
+    println!(
+        "gathered again after {:.1}% of the rows",
+        (seeds * steps) as f64 / gatherings as f64 / 10.0
+    );
+    assert!((seeds..seeds * 8).contains(&gatherings), "{gatherings} gatherings");
+    assert_99_in_100_within(0.01, errors, "quantiles under removals");
+}
+
+#[test]
+fn quantiles_keep_their_rank_under_deletions() {
+    check_quantiles_under_removals(false);
+}
+
+#[test]
+fn quantiles_keep_their_rank_under_corrections() {
+    check_quantiles_under_removals(true);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use arrow::{
     compute::take,
 };
 use rand::{RngExt, seq::SliceRandom};
-use tallyfold_summary::{Kind, States};
+use tallyfold_summary::{Kind, Remainder, States};
 
 use crate::{Random, data, empty, encode, finish, merge, merge_in_any_tree, random, round_trip};
 
@@ -43,6 +43,11 @@ macro_rules! laws {
             #[test]
             fn a_part_may_discard_what_is_known() {
                 check(Kind::$kind, $rows, discarding);
+            }
+
+            #[test]
+            fn a_subtraction_is_exact_or_says_that_it_is_not() {
+                check(Kind::$kind, $rows, subtracting);
             }
 
             #[test]
@@ -163,6 +168,28 @@ fn discarding(case: &mut Case) -> States {
     news.discard_known(&case.fold(0, known), &pairs).unwrap();
     let mut states = case.fold(0, received);
     merge(&mut states, &round_trip(&news, case.values.data_type()));
+    states
+}
+
+/// Other rows come and go. Only the groups that say so are folded again.
+fn subtracting(case: &mut Case) -> States {
+    let input = case.values.data_type();
+    let rows = case.random.random_range(0..=case.groups.len() / 20 + 3);
+    let passing = Case::new(case.kind, input, rows, case.random.random()).whole();
+    let (mut states, whole) = (case.whole(), case.whole());
+    merge(&mut states, &passing);
+    let pairs = Vec::from_iter((0..GROUPS).map(|group| (group, group)));
+    let remainders = states.subtract(&round_trip(&passing, input), &pairs).unwrap();
+    let has_specials = format!("{input}").contains("Float64");
+    let is_invertible = match case.kind {
+        Kind::Sum | Kind::Moments | Kind::Comoments => !has_specials,
+        kind => matches!(kind, Kind::Count | Kind::Histogram | Kind::List),
+    };
+    for (group, _) in remainders.iter().enumerate().filter(|(_, it)| **it != Remainder::Exact) {
+        assert!(!is_invertible && passing.has_values(group), "{:?} of {input}", case.kind);
+        states.clear(group);
+        states.merge(&whole, &[(group, group)]).unwrap();
+    }
     states
 }
 
