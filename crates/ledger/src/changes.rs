@@ -1,6 +1,6 @@
 //! Lists what has happened to a shard between two snapshots, for a gateway's caches.
 
-use tallyfold_model::{KeySet, Result, Shard, ShardChange, Span};
+use tallyfold_model::{KeySet, Result, Shard, ShardChange, Span, ZoneMap};
 
 use crate::{Ledger, storage::View};
 
@@ -28,10 +28,19 @@ impl Ledger {
             let state = &view.head.state;
             state.statuses(shard.table).map(drop)?;
             let mut changes = view.removals_in(shard, span)?;
+            let spec = &state.definitions.catalog.tables[&shard.table].spec;
+            let stays_in_its_cluster = spec.primary_key.as_ref().is_none_or(|key| {
+                spec.cluster_by.is_some_and(|column| key.columns.contains(&column))
+            });
+            let keys = if stays_in_its_cluster { keys } else { &KeySet::Any };
             if state.shards.of(shard).is_none_or(|it| it.key_spans.may_have(span, keys)) {
                 changes.extend(view.appends_in(shard, span, most_batches)?);
             }
-            Ok(changes)
+            let erasing_since = state.removals.of(shard.table).map(|it| it.erasing_since);
+            changes.extend(
+                erasing_since.filter(|&it| span.contains(it)).and(Some(ShardChange::Erasure)),
+            );
+            Ok(changes.into_iter().map(|change| change.in_table(spec)).collect())
         })
     }
 }
@@ -53,12 +62,17 @@ impl View {
             return Ok(Vec::new());
         };
         let tombstones = self.live_tombstones(shard, span).take(MOST_RETRACTIONS);
-        let retracted: Vec<_> =
+        let mut retracted: Vec<_> =
             tombstones.map(|it| Ok(it?.entry.zone_map())).collect::<Result<_>>()?;
-        if span.after < removals.erased || retracted.len() >= MOST_RETRACTIONS {
+        if span.after < removals.erased.max(removals.last_truncation(span.through)) {
             return Ok(vec![ShardChange::ANY_REMOVAL]);
+        } else if retracted.len() >= MOST_RETRACTIONS {
+            retracted = vec![ZoneMap::EVERYTHING];
         }
-        let deletions = removals.deletions_in(span).map(|it| ShardChange::Deletion(it.zone_map()));
+        let deletions = removals
+            .deletions_in(span)
+            .filter(|it| it.concerns(shard.partition))
+            .map(|it| ShardChange::Deletion(it.zone_map()));
         Ok(retracted.into_iter().map(ShardChange::Retraction).chain(deletions).collect())
     }
 }

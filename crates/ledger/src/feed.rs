@@ -16,8 +16,8 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Catalog, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard, Snapshot, Span,
-    TableId, Tombstone,
+    Catalog, Deletion, Entry, Error, Layout, NodeId, PartitionId, Removals, Result, Shard,
+    Snapshot, Span, TableId, Tombstone,
 };
 use tallyfold_net::Linger;
 use tokio::{
@@ -98,8 +98,9 @@ pub(crate) struct Page {
     pub digests: Option<Checksum>,
     /// Only the shards with new epochs.
     pub epochs: Vec<Epochs>,
-    /// Only the tables whose removals have changed.
-    pub removals: BTreeMap<TableId, Arc<Removals>>,
+    /// Only the tables whose removals have changed for this worker, with the deletions that concern
+    /// it. Those that it has been sent are left out, unless the page has a layout.
+    pub removals: BTreeMap<TableId, Removals>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -226,12 +227,34 @@ pub(crate) fn serve(node: &Arc<Node>) {
 fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
     let state = &view.head.state;
     Some(state.definitions.catalog.version.max(state.membership.layout.version)) > follow.seen
-        || Some(state.removals.version()) > follow.seen
+        || new_removals(view, worker, follow).next().is_some()
         || held(&state.membership.layout, worker, &follow.cursor).any(|(partition, after)| {
             let retracted = state.retracted.changed_shards(partition, after);
             state.shards.changed_shards(partition, after).chain(retracted).next().is_some()
         })
         || unlisted(view, worker, follow).next().is_some()
+}
+
+/// The removals of the tables in which something has happened that a worker must know of. Under a new
+/// layout it may hold other partitions, whose deletions it has never been sent.
+fn new_removals<'a>(
+    view: &'a View,
+    worker: NodeId,
+    follow: &'a Follow,
+) -> impl Iterator<Item = (TableId, Removals)> + 'a {
+    let (layout, now) = (&view.head.state.membership.layout, view.head.snapshot());
+    let seen = follow.seen.filter(|&seen| layout.version <= seen);
+    let own = move || held(layout, worker, &follow.cursor).map(|(partition, _)| partition);
+    let by_table = view.head.state.removals.by_table.iter();
+    by_table.filter(move |(_, it)| Some(it.version) > seen).filter_map(move |(&table, removals)| {
+        let own = Vec::from_iter(own());
+        let versions = own.iter().map(|&partition| removals.version_for(partition, now));
+        let is_wanted = |deletion: &Deletion| {
+            Some(deletion.snapshot) > seen && own.iter().any(|&it| deletion.concerns(it))
+        };
+        let version = versions.fold(removals.common_version, Snapshot::max);
+        (Some(version) > seen).then(|| (table, removals.with_only(is_wanted)))
+    })
 }
 
 /// The shards that have closed epochs of which a worker has not heard, each with their span.
@@ -266,14 +289,13 @@ fn page(view: &View, worker: NodeId, follow: &Follow) -> Result<Page> {
         }
     }
     let is_new = |version| Some(version) > follow.seen;
-    let removals = state.removals.by_table.iter().filter(|(_, removals)| is_new(removals.version));
-    let needs_timeline_ids =
-        is_new(state.definitions.catalog.version) || removals.clone().next().is_some();
+    let removals = BTreeMap::from_iter(new_removals(view, worker, follow));
+    let needs_timeline_ids = is_new(state.definitions.catalog.version) || !removals.is_empty();
     Ok(Page {
         through,
         log_position: state.timeline_ids.newest(),
         timeline_ids: needs_timeline_ids.then(|| state.timeline_ids.clone()),
-        removals: removals.map(|(&table, removals)| (table, removals.clone())).collect(),
+        removals,
         catalog: is_new(state.definitions.catalog.version)
             .then(|| state.definitions.catalog.clone()),
         layout: is_new(state.membership.layout.version).then(|| {

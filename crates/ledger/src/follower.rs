@@ -242,7 +242,7 @@ impl Follower {
         self.0.known.lock().layout.clone()
     }
 
-    /// A table's removals as of the last update, if it has ever had any.
+    /// A table's removals as of the last update, with only the deletions that concern this worker.
     pub fn removals(&self, table: TableId) -> Option<Arc<Removals>> {
         self.0.known.lock().removals.get(&table).cloned()
     }
@@ -496,7 +496,8 @@ impl Follower {
             removals,
         } = page;
         self.0.cluster.high_water_mark.see(log_position);
-        let changed = catalog.is_some() || layout.is_some();
+        let (changed, has_all_deletions) =
+            (catalog.is_some() || layout.is_some(), layout.is_some());
         let mut known = self.0.known.lock();
         if let Some(amendment) = layout {
             amendment.apply(Arc::make_mut(&mut known.layout));
@@ -508,7 +509,13 @@ impl Follower {
         known.seen = Some(through);
         known.heard = Some(Instant::now());
         let Known { catalog, removals: all_removals, .. } = &mut *known;
-        all_removals.extend(removals);
+        for (table, mut removals) in removals {
+            let known = all_removals.get(&table).filter(|_| !has_all_deletions);
+            let waiting = Span { after: removals.erased, through };
+            let waiting = known.into_iter().flat_map(|known| known.deletions_in(waiting));
+            removals.deletions.splice(..0, waiting.cloned());
+            all_removals.insert(table, Arc::new(removals));
+        }
         all_removals.retain(|table, _| catalog.tables.contains_key(table));
         self.0.archive.learn(&known.catalog, &known.layout, epochs);
         if changed {

@@ -11,11 +11,11 @@
 //!
 //! No snapshot before `erasing` can be read, since some of its rows may be gone.
 
-use std::{num::NonZeroU64, sync::Arc};
+use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, BatchId, Entry, KeySet, Snapshot, Span, TimeSpan, ZoneMap};
+use crate::{Attempt, BatchId, Entry, KeySet, PartitionId, Snapshot, Span, TimeSpan, ZoneMap};
 
 /// The record that a batch has been retracted. It is found under the batch's identity, and expires
 /// with the batch.
@@ -62,9 +62,16 @@ pub struct Predicate {
     pub fragment: Vec<u8>,
     /// No row outside it matches. A row without a time can match only if it has [`TimeSpan::ALL`].
     pub zone_map: ZoneMap,
+    /// If the `DELETE` has found out, the only partitions in which it takes rows. No other hears of it.
+    pub partitions: Option<BTreeSet<PartitionId>>,
 }
 
 impl Predicate {
+    /// One that may match in any partition.
+    pub fn new(fragment: Vec<u8>, zone_map: ZoneMap) -> Self {
+        Self { fragment, zone_map, partitions: None }
+    }
+
     /// Whether some row within a zone map may match.
     pub fn may_match(&self, rows: &ZoneMap) -> bool {
         let times = self.zone_map.times.zip(rows.times);
@@ -74,7 +81,9 @@ impl Predicate {
 
     /// Whether some row may match both.
     pub fn may_overlap(&self, other: &Self) -> bool {
+        let both = self.partitions.as_ref().zip(other.partitions.as_ref());
         self.may_match(&other.zone_map)
+            && both.is_none_or(|(ours, theirs)| !ours.is_disjoint(theirs))
     }
 }
 
@@ -91,6 +100,16 @@ pub struct Deletion {
 }
 
 impl Deletion {
+    /// The only partitions from which it takes rows, if those are known.
+    pub fn partitions(&self) -> Option<&BTreeSet<PartitionId>> {
+        self.predicate.as_ref()?.partitions.as_ref()
+    }
+
+    /// Whether it may take rows from a partition.
+    pub fn concerns(&self, partition: PartitionId) -> bool {
+        self.partitions().is_none_or(|partitions| partitions.contains(&partition))
+    }
+
     /// A zone map of the rows that it may remove.
     pub fn zone_map(&self) -> ZoneMap {
         self.predicate.as_ref().map_or(ZoneMap::EVERYTHING, |predicate| predicate.zone_map.clone())
@@ -107,6 +126,8 @@ impl ZoneMap {
 pub struct Removals {
     /// The snapshot of the last change to this.
     pub version: Snapshot,
+    /// The same, leaving aside the deletions that name their partitions.
+    pub common_version: Snapshot,
     /// The deletions after `erased`, oldest first. Older ones are forgotten, since a predicate may
     /// spell out the very value that was to be erased.
     pub deletions: Vec<Arc<Deletion>>,
@@ -136,6 +157,21 @@ impl Removals {
     /// The deletions that took effect in a span, unless they are forgotten.
     pub fn deletions_in(&self, span: Span) -> impl Iterator<Item = &Arc<Deletion>> {
         self.deletions.iter().filter(move |deletion| span.contains(deletion.snapshot))
+    }
+
+    /// A snapshot through `at` after which nothing happened that a partition's workers must know of.
+    pub fn version_for(&self, partition: PartitionId, at: Snapshot) -> Snapshot {
+        let newer = self.deletions.iter().rev().take_while(|it| self.common_version < it.snapshot);
+        let mut own = newer.filter(|it| it.snapshot <= at && it.concerns(partition));
+        own.next().map_or(self.common_version.min(at), |deletion| deletion.snapshot)
+    }
+
+    /// A copy with only some of the deletions.
+    pub fn with_only(&self, is_kept: impl Fn(&Deletion) -> bool) -> Self {
+        Self {
+            deletions: self.deletions.iter().filter(|it| is_kept(it)).cloned().collect(),
+            ..*self
+        }
     }
 
     /// The snapshot through which no node has a removed row, nor the predicate that removed it.

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// Raise this when a manifest, or the encoding of anything that it names, changes. A checkpoint in
 /// another format is ignored and recomputed.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 6;
 
 /// The hash of a blob's contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -2,8 +2,8 @@
 //!
 //! [`Effect::of`] is the only place that decides this. A gateway's results, partials and small sides
 //! ask it about the changes in the ledger, and a worker's memos, rollups and key dictionaries about
-//! those in its store. What they then do differs: a partial begins again, and a rollup folds only the
-//! buckets that are stale.
+//! those in its store. What they then do differs: a result is computed again, while a partial, a memo
+//! and a rollup subtract the rows that have ceased to count.
 
 use tallyfold_model::{KeySet, ShardChange, TimeSpan, ZoneMap};
 
@@ -14,9 +14,13 @@ use crate::region::Region;
 pub struct Effect {
     /// Whether it may lack rows of new batches, which can be folded into it.
     pub lacks_rows: bool,
-    /// Where it may have rows that no longer count. Nothing is subtracted from a state, so those
-    /// parts must be computed again. Rows without a time may lie within any of these.
+    /// Where it may have rows that no longer count, or lack older ones that count again. A worker can
+    /// read those rows. Rows without a time may lie within any of these.
+    pub revised: Vec<ZoneMap>,
+    /// The same where the rows cannot be read, so that those parts must be computed again.
     pub stale: Vec<ZoneMap>,
+    /// Whether it must forget any values of removed rows that its estimates have kept.
+    pub has_erasure: bool,
 }
 
 impl Effect {
@@ -29,13 +33,27 @@ impl Effect {
                     effect.lacks_rows |= region.meets(&rows);
                     continue;
                 }
-                ShardChange::Retraction(rows) | ShardChange::Deletion(rows) => rows,
+                ShardChange::Upsert(rows) if region.meets(&rows) => {
+                    effect.lacks_rows = true;
+                    effect.revised.push(rows);
+                    continue;
+                }
+                ShardChange::Upsert(rows)
+                | ShardChange::Retraction(rows)
+                | ShardChange::Deletion(rows) => {
+                    effect.revised.extend(region.meets(&rows).then_some(rows));
+                    continue;
+                }
+                ShardChange::Erasure => {
+                    effect.has_erasure = true;
+                    continue;
+                }
                 // A batch expires only when all its times are below the watermark.
                 ShardChange::Expiry(watermark) => {
                     let below = TimeSpan { last: watermark.0.saturating_sub(1), ..TimeSpan::ALL };
                     ZoneMap { times: Some(below), keys: KeySet::Any }
                 }
-                ShardChange::Loss => ZoneMap::EVERYTHING,
+                ShardChange::AnyRemoval | ShardChange::Loss => ZoneMap::EVERYTHING,
             };
             effect.stale.extend(region.meets(&removed).then_some(removed));
         }
@@ -44,12 +62,26 @@ impl Effect {
 
     /// Whether the result holds as it is.
     pub fn is_none(&self) -> bool {
-        !self.lacks_rows && !self.has_stale_rows()
+        !self.lacks_rows && !self.has_stale_rows() && !self.has_erasure
+    }
+
+    /// Takes in the effect of other changes.
+    pub fn include(&mut self, other: Self) {
+        self.lacks_rows |= other.lacks_rows;
+        self.revised.extend(other.revised);
+        self.stale.extend(other.stale);
+        self.has_erasure |= other.has_erasure;
+    }
+
+    /// The same for a result from which nothing is subtracted.
+    pub fn without_subtraction(mut self) -> Self {
+        self.stale.append(&mut self.revised);
+        self
     }
 
     /// Whether folding in the new batches would not make the result right.
     pub fn has_stale_rows(&self) -> bool {
-        !self.stale.is_empty()
+        !self.stale.is_empty() || !self.revised.is_empty()
     }
 
     /// Whether no part of the result can be kept.
@@ -60,7 +92,9 @@ impl Effect {
 
 #[cfg(test)]
 mod tests {
-    use tallyfold_model::{ClusterKey, Generation, RetentionWatermark, Snapshot};
+    use tallyfold_model::{
+        ClusterKey, Generation, PrimaryKey, RetentionWatermark, Snapshot, TableSpec,
+    };
 
     use super::*;
 
@@ -87,8 +121,34 @@ mod tests {
     fn an_append_leaves_nothing_stale_and_a_removal_only_its_own_rows() {
         let changes = [ShardChange::Append(rows(0, 9)), ShardChange::Deletion(rows(3, 4))];
         let effect = Effect::of(changes.clone(), &Region::ALL);
-        assert_eq!(effect, Effect { lacks_rows: true, stale: vec![rows(3, 4)] });
-        assert_eq!(Effect::of(changes, &window(5, 9)), Effect { lacks_rows: true, stale: vec![] });
+        let appended = Effect { lacks_rows: true, ..Effect::default() };
+        assert_eq!(effect, Effect { revised: vec![rows(3, 4)], ..appended.clone() });
+        assert_eq!(Effect::of(changes, &window(5, 9)), appended);
+    }
+
+    #[test]
+    fn under_a_key_a_change_reaches_as_far_as_versions_can_differ() {
+        let district = |number| KeySet::Only([ClusterKey::Number(number)].into());
+        let batch = ZoneMap { keys: district(1), ..rows(0, 9) };
+        let (elsewhere, later) = (Region { keys: district(2), ..window(0, 9) }, window(10, 19));
+        let (meter, cluster, time) = (0, 1, 2);
+        for (columns, reaches) in [
+            (vec![meter, cluster, time], [false, false]),
+            (vec![meter, time], [true, false]),
+            (vec![meter, cluster], [false, true]),
+            (vec![meter], [true, true]),
+        ] {
+            let table = TableSpec {
+                time_column: Some(time),
+                cluster_by: Some(cluster),
+                primary_key: Some(PrimaryKey { name: "key".into(), columns, version_column: None }),
+                ..TableSpec::plain("readings", Vec::new())
+            };
+            for change in [ShardChange::Append, ShardChange::Retraction, ShardChange::Deletion] {
+                let effect = |region| Effect::of([change(batch.clone()).in_table(&table)], region);
+                assert_eq!([&elsewhere, &later].map(|it| effect(it).has_stale_rows()), reaches);
+            }
+        }
     }
 
     #[test]

@@ -19,6 +19,7 @@ mod fingerprint;
 mod fold;
 mod gateway;
 mod grain;
+mod group_filter;
 mod hedge;
 mod log;
 mod memory;

@@ -89,7 +89,7 @@ impl Tree {
                 partial = partial.absorb(&coverage, &states)?;
                 memory.check_slice(partial.heap_bytes())?;
             }
-            let rows = partial.take_changes(&expected)?;
+            let rows = partial.take_changes(&expected)?.rows;
             drop(partial);
             Ok(Merged::Rows { rows: pack(plan.present(&rows)?)?, pulled_bytes })
         };

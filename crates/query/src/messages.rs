@@ -125,6 +125,8 @@ pub struct Folded {
     pub left_out: Vec<PartitionId>,
     /// Those that hold values which a directory has yet to see. Until it has, nothing is proven.
     pub unregistered: Vec<PartitionId>,
+    /// Some of a merger's pieces that had no row. It lists them only for a query that uses no cache.
+    pub empty: Vec<PartitionId>,
     pub rows_scanned: u64,
     /// The calls further down the tree.
     pub below: Vec<Edge>,

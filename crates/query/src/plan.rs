@@ -211,6 +211,12 @@ impl Plan {
         states.any(|(kind, _)| *kind == Kind::DistinctValues)
     }
 
+    /// Whether it has a state that may keep values of the rows that are subtracted from it.
+    pub fn has_samples(&self) -> bool {
+        let mut states = self.groups().into_iter().flat_map(|groups| &groups.types.states);
+        states.any(|(kind, _)| *kind == Kind::Quantiles)
+    }
+
     pub fn has_group_by(&self) -> bool {
         matches!(&self.fragment.shape, Shape::Groups { keys, .. } if !keys.is_empty())
     }

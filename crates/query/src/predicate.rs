@@ -13,7 +13,7 @@ use crate::{fold::condition, region::Region};
 pub fn predicate_of(fragment: &Fragment, table: &Table) -> Result<Predicate> {
     let Region { times, keys } = Region::of(&fragment.filter, &table.spec);
     let zone_map = ZoneMap { times: times.or(Some(TimeSpan::ALL)), keys };
-    Ok(Predicate { fragment: fragment.encode(table)?.into(), zone_map })
+    Ok(Predicate::new(fragment.encode(table)?.into(), zone_map))
 }
 
 /// The predicate that some columns of a row are a row of the set. With no columns, all rows match.

@@ -1,6 +1,6 @@
 //! A map that forgets what has not been used for a while, or for longest when it is full.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -36,6 +36,13 @@ impl<K: Ord + Clone, V> Recent<K, V> {
 
     pub fn take(&self, key: &K) -> Option<V> {
         self.entries.lock().remove(key).map(|entry| entry.value)
+    }
+
+    /// Takes out the entry with the greatest key in a range.
+    pub fn take_last(&self, keys: RangeInclusive<K>) -> Option<V> {
+        let mut entries = self.entries.lock();
+        let key = entries.range(keys).next_back()?.0.clone();
+        entries.remove(&key).map(|entry| entry.value)
     }
 
     pub fn put(&self, key: K, value: V, weight: usize) {

@@ -53,6 +53,9 @@ pub mod cache {
     /// With more new batches than this, a partition is taken to have changed without a look at each.
     pub const MOST_BATCHES_LOOKED_AT: usize = 64;
 
+    /// With more void groups than this, their keys alone would cost about as much as to begin again.
+    pub const MOST_VOID_GROUPS: usize = 4096;
+
     /// A refresh that takes this long may be waiting for a call that was lost, and is cut off.
     pub const SHORTEST_PATIENCE: Duration = Duration::from_secs(2);
     /// The patience doubles with each refresh that is cut off, up to this.
@@ -119,6 +122,8 @@ pub mod worker {
 
     /// Rows are spelled out in Arrow's form so many at a time, since the first few may be enough.
     pub const ROWS_AT_ONCE: usize = 8192;
+    /// A longer list of values would cost more to compile than it spares a scan for some groups.
+    pub const MOST_LISTED_VALUES: usize = 1024;
     /// About what a memo takes besides its cells.
     pub const MEMO_BYTES: usize = 4 << 10;
     /// A memo's compiled fragment takes about so many times the bytes of its wire form.

@@ -109,7 +109,7 @@ impl Replica {
             .note_timeline_ids(shard, self.follower.timeline_ids_leading_to(removals.erasing));
         self.dictionaries.erase(shard, removals.erasing);
         let news = RemovalNews {
-            removals,
+            removals: Arc::new(removals.with_only(|it| it.concerns(shard.partition))),
             schema: table.spec.arrow_schema(),
             compile: compiler_for(&self.compiler, table),
         };

@@ -176,7 +176,7 @@ async fn past_with_negative_row() -> Cluster {
 
 async fn delete_negatives(cluster: &Cluster) -> Snapshot {
     let id = cluster.store(3).shards()[0].table;
-    let predicate = Some(Predicate { fragment: Vec::new(), zone_map: ZoneMap::EVERYTHING });
+    let predicate = Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING));
     let delete = Step::Delete { id, name: "t".into(), predicate };
     cluster.ledger(0).transact(delete.into()).await.unwrap();
     cluster.ledger(0).removals(id).state().unwrap().deletions.last().unwrap().snapshot

@@ -43,7 +43,7 @@ impl Erased {
         let (partition, entry) = ledger.find(id, &batch(0)).await.unwrap().unwrap();
         let (shard, batch) = (Shard { table: id, partition }, Wanted::from(&entry));
 
-        let predicate = Some(Predicate { fragment: Vec::new(), zone_map: ZoneMap::EVERYTHING });
+        let predicate = Some(Predicate::new(Vec::new(), ZoneMap::EVERYTHING));
         ledger.transact(Step::Delete { id, name: "t".into(), predicate }.into()).await.unwrap();
         let removals = ledger.removals(id);
         let through = removals.last();

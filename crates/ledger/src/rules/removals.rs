@@ -14,7 +14,7 @@ use super::step::CountedRows;
 
 /// Each deletion that awaits its erasure is a condition of every scan of older rows.
 const MOST_DELETIONS: usize = 1024;
-/// Every worker is sent all of a table's deletions whenever there is another.
+/// Every replica of the ledger has them in memory, and a worker that starts is sent its own in one page.
 const MOST_PREDICATE_BYTES: usize = 4 << 20;
 
 /// One step in the erasure of a table's removed rows. A step that is late or repeated does nothing.
@@ -98,11 +98,16 @@ impl RemovalHistory {
         table: TableId,
         rows: Option<(Predicate, Snapshot)>,
     ) -> Result<()> {
-        let deletions = &mut self.of_mut(at, table).deletions;
         let (predicate, through) = rows.unzip();
-        let through = through.unwrap_or(at.previous());
-        deletions.push(Arc::new(Deletion { snapshot: at, through, predicate }));
-        if !has_capacity_for(deletions, 1) {
+        let deletion =
+            Deletion { snapshot: at, through: through.unwrap_or(at.previous()), predicate };
+        let common_version = self.of(table).map_or(Snapshot::EMPTY, |it| it.common_version);
+        let removals = self.of_mut(at, table);
+        if deletion.partitions().is_some() {
+            removals.common_version = common_version;
+        }
+        removals.deletions.push(Arc::new(deletion));
+        if !has_capacity_for(&removals.deletions, 1) {
             let message = "too many deletions from this table await their erasure; try again soon";
             return Err(Error::new(Code::Overloaded, message));
         }
@@ -121,7 +126,7 @@ impl RemovalHistory {
 
     pub(super) fn of_mut(&mut self, at: Snapshot, table: TableId) -> &mut Removals {
         let removals = Arc::make_mut(self.by_table.entry(table).or_default());
-        removals.version = at;
+        (removals.version, removals.common_version) = (at, at);
         removals
     }
 }

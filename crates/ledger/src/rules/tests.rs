@@ -499,8 +499,7 @@ fn two_histories_that_have_erased_different_rows_leave_the_same_ledger() {
     let mut histories = ["v < 0", "v = 12345"].map(|condition| {
         let mut story = Story::new();
         story.commit(1, 0, 7);
-        let predicate =
-            Some(Predicate { fragment: condition.into(), zone_map: ZoneMap::EVERYTHING });
+        let predicate = Some(Predicate::new(condition.into(), ZoneMap::EVERYTHING));
         story.change(transact(&[Step::Delete { id, name: "t".into(), predicate }])).unwrap();
         story
     });

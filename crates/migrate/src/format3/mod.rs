@@ -11,8 +11,8 @@ use std::{
 use serde::Deserialize;
 use tallyfold_ledger::rules::{Answer, Homes, Offsets, Stamps, TableSeals};
 use tallyfold_model::{
-    self as model, Alteration, Hidden, Layout, NodeId, PartitionId, PlainView, Predicate,
-    RetentionWatermark, Snapshot, Span, TableId, Token, TokenHash, View, ViewId, WriterId,
+    self as model, Alteration, Hidden, Layout, NodeId, PartitionId, PlainView, RetentionWatermark,
+    Snapshot, Span, TableId, Token, TokenHash, View, ViewId, WriterId,
 };
 
 use crate::format4::{self, Loss, ShardStatus, TableSpec};
@@ -94,7 +94,7 @@ pub struct Removals {
 #[derive(Deserialize)]
 struct Deletion {
     snapshot: Snapshot,
-    predicate: Option<Predicate>,
+    predicate: Option<format4::removals::Predicate>,
 }
 
 impl From<State> for format4::State {
@@ -119,7 +119,7 @@ impl From<State> for format4::State {
             forgotten: old.forgotten,
             seals,
             offsets,
-            removals: removals.into_iter().map(|(id, old)| (id, Arc::new(old.into()))).collect(),
+            removals: removals.into_iter().map(|(id, old)| (id, old.into())).collect(),
             ..Self::default()
         }
     }
@@ -163,11 +163,11 @@ impl From<History> for model::History {
     }
 }
 
-impl From<Removals> for model::Removals {
+impl From<Removals> for format4::removals::Removals {
     fn from(old: Removals) -> Self {
         Self {
             version: old.version,
-            deletions: old.deletions.into_iter().map(|it| Arc::new(it.into())).collect(),
+            deletions: old.deletions.into_iter().map(Into::into).collect(),
             truncated: old.truncated,
             tombstones_after: old.tombstones_after,
             scheduled: old.scheduled,
@@ -181,7 +181,7 @@ impl From<Removals> for model::Removals {
     }
 }
 
-impl From<Deletion> for model::Deletion {
+impl From<Deletion> for format4::removals::Deletion {
     fn from(old: Deletion) -> Self {
         Self { snapshot: old.snapshot, through: old.snapshot.previous(), predicate: old.predicate }
     }

@@ -8,6 +8,7 @@ mod command;
 mod entry;
 pub mod index;
 pub mod manifest;
+pub mod removals;
 mod state;
 mod step;
 pub mod store;

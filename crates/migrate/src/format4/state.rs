@@ -10,7 +10,7 @@ use tallyfold_ledger::{
     IdentitySet,
     rules::{self, Answer, Clock, Fences, Homes, Offsets, Stamps, TableSeals, TimelineHistory},
 };
-use tallyfold_model::{Layout, NodeId, PartitionId, Removals, Snapshot, TableId, Token, TokenHash};
+use tallyfold_model::{Layout, NodeId, PartitionId, Snapshot, TableId, Token, TokenHash};
 
 use super::{Catalog, ShardStatus, owner_of_tombstones};
 
@@ -30,7 +30,7 @@ pub struct State {
     pub forgotten: Snapshot,
     pub seals: BTreeMap<TableId, Arc<TableSeals>>,
     pub offsets: BTreeMap<TableId, Offsets>,
-    pub removals: BTreeMap<TableId, Arc<Removals>>,
+    pub removals: BTreeMap<TableId, super::removals::Removals>,
     pub truncations: BTreeMap<TableId, Arc<BTreeSet<Snapshot>>>,
     pub kept_taken: BTreeMap<TableId, Arc<IdentitySet>>,
     /// Whether the rules of format 3 have ended.
@@ -78,7 +78,11 @@ impl From<State> for rules::State {
             seals: rules::Sealing(old.seals),
             offsets: rules::ProducerOffsets(old.offsets),
             removals: rules::RemovalHistory {
-                by_table: old.removals,
+                by_table: old
+                    .removals
+                    .into_iter()
+                    .map(|(id, old)| (id, Arc::new(old.into())))
+                    .collect(),
                 truncations: old.truncations,
             },
             locks: Arc::default(),

@@ -4,7 +4,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use serde::Deserialize;
 use tallyfold_ledger::rules::{self, Advance, Dependencies};
-use tallyfold_model::{Predicate, RetentionWatermark, Snapshot, TableId, ViewId};
+use tallyfold_model::{RetentionWatermark, Snapshot, TableId, ViewId};
+
+use super::removals::Predicate;
 
 use super::TableSpec;
 
@@ -115,11 +117,14 @@ impl From<Step> for rules::Step {
             }
             Step::Insert { id, name } => Self::Insert { id, name },
             Step::Unchanged { id, name, since } => Self::Unchanged { id, name, since },
-            Step::Delete { id, name, predicate } => Self::Delete { id, name, predicate },
+            Step::Delete { id, name, predicate } => {
+                Self::Delete { id, name, predicate: predicate.map(Into::into) }
+            }
             Step::Advance { advance, name, alterations } => {
                 Self::Advance { advance, name, alterations }
             }
             Step::DeleteCounted { id, name, predicate, are_all, through } => {
+                let predicate = predicate.into();
                 Self::DeleteCounted(rules::CountedRows { id, name, predicate, are_all, through })
             }
             Step::Truncate { id, name, since } => Self::Truncate { id, name, since },

@@ -16,6 +16,8 @@
 //! - `catalog::*` renames and replaces tables under statements that have begun.
 //! - `caveats::*` has estimates and missing rows decide which rows an answer has.
 //! - `erasure::*` looks for erased values in summaries and key directories.
+//! - `subtraction::*` holds caches and views to a recomputation while rows are removed and corrected,
+//!   and holds that to budgets of rows and bytes.
 //! - `darkness::*` takes a partition away from under cached partials.
 //! - `dead_nodes::*` leaves sites and workers dead, and demands votes and `DELETE`s without them.
 //! - `losses::*` destroys every copy of some batches, and gives them up.
@@ -58,6 +60,7 @@ mod shortcuts;
 mod shuffles;
 mod streams;
 mod subsets;
+mod subtraction;
 mod summaries;
 mod tiles;
 mod transactions;
@@ -100,6 +103,7 @@ fn main() {
         ("transactions", transactions::STORIES),
         ("erased_keys", erased_keys::STORIES),
         ("removals", removals::STORIES),
+        ("subtraction", subtraction::STORIES),
         ("catalog", catalog::STORIES),
         ("caveats", caveats::STORIES),
         ("erasure", erasure::STORIES),
@@ -130,6 +134,10 @@ fn main() {
             let test = async move || dialect::grid::run(part).await;
             trials.push(trial(format!("postgres::grid_{part}"), test));
         }
+    }
+    for seed in seeds(0..16) {
+        let test = async move || subtraction::history::run(seed).await;
+        trials.push(trial(format!("subtraction::seed_{seed}"), test));
     }
     for seed in seeds(0..4) {
         trials.push(trial(format!("medley::seed_{seed}"), async move || medley::run(seed).await));

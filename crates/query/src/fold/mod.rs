@@ -9,6 +9,7 @@ mod keys;
 mod local_groups;
 mod members;
 mod selection;
+mod subtraction;
 mod tail;
 mod tiles;
 
@@ -26,6 +27,7 @@ pub use grouping_sets::{GroupingSets, Pass};
 pub use keys::Keys;
 pub use members::Members;
 pub use selection::{Selected, Selection};
+pub use subtraction::Doubts;
 pub use tail::Tail;
 pub use tiles::{Argument, Numbering, TEXT_BYTES_A_SLICE, TextMeter, TileFold};
 

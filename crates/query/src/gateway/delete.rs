@@ -36,6 +36,7 @@ pub async fn run_or_pass_on(statement: &Statement<'_>, write: Box<Write>) -> Res
         return Ok(Answer { write: Some(write), ..answer });
     };
     let snapshot = rows.as_ref().map_or(answer.snapshot, |rows| rows.through);
+    let rows = rows.filter(|it| it.predicate.partitions.as_ref().is_none_or(|it| !it.is_empty()));
     let (uncommitted, counted_through) = (rows.map(Step::DeleteCounted), Some(snapshot));
     Ok(Answer { uncommitted, rows_affected: Some(count), counted_through, snapshot, ..answer })
 }
@@ -77,15 +78,23 @@ async fn count_rows(
     else {
         return Ok(Some((None, 0)));
     };
-    let rows = counted_rows(fragment, table, Snapshot::EMPTY)?;
+    let mut rows = counted_rows(fragment, table, Snapshot::EMPTY)?;
     let earlier =
         transaction.deletions(table.id).filter(|it| it.predicate.may_overlap(&rows.predicate));
     let counter = Counter { statement, query: &query, footprint: Footprint::of(table, fragment) };
-    let (count, through) = counter.count_after(&Vec::from_iter(earlier)).await?;
+    let earlier = Vec::from_iter(earlier);
+    let (count, through) = counter.count_after(&earlier).await?;
+    // No count sees the rows of lost batches, and a retry must not bring back those that match.
+    let newest = gateway.ledger.catalog().tables.get(&table.id).cloned();
+    let has_losses = newest.is_none_or(|table| table.real_losses().next().is_some());
+    if earlier.is_empty() && !rows.are_all && !has_losses {
+        rows.predicate.partitions = statement.stats.costs().partitions_with_rows.take();
+    }
+    rows.through = through;
     Ok(match count {
         0 if is_keyed => Some((None, 0)),
         ..=MOST_KEYS_READ if is_keyed => None,
-        _ => Some((Some(CountedRows { through, ..rows }), count)),
+        _ => Some((Some(rows), count)),
     })
 }
 

@@ -102,6 +102,7 @@ impl Run<'_> {
     async fn plan_and_run(&mut self, fragment: &Fragment, is_lookup: bool) -> Result<Rows> {
         let may_advance = !std::mem::replace(&mut self.is_pinned, true);
         loop {
+            self.stats.costs().partitions_with_rows = None;
             let mut statistics = self.probed_statistics(fragment).await?;
             if is_lookup {
                 // Rounds would ask every partition.
@@ -225,6 +226,7 @@ impl Run<'_> {
             }
         }
         self.counted.extend(gathering.partitions());
+        self.stats.costs().partitions_with_rows = Some(gathering.partitions_with_rows());
         Ok(self.gateway.tree.host.compute(move || gathering.take_changes()).await?.rows)
     }
 }

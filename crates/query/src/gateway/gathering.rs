@@ -6,16 +6,18 @@
 //! 2. Ask the others for their new batches, and those with new strays for what that changes.
 //! 3. If any held values that a directory had not seen, take a directory refresh, and go back to 2.
 //!    If any failed on a value, take a directory refresh of all, and go back to 2 once.
+//! 4. If removed rows could not be subtracted from some groups, gather just those again.
 //!
-//! If rows that it may have are removed, it begins again from nothing.
+//! It begins again from nothing only if the removed rows cannot be read, as after a `TRUNCATE`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use arrow::array::RecordBatch;
+use arrow::array::ArrayRef;
 use bytes::Bytes;
+use tallyfold_codec::Writer;
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{
     Code, Coverage, Error, PartitionId, Result, Shard, Snapshot, Span, TimeSpan,
@@ -30,13 +32,14 @@ use super::{
 };
 use crate::{
     fold::identifying_column,
+    group_filter::tests_for_groups,
     messages::{Listing, Piece, Privacy, Proof, Task, Wording},
-    partial::Partial,
+    partial::{Changes, Partial},
     plan::Plan,
-    rounds::Focus,
+    region::Region,
+    rounds::{Focus, write_keys},
     tree::{Gathered, cut_off},
-    tuning::cache::FOLDS_BEFORE_MEMO,
-    tuning::cache::MOST_BATCHES_LOOKED_AT,
+    tuning::cache::{FOLDS_BEFORE_MEMO, MOST_BATCHES_LOOKED_AT, MOST_VOID_GROUPS},
 };
 
 const HAS_FAILED: &str = "a gathering that failed is not used again";
@@ -82,15 +85,10 @@ pub struct Held {
     /// The version of each directory's strays that it was made with.
     strays: Vec<u32>,
     is_unregistered: bool,
+    /// Whether it may have sent any row.
+    has_rows: bool,
     /// How often the partition has been asked.
     folds: u32,
-}
-
-/// Finished groups, each of which replaces any earlier one with its key.
-pub struct Changes {
-    pub rows: Vec<RecordBatch>,
-    /// Whether the groups that are not among them are void too.
-    pub are_all: bool,
 }
 
 /// The shards that a query must ask, and the terms on which.
@@ -240,6 +238,15 @@ impl Gathering {
         self.held.keys().copied()
     }
 
+    /// The others have no row that passes the filter. Under a pushdown, these may be too few.
+    pub fn partitions_with_rows(&self) -> BTreeSet<PartitionId> {
+        self.held
+            .iter()
+            .filter(|(_, held)| held.has_rows)
+            .map(|(partition, _)| *partition)
+            .collect()
+    }
+
     /// Asks for all that the partial lacks, and for what each of the `extensions` would add to it.
     /// After `Unreachable` or `Overloaded` it may be called again. After any other failure, or if
     /// it is cancelled, the gathering must be thrown away.
@@ -281,7 +288,12 @@ impl Gathering {
             if !unreached.is_empty() {
                 return Err(Stop::Unreachable(unreached));
             }
-            if !self.held.values().any(|held| held.is_unregistered) {
+            if self.held.len() < scope.asked.len()
+                || self.held.values().any(|it| it.is_unregistered)
+            {
+                continue;
+            }
+            if self.partial().void_keys()?.is_none() {
                 let whole = scope.asked.iter().map(|it| (it.partition, Span::through(it.changed)));
                 self.expected =
                     Coverage::try_from(whole.collect::<Vec<_>>()).map_err(Error::from)?;
@@ -292,15 +304,13 @@ impl Gathering {
 
     /// The groups that have changed since the last call.
     pub fn take_changes(&mut self) -> Result<Changes> {
-        let rows = self.partial.as_mut().expect(HAS_FAILED).take_changes(&self.expected)?;
-        let are_all = std::mem::take(&mut self.is_anew) || !self.plan.fragment.pushdown.is_open();
-        Ok(Changes { rows, are_all })
+        let changes = self.partial.as_mut().expect(HAS_FAILED).take_changes(&self.expected)?;
+        Ok(Changes { are_all: std::mem::take(&mut self.is_anew) || changes.are_all, ..changes })
     }
 
     /// What the nth extension of the last [`Self::cover`] would change, after [`Self::take_changes`].
     pub fn extended(&self, nth: usize) -> Result<Changes> {
-        let rows = self.partial().extended(&self.notes(nth)?, &self.expected)?;
-        Ok(Changes { rows, are_all: !self.plan.fragment.pushdown.is_open() })
+        self.partial().extended(&self.notes(nth)?, &self.expected)
     }
 
     /// The nth note of each partition that was asked in the last [`Self::cover`].
@@ -329,7 +339,7 @@ impl Gathering {
         registers_all: bool,
     ) -> Result<Vec<(PartitionId, Error)>> {
         let Fanout { gateway, stats, ref cutoff, .. } = *fanout;
-        let Shared { tree, ledger, .. } = gateway;
+        let tree = &gateway.tree;
         let is_due = |directory: &Directory, partition| {
             registers_all
                 || directory.lacks(partition)
@@ -355,28 +365,19 @@ impl Gathering {
         };
         gateway.check_readable(&self.plan.table, fanout.snapshot)?;
         if pieces.is_empty() {
-            return Ok(Vec::new());
+            let Some(void) = self.partial().void_keys()? else { return Ok(Vec::new()) };
+            return self.gather_again(fanout, scope, void).await;
         }
         let fragment = match (&self.focus, self.number) {
             (Some(focus), _) => Wording::Focused(self.plan.encoded.clone(), focus.clone()),
             (None, Some(number)) if !self.held.is_empty() => Wording::Numbered(number),
             (None, _) => Wording::Spelled(self.plan.encoded.clone()),
         };
-        let task = Task {
-            origin: gateway.origin,
-            serial: stats.query().serial,
-            may_cache: fanout.may_cache,
-            table: self.plan.table.id,
-            fragment,
-            privacy: self.privacy.clone(),
-            extensions: extensions.to_vec(),
-        };
-        let gathered = tree.gather(&self.plan, &task, &ledger.layout(), &pieces, cutoff).await;
-        let gathered = gathered.inspect_err(|error| scope.heed(gateway, &self.plan, error));
-        let Gathered { partial: news, notes, unreached, unregistered, rows_scanned, edges } =
-            gathered?;
-        stats.costs().note_round(edges, rows_scanned, news.open_groups());
-
+        let Gathered { partial: news, notes, unreached, unregistered, empty, .. } =
+            self.ask(fanout, scope, (fragment, extensions), &pieces).await?;
+        if news.voids_all() {
+            return self.begin_again(gateway).map(|()| unreached);
+        }
         let partial = self.partial.take().expect(HAS_FAILED);
         let partial = tree.host.compute(move || partial.merge(news)).await?;
         partial.charge(&tree.memory.grant())?;
@@ -387,10 +388,69 @@ impl Gathering {
         {
             let held = self.hold(piece);
             held.is_unregistered = unregistered.contains(&piece.partition);
+            held.has_rows |= !empty.contains(&piece.partition);
             held.folds = held.folds.wrapping_add(1);
             self.notes.insert(piece.partition, notes.remove(&piece.partition).unwrap_or_default());
         }
         Ok(unreached)
+    }
+
+    /// Replaces the void groups, by asking for all their rows. The partial must lack no batch.
+    async fn gather_again(
+        &mut self,
+        fanout: &Fanout<'_>,
+        scope: &Scope,
+        void: Vec<ArrayRef>,
+    ) -> Result<Vec<(PartitionId, Error)>> {
+        let tree = &fanout.gateway.tree;
+        let mut pieces = scope.pieces(&self.held);
+        if pieces.iter().flat_map(|it| &it.listings).any(|it| it.strays != it.strays_before) {
+            return Ok(Vec::new());
+        } else if void[0].len() > MOST_VOID_GROUPS {
+            return self.begin_again(fanout.gateway).map(|()| Vec::new());
+        }
+        pieces.iter_mut().for_each(|piece| piece.span.after = Snapshot::EMPTY);
+        let region = Region::of(&tests_for_groups(&self.plan, &void)?, &self.plan.table.spec);
+        let mut shards = scope.asked.iter();
+        let is_apart = |_: &mut Piece| shards.next().is_some_and(|it| !region.meets(&it.zone_map));
+        let passed_over = Vec::from_iter(pieces.extract_if(.., is_apart));
+        let mut keys = Writer::new();
+        write_keys(&void, &mut keys)?;
+        let focus = Focus::Only(keys.into_bytes().into());
+        let fragment = Wording::Focused(self.plan.encoded.clone(), focus);
+        let Gathered { partial: mut fresh, unreached, .. } =
+            self.ask(fanout, scope, (fragment, &[]), &pieces).await?;
+        if unreached.is_empty() {
+            passed_over.iter().try_for_each(|piece| fresh.pass_over(&piece.coverage()))?;
+            let partial = self.partial.take().expect(HAS_FAILED);
+            self.partial = Some(tree.host.compute(move || partial.replace_void(fresh)).await?);
+        }
+        Ok(unreached)
+    }
+
+    async fn ask(
+        &self,
+        fanout: &Fanout<'_>,
+        scope: &Scope,
+        (fragment, extensions): (Wording, &[Vec<TimeSpan>]),
+        pieces: &[Piece],
+    ) -> Result<Gathered> {
+        let Fanout { gateway, stats, ref cutoff, may_cache, .. } = *fanout;
+        let task = Task {
+            origin: gateway.origin,
+            serial: stats.query().serial,
+            may_cache,
+            table: self.plan.table.id,
+            fragment,
+            privacy: self.privacy.clone(),
+            extensions: extensions.to_vec(),
+        };
+        let layout = gateway.ledger.layout();
+        let gathered = gateway.tree.gather(&self.plan, &task, &layout, pieces, cutoff).await;
+        let mut gathered = gathered.inspect_err(|error| scope.heed(gateway, &self.plan, error))?;
+        let Gathered { partial, rows_scanned, edges, .. } = &mut gathered;
+        stats.costs().note_round(std::mem::take(edges), *rows_scanned, partial.open_groups());
+        Ok(gathered)
     }
 
     /// A group that was finished in one partition may now have rows in another, and cannot be mended.
@@ -407,8 +467,8 @@ impl Gathering {
         })
     }
 
-    /// Keeps the pieces that a worker must be asked for. `None` if the partial has stale rows, so that
-    /// the gathering must begin again.
+    /// Keeps the pieces that a worker must be asked for. `None` if the partial has rows that cannot be
+    /// subtracted, so that the gathering must begin again.
     fn pass_over_idle(
         &mut self,
         gateway: &Shared,
@@ -426,9 +486,9 @@ impl Gathering {
             let most_batches = if is_asked_anyway { 0 } else { MOST_BATCHES_LOOKED_AT };
             let shard = Shard { table: self.plan.table.id, partition: piece.partition };
             let effect = gateway.effect_in(shard, &self.plan.region, piece.span, most_batches)?;
-            if effect.has_stale_rows() {
+            if !effect.stale.is_empty() || effect.has_erasure && self.plan.has_samples() {
                 return Ok(None);
-            } else if is_asked_anyway || effect.lacks_rows {
+            } else if is_asked_anyway || effect.lacks_rows || effect.has_stale_rows() {
                 asked.push(piece);
             } else if let Some(partial) = self.partial.as_mut().filter(|_| !piece.span.is_empty()) {
                 partial.pass_over(&piece.coverage())?;

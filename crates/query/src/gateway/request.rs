@@ -265,6 +265,8 @@ pub struct Stats(Arc<Mutex<Costs>>, QueryId, Work);
 pub(crate) struct Costs {
     pub edges: Vec<Edge>,
     pub rows_scanned: u64,
+    /// The only partitions in which the last fragment has found rows, if it was gathered with no cache.
+    pub partitions_with_rows: Option<BTreeSet<PartitionId>>,
     pub open_groups: usize,
     pub slices: usize,
     pub rows_covered: u64,

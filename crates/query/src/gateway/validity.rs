@@ -55,9 +55,7 @@ impl Shared {
     pub fn effect(&self, Footprint { table, region }: &Footprint, span: Span) -> Result<Effect> {
         let mut all = Effect::default();
         for effect in self.effects_by_shard(table, region, span)? {
-            let Effect { lacks_rows, stale } = effect?;
-            all.lacks_rows |= lacks_rows;
-            all.stale.extend(stale);
+            all.include(effect?);
         }
         Ok(all)
     }

@@ -1,15 +1,17 @@
 //! States together with the batches that went into them.
 //!
 //! The states are private to this module, and every way to change them also takes the coverage of
-//! what is added. So nothing can be counted twice, and nothing can be finished that has a gap.
+//! what is added. So nothing can be counted twice, and nothing can be finished that has a gap,
+//! or a group that a removal has made void.
 
 pub mod finished;
 mod open;
+mod removals;
 mod subsets;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::ArrayRef;
 use bytes::Bytes;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Coverage, Error, Result};
@@ -17,6 +19,7 @@ use tallyfold_model::{Code, Coverage, Error, Result};
 use self::open::OpenGroups;
 pub use self::{
     open::{Outgoing, Tally},
+    removals::{Changes, Removals},
     subsets::Subsets,
 };
 use crate::{
@@ -39,6 +42,10 @@ enum Body {
         open: Box<OpenGroups>,
         /// As their workers wrote them, oldest first. A merger has no reason to read them.
         finished: Vec<Bytes>,
+        /// What the partitions have lost. A merger passes it on, and the gateway subtracts it.
+        removals: Option<Box<Removals>>,
+        /// The keys of groups that have lost their last row, each with how many of `finished` are older.
+        gone: Vec<(usize, Vec<ArrayRef>)>,
     },
     Rows(FirstRows),
 }
@@ -51,17 +58,30 @@ pub fn encode_groups(open: &Outgoing, finished: &[Bytes]) -> Result<Bytes> {
     Ok(out.into_bytes().into())
 }
 
-/// Merges in what [`encode_groups`] wrote.
+/// The same groups, followed by what has been removed. An empty list of finished groups, which no
+/// worker writes, marks the place, so that a reply without removals pays nothing for them.
+pub fn with_removals(groups: &[u8], removals: &Removals) -> Result<Bytes> {
+    let mut out = Writer::new();
+    out.raw(groups);
+    out.bytes(&[]);
+    removals.write(&mut out)?;
+    Ok(out.into_bytes().into())
+}
+
+/// Merges in what [`encode_groups`] wrote, and says whether removals follow.
 fn absorb_groups(
     open: &mut OpenGroups,
     finished: &mut Vec<Bytes>,
     input: &mut Reader,
-) -> Result<()> {
+) -> Result<bool> {
     open.absorb(input)?;
     while input.remaining() > 0 {
-        finished.push(Bytes::copy_from_slice(input.bytes()?));
+        match input.bytes()? {
+            [] => return Ok(true),
+            groups => finished.push(Bytes::copy_from_slice(groups)),
+        }
     }
-    Ok(())
+    Ok(false)
 }
 
 /// The wire form of no groups.
@@ -86,6 +106,8 @@ impl Partial {
                 plan: plan.clone(),
                 open: Box::new(OpenGroups::new(plan)?),
                 finished: Vec::new(),
+                removals: None,
+                gone: Vec::new(),
             },
             Target::Rows(wanted) => Body::Rows(FirstRows::new(wanted)),
             Target::Stream(_) => return Err(Error::corrupt("a stream has no partials")),
@@ -107,8 +129,10 @@ impl Partial {
 
     pub fn heap_bytes(&self) -> usize {
         match &self.body {
-            Body::Groups { open, finished, .. } => {
-                open.heap_bytes() + finished.iter().map(Bytes::len).sum::<usize>()
+            Body::Groups { open, finished, removals, .. } => {
+                open.heap_bytes()
+                    + finished.iter().map(Bytes::len).sum::<usize>()
+                    + removals.as_ref().map_or(0, |it| it.heap_bytes())
             }
             Body::Rows(first) => first.heap_bytes(),
         }
@@ -133,7 +157,14 @@ impl Partial {
         self.pass_over(coverage)?;
         let mut input = Reader::with_limit(bytes, self.limit_bytes);
         match &mut self.body {
-            Body::Groups { open, finished, .. } => absorb_groups(open, finished, &mut input)?,
+            Body::Groups { plan, open, finished, removals, .. } => {
+                if absorb_groups(open, finished, &mut input)? {
+                    let mut all =
+                        removals.take().map_or_else(|| Removals::new(plan).map(Box::new), Ok)?;
+                    all.absorb(&plan.types, &mut input)?;
+                    *removals = Some(all);
+                }
+            }
             Body::Rows(first) => {
                 let rows = input.rows(&first.schema(), None)?;
                 first.add(rows.columns().to_vec(), rows.num_rows())?;
@@ -142,16 +173,22 @@ impl Partial {
         input.finish().map(|()| self)
     }
 
-    /// Merges in a partial that was gathered later. Fails if the two have a batch in common.
+    /// Merges in a partial that was gathered later, and subtracts the rows that it says are removed.
+    /// Fails if the two have a batch in common.
     pub fn merge(mut self, later: Self) -> Result<Self> {
         self.pass_over(&later.coverage)?;
         match (&mut self.body, later.body) {
             (
-                Body::Groups { open, finished, .. },
-                Body::Groups { open: more, finished: news, .. },
+                Body::Groups { open, finished, gone, .. },
+                Body::Groups { open: more, finished: news, removals, .. },
             ) => {
                 open.merge(*more)?;
                 finished.extend(news);
+                if let Some(removals) = removals {
+                    let keys = [removals.gone.all()?, open.subtract(&removals)?];
+                    let keys = keys.into_iter().filter(|keys| !keys[0].is_empty());
+                    gone.extend(keys.map(|keys| (finished.len(), keys)));
+                }
             }
             (Body::Rows(ours), Body::Rows(theirs)) => {
                 let theirs = theirs.best()?;
@@ -162,9 +199,37 @@ impl Partial {
         Ok(self)
     }
 
+    /// Whether some partition could not say what it has lost, so that the earlier partial is of no use.
+    pub fn voids_all(&self) -> bool {
+        matches!(&self.body, Body::Groups { removals: Some(removals), .. } if removals.voids_all)
+    }
+
+    /// The keys of the groups that must be gathered again before any can be finished, if there are any.
+    pub fn void_keys(&self) -> Result<Option<Vec<ArrayRef>>> {
+        match &self.body {
+            Body::Groups { open, .. } => open.void_keys(),
+            Body::Rows(_) => Ok(None),
+        }
+    }
+
+    /// Replaces the void groups by those of a partial of the same batches.
+    pub fn replace_void(mut self, fresh: Self) -> Result<Self> {
+        fresh.check_covers(&self.coverage)?;
+        let (Body::Groups { open, finished, gone, .. }, Body::Groups { open: fresh, .. }) =
+            (&mut self.body, fresh.body)
+        else {
+            unreachable!("only groups can be void")
+        };
+        gone.push((finished.len(), open.replace_void(*fresh)?));
+        Ok(self)
+    }
+
     pub fn encode(&self, salt: u64) -> Result<Bytes> {
         match &self.body {
-            Body::Groups { open, finished, .. } => encode_groups(&open.outgoing(salt)?, finished),
+            Body::Groups { open, finished, removals, .. } => {
+                let groups = encode_groups(&open.outgoing(salt)?, finished)?;
+                removals.as_ref().map_or(Ok(groups.clone()), |it| with_removals(&groups, it))
+            }
             Body::Rows(first) => encode_rows(first),
         }
     }
@@ -179,8 +244,8 @@ impl Partial {
 
     /// What [`Self::take_changes`] would give next if some deltas were merged in, which are of rows
     /// in the same batches but outside the plan's window. The partial itself stays as it is.
-    pub fn extended(&self, deltas: &[Bytes], expected: &Coverage) -> Result<Vec<RecordBatch>> {
-        let Body::Groups { plan, open, finished } = &self.body else {
+    pub fn extended(&self, deltas: &[Bytes], expected: &Coverage) -> Result<Changes> {
+        let Body::Groups { plan, open, finished, .. } = &self.body else {
             unreachable!("only groups are cached")
         };
         let mut added = OpenGroups::new(plan)?;
@@ -194,7 +259,8 @@ impl Partial {
         }
         let mut copy = open.copy_of(&plan.groups_to_revise(open.cells(), added.cells())?)?;
         copy.merge(added)?;
-        let body = Body::Groups { plan: plan.clone(), open: Box::new(copy), finished };
+        let (plan, open) = (plan.clone(), Box::new(copy));
+        let body = Body::Groups { plan, open, finished, removals: None, gone: Vec::new() };
         let mut copy =
             Self { coverage: self.coverage.clone(), body, limit_bytes: self.limit_bytes };
         copy.take_changes(expected)
@@ -208,23 +274,32 @@ impl Partial {
     }
 
     /// The finished rows that have changed since the last call, provided that the partial covers
-    /// exactly what the ledger expects. A later row of a group replaces an earlier one. Under a
-    /// pushdown they are all the needed rows, changed or not.
-    pub fn take_changes(&mut self, expected: &Coverage) -> Result<Vec<RecordBatch>> {
+    /// exactly what the ledger expects. Under a pushdown they are all the needed rows, changed or not.
+    pub fn take_changes(&mut self, expected: &Coverage) -> Result<Changes> {
         self.check_covers(expected)?;
+        if self.void_keys()?.is_some() {
+            return Err(Error::new(Code::Internal, "a result has groups that are void"));
+        }
+        let all = |rows| Changes::all(vec![rows]);
         match &mut self.body {
-            Body::Groups { plan, open, finished } => {
+            Body::Groups { plan, open, finished, gone, .. } => {
+                let gone = std::mem::take(gone);
                 let read = |bytes: Bytes| {
                     finished::read(plan, Reader::with_limit(&bytes, self.limit_bytes))
                 };
                 if plan.pushdown.is_none() {
-                    return finished.drain(..).map(read).chain([open.take_changes()]).collect();
+                    let rows = finished.drain(..).map(read).chain([open.take_changes()]);
+                    return Ok(Changes {
+                        rows: rows.collect::<Result<_>>()?,
+                        gone,
+                        are_all: false,
+                    });
                 }
                 finished::keep_latest(finished)?;
-                let all = finished.iter().cloned().map(read).chain([open.take_all()]);
-                Ok(vec![plan.pruned(&all.collect::<Result<Vec<_>>>()?)?])
+                let rows = finished.iter().cloned().map(read).chain([open.take_all()]);
+                plan.pruned(&rows.collect::<Result<Vec<_>>>()?).map(all)
             }
-            Body::Rows(first) => Ok(vec![first.best()?]),
+            Body::Rows(first) => first.best().map(all),
         }
     }
 }

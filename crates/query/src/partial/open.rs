@@ -14,9 +14,9 @@ use tallyfold_host::job::spread;
 use tallyfold_model::{Error, PartitionId, Result};
 use tallyfold_summary::States;
 
-use super::Subsets;
+use super::{Removals, Subsets};
 use crate::{
-    fold::{CellTypes, Cells, Selection, StateColumn, batch_of},
+    fold::{CellTypes, Cells, Doubts, Keys, Selection, StateColumn, batch_of},
     plan::GroupPlan,
 };
 
@@ -143,13 +143,15 @@ pub struct OpenGroups {
     tallies: Vec<Vec<Tally>>,
     /// The groups that have changed since they were last finished, some more than once.
     changed: Vec<usize>,
+    /// The keys of those whose states mean nothing, since rows could not be subtracted from them.
+    void: Option<Keys>,
 }
 
 impl OpenGroups {
     pub fn new(plan: &Arc<GroupPlan>) -> Result<Self> {
         let tallies = vec![Vec::new(); plan.types.states.len()];
         let cells = Cells::new(&plan.types, |_| false)?;
-        Ok(Self { plan: plan.clone(), cells, tallies, changed: Vec::new() })
+        Ok(Self { plan: plan.clone(), cells, tallies, changed: Vec::new(), void: None })
     }
 
     pub fn cells(&self) -> &Cells {
@@ -197,12 +199,60 @@ impl OpenGroups {
     /// Merges in groups whose tallies, for any partition that both have, are the later ones.
     pub fn merge(&mut self, other: Self) -> Result<()> {
         if self.len() == 0 {
-            *self = other;
+            *self = Self { void: self.void.take(), ..other };
         } else {
             let groups = self.cells.merge(&other.cells)?;
             self.note(groups, other.tallies);
         }
         Ok(())
+    }
+
+    /// Takes out removed rows, and gives the keys of the groups that had no others.
+    pub fn subtract(&mut self, removals: &Removals) -> Result<Vec<ArrayRef>> {
+        let groups = self.cells.number(&removals.rows.keys().all()?)?;
+        // Numbering may have made groups, which need their tallies.
+        self.note(groups, vec![Vec::new(); self.tallies.len()]);
+        let Doubts { gone, unknown, .. } =
+            self.cells.subtract(&removals.rows, &self.plan.grouping)?;
+        for keys in [self.cells.keys().columns(&unknown)?, removals.void.all()?] {
+            if !keys[0].is_empty() {
+                let void = self.void.take().map_or_else(|| Keys::new(&self.plan.types.keys), Ok);
+                self.void.insert(void?).number(&keys)?;
+            }
+        }
+        self.remove(&gone)
+    }
+
+    pub fn void_keys(&self) -> Result<Option<Vec<ArrayRef>>> {
+        self.void.as_ref().map(Keys::all).transpose()
+    }
+
+    /// Gives the void groups the states that `fresh` has for them, and the keys of those that it lacks.
+    pub fn replace_void(&mut self, fresh: Self) -> Result<Vec<ArrayRef>> {
+        let keys = self.void.take().ok_or_else(Error::met_a_bug)?.all()?;
+        let groups = self.cells.number(&keys)?;
+        self.note(groups.clone(), vec![Vec::new(); self.tallies.len()]);
+        self.cells.clear(&groups);
+        for tallies in self.tallies.iter_mut().filter(|tallies| !tallies.is_empty()) {
+            groups.iter().for_each(|&group| tallies[group].clear());
+        }
+        let found = fresh.cells.keys().search(&keys)?;
+        let gone = groups.into_iter().zip(found).filter(|(_, found)| found.is_none());
+        let gone = Vec::from_iter(gone.map(|(group, _)| group));
+        self.merge(fresh)?;
+        self.remove(&gone)
+    }
+
+    /// Drops some groups, and gives their keys.
+    fn remove(&mut self, groups: &[usize]) -> Result<Vec<ArrayRef>> {
+        let keys = self.cells.keys().columns(groups)?;
+        if !groups.is_empty() {
+            let changed = self.cells.keys().columns(&self.changed)?;
+            let rest = self.copy_of(&self.cells.others(groups))?;
+            let changed = rest.cells.keys().search(&changed)?.into_iter().flatten().collect();
+            *self = Self { changed, void: self.void.take(), ..rest };
+        }
+        Ok(keys)
     }
 
     /// A table of only some of the groups.

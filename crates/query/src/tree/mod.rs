@@ -47,6 +47,8 @@ pub struct Gathered {
     pub unreached: Vec<(PartitionId, Error)>,
     /// See [`Folded::unregistered`].
     pub unregistered: Vec<PartitionId>,
+    /// Pieces that are known to have had no row.
+    pub empty: Vec<PartitionId>,
     pub rows_scanned: u64,
     pub edges: Vec<Edge>,
 }

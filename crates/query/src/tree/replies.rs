@@ -9,7 +9,7 @@ use tallyfold_model::{Coverage, Error, PartitionId, Result};
 use super::{Gathered, is_out_of_reach};
 use crate::{
     messages::{Edge, Folded, Piece},
-    partial::Partial,
+    partial::{Partial, encode_no_groups},
 };
 
 /// Gives the reply for a share, and the share.
@@ -25,6 +25,7 @@ pub struct Replies<'a, Ask> {
     notes: Vec<(PartitionId, Vec<Bytes>)>,
     unreached: Vec<(PartitionId, Error)>,
     unregistered: Vec<PartitionId>,
+    empty: Vec<PartitionId>,
     rows_scanned: u64,
     edges: Vec<Edge>,
 }
@@ -32,8 +33,8 @@ pub struct Replies<'a, Ask> {
 impl<'a, Ask: Fn(&'a [Piece]) -> Call<'a>> Replies<'a, Ask> {
     pub fn new(shares: impl Iterator<Item = &'a [Piece]>, ask: Ask) -> Self {
         let awaited = shares.map(&ask).collect();
-        let (news, notes, unreached, unregistered, rows_scanned, edges) = Default::default();
-        Self { ask, awaited, news, notes, unreached, unregistered, rows_scanned, edges }
+        let (news, notes, unreached, unregistered, empty, rows_scanned, edges) = Default::default();
+        Self { ask, awaited, news, notes, unreached, unregistered, empty, rows_scanned, edges }
     }
 
     /// Waits for a partial, and gives it with all others that have come. `None` once no more can.
@@ -62,16 +63,29 @@ impl<'a, Ask: Fn(&'a [Piece]) -> Call<'a>> Replies<'a, Ask> {
 
     /// `partial` is the merge of all the news.
     pub fn finish(self, partial: Partial) -> Gathered {
-        let Self { notes, unreached, unregistered, rows_scanned, edges, .. } = self;
-        Gathered { partial, notes, unreached, unregistered, rows_scanned, edges }
+        let Self { notes, unreached, unregistered, empty, rows_scanned, edges, .. } = self;
+        Gathered { partial, notes, unreached, unregistered, empty, rows_scanned, edges }
     }
 
     fn note(&mut self, reply: Result<Folded>, share: &'a [Piece]) -> Result<()> {
         match (reply, share) {
             (
-                Ok(Folded { coverage, states, notes, left_out, unregistered, rows_scanned, below }),
+                Ok(Folded {
+                    coverage,
+                    states,
+                    notes,
+                    left_out,
+                    unregistered,
+                    empty,
+                    rows_scanned,
+                    below,
+                }),
                 _,
             ) => {
+                if states == encode_no_groups() {
+                    self.empty.extend(coverage.tiles().iter().map(|(partition, _)| partition));
+                }
+                self.empty.extend(empty);
                 self.news.push((coverage, states));
                 self.notes.extend(notes);
                 self.unregistered.extend(unregistered);

@@ -127,7 +127,7 @@ impl Export {
     }
 
     /// The groups that no other partition can hold, and the others.
-    fn private_and_open(&self, cells: &Cells) -> Result<(Vec<usize>, Vec<usize>)> {
+    pub fn private_and_open(&self, cells: &Cells) -> Result<(Vec<usize>, Vec<usize>)> {
         let are_private = self.known.are_private(cells.keys())?;
         Ok((0..are_private.len()).partition(|&group| are_private[group]))
     }

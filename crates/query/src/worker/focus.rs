@@ -51,7 +51,7 @@ pub fn reply(
         (Some(Method::Thresholds(goal)), &Focus::Above(bar)) => {
             scores(export, cells, goal, Some(bar), rounds).map(only_note)
         }
-        (Some(Method::Thresholds(_)), Focus::Only(keys)) => Ok((groups_with(keys)?, None)),
+        (_, Focus::Only(keys)) => Ok((groups_with(keys)?, None)),
         (Some(Method::Thresholds(goal)), Focus::Resume(bar, keys)) => {
             let note = scores(export, cells, goal, *bar, rounds)?;
             Ok((groups_with(keys)?, Some(note.unwrap_or_default())))

@@ -151,11 +151,16 @@ pub fn rows_during(
     span: Span,
     times: Option<TimeSpan>,
 ) -> Morsels {
+    let (scan, conditions) = scan_of(plan, span, times);
+    reader.scan_where(scan, &plan.table.spec.arrow_schema(), conditions)
+}
+
+/// What the store must be asked for those rows.
+pub fn scan_of(plan: &Plan, span: Span, times: Option<TimeSpan>) -> (Scan, Vec<Condition>) {
     let (keys, spec) = (plan.region.keys.clone(), &plan.table.spec);
     let scan = Scan { span, times, keys, columns: plan.selection.reads.clone() };
     let window = spec.time_column.zip(times).map(|(column, times)| {
         Condition::during(&spec.columns[column].column_type.arrow(), column, times)
     });
-    let conditions = window.into_iter().chain(plan.conditions.iter().cloned()).collect();
-    reader.scan_where(scan, &spec.arrow_schema(), conditions)
+    (scan, window.into_iter().chain(plan.conditions.iter().cloned()).collect())
 }

@@ -1,6 +1,6 @@
 //! What a worker keeps of a shard for a gateway's cached partial, or between rounds.
 //!
-//! With it, a refresh reads only the new batches, even where no rollup fits, and sends only what
+//! With it, a refresh reads only the rows that have come and gone, even where no rollup fits, and sends only what
 //! the gateway lacks. Without it, the worker folds the shard again and sends a little more.
 
 use std::sync::Arc;
@@ -12,22 +12,21 @@ use super::{
     export::{Export, Sketches},
     folder::{Folder, rows_during},
     margin::Margin,
+    memos::Turn,
     piece::Folding,
+    revision::{Delta, Lack, effect_since},
     rollup::Gap,
     scan::Fold,
 };
-use crate::{
-    effect::Effect,
-    fold::Cells,
-    region::Region,
-    tuning::worker::{MEMO_BYTES, PLAN_EXPANSION},
-};
+use crate::{effect::Effect, fold::Cells, region::Region, tuning::worker::MEMO_BYTES};
 
 pub struct Memo {
     folder: Folder,
     generation: Generation,
-    through: Snapshot,
-    /// The fold of every batch through that snapshot.
+    /// The last erasure that it knows of.
+    erasing: Snapshot,
+    pub through: Snapshot,
+    /// The fold of the rows that count at that snapshot.
     pub cells: Cells,
     /// Made from `cells` when they are first needed. They may lag behind, but are never ahead.
     sketches: Option<Sketches>,
@@ -35,6 +34,13 @@ pub struct Memo {
 }
 
 impl Memo {
+    pub fn heap_bytes(&self) -> usize {
+        self.cells.heap_bytes()
+            + self.sketches.as_ref().map_or(0, Sketches::heap_bytes)
+            + self.margins.iter().map(Margin::heap_bytes).sum::<usize>()
+            + MEMO_BYTES
+    }
+
     /// A memo that a first fold has left may still have rows, which a delta never sends.
     fn prepare(&mut self, export: &Export) -> Result<(&mut Cells, &mut Sketches)> {
         self.cells.limit_tail(0)?;
@@ -48,30 +54,27 @@ impl Memo {
 }
 
 impl Folding<'_> {
-    /// Takes out the memo, if it can be brought to the piece's end.
-    pub(super) fn recall(&self, folder: &Folder) -> Option<Memo> {
-        let (through, generation) = (self.piece.span.through, self.reader.generation());
-        let memo = self.worker.memos.take(&(self.shard, self.plan.encoded.clone()));
-        let mut memo = memo.filter(|it| it.through <= through && it.folder.numbers_like(folder))?;
-        let mut changes = self.reader.removals_between(memo.through, through);
-        changes.extend(memo.generation.changes_to(generation));
-        let is_stale =
-            |region: &Region| Effect::of(changes.iter().cloned(), region).has_stale_rows();
-        memo.margins.retain(|margin| !is_stale(&self.plan.region.during(margin.times)));
-        (!is_stale(&self.plan.region)).then_some(Memo { generation, ..memo })
+    /// Takes out a memo, of some snapshot or later, that can be brought to the piece's end.
+    pub(super) fn recall(&self, turn: &Turn, oldest: Snapshot, folder: &Folder) -> Option<Memo> {
+        let (generation, erasing) = (self.reader.generation(), self.reader.erasing());
+        let memo =
+            turn.take(oldest, self.piece.span.through).filter(|it| it.folder.numbers_like(folder));
+        let mut memo = memo.filter(|it| it.erasing == erasing || !self.plan.has_samples())?;
+        let effect = |region: &Region| {
+            let mut effect = effect_since(&self.reader, memo.through, &self.plan, region);
+            effect.include(Effect::of(memo.generation.changes_to(generation), region));
+            effect
+        };
+        memo.margins.retain(|it| !effect(&self.plan.region.during(it.times)).has_stale_rows());
+        effect(&self.plan.region).stale.is_empty().then_some(Memo { generation, erasing, ..memo })
     }
 
-    pub(super) fn remember(&self, memo: Memo) {
-        let key = (self.shard, self.plan.encoded.clone());
-        let weight = memo.cells.heap_bytes()
-            + memo.sketches.as_ref().map_or(0, Sketches::heap_bytes)
-            + memo.margins.iter().map(Margin::heap_bytes).sum::<usize>()
-            + MEMO_BYTES
-            + PLAN_EXPANSION * key.1.len();
-        self.worker.memos.put(key, memo, weight);
+    /// What the removals between a snapshot and the piece's end mean for the plan.
+    pub(super) fn effect_since(&self, since: Snapshot) -> Effect {
+        effect_since(&self.reader, since, &self.plan, &self.plan.region)
     }
 
-    /// A memo of every batch up to the piece's end, from an earlier one if there is one.
+    /// A memo of the piece's end, from an earlier one if there is one.
     pub(super) async fn caught_up(
         &mut self,
         memo: Option<Memo>,
@@ -79,11 +82,18 @@ impl Folding<'_> {
     ) -> Result<Memo> {
         let through = self.piece.span.through;
         match memo {
+            Some(memo) if self.effect_since(memo.through).has_stale_rows() => {
+                let delta =
+                    self.signed_delta(export, Lack::of(Span { after: memo.through, through }));
+                let delta = delta.await?;
+                Ok(self.revise(memo, export, delta).await?.0)
+            }
             Some(memo) => self.advance(memo, export, through).await,
             None => Ok(Memo {
                 cells: self.whole(export).await?,
                 folder: export.folder.clone(),
                 generation: self.reader.generation(),
+                erasing: self.reader.erasing(),
                 through,
                 sketches: None,
                 margins: Vec::new(),
@@ -91,6 +101,7 @@ impl Folding<'_> {
         }
     }
 
+    /// Nothing may have been removed since the memo's snapshot.
     async fn advance(
         &mut self,
         memo: Memo,
@@ -101,7 +112,21 @@ impl Folding<'_> {
         Ok(Memo { cells: self.scan(export, memo.cells, lacking).await?, through, ..memo })
     }
 
-    /// What the piece's batches change, and the memo with those batches.
+    /// Applies the delta that leads from a memo to the piece's end.
+    async fn revise(
+        &mut self,
+        mut memo: Memo,
+        export: &Export,
+        delta: Delta,
+    ) -> Result<(Memo, Delta)> {
+        memo.cells.limit_tail(0)?;
+        let (cells, delta, doubts) = self.apply(export, memo.cells, delta).await?;
+        let sketches = memo.sketches.filter(|_| !doubts.may_have_shrunk());
+        Ok((Memo { cells, sketches, through: self.piece.span.through, ..memo }, delta))
+    }
+
+    /// What the piece's batches change, and the memo with those batches. Nothing may have been removed
+    /// in the piece's span.
     pub(super) async fn delta(
         &mut self,
         export: &Arc<Export>,
@@ -110,7 +135,10 @@ impl Folding<'_> {
         let span = self.piece.span;
         let mut memo = match memo {
             // The gateway passes over batches that have no row for it, so the memo may lag.
-            Some(memo) if memo.through <= span.after => {
+            Some(memo)
+                if memo.through <= span.after
+                    && !self.effect_since(memo.through).has_stale_rows() =>
+            {
                 self.advance(memo, export, span.after).await?
             }
             memo => self.caught_up(memo, export).await?,
@@ -128,6 +156,37 @@ impl Folding<'_> {
             Ok((exporting.changes(news, whole, known)?, memo))
         };
         self.scan_then(export, export.folder.empty()?, Gap::of(span), update).await
+    }
+
+    /// The same for a span with removals, given its delta.
+    pub(super) async fn delta_with_removals(
+        &mut self,
+        export: &Arc<Export>,
+        memo: Option<Memo>,
+        mut delta: Delta,
+    ) -> Result<(Bytes, Memo)> {
+        let is_what_caller_has =
+            memo.as_ref().is_some_and(|it| it.through == self.piece.span.after);
+        let (host, export) = (&self.worker.tree.host, export.clone());
+        let mut memo = match memo {
+            Some(mut memo) if is_what_caller_has => {
+                if memo.sketches.is_none() {
+                    let export = export.clone();
+                    memo = host
+                        .compute(move || memo.prepare(&export).map(drop).map(|()| memo))
+                        .await?;
+                }
+                (memo, delta) = self.revise(memo, &export, delta).await?;
+                memo
+            }
+            memo => self.caught_up(memo, &export).await?,
+        };
+        let write = move || {
+            memo.cells.limit_tail(0)?;
+            let known = memo.sketches.as_mut().filter(|_| is_what_caller_has);
+            Ok((export.signed_changes(delta, Some(&memo.cells), known)?, memo))
+        };
+        host.compute(write).await
     }
 
     /// Adds a note for each extension of the window. `memo` must have reached the piece's end.

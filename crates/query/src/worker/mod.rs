@@ -8,13 +8,16 @@ mod aggregation_bypass;
 mod cursors;
 mod dictionary;
 mod export;
+mod export_removals;
 mod focus;
 mod folder;
 mod folds;
 mod margin;
 mod memo;
+mod memos;
 mod piece;
 mod readiness;
+mod revision;
 mod rollup;
 mod scan;
 mod sides;
@@ -25,7 +28,6 @@ mod venn;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{FutureExt, future::try_join};
 use tallyfold_host::{Admitted, Backlog, Host, aside};
 use tallyfold_ledger::Follower;
@@ -39,7 +41,7 @@ pub(crate) use self::rollup::RollupPlan;
 pub use self::{aggregation_bypass::AggregationBypass, scan::ScanConfig, summaries::SummaryConfig};
 use self::{
     cursors::Cursors,
-    memo::Memo,
+    memos::Memos,
     piece::Folding,
     readiness::Readiness,
     scan::Scanner,
@@ -57,6 +59,7 @@ use crate::{
         DirectoryRefresh, Fold, Folded, Health, Merge, MergeSlice, Merged, OpenRows, Origin, Piece,
         Probe, Pulse, Recall, SpillGroups, Task, Values, Wording,
     },
+    partial::encode_no_groups,
     plan::Plan,
     recent::Recent,
     scheduled::serve_scheduled,
@@ -73,7 +76,7 @@ pub struct Worker {
     planner: Arc<Planner>,
     readiness: Readiness,
     summaries: Summaries,
-    memos: Recent<(Shard, Bytes), Memo>,
+    memos: Memos,
     plans: Recent<(Origin, u32), Arc<Plan>>,
     strays: StrayLists,
     side_shares: SideShares,
@@ -106,7 +109,7 @@ impl Worker {
                 planner.clone(),
                 &config,
             ),
-            memos: Recent::new(config.cache_budget_bytes),
+            memos: Memos::new(config.cache_budget_bytes),
             plans: Recent::new(PLANS_BYTES),
             strays: StrayLists::new(net.clone()),
             side_shares: SideShares::default(),
@@ -320,12 +323,20 @@ impl Worker {
         let (plan, layout) = (self.plan(&task).await?, self.follower.layout());
         let gathered =
             self.tree.gather(&plan, &task, &layout, &pieces, &Default::default()).await?;
-        let Gathered { partial, notes, unreached, unregistered, rows_scanned, edges: below } =
-            gathered;
+        let Gathered {
+            partial,
+            notes,
+            unreached,
+            unregistered,
+            mut empty,
+            rows_scanned,
+            edges: below,
+        } = gathered;
         let (coverage, salt) = (partial.coverage().clone(), self.tree.host.random());
         let states = self.tree.host.compute(move || partial.encode(salt)).await?;
         let left_out = unreached.into_iter().map(|(partition, _)| partition).collect();
-        Ok(Folded { coverage, states, notes, left_out, unregistered, rows_scanned, below })
+        empty.retain(|_| !task.may_cache && states != encode_no_groups());
+        Ok(Folded { coverage, states, notes, left_out, unregistered, empty, rows_scanned, below })
     }
 
     async fn directory_refresh(

@@ -14,13 +14,15 @@ use super::{
     focus,
     folder::{Folder, rows_for},
     folds::{GroupsFold, RowsFold},
+    revision::{Delta, Lack, Limit, Reviser},
     rollup::{Gap, Taken},
     spilled::GroupMemory,
     strays::StraySet,
     summaries::ShardSummaries,
 };
 use crate::{
-    fold::{Cells, FirstRows, RowLimit, identifying_column},
+    effect::Effect,
+    fold::{Cells, Doubts, FirstRows, RowLimit, identifying_column},
     memory::Allowance,
     messages::{Folded, Piece, Privacy, Task, Wording},
     partial::encode_rows,
@@ -61,6 +63,7 @@ impl Folding<'_> {
             coverage: self.piece.coverage(),
             states,
             left_out: Vec::new(),
+            empty: Vec::new(),
             unregistered: self
                 .is_unregistered
                 .then_some(self.shard.partition)
@@ -93,43 +96,70 @@ impl Folding<'_> {
         };
         let allowance = Allowance::among(partitions, &self.worker.tree.config);
         let export = self.export(task, groups, allowance).await?;
-        let folder = export.folder.clone();
-        if let Wording::Focused(_, focus) = &task.fragment {
-            let is_first_round = matches!(focus, Focus::Survey { insists: false });
-            let memo = self.recall(&folder).filter(|_| task.may_cache || !is_first_round);
+        let is_first = span.after == Snapshot::EMPTY;
+        let is_extended = !task.extensions.is_empty();
+        let is_kept = is_extended || matches!(task.fragment, Wording::Focused(..));
+        let exporting = export.clone();
+        let effect = if is_first { Effect::default() } else { self.effect_since(span.after) };
+        if !effect.stale.is_empty() {
+            return export.nothing_holds();
+        }
+        let turn = self.worker.memos.turn(self.shard, self.plan.encoded.clone()).await;
+        let oldest = self.oldest_useful_memo(task, groups);
+        let memo = oldest.and_then(|oldest| self.recall(&turn, oldest, &export.folder));
+        // A memo is not needed for open groups, but makes the deltas of their sketches smaller.
+        let has_sketches = groups.types.states.iter().any(|(kind, _)| kind.holds_values());
+        let is_wanted = has_sketches && self.piece.wants_memo;
+        let wants_memo =
+            is_kept || memo.is_some() || !is_first && (is_wanted || export.known.needs_whole());
+
+        let (states, memo) = if let Wording::Focused(_, focus) = &task.fragment {
             let memo = self.caught_up(memo, &export).await?;
             let (focus, config) = (focus.clone(), self.worker.tree.config.clone());
             let reply = move || (focus::reply(&export, &memo.cells, &focus, &config), memo);
             let (reply, memo) = host.compute(reply).await;
-            self.remember(memo);
+            turn.put(memo);
             let (states, note) = reply?;
             self.notes.extend(note);
             return Ok(states);
-        }
-        let is_extended = !task.extensions.is_empty();
-        let exporting = export.clone();
-        let (states, memo) = if span.after == Snapshot::EMPTY {
-            // Rounds that were given up have left their fold behind.
-            let memo = groups.rounds.as_ref().and_then(|_| self.recall(&folder));
-            let memo = self.caught_up(memo, &export).await?;
-            if !is_extended {
-                return host.compute(move || export.all(&memo.cells)).await;
+        } else if effect.has_stale_rows() {
+            let delta = self.signed_delta(&export, Lack::of(span)).await?;
+            let has_removed = delta.removed.keys().len() > 0;
+            if !(wants_memo || has_removed && export.needs_whole_for_removals()) {
+                return host.compute(move || export.signed_changes(delta, None, None)).await;
             }
+            self.delta_with_removals(&export, memo, delta).await?
+        } else if !wants_memo {
+            drop(turn);
+            if is_first {
+                let cells = self.whole(&export).await?;
+                return host.compute(move || export.all(&cells)).await;
+            }
+            let all = move |news| exporting.all(&news);
+            return self.scan_then(&export, export.folder.empty()?, Gap::of(span), all).await;
+        } else if is_first {
+            let memo = self.caught_up(memo, &export).await?;
             host.compute(move || exporting.all(&memo.cells).map(|states| (states, memo))).await?
         } else {
-            let memo = self.recall(&folder);
-            // A memo is not needed for open groups, but makes the deltas of their sketches smaller.
-            let has_sketches = groups.types.states.iter().any(|(kind, _)| kind.holds_values());
-            let is_wanted = has_sketches && (memo.is_some() || self.piece.wants_memo);
-            if !(export.known.needs_whole() || is_extended || is_wanted) {
-                let all = move |news| exporting.all(&news);
-                return self.scan_then(&export, folder.empty()?, Gap::of(span), all).await;
-            }
             self.delta(&export, memo).await?
         };
-        let memo = self.extend(&export, memo, &task.extensions).await?;
-        self.remember(memo);
+        turn.put(self.extend(&export, memo, &task.extensions).await?);
         Ok(states)
+    }
+
+    /// `None` if the task may use no memo.
+    fn oldest_useful_memo(&self, task: &Task, groups: &GroupPlan) -> Option<Snapshot> {
+        let Span { after, through } = self.piece.span;
+        match &task.fragment {
+            Wording::Focused(_, Focus::Survey { insists: false }) if !task.may_cache => None,
+            Wording::Focused(..) => Some(Snapshot::EMPTY),
+            // Rounds that were given up have left their fold behind.
+            _ if after > Snapshot::EMPTY || groups.rounds.is_some() => Some(Snapshot::EMPTY),
+            _ if !task.may_cache => None,
+            // Another gateway's memo may be further behind than a rollup.
+            _ if self.summaries.has_rollups() => Some(through),
+            _ => Some(Snapshot::EMPTY),
+        }
     }
 
     pub async fn export(
@@ -214,13 +244,16 @@ impl Folding<'_> {
     /// The fold of every batch up to the piece's end: from a rollup as far as one goes.
     pub async fn whole(&mut self, export: &Arc<Export>) -> Result<Cells> {
         let through = self.piece.span.through;
-        let taken = self.summaries.take(&self.plan, &export.folder, &self.reader);
-        let (mut cells, gaps) = match taken.await {
-            Some(Taken { cells, gaps }) => (cells, gaps),
-            None => (
-                export.folder.empty()?,
-                vec![Gap { is_long: true, ..Gap::of(Span::through(through)) }],
-            ),
+        // Groups that have gone to the disk cannot be subtracted from.
+        let may_subtract = matches!(*self.group_memory, GroupMemory::InMemory(_));
+        let taken = self.summaries.take(&self.plan, &export.folder, &self.reader, may_subtract);
+        let Taken { mut cells, gaps, lack } = match taken.await {
+            Some(taken) => taken,
+            None => Taken {
+                cells: export.folder.empty()?,
+                gaps: vec![Gap { is_long: true, ..Gap::of(Span::through(through)) }],
+                lack: None,
+            },
         };
         let worker = self.worker;
         let is_long = gaps.iter().any(|gap| gap.is_long);
@@ -228,7 +261,44 @@ impl Folding<'_> {
         for gap in gaps {
             cells = self.scan(export, cells, gap).await?;
         }
-        Ok(cells)
+        let Some(lack) = lack else { return Ok(cells) };
+        let delta = self.signed_delta(export, lack).await?;
+        let (mut cells, ..) = self.apply(export, cells, delta).await?;
+        self.group_memory.fit(&mut cells, &export.folder).map(|()| cells)
+    }
+
+    pub(super) async fn signed_delta(&mut self, export: &Export, lack: Lack) -> Result<Delta> {
+        let mut reviser = self.reviser(export);
+        let delta = reviser.delta(lack).await;
+        self.rows_scanned += reviser.rows_scanned;
+        delta
+    }
+
+    /// See [`Reviser::apply`].
+    pub(super) async fn apply(
+        &mut self,
+        export: &Export,
+        cells: Cells,
+        delta: Delta,
+    ) -> Result<(Cells, Delta, Doubts)> {
+        let mut reviser = self.reviser(export);
+        let applied = reviser.apply(cells, delta, self.piece.span.through).await;
+        self.rows_scanned += reviser.rows_scanned;
+        applied
+    }
+
+    fn reviser(&self, export: &Export) -> Reviser<'_> {
+        let Worker { tree, scanner, planner, .. } = self.worker;
+        Reviser {
+            host: &tree.host,
+            scanner,
+            planner,
+            plan: &self.plan,
+            reader: &self.reader,
+            folder: export.folder.clone(),
+            limit: Limit::Pool(Arc::new(tree.memory.grant())),
+            rows_scanned: 0,
+        }
     }
 
     pub(super) async fn scan(

@@ -41,7 +41,7 @@ impl Delete {
     pub fn order(world: &mut World) -> Self {
         world.newest.0 += 1;
         let at = world.newest;
-        let predicate = Predicate { fragment: Vec::new(), zone_map: ZoneMap::EVERYTHING };
+        let predicate = Predicate::new(Vec::new(), ZoneMap::EVERYTHING);
         let deletions = vec![Arc::new(Deletion {
             snapshot: at,
             through: at.previous(),

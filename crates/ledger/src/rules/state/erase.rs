@@ -27,7 +27,8 @@ impl State {
     ) -> Snapshot {
         let Some(removals) = self.removals.of(table) else { return Snapshot::EMPTY };
         let tombstones = self.retracted.of(Shard { table, partition });
-        tombstones.map_or(Snapshot::EMPTY, |it| it.changed).max(removals.version).min(at)
+        let retracted = tombstones.map_or(Snapshot::EMPTY, |it| it.changed).min(at);
+        retracted.max(removals.version_for(partition, at))
     }
 
     /// Whether a table's erasures must also take its `cluster_by` values out of the ledger.

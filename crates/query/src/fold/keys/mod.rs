@@ -127,6 +127,11 @@ impl Keys {
         self.columns.iter().enumerate().map(column).collect()
     }
 
+    /// All the keys, in the order of their numbers.
+    pub fn all(&self) -> Result<Vec<ArrayRef>> {
+        self.columns(&Vec::from_iter(0..self.len()))
+    }
+
     /// For each key, the result of a test on its value in one column. Each value is tested once.
     pub fn test_column(
         &self,

@@ -23,6 +23,7 @@ use crate::{
         gathering::{Fanout, Gathering},
         rounds::{self, History},
     },
+    partial::Changes,
     tuning::cache::{LONGEST_PATIENCE, MOST_EXTENSIONS_AT_ONCE, SHORTEST_PATIENCE},
 };
 
@@ -210,7 +211,7 @@ impl Refresher {
                 earlier = None;
                 keys = no_keys;
             }
-            let sheet = Sheet::patched(earlier.as_deref(), &mut keys, &definition, &changes.rows)?;
+            let sheet = Sheet::patched(earlier.as_deref(), &mut keys, &definition, &changes)?;
             let extend = |nth| match gathering.extended(nth)? {
                 changes if changes.are_all => Ok(changes.rows),
                 changes => sheet.overlaid(&keys, &definition, changes.rows),
@@ -276,7 +277,7 @@ async fn by_rounds(
     let (rows, history) = rounds::run(fanout, &definition.plan, history.as_deref()).await?;
     entry.state.lock().partial.history = Some(Arc::new(history));
     let mut keys = Keys::new(&definition.groups.types.keys)?;
-    let finish = move || Sheet::patched(None, &mut keys, &definition, &rows);
+    let finish = move || Sheet::patched(None, &mut keys, &definition, &Changes::all(rows));
     Ok((Arc::new(fanout.gateway.tree.host.compute(finish).await?), Vec::new()))
 }
 

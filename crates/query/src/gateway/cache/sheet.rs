@@ -15,6 +15,7 @@ use crate::{
     error::OrModelError,
     fold::{Keys, batch_of},
     grain::Grain,
+    partial::Changes,
     plan::{GroupPlan, Plan},
 };
 
@@ -22,7 +23,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Sheet {
     pub rows: RecordBatch,
-    /// The keys alone, as a projection reads them. Sheets share it until a group is added.
+    /// The keys alone, as a projection reads them. Sheets share it until a group is added or lost.
     page: Arc<RecordBatch>,
 }
 
@@ -32,9 +33,10 @@ impl Sheet {
         earlier: Option<&Self>,
         keys: &mut Keys,
         definition: &Definition,
-        changes: &[RecordBatch],
+        Changes { rows: changes, gone, .. }: &Changes,
     ) -> Result<Self> {
-        if let Some(earlier) = earlier.filter(|_| changes.iter().all(|it| it.num_rows() == 0)) {
+        let is_unchanged = changes.iter().all(|it| it.num_rows() == 0) && gone.is_empty();
+        if let Some(earlier) = earlier.filter(|_| is_unchanged) {
             return Ok(earlier.clone());
         }
         let key_columns = definition.groups.types.keys.len();
@@ -45,12 +47,27 @@ impl Sheet {
             sources.resize(keys.len(), (0, 0));
             places.into_iter().enumerate().for_each(|(row, place)| sources[place] = (nth, row));
         }
+        let mut is_kept = vec![true; sources.len()];
+        for (older, gone) in gone {
+            for place in keys.search(gone)?.into_iter().flatten() {
+                is_kept[place] &= (*older..changes.len()).contains(&sources[place].0);
+            }
+        }
+        let has_lost_groups = is_kept.contains(&false);
+        if has_lost_groups {
+            let kept = Vec::from_iter((0..is_kept.len()).filter(|&place| is_kept[place]));
+            sources = kept.iter().map(|&place| sources[place]).collect();
+            let kept = keys.columns(&kept)?;
+            *keys = Keys::new(&definition.groups.types.keys)?;
+            keys.number(&kept)?;
+        }
         let batches: Vec<_> = changes.iter().chain(earlier.map(|sheet| &sheet.rows)).collect();
         let rows = interleave_record_batch(&batches, &sources).or_model()?;
-        let page = match earlier.filter(|it| it.rows.num_rows() == rows.num_rows()) {
-            Some(earlier) => earlier.page.clone(),
-            None => Arc::new(definition.shape.page(rows.columns()[..key_columns].to_vec(), 0)?),
-        };
+        let page =
+            match earlier.filter(|it| !has_lost_groups && it.rows.num_rows() == rows.num_rows()) {
+                Some(earlier) => earlier.page.clone(),
+                None => Arc::new(definition.shape.page(rows.columns()[..key_columns].to_vec(), 0)?),
+            };
         Ok(Self { rows, page })
     }
 

@@ -26,6 +26,7 @@ use crate::{
     RoundsConfig,
     fold::Keys,
     gateway::cache::{CachedPartial, Definition, Sheet},
+    partial::Changes,
 };
 
 const CASES: &str = "src/gateway/planner/plans.txt";
@@ -143,7 +144,9 @@ fn partials_read_by(step: &Step) -> Vec<Arc<Definition>> {
 fn filled(definition: Arc<Definition>, is_popular: bool) -> CachedPartial {
     let mut keys = Keys::new(&definition.groups.types.keys).unwrap();
     let rows = RecordBatch::new_empty(definition.groups.finished.clone());
-    let sheet = Some(Arc::new(Sheet::patched(None, &mut keys, &definition, &[rows]).unwrap()));
+    let sheet = Some(Arc::new(
+        Sheet::patched(None, &mut keys, &definition, &Changes::all(vec![rows])).unwrap(),
+    ));
     CachedPartial { sheet, takes_deltas: true, is_popular, ..CachedPartial::empty(definition) }
 }
 

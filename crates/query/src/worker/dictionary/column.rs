@@ -195,7 +195,8 @@ impl ColumnKeys {
             (presence.through, *erasing, presence.has_untimed_rows)
         };
         let removals = reader.removals_between(erasing, reader.erasing());
-        let removed = Effect::of(removals, &Region::ALL).stale;
+        let removals = removals.into_iter().map(|change| change.in_table(&table.spec));
+        let removed = Effect::of(removals, &Region::ALL).without_subtraction().stale;
         let times =
             removed.iter().map(|it| it.times.unwrap_or(TimeSpan::ALL)).reduce(TimeSpan::hull);
         if let Some(times) = times.filter(|_| through > Snapshot::EMPTY) {

@@ -1,7 +1,7 @@
-//! Folds the batches that a rollup's pages lack into them, one bounded step at a time.
+//! Folds the batches that a rollup's pages lack into them, and subtracts the rows that no longer count, one bounded step at a time.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     mem,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
@@ -9,20 +9,20 @@ use std::{
 };
 
 use arrow::{array::AsArray, datatypes::TimestampMicrosecondType};
-use tallyfold_codec::Tile;
+use parking_lot::RwLockWriteGuard;
 use tallyfold_model::{Code, Error, Result, RetentionWatermark, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
 use tokio::time::{Instant, timeout};
 
 use super::{
     PageCells, Rollup,
-    pages::{Contents, Page, PageKey, PageTable},
+    pages::{Contents, Page, PageKey, PageTable, Position},
 };
 use crate::{
     fold::Cells,
     worker::{
-        folder::{Folder, rows_for},
-        scan::{Appetite, Fold},
+        folder::Folder,
+        revision::{Delta, Lack, Limit, Reviser, too_large},
         summaries::{Step, Stride},
     },
 };
@@ -65,6 +65,8 @@ pub struct Task {
     pub step: Step,
     /// The range of the pages, or `None` for all those that are as far as the rollup.
     times: Option<TimeSpan>,
+    from: Position,
+    to: Position,
     /// How many snapshots the pages lack.
     pub remaining: u64,
 }
@@ -76,57 +78,79 @@ impl Task {
     }
 }
 
-/// The cells of a step, and which of them go to each page.
-struct Delta {
+/// Some cells, and which of them go to each page.
+struct Sorted {
     cells: Cells,
     by_page: BTreeMap<PageKey, Vec<usize>>,
 }
 
+/// What a step does to the pages.
+struct Update {
+    added: Sorted,
+    removed: Sorted,
+    /// What is left of the cells that have lost rows, with the added rows too.
+    revised: Cells,
+    is_approximate: bool,
+}
+
 impl Rollup {
     pub fn is_empty(&self) -> bool {
-        self.table.read().through == Snapshot::EMPTY
+        self.table.read().position().through == Snapshot::EMPTY
     }
 
-    /// What is to do: at most one task for the newest batches, and one for pages that are being
-    /// recomputed. Doing either may make the other void.
+    /// What is to do: at most one task for the newest batches and removals, and one for pages that are
+    /// being recomputed. Doing either may make the other void.
     pub fn tasks(&self, reader: &ShardReader) -> Vec<Task> {
         let table = self.table.read();
-        let has_same_removals = (reader.last_removal()..=reader.through()).contains(&table.as_of);
-        if table.watermark != reader.watermark() || !has_same_removals {
+        let position = table.position();
+        if table.watermark != reader.watermark() || reader.through() < position.counted_at() {
             return Vec::new();
         }
         let mut progress = self.progress.lock();
         if progress.rests_until.is_some_and(|until| Instant::now() < until) {
             return Vec::new();
         }
-        let task = |times, lacking: Span| {
-            let lacking = Span { through: lacking.through.min(reader.changed()), ..lacking };
-            let step = progress.stride.next(lacking)?;
-            Some(Task { step, times, remaining: lacking.through.0 - lacking.after.0 })
+        let as_of = position.as_of.max(reader.last_removal());
+        let task = |times, from: Position, through: Snapshot| {
+            let lacking = Span { after: from.through, through: through.max(from.through) };
+            let step =
+                progress.stride.next(lacking).unwrap_or(Step { span: lacking, is_last: true });
+            let to = Position { through: step.span.through, as_of };
+            let remaining = lacking.through.0 - lacking.after.0;
+            (from != to).then_some(Task { step, times, from, to, remaining })
         };
-        let newest = task(None, Span { after: table.through, through: reader.changed() });
-        let lagging = table.lagging().and_then(|(times, lacking)| task(Some(times), lacking));
+        let newest = task(None, position, reader.changed());
+        // No page may get ahead of the table.
+        let lagging = table.lagging().filter(|_| position.as_of == as_of);
+        let lagging = lagging.and_then(|(times, from)| task(Some(times), from, position.through));
         progress.is_behind = newest.is_some_and(|task| !task.is_routine());
         newest.into_iter().chain(lagging).collect()
     }
 
-    /// Drops the pages that have expired or been lost, and the buckets that have lost rows.
+    /// Drops the pages that have expired or been lost, and those that have rows which cannot be subtracted.
     pub async fn prune(self: &Arc<Self>, reader: &ShardReader) {
-        let watermark = reader.watermark();
-        if !self.lost.lock().is_empty() || watermark > self.table.read().watermark {
+        let (watermark, erasing) = (reader.watermark(), reader.erasing());
+        let has_invalid_pages = {
+            let table = self.table.read();
+            watermark > table.watermark || table.pages.values().any(|it| it.has_traces_of(erasing))
+        };
+        if has_invalid_pages || !self.lost.lock().is_empty() {
             let rollup = self.clone();
-            self.context.host.compute(move || rollup.drop_invalid_pages(watermark)).await;
+            self.context.host.compute(move || rollup.drop_invalid_pages(watermark, erasing)).await;
         }
-        self.drop_removed(reader).await;
+        self.drop_stale(reader, true).await;
     }
 
-    fn drop_invalid_pages(&self, watermark: RetentionWatermark) {
+    fn drop_invalid_pages(&self, watermark: RetentionWatermark, erasing: Snapshot) {
         let grain = self.layout.view.age_grain();
         let mut table = self.table.write();
         let lost = mem::take(&mut *self.lost.lock());
         let is_lost = |page: &Page| page.blob().is_some_and(|blob| lost.contains(&blob));
         while let Some((&key, _)) = table.pages.iter().find(|(_, page)| is_lost(page)) {
             tracing::warn!(view = %self.layout.id, ?key, "a page of a rollup must be recomputed");
+            table.invalidate(grain, key);
+        }
+        while let Some((&key, _)) = table.pages.iter().find(|(_, it)| it.has_traces_of(erasing)) {
             table.invalidate(grain, key);
         }
         if watermark > table.watermark {
@@ -142,63 +166,145 @@ impl Rollup {
         folder: Folder,
         reader: &ShardReader,
     ) -> Result<()> {
-        let Task { step, times, .. } = task;
-        let budget_bytes = self.context.rollups_budget_bytes;
-        let fold = DeltaFold { cells: folder.empty()?, folder, limit_bytes: budget_bytes };
-        let rows = rows_for(&self.layout.view.plan, reader, step.span, times);
-        let rollup = self.clone();
-        let sort = move |fold: DeltaFold| rollup.sort_by_page(fold.cells, step.span.after);
-        let began = Instant::now();
-        let folding = self.context.scanner.fold(step.scheduled_as(), fold, rows, sort);
-        let Ok(folded) = timeout(LONGEST_STEP, folding).await else {
-            tracing::warn!(view = %self.layout.id, "a step of a rollup took too long, so it rests");
-            self.progress.lock().note_overrun(step);
-            return Err(Error::new(Code::Timeout, "a step of a rollup took too long"));
+        let (step, context) = (task.step, &*self.context);
+        let effect = self.effect_at(task.from, reader);
+        if !effect.stale.is_empty() {
+            return Err(Error::unavailable("a rollup has yet to drop its removed rows"));
+        }
+        let mut reviser = Reviser {
+            host: &context.host,
+            scanner: &context.scanner,
+            planner: &context.planner,
+            plan: &self.layout.view.plan,
+            reader,
+            folder,
+            limit: Limit::Bytes(context.rollups_budget_bytes),
+            rows_scanned: 0,
         };
-        let by_time = began.elapsed().div_duration_f64(LONGEST_STEP / 4);
-        let (delta, rows) = match folded {
+        let began = Instant::now();
+        let since = effect.has_stale_rows().then_some(task.from.counted_at());
+        let update = timeout(LONGEST_STEP, self.update(task, since, &mut reviser)).await;
+        let update = update
+            .unwrap_or_else(|_| Err(Error::new(Code::Timeout, "a step of a rollup took too long")));
+        let update = match update {
+            // A shorter step would have as many removed rows, but their buckets can be folded again in steps.
+            Err(Error { code: Code::TooLarge | Code::Timeout, .. }) if since.is_some() => {
+                self.drop_stale(reader, false).await;
+                return Ok(());
+            }
+            Err(error) if error.code == Code::Timeout => {
+                tracing::warn!(view = %self.layout.id, "a step of a rollup took too long, so it rests");
+                self.progress.lock().note_overrun(step);
+                return Err(error);
+            }
             Err(Error { code: Code::TooLarge, .. })
                 if step.span.through.0 > step.span.after.0 + 1 =>
             {
                 self.progress.lock().stride.adapt(step, f64::INFINITY);
                 return Ok(());
             }
-            folded => folded?,
+            update => update?,
         };
-        let by_rows = rows as f64 / self.context.config.step_rows as f64;
-        let by_memory = delta.cells.heap_bytes() as f64 * STEPS_IN_BUDGET / budget_bytes as f64;
+        let by_time = began.elapsed().div_duration_f64(LONGEST_STEP / 4);
+        let by_rows = reviser.rows_scanned as f64 / context.config.step_rows as f64;
+        let added_bytes = update.added.cells.heap_bytes() as f64;
+        let by_memory = added_bytes * STEPS_IN_BUDGET / context.rollups_budget_bytes as f64;
         {
             let mut progress = self.progress.lock();
-            progress.stride.adapt(step, by_rows.max(by_memory).max(by_time));
+            if !step.span.is_empty() {
+                progress.stride.adapt(step, by_rows.max(by_memory).max(by_time));
+            }
             progress.overruns = 0;
-            progress.unsaved_rows += rows;
+            progress.unsaved_rows += reviser.rows_scanned;
             progress.is_changed = true;
         }
-
-        let loaded = self.load_for_writing(delta.by_page.keys().copied()).await?;
         let rollup = self.clone();
-        self.context.host.compute(move || rollup.apply(task, &delta, loaded)).await
+        context.host.compute(move || rollup.apply(task, &update)).await
     }
 
-    /// Leaves out the cells of buckets that have expired, and of pages that are not at `after`.
-    fn sort_by_page(&self, cells: Cells, after: Snapshot) -> Result<Delta> {
-        let all = Vec::from_iter(0..cells.keys().len());
+    /// Works out a step, and loads the pages that it changes. Queries meanwhile see the same cells, so
+    /// those that have lost rows are revised in a copy.
+    async fn update(
+        self: &Arc<Self>,
+        task: Task,
+        since: Option<Snapshot>,
+        reviser: &mut Reviser<'_>,
+    ) -> Result<Update> {
+        let Task { step, times, from, to, .. } = task;
+        let lack = Lack {
+            span: step.span,
+            scheduled_as: step.scheduled_as(),
+            since,
+            times,
+            outdated: None,
+        };
+        let Delta { added, removed } = reviser.delta(lack).await?;
+        let (host, rollup) = (&self.context.host, self.clone());
+        let sort = move || -> Result<_> {
+            Ok((rollup.sort_by_page(added, from)?, rollup.sort_by_page(removed, from)?))
+        };
+        let (added, removed) = host.compute(sort).await?;
+        let pages =
+            BTreeSet::from_iter(added.by_page.keys().chain(removed.by_page.keys()).copied());
+        let loaded = self.load_for_writing(pages.into_iter()).await?;
+        let revised = self.layout.empty_cells()?;
+        let mut update = Update { added, removed, revised, is_approximate: false };
+        if loaded.is_empty() && update.removed.by_page.is_empty() {
+            return Ok(update);
+        }
+        let rollup = self.clone();
+        let copy = move || rollup.copy_touched(loaded, &mut update).map(|delta| (update, delta));
+        let (update, delta) = host.compute(copy).await?;
+        if update.removed.by_page.is_empty() {
+            return Ok(update);
+        }
+        let (revised, _, doubts) = reviser.apply(update.revised, delta, to.through).await?;
+        Ok(Update { revised, is_approximate: doubts.is_approximate, ..update })
+    }
+
+    /// Makes the loaded pages dirty. Copies the cells that have lost rows, and gives their part of the delta.
+    fn copy_touched(
+        &self,
+        loaded: Vec<(PageKey, PageCells)>,
+        update: &mut Update,
+    ) -> Result<Delta> {
+        let mut table = self.table.write();
+        for (key, cells) in loaded {
+            table.pages.entry(key).or_default().contents = Contents::Dirty(Box::new(cells));
+        }
+        let table = RwLockWriteGuard::downgrade(table);
+        let Update { added, removed, revised, .. } = update;
+        let mut delta =
+            Delta { added: self.layout.empty_cells()?, removed: self.layout.empty_cells()? };
+        for (key, chosen) in &removed.by_page {
+            let Some(page) = table.pages[key].dirty() else { continue };
+            let keys = removed.cells.keys().columns(chosen)?;
+            page.copy_into(&keys, revised)?;
+            delta.removed.merge_some(&removed.cells, chosen)?;
+            let with_new_rows = added.cells.keys().search(&keys)?.into_iter().flatten();
+            delta.added.merge_some(&added.cells, &Vec::from_iter(with_new_rows))?;
+        }
+        Ok(delta)
+    }
+
+    /// Leaves out the cells of buckets that have expired, and of pages that are at another position.
+    fn sort_by_page(&self, cells: Cells, position: Position) -> Result<Sorted> {
         let buckets = match self.layout.view.age_grain() {
-            Some(_) => cells.keys().columns(&all)?[0]
-                .as_primitive::<TimestampMicrosecondType>()
-                .iter()
-                .collect(),
-            None => vec![None; all.len()],
+            Some(_) => {
+                cells.keys().all()?[0].as_primitive::<TimestampMicrosecondType>().iter().collect()
+            }
+            None => vec![None; cells.keys().len()],
         };
         let table = self.table.read();
         let mut by_page = BTreeMap::<_, Vec<_>>::new();
         for (cell, bucket) in buckets.into_iter().enumerate() {
-            if let Some(key) = table.key_of(bucket).filter(|key| table.pages[key].through == after)
+            if let Some(key) =
+                table.key_of(bucket).filter(|key| table.pages[key].position == position)
             {
                 by_page.entry(key).or_default().push(cell);
             }
         }
-        Ok(Delta { cells, by_page })
+        Ok(Sorted { cells, by_page })
     }
 
     /// The cells of those pages that are not dirty yet. Pages that are lost, or would pass the budget,
@@ -226,84 +332,51 @@ impl Rollup {
         Ok(loaded)
     }
 
-    fn apply(&self, task: Task, delta: &Delta, loaded: Vec<(PageKey, PageCells)>) -> Result<()> {
+    fn apply(&self, task: Task, update: &Update) -> Result<()> {
         let mut table = self.table.write();
-        for (key, cells) in loaded {
-            table.pages.entry(key).or_default().contents = Contents::Dirty(Box::new(cells));
-        }
-        let applied = catch_unwind(AssertUnwindSafe(|| self.merge(&mut table, task, delta)));
+        let applied = catch_unwind(AssertUnwindSafe(|| self.merge(&mut table, task, update)));
         let applied = applied.unwrap_or_else(|_| Err(Error::met_a_bug()));
         // A page may have taken in only a part of the step, and no query may see that.
         applied.inspect_err(|_| table.invalidate(self.layout.view.age_grain(), None))
     }
 
-    fn merge(&self, table: &mut PageTable, task: Task, delta: &Delta) -> Result<()> {
-        let Span { after, through } = task.step.span;
+    fn merge(&self, table: &mut PageTable, task: Task, update: &Update) -> Result<()> {
+        let Update { added, removed, revised, is_approximate } = update;
         let is_in_task = |key: PageKey| match task.times {
             Some(times) => key.is_some_and(|start| (times.first..=times.last).contains(&start)),
             None => true,
         };
         for (key, page) in &mut table.pages {
-            if page.through != after || !is_in_task(*key) {
+            if page.position != task.from || !is_in_task(*key) {
                 continue;
             }
-            match (delta.by_page.get(key), &mut page.contents) {
-                (None, _) => {}
-                (Some(chosen), Contents::Dirty(cells)) => {
-                    cells.merge(&self.layout, &delta.cells, chosen)?;
-                    page.changed = through;
+            match (added.by_page.get(key), removed.by_page.get(key), &mut page.contents) {
+                (None, None, _) => {}
+                (with_new_rows, with_fewer_rows, Contents::Dirty(cells)) => {
+                    if let Some(chosen) = with_new_rows {
+                        cells.merge(&self.layout, &added.cells, chosen)?;
+                        page.changed = task.to.through;
+                    }
+                    if let Some(chosen) = with_fewer_rows {
+                        let keys = removed.cells.keys().columns(chosen)?;
+                        cells.replace(&self.layout, &keys, revised)?;
+                        let since = is_approximate.then_some(task.from.counted_at());
+                        page.approximate_since = page.approximate_since.or(since);
+                    }
                 }
-                (Some(_), _) if key.is_none() => {
+                _ if key.is_none() => {
                     return Err(Error::corrupt("a rollup has lost its untimed page"));
                 }
-                (Some(_), _) => continue,
+                _ => continue,
             }
-            page.through = through;
+            page.position = task.to;
         }
-        table.through = table.through.max(through);
-        for &start in delta.by_page.keys().flatten() {
+        for &start in added.by_page.keys().flatten() {
             table.split(&self.layout, start, self.context.page_bytes())?;
         }
         if table.pages.values().any(|page| page.dirty_bytes() > self.context.rollups_budget_bytes) {
             return Err(too_large());
         }
         Ok(())
-    }
-}
-
-fn too_large() -> Error {
-    Error::new(Code::TooLarge, "a bucket or a batch does not fit the budget for rollups")
-}
-
-/// Folds the rows of one step.
-struct DeltaFold {
-    folder: Folder,
-    cells: Cells,
-    limit_bytes: usize,
-}
-
-impl DeltaFold {
-    fn check_limit(&self) -> Result<()> {
-        (self.cells.heap_bytes() <= self.limit_bytes).then_some(()).ok_or_else(too_large)
-    }
-}
-
-impl Fold for DeltaFold {
-    fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        self.folder.add(&mut self.cells, tile, most_rows)?;
-        self.check_limit().map(|()| Appetite::More)
-    }
-
-    fn fork(&self, _: usize) -> Result<Option<Self>> {
-        Ok(Some(Self { folder: self.folder.clone(), cells: self.folder.empty()?, ..*self }))
-    }
-
-    fn absorb(&mut self, fork: Self) -> Result<()> {
-        self.cells.absorb(fork.cells)?;
-        self.check_limit()
-    }
-
-    fn heap_bytes(&self) -> usize {
-        self.cells.heap_bytes()
     }
 }

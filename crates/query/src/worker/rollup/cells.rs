@@ -1,7 +1,7 @@
 //! The contents of one page of a rollup, in memory.
 
 use arrow::{
-    array::{AsArray, BooleanArray, RecordBatch},
+    array::{ArrayRef, AsArray, BooleanArray, RecordBatch},
     compute::filter_record_batch,
     datatypes::TimestampMicrosecondType,
 };
@@ -45,6 +45,25 @@ impl PageCells {
         let mut copy = Self::new(layout)?;
         copy.merge(layout, &self.cells, chosen)?;
         Ok(copy)
+    }
+
+    /// Merges those of its cells that have these keys into another table.
+    pub fn copy_into(&self, keys: &[ArrayRef], into: &mut Cells) -> Result<()> {
+        let found = self.cells.keys().search(keys)?;
+        into.merge_some(&self.cells, &Vec::from_iter(found.into_iter().flatten())).map(drop)
+    }
+
+    /// Gives the cells with these keys the states that another table has, and drops those that it lacks.
+    pub fn replace(&mut self, layout: &Layout, keys: &[ArrayRef], from: &Cells) -> Result<()> {
+        let (cells, found) = (self.cells.number(keys)?, from.keys().search(keys)?);
+        self.cells.clear(&cells);
+        self.merge(layout, from, &Vec::from_iter(found.iter().copied().flatten()))?;
+        let gone = cells.into_iter().zip(found).filter(|(_, found)| found.is_none());
+        let gone = Vec::from_iter(gone.map(|(cell, _)| cell));
+        if !gone.is_empty() {
+            *self = self.copy(layout, &self.cells.others(&gone))?;
+        }
+        Ok(())
     }
 
     /// The start of each cell's bucket. Only for a page that covers a range of time.

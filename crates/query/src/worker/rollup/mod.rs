@@ -9,7 +9,8 @@
 //! memory; the others are `stored`, and are loaded into a cache when a query wants them. Each page
 //! has a snapshot of its own, and whatever it lacks a query gets from rows (`read`). A new view, a
 //! damaged file and the time since the last checkpoint are thus one case: pages that are behind, and
-//! that `advance` brings up in steps. So are `removals`, which empty the buckets that they touch.
+//! that `advance` brings up in steps. Removed rows are subtracted in those steps, and by a query until
+//! then. Only where they can no longer be read do `removals` empty the buckets that they touch.
 
 mod advance;
 mod cells;

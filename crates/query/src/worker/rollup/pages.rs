@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, ops::Bound};
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Result, RetentionWatermark, Snapshot, Span, TimeSpan};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, TimeSpan};
 
 use super::{Layout, cells::PageCells, removals::touched_buckets};
 use crate::{checkpoint::BlobId, effect::Effect, grain::Grain, region::Region};
@@ -20,13 +20,29 @@ use crate::{checkpoint::BlobId, effect::Effect, grain::Grain, region::Region};
 /// The first time that a page covers, or `None` for the untimed page.
 pub type PageKey = Option<i64>;
 
-/// The fold of those rows whose bucket lies in the page's range, in the batches up to `through`.
+/// Which rows a page has: those of the batches through one snapshot, less the removals through another.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub through: Snapshot,
+    pub as_of: Snapshot,
+}
+
+impl Position {
+    /// A snapshot at which just those rows of those batches counted.
+    pub fn counted_at(self) -> Snapshot {
+        self.as_of.max(self.through)
+    }
+}
+
+/// The fold of those rows at a position whose bucket lies in the page's range.
 #[derive(Default)]
 pub struct Page {
     /// The same as the table's, unless the page is being recomputed.
-    pub through: Snapshot,
-    /// No later batch has added to it, so it is right for every snapshot from this to `through`.
+    pub position: Position,
+    /// No later batch has added to it, so it has the batches of every snapshot from this on.
     pub changed: Snapshot,
+    /// If its samples may have values of removed rows, a snapshot after which those were all removed.
+    pub approximate_since: Option<Snapshot>,
     pub contents: Contents,
 }
 
@@ -46,6 +62,11 @@ pub struct StoredCells {
 }
 
 impl Page {
+    /// Whether it may have values of the rows that an erasure takes, which no longer count in it.
+    pub fn has_traces_of(&self, erasing: Snapshot) -> bool {
+        self.approximate_since.is_some_and(|since| since < erasing)
+    }
+
     pub fn cells(&self) -> usize {
         match &self.contents {
             Contents::Empty => 0,
@@ -74,11 +95,7 @@ impl Page {
 }
 
 pub struct PageTable {
-    /// No page is further than this, and the untimed page is always this far.
-    pub through: Snapshot,
     pub watermark: RetentionWatermark,
-    /// All pages do without the rows that were removed through this snapshot, and have all others.
-    pub as_of: Snapshot,
     pub pages: BTreeMap<PageKey, Page>,
 }
 
@@ -87,7 +104,12 @@ impl PageTable {
     pub fn new(grain: Option<Grain>, watermark: RetentionWatermark) -> Self {
         let keys = [None].into_iter().chain(grain.map(|_| Some(i64::MIN)));
         let pages = keys.map(|key| (key, Page::default())).collect();
-        Self { through: Snapshot::EMPTY, watermark, as_of: Snapshot::EMPTY, pages }
+        Self { watermark, pages }
+    }
+
+    /// No page is further than this, and the untimed page is always this far.
+    pub fn position(&self) -> Position {
+        self.pages[&None].position
     }
 
     /// The timed pages with their ranges, oldest first.
@@ -124,7 +146,9 @@ impl PageTable {
     /// Drops the pages that a higher watermark has passed. The first that stays may still have
     /// cells from before its range, which readers leave out and its next split drops.
     pub fn raise(&mut self, grain: Option<Grain>, watermark: RetentionWatermark) {
-        let since = self.right_since(grain, watermark).filter(|_| self.through > Snapshot::EMPTY);
+        let since = self
+            .right_since(grain, watermark)
+            .filter(|_| self.position().through > Snapshot::EMPTY);
         let Some(since) = since else {
             *self = Self::new(grain, watermark);
             return;
@@ -145,13 +169,12 @@ impl PageTable {
         }
     }
 
-    /// The newest run of neighbouring pages that are equally far behind the table, and what they lack.
-    pub fn lagging(&self) -> Option<(TimeSpan, Span)> {
+    /// The newest run of neighbouring pages that are equally far behind the table, and where they are.
+    pub fn lagging(&self) -> Option<(TimeSpan, Position)> {
         let timed = Vec::from_iter(self.timed());
-        let mut runs = timed.chunk_by(|a, b| a.1.through == b.1.through);
-        let run = runs.rfind(|run| run[0].1.through < self.through)?;
-        let times = run[0].0.hull(run[run.len() - 1].0);
-        Some((times, Span { after: run[0].1.through, through: self.through }))
+        let mut runs = timed.chunk_by(|a, b| a.1.position == b.1.position);
+        let run = runs.rfind(|run| run[0].1.position != self.position())?;
+        Some((run[0].0.hull(run[run.len() - 1].0), run[0].1.position))
     }
 
     /// Halves a dirty page until each part is within `page_bytes` or has a single bucket.

@@ -46,6 +46,12 @@ impl RollupPlan {
         (self.plan.table.spec.time_column_name() == Some(column)).then_some(*grain)
     }
 
+    /// Whether a removal may revive rows that belong on the untimed page.
+    pub fn may_revive_untimed_rows(&self) -> bool {
+        let spec = &self.plan.table.spec;
+        spec.primary_key.is_some() && self.age_grain().and(spec.key_time_column()).is_none()
+    }
+
     /// For each state, the column whose distinct values it counts, if it does.
     pub fn counted_columns(&self) -> impl Iterator<Item = Option<usize>> {
         self.groups.grouping.needs.iter().map(|need| need.counted_column(&self.plan.table.spec))

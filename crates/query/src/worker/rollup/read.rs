@@ -2,22 +2,30 @@
 
 use std::sync::Arc;
 
+use arrow::{
+    array::{AsArray, BooleanArray},
+    datatypes::TimestampMicrosecondType,
+};
 use futures::{StreamExt, stream};
+use tallyfold_codec::{Condition, Expression};
 use tallyfold_model::{Result, Snapshot, Span, TimeSpan};
 use tallyfold_store::ShardReader;
 
 use super::{
     Rollup,
-    pages::{Contents, Page, PageTable},
+    pages::{Contents, Page, PageTable, Position},
     removals::{outside, touched_buckets},
 };
 use crate::{
     cell_shape::Fit,
     checkpoint::BlobId,
-    effect::Effect,
     fold::{Cells, Need},
     plan::Plan,
-    worker::{folder::Folder, summaries::Context},
+    worker::{
+        folder::Folder,
+        revision::{Lack, effect_since},
+        summaries::Context,
+    },
 };
 
 /// How many pages one query loads side by side.
@@ -27,6 +35,8 @@ const LOADS_AT_ONCE: usize = 8;
 pub struct Taken {
     pub cells: Cells,
     pub gaps: Vec<Gap>,
+    /// If rows have been removed since, the signed delta that must be applied after the gaps.
+    pub lack: Option<Lack>,
 }
 
 /// The rows of some batches, or only those within some times.
@@ -50,6 +60,8 @@ struct Request {
     plan: Arc<Plan>,
     folder: Folder,
     reader: ShardReader,
+    /// Otherwise the buckets that have lost rows are scanned.
+    may_subtract: bool,
 }
 
 /// How a rollup's cells become a query's groups.
@@ -66,6 +78,7 @@ struct Cover<'a> {
     /// Each with the times at which its cells have expired, or differ by a removal.
     pages: Vec<(&'a Page, Vec<TimeSpan>)>,
     gaps: Vec<Gap>,
+    lack: Option<Lack>,
 }
 
 /// An answer that has the pages which were in memory, and lacks those in `stored`.
@@ -81,9 +94,10 @@ pub async fn take(
     rollups: Vec<Arc<Rollup>>,
     (plan, folder): (&Arc<Plan>, &Folder),
     reader: &ShardReader,
+    may_subtract: bool,
 ) -> Result<Option<Taken>> {
-    let request =
-        Arc::new(Request { plan: plan.clone(), folder: folder.clone(), reader: reader.clone() });
+    let (plan, folder, reader) = (plan.clone(), folder.clone(), reader.clone());
+    let request = Arc::new(Request { plan, folder, reader, may_subtract });
     loop {
         let (request, rollups) = (request.clone(), rollups.clone());
         let Some(begun) = context.host.compute(move || request.begin(rollups)).await? else {
@@ -107,7 +121,7 @@ impl Request {
         let Mapping { rollup, fit, states } = &mapping;
 
         let table = rollup.table.read();
-        let Some(Cover { pages, gaps }) = self.cover(&mapping, &table) else {
+        let Some(Cover { pages, gaps, lack }) = self.cover(&mapping, &table) else {
             return Ok(None);
         };
         let mut cells = self.folder.empty()?;
@@ -128,7 +142,7 @@ impl Request {
                 None => uncached.push((blob, skipped)),
             }
         }
-        let taken = Taken { cells, gaps };
+        let taken = Taken { cells, gaps, lack };
         Ok(Some(Begun { mapping: Arc::new(mapping), taken, stored: uncached }))
     }
 
@@ -149,23 +163,40 @@ impl Request {
         let grain = rollup.layout.view.age_grain();
         let at = self.reader.through();
         let since = table.right_since(grain, self.reader.watermark())?;
-        let cut = table.through.min(at);
-        let removals = self.reader.removals_between(table.as_of, self.reader.last_removal());
-        let removed = Effect::of(removals, &self.plan.region).stale;
+        let newest = table.position();
+        let cut = newest.through.min(at);
+        let effect_at = |position: Position| {
+            // Between its removals and its last batch, nothing was removed.
+            let since = position.counted_at().min(position.as_of.max(at));
+            effect_since(&self.reader, since, &self.plan, &self.plan.region)
+        };
+        let effect = effect_at(newest);
+        let subtracts = self.may_subtract && effect.stale.is_empty() && effect.has_stale_rows();
+        let removed = if subtracts { Vec::new() } else { effect.without_subtraction().stale };
         let touched = touched_buckets(grain, &removed);
         let lost = rollup.lost.lock();
         // The snapshot through which a page can stand in for rows.
         let reach = |page: &Page| {
-            let is_lost = page.blob().is_some_and(|blob| lost.contains(&blob));
-            if is_lost || page.changed > cut { Snapshot::EMPTY } else { page.through.min(cut) }
+            let is_useless = page.blob().is_some_and(|blob| lost.contains(&blob))
+                || page.changed > cut
+                || page.has_traces_of(self.reader.erasing())
+                || page.position != newest
+                    && page.position.through > Snapshot::EMPTY
+                    && effect_at(page.position).has_stale_rows();
+            if is_useless { Snapshot::EMPTY } else { page.position.through.min(cut) }
         };
         let mut cover = Cover::default();
+        // The times whose rows come from pages that lack the removals.
+        let mut outdated = Vec::new();
 
         // No row without a time passes a window of time.
         if grain.is_none() || self.plan.region.times.is_none() {
             let untimed = &table.pages[&None];
             // An empty page has lost no rows, but it may lack some that were removed after `at`.
-            let is_untouched = removed.is_empty() || untimed.cells() == 0 && table.as_of <= at;
+            let is_untouched = removed.is_empty()
+                || untimed.cells() == 0
+                    && newest.as_of <= at
+                    && !rollup.layout.view.may_revive_untimed_rows();
             (is_untouched && reach(untimed) > Snapshot::EMPTY).then_some(())?;
             cover.pages.push((untimed, Vec::new()));
         }
@@ -196,15 +227,38 @@ impl Request {
                     cover.add_gap(Span::through(reach), edge.intersection(times), false);
                 }
             }
+            if page.position == newest {
+                outdated.extend(outside(times, &fit.edges));
+            }
             skipped.extend(expired.filter(|_| nth == 0 || range.first < since));
             cover.pages.push((page, skipped));
         }
-        if cut < at {
-            let is_long = rollup.progress.lock().is_behind;
-            cover.gaps.push(Gap { is_long, ..Gap::of(Span { after: cut, through: at }) });
+        let (span, is_long) = (Span { after: cut, through: at }, rollup.progress.lock().is_behind);
+        if subtracts {
+            let column = self.plan.table.spec.time_column.filter(|_| grain.is_some());
+            cover.lack = Some(Lack {
+                scheduled_as: if is_long { Span::through(at) } else { span },
+                since: Some(newest.counted_at()),
+                outdated: column.map(|column| null_or_within(column, outdated)),
+                ..Lack::of(span)
+            });
+        } else if cut < at {
+            cover.gaps.push(Gap { is_long, ..Gap::of(span) });
         }
         (!cover.pages.is_empty()).then_some(cover)
     }
+}
+
+/// The test that a timestamp is NULL or lies in one of some ranges, which are in order.
+fn null_or_within(column: usize, ranges: Vec<TimeSpan>) -> Condition {
+    Condition::new(Expression::new(vec![column], move |columns, _| {
+        let is_within = |time| {
+            let next = ranges.partition_point(|range| range.last < time);
+            ranges.get(next).is_some_and(|range| range.first <= time)
+        };
+        let times = columns[0].as_primitive::<TimestampMicrosecondType>().iter();
+        Ok(Arc::new(BooleanArray::from_iter(times.map(|time| Some(time.is_none_or(is_within))))))
+    }))
 }
 
 impl Cover<'_> {

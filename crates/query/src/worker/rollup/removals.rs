@@ -1,19 +1,19 @@
-//! Takes removed rows out of a rollup.
+//! Takes those removed rows out of a rollup that cannot be subtracted, since they cannot be read.
 //!
-//! Nothing can be subtracted from a minimum or a sketch. So the buckets that a removal touches are cut
-//! out of their pages and become empty pages of their own, which are then behind like any others: a
-//! query scans their times, and `advance` folds them again.
+//! That is so after a `TRUNCATE`, or if their erasure has overtaken the rollup. The buckets that they
+//! touch are cut out of their pages and become empty pages of their own, which are then behind like any
+//! others: a query scans their times, and `advance` folds them again.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyfold_model::{Error, Result, Snapshot, TimeSpan, ZoneMap};
 use tallyfold_store::ShardReader;
 
 use super::{
     PageCells, Rollup,
-    pages::{Contents, Page, PageTable},
+    pages::{Contents, Page, PageTable, Position},
 };
-use crate::{effect::Effect, grain::Grain};
+use crate::{effect::Effect, grain::Grain, worker::revision::effect_since};
 
 /// The buckets that have some of the times of these rows, in order, with no two ranges that overlap.
 pub fn touched_buckets(grain: Option<Grain>, removed: &[ZoneMap]) -> Vec<TimeSpan> {
@@ -47,48 +47,79 @@ pub fn outside(times: TimeSpan, ranges: &[TimeSpan]) -> Vec<TimeSpan> {
 }
 
 impl Rollup {
-    /// See [`PageTable::as_of`].
-    pub fn as_of(&self) -> Snapshot {
-        self.table.read().as_of
+    /// What the removals through a reader's snapshot mean for the pages at a position.
+    pub(super) fn effect_at(&self, position: Position, reader: &ShardReader) -> Effect {
+        let plan = &self.layout.view.plan;
+        match position.through == Snapshot::EMPTY || reader.last_removal() <= position.as_of {
+            true => Effect::default(),
+            false => effect_since(reader, position.counted_at(), plan, &plan.region),
+        }
     }
 
-    /// Brings the pages to the reader's last removal. Until that is done queries leave out the same
-    /// buckets themselves, so they may see any of the steps.
-    pub(super) async fn drop_removed(self: &Arc<Self>, reader: &ShardReader) {
+    /// Leaves no page that lacks a removal which cannot be subtracted. Until that is done queries leave
+    /// out the same buckets themselves, so they may see any of the steps.
+    pub(super) async fn drop_stale(self: &Arc<Self>, reader: &ShardReader, may_subtract: bool) {
+        let (newest, positions) = {
+            let table = self.table.read();
+            (table.position(), BTreeSet::from_iter(table.pages.values().map(|it| it.position)))
+        };
         let as_of = reader.last_removal();
-        if as_of <= self.as_of() {
-            return;
+        for position in positions.into_iter().rev().filter(|it| it.as_of < as_of) {
+            let effect = self.effect_at(position, reader);
+            let (mut as_of, mut must_reset) = (as_of, false);
+            if may_subtract && effect.stale.is_empty() && effect.has_stale_rows() {
+                as_of = reader.erasing();
+            } else if effect.has_stale_rows() {
+                let removed = effect.without_subtraction().stale;
+                must_reset = position != newest || self.cut_out(&removed).await.is_err();
+            }
+            if position.as_of < as_of || must_reset {
+                let rollup = self.clone();
+                let change = move || rollup.move_pages(position, (!must_reset).then_some(as_of));
+                self.context.host.compute(change).await;
+            }
         }
-        let grain = self.layout.view.age_grain();
-        let removals = reader.removals_between(self.as_of(), as_of);
-        let removed = Effect::of(removals, &self.layout.view.plan.region).stale;
+    }
+
+    /// Takes the pages at a position past some removals, or else empties them.
+    fn move_pages(&self, position: Position, as_of: Option<Snapshot>) {
+        let mut table = self.table.write();
+        if as_of.is_none() && position == table.position() {
+            *table = PageTable::new(self.layout.view.age_grain(), table.watermark);
+        }
+        for page in table.pages.values_mut().filter(|page| page.position == position) {
+            match as_of {
+                Some(as_of) => page.position.as_of = as_of,
+                None => *page = Page::default(),
+            }
+        }
+        self.progress.lock().is_changed = true;
+    }
+
+    /// Empties the buckets of some rows. If that fails, no page can be kept.
+    async fn cut_out(self: &Arc<Self>, removed: &[ZoneMap]) -> Result<()> {
+        let view = &self.layout.view;
         // A zone map does not say whether some of its rows had no time.
-        let mut must_reset = !removed.is_empty() && self.table.read().pages[&None].cells() > 0;
-        let touched = touched_buckets(grain, &removed);
+        if self.table.read().pages[&None].cells() > 0 || view.may_revive_untimed_rows() {
+            return Err(Error::unavailable("rows without a time may have been removed"));
+        }
+        let touched = touched_buckets(view.age_grain(), removed);
         let ranges = Vec::from_iter(self.table.read().timed().map(|(range, _)| range));
         for (nth, range) in ranges.into_iter().enumerate() {
             // The first page may still have expired cells from before its range.
             let reach = if nth == 0 { TimeSpan { first: i64::MIN, ..range } } else { range };
-            if !must_reset && touched.iter().any(|buckets| buckets.overlaps(reach)) {
-                must_reset = self.cut(range, &touched).await.is_err();
+            if touched.iter().any(|buckets| buckets.overlaps(reach)) {
+                self.cut(range, &touched).await?;
             }
         }
-        let rollup = self.clone();
-        let finish = move || {
-            let mut table = rollup.table.write();
-            if must_reset {
-                *table = PageTable::new(grain, table.watermark);
-            }
-            table.as_of = as_of;
-            rollup.progress.lock().is_changed = true;
-        };
-        self.context.host.compute(finish).await;
+        Ok(())
     }
 
     /// Leaves no cell with a row that is being erased.
     pub async fn erase(self: &Arc<Self>, reader: &ShardReader) -> Result<()> {
         self.prune(reader).await;
-        if self.as_of() < reader.erasing() {
+        let is_behind = |page: &Page| page.cells() > 0 && page.position.as_of < reader.erasing();
+        if self.table.read().pages.values().any(is_behind) {
             return Err(Error::unavailable("a rollup has yet to drop its removed rows"));
         }
         // The first page may still have expired cells, and no deletion finds the rows of those.

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Layout, PageCells, Rollup,
-    pages::{Contents, Page, PageKey, PageTable, StoredCells},
+    pages::{Contents, Page, PageKey, PageTable, Position, StoredCells},
 };
 use crate::{
     checkpoint::{BlobId, Draft},
@@ -24,14 +24,14 @@ pub struct StoredRollup {
     /// For each state, whether it is kept in the numbers of the manifest's dictionary of its column.
     pub is_numbered: Vec<bool>,
     watermark: RetentionWatermark,
-    as_of: Snapshot,
     pages: BTreeMap<PageKey, StoredPage>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct StoredPage {
-    through: Snapshot,
+    position: Position,
     changed: Snapshot,
+    approximate_since: Option<Snapshot>,
     contents: Option<StoredCells>,
 }
 
@@ -44,26 +44,22 @@ impl Layout {
 impl Rollup {
     /// Takes over a stored page table, if it was made for this plan. No page is read until it is wanted.
     pub fn restore(&self, stored: &StoredRollup, has_file: impl Fn(BlobId) -> bool) {
-        let Some(untimed) = stored.pages.get(&None) else { return };
         let has_timed_pages = stored.pages.len() > 1;
         if stored.plan != self.layout.plan_hash()
+            || !stored.pages.contains_key(&None)
             || has_timed_pages != self.layout.view.age_grain().is_some()
         {
             return;
         }
-        let page = |&StoredPage { through, changed, contents }| Page {
-            through,
+        let page = |&StoredPage { position, changed, approximate_since, contents }| Page {
+            position,
             changed,
+            approximate_since,
             contents: contents.map_or(Contents::Empty, Contents::Stored),
         };
         let pages: BTreeMap<_, _> = stored.pages.iter().map(|(key, it)| (*key, page(it))).collect();
         self.lost.lock().extend(pages.values().filter_map(Page::blob).filter(|&it| !has_file(it)));
-        *self.table.write() = PageTable {
-            through: untimed.through,
-            watermark: stored.watermark,
-            as_of: stored.as_of,
-            pages,
-        };
+        *self.table.write() = PageTable { watermark: stored.watermark, pages };
     }
 
     /// What a checkpoint would spare a restart, and what it would have to encode.
@@ -84,12 +80,10 @@ impl Rollup {
             let blob =
                 encoded.map(|bytes| draft.add(bytes)).or(page.blob().map(|it| draft.keep(it)));
             let contents = blob.map(|blob| StoredCells { blob, cells: page.cells() });
-            pages
-                .insert(key, StoredPage { through: page.through, changed: page.changed, contents });
+            let Page { position, changed, approximate_since, .. } = *page;
+            pages.insert(key, StoredPage { position, changed, approximate_since, contents });
         }
-        let as_of = self.as_of();
         Ok(StoredRollup {
-            as_of,
             view: self.layout.id,
             plan: self.layout.plan_hash(),
             is_numbered: self.layout.lineages.iter().map(Option::is_some).collect(),

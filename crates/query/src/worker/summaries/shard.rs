@@ -82,9 +82,15 @@ impl ShardSummaries {
         plan: &Arc<Plan>,
         folder: &Folder,
         reader: &ShardReader,
+        may_subtract: bool,
     ) -> Option<Taken> {
-        let taking = rollup::take(&self.context, self.rollups(), (plan, folder), reader);
+        let taking =
+            rollup::take(&self.context, self.rollups(), (plan, folder), reader, may_subtract);
         contained(taking).await.flatten().ok()?
+    }
+
+    pub fn has_rollups(&self) -> bool {
+        self.rollups.lock().values().any(Option::is_some)
     }
 
     pub(super) fn rollups(&self) -> Vec<Arc<Rollup>> {

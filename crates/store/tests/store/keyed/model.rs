@@ -136,6 +136,7 @@ impl Model {
 
     pub fn delete(&mut self, meter: Option<i64>, through: Snapshot) {
         let predicate = |meter: i64| Predicate {
+            partitions: None,
             fragment: meter.to_le_bytes().into(),
             zone_map: ZoneMap::EVERYTHING,
         };
