@@ -9,6 +9,8 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::primary_key::PrimaryKey;
+
 /// Times are in microseconds since 1970.
 pub const SECOND: i64 = 1_000_000;
 /// A minute, in microseconds.
@@ -39,6 +41,8 @@ pub enum Table {
     Scattered,
     /// Like the first, but its batches are retracted and replaced, and its rows deleted.
     Corrected,
+    /// Like the first, but with a primary key.
+    Keyed,
 }
 
 impl Table {
@@ -51,20 +55,27 @@ impl Table {
             Self::Packed => "packed",
             Self::Scattered => "scattered",
             Self::Corrected => "corrected",
+            Self::Keyed => "keyed",
         }
     }
 
     /// The statement that makes it.
     pub fn create(self) -> String {
+        self.create_with(None)
+    }
+
+    pub(super) fn create_with(self, key: Option<PrimaryKey>) -> String {
+        let (constraint, version) = key.map(PrimaryKey::declaration).unwrap_or_default();
         let columns =
             Column::ALL.map(|column| format!("{} {}", column.name(), column.kind().sql()));
         let placement = match self {
-            Self::Packed | Self::Corrected => "cluster_by = 'district'",
+            Self::Packed | Self::Corrected | Self::Keyed => "cluster_by = 'district'",
             Self::Scattered => "placement = 'scattered'",
         };
         let (name, columns) = (self.name(), columns.join(", "));
         format!(
-            "CREATE TABLE IF NOT EXISTS {name} ({columns}) WITH (time_column = 'ts', {placement})"
+            "CREATE TABLE IF NOT EXISTS {name} ({columns}{constraint}) \
+             WITH (time_column = 'ts', {placement}{version})"
         )
     }
 

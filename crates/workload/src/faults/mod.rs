@@ -12,6 +12,7 @@ pub mod differential;
 mod encode;
 mod history;
 mod load;
+mod primary_key;
 mod query;
 mod run;
 mod sql;

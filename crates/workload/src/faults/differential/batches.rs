@@ -114,6 +114,7 @@ fn draw(chance: &mut Chance, table: &Incarnation, producer: i64, serial: i64) ->
         let young = floor(now() + pick(chance, &[0, 0, 3 * SECOND, HOUR]), SECOND);
         rows[0][Column::Ts as usize] = Some(young);
     }
+    table.make_compete(&mut rows, chance);
     rows
 }
 

@@ -1,11 +1,6 @@
 //! All that is checked of one answer: its snapshot, its gaps, its rows, and its uncached twin.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
 use serde_json::Value;
 use tallyfold_client::{self as client, Answer, Client, OnUnreachable};
@@ -39,6 +34,33 @@ pub struct Asked {
     /// The newest snapshot that any client had been shown.
     pub acknowledged: u64,
     pub flight: Flight,
+}
+
+impl Asked {
+    /// Judges an answer under each watermark that it may have had, until one bears it out.
+    fn judge(
+        &self,
+        query: &Query,
+        answer: &Answer,
+        batches: &[Batch],
+    ) -> Result<Option<Upheld>, Complaint> {
+        let possible = self.table.unexpired(batches, *self.flight.start());
+        let verdicts = possible.map(|batches| judge(query, &self.flight, answer, &batches));
+        let misses = |it: &Result<Option<Upheld>, _>| match it {
+            Ok(upheld) => upheld.as_ref().map_or(0, Upheld::misses),
+            Err(_) => usize::MAX,
+        };
+        let mut best = None;
+        block_in_place(|| {
+            for verdict in verdicts {
+                best.take_if(|best| misses(&verdict) < misses(best));
+                if misses(best.get_or_insert(verdict)) == 0 {
+                    break;
+                }
+            }
+        });
+        best.expect("there is always a watermark to try")
+    }
 }
 
 impl fmt::Display for Asked {
@@ -90,12 +112,17 @@ impl World {
         if asked.protocol == Protocol::Http {
             check_columns(&asked.query, answer)?;
         }
-        let Some(listing) = self.listing(asked, answer.snapshot).await? else {
+        let Some(listing) = self.listing(&asked.table, asked.gateway, answer.snapshot).await?
+        else {
             self.count("not judged: its snapshot could no longer be listed");
             return Ok(());
         };
-        let batches: Vec<Batch> = listing.values().cloned().collect();
+        let batches: Vec<Batch> = listing.iter().map(|(_, batch)| batch.clone()).collect();
         check_coverage(as_of, on_unreachable.unwrap_or(OnUnreachable::Wait), answer)?;
+        if asked.table.key.is_some() && !answer.complete {
+            self.count("not judged: a listing does not tell which rows each part has");
+            return Ok(());
+        }
         check_gaps(answer, &batches, true, |it| {
             as_of.is_some() && asked.table.has_expired(&it.rows)
         })?;
@@ -107,7 +134,7 @@ impl World {
             check_session(session, answer, &listing)?;
         }
 
-        match block_in_place(|| judge(&asked.query, &asked.flight, answer, &batches)) {
+        match asked.judge(&asked.query, answer, &batches) {
             Ok(Some(Upheld { query, errors })) => {
                 self.findings.lock().errors.extend(errors);
                 self.count_answer(asked, answer);
@@ -140,6 +167,7 @@ impl World {
             (asked.request.sql.starts_with("SELECT *"), "right, from a view by its name"),
             (asked.table.retention.is_some(), "right, under retention"),
             (asked.table.has_removals_by(answer.snapshot), "right, after removals"),
+            (asked.table.key.is_some(), "right, over a keyed table"),
             (reads_clock, "right, with now()"),
             (answer.rows.is_empty(), "right, and empty"),
         ];
@@ -169,7 +197,7 @@ impl World {
             _ if !self.is_current(&asked.table) => Ok(None),
             Err(failure) if is_passing(&failure) || code(&failure) == "expired" => Ok(None),
             Err(failure) => Err((Promise::Available, format!("without the cache: {failure}"))),
-            Ok(twin) => match block_in_place(|| judge(query, &asked.flight, &twin, batches)) {
+            Ok(twin) => match asked.judge(query, &twin, batches) {
                 Ok(_) => Ok(Some(twin)),
                 Err((promise, fault)) => Err((promise, format!("without the cache {fault}"))),
             },
@@ -185,7 +213,9 @@ impl World {
         batches: &[Batch],
     ) -> Result<(), Complaint> {
         let Some(twin) = self.twin(asked, query, answer, batches).await? else { return Ok(()) };
-        let is_comparable = asked.protocol == Protocol::Http;
+        // The rows of a keyed table may have expired in between.
+        let may_differ = asked.table.key.is_some() && asked.table.retention.is_some();
+        let is_comparable = asked.protocol == Protocol::Http && !may_differ;
         if is_comparable && (answer.columns != twin.columns || exact(answer) != exact(&twin)) {
             return Err((Promise::Exact, format!("{answer:?}, but without the cache {twin:?}")));
         }
@@ -194,8 +224,12 @@ impl World {
     }
 
     /// The batches of a snapshot, unless some have expired since or the table is gone.
-    async fn listing(&self, asked: &Asked, snapshot: u64) -> Result<Option<Listing>, Complaint> {
-        let table = &asked.table;
+    pub(super) async fn listing(
+        &self,
+        table: &Arc<Incarnation>,
+        gateway: usize,
+        snapshot: u64,
+    ) -> Result<Option<Listing>, Complaint> {
         if let Some(listing) = table.listings.lock().get(&snapshot) {
             return Ok(Some(listing.clone()));
         }
@@ -203,7 +237,7 @@ impl World {
             let client = client.with_timeout(Duration::from_secs(3));
             client.batches(table.table.name(), 0, snapshot).await
         };
-        let listed = match self.insist(asked.gateway, list).await {
+        let listed = match self.insist(gateway, list).await {
             _ if !self.is_current(table) => return Ok(None),
             Err(failure) if code(&failure) == "expired" && self.may_forget(table) => {
                 return Ok(None);
@@ -211,17 +245,18 @@ impl World {
             Err(failure) => return Err((Promise::Available, format!("listing: {failure}"))),
             Ok(listed) => listed,
         };
-        let mut listing = BTreeMap::new();
+        let mut listing = Vec::new();
         for client::Listed { producer, seq, snapshot, partition, .. } in listed {
             let identity = (producer, seq);
             let rows = self.catalog.lock().sent.get(&identity).cloned();
             let rows = rows.ok_or((Promise::Durable, "a batch that was never sent".into()))?;
-            listing.insert(identity, Batch { snapshot, partition, rows });
+            listing.push((identity, Batch { snapshot, partition, rows }));
         }
+        let identities = BTreeSet::from_iter(listing.iter().map(|(identity, _)| identity));
         // The listing is the cluster's own word, so it is held against the receipts.
         for saved in table.saved.lock().iter().filter(|saved| saved.snapshot <= snapshot) {
             let identity = &saved.identity;
-            match (listing.contains_key(identity), table.is_removed(saved, snapshot)) {
+            match (identities.contains(identity), table.is_removed(saved, snapshot)) {
                 (false, Some(false)) if !table.has_expired(&saved.rows) => {
                     return Err((Promise::Durable, format!("{identity:?} is not listed")));
                 }
@@ -231,7 +266,7 @@ impl World {
                 _ => {}
             }
         }
-        let listing = Arc::new(listing);
+        let listing = Listing::from(listing);
         let mut listings = table.listings.lock();
         listings.insert(snapshot, listing.clone());
         if listings.len() > LISTINGS_KEPT {

@@ -29,6 +29,13 @@ pub struct Upheld {
     pub errors: Errors,
 }
 
+impl Upheld {
+    /// How many of its estimates are beyond their bounds.
+    pub fn misses(&self) -> usize {
+        self.errors.values().filter(|&&error| error > 1.0).count()
+    }
+}
+
 /// Returns `None` if there are too many instants to try.
 pub fn judge(
     query: &Query,
@@ -43,7 +50,6 @@ pub fn judge(
     if instants.len() > MOST_INSTANTS {
         return Ok(None);
     }
-    let misses = |it: &Upheld| it.errors.values().filter(|&&error| error > 1.0).count();
     let mut upheld = Vec::new();
     let mut complaint = None;
     for now in instants {
@@ -55,11 +61,11 @@ pub fn judge(
             Ok(()) => upheld.push(Upheld { query, errors }),
             Err(fault) => complaint = complaint.or(Some(fault)),
         }
-        if upheld.last().is_some_and(|it| misses(it) == 0) {
+        if upheld.last().is_some_and(|it| it.misses() == 0) {
             break;
         }
     }
-    match (upheld.into_iter().min_by_key(misses), complaint) {
+    match (upheld.into_iter().min_by_key(Upheld::misses), complaint) {
         (None, Some(complaint)) => Err(complaint),
         (best, _) => Ok(best),
     }

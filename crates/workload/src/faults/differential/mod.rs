@@ -3,7 +3,7 @@
 //! A cache can be wrong in two ways. An entry can be *stale*: it misses a batch, an expiry or a drop.
 //! Or its *key* can be too coarse, so that it answers a query which only looks like its own. So a few
 //! clients ask [families](family) of nearly identical queries at once, while [odd batches](batches)
-//! arrive, expire and are [removed](removals), [tables and views](tables) are dropped and created again, and nodes fail.
+//! arrive, [compete for keys](keyed), expire and are [removed](removals), [tables and views](tables) are dropped and created again, and nodes fail.
 //!
 //! Each answer is [judged](judge) as it comes, against the fault run's own evaluator, which shares no
 //! code with the engine. Some are also held against the same query with `"cache": false`.
@@ -15,6 +15,7 @@ mod batches;
 mod check;
 mod family;
 mod judge;
+mod keyed;
 mod querier;
 mod removals;
 mod tables;

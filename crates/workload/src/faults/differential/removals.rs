@@ -4,7 +4,7 @@
 //! `DELETE` takes are worked out here.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -20,6 +20,7 @@ use crate::faults::{
     Promise,
     check::Batch,
     data::{Row, Table},
+    primary_key::RowKey,
     query::{Filter, Query},
     sql,
 };
@@ -32,6 +33,8 @@ pub struct Removals {
     deletions: Vec<(Vec<Filter>, Option<u64>)>,
     /// For each of them that has been answered, by its position, the last snapshot that it reaches.
     reaches: BTreeMap<usize, u64>,
+    /// In a keyed table, the keys of the rows that counted there and matched. All their versions go.
+    keys: BTreeMap<usize, HashSet<RowKey>>,
 }
 
 impl Incarnation {
@@ -59,6 +62,25 @@ impl Incarnation {
             let all = retracted.values().chain(deletions.iter().map(|(_, at)| at));
             all.flatten().any(|&at| at <= snapshot)
         })
+    }
+
+    /// What is left of a snapshot's batches by the first `count` deletions, and by the primary key.
+    fn counting(&self, mut batches: Vec<Batch>, snapshot: u64, count: usize) -> Vec<Batch> {
+        if let Some(removals) = &self.removals {
+            let Removals { deletions, reaches, keys, .. } = &*removals.lock();
+            let deletions = deletions[..count].iter().enumerate();
+            for (nth, (filters, _)) in deletions.filter(|(_, (_, at))| *at <= Some(snapshot)) {
+                let is_kept = |row: &&Row| match self.key.zip(keys.get(&nth)) {
+                    Some((key, deleted)) => !deleted.contains(&key.of(row)),
+                    None => !filters.iter().all(|filter| filter.holds(row)),
+                };
+                for batch in batches.iter_mut().filter(|batch| batch.snapshot <= reaches[&nth]) {
+                    batch.rows = batch.rows.iter().filter(is_kept).copied().collect();
+                }
+            }
+        }
+        self.key.inspect(|key| key.keep_winners(&mut batches));
+        batches
     }
 
     /// Whether a batch that is to be removed may rightly be gone already.
@@ -133,7 +155,7 @@ impl World {
             true => (format!("TRUNCATE {}", table.name()), "truncations"),
             false => (sql::delete(table, &filters), "deletions"),
         };
-        removals.lock().deletions.push((filters, None));
+        removals.lock().deletions.push((filters.clone(), None));
         let client = pick(chance, &self.clients).with_timeout(PATIENCE);
         let acknowledged = self.acknowledged.load(Ordering::SeqCst);
         match client.ask(&client::QueryRequest::new(&sql)).await {
@@ -143,8 +165,19 @@ impl World {
                     let fault = format!("{sql} reaches {reach}, after {acknowledged} was shown");
                     self.broken((Promise::Removed, fault));
                 }
+                let last = removals.lock().deletions.len() - 1;
+                if let Some(key) = incarnation.key.filter(|_| !filters.is_empty()) {
+                    let listing = self.listing(&incarnation, 0, reach).await;
+                    let Ok(Some(listing)) = listing.map_err(|fault| self.broken(fault)) else {
+                        return self.catalog.lock().disown(table);
+                    };
+                    let batches = listing.iter().map(|(_, batch)| batch.clone()).collect();
+                    let batches = incarnation.counting(batches, reach, last);
+                    let rows = batches.iter().flat_map(|batch| batch.rows.iter());
+                    let matching = rows.filter(|row| filters.iter().all(|it| it.holds(row)));
+                    removals.lock().keys.insert(last, matching.map(|row| key.of(row)).collect());
+                }
                 let mut removals = removals.lock();
-                let last = removals.deletions.len() - 1;
                 removals.deletions[last].1 = Some(answer.snapshot);
                 removals.reaches.insert(last, reach);
                 self.acknowledge(answer.snapshot);
@@ -155,26 +188,20 @@ impl World {
         }
     }
 
-    /// A snapshot's batches without their deleted rows, once every `DELETE` so far has been answered.
+    /// The rows of a snapshot's batches that count, once every `DELETE` so far has been answered.
     pub(super) async fn undeleted(
         &self,
         table: &Arc<Incarnation>,
-        mut batches: Vec<Batch>,
+        batches: Vec<Batch>,
         snapshot: u64,
     ) -> Option<Vec<Batch>> {
-        let Some(removals) = &table.removals else { return Some(batches) };
+        let Some(removals) = &table.removals else {
+            return Some(table.counting(batches, snapshot, 0));
+        };
         let count = removals.lock().deletions.len();
         while removals.lock().deletions[..count].iter().any(|(_, at)| at.is_none()) {
             (self.is_current(table) && self.rest(Duration::from_millis(10)).await).then_some(())?;
         }
-        let Removals { deletions, reaches, .. } = &*removals.lock();
-        let deletions = deletions[..count].iter().enumerate();
-        for (nth, (filters, _)) in deletions.filter(|(_, (_, at))| *at <= Some(snapshot)) {
-            let is_kept = |row: &&Row| !filters.iter().all(|filter| filter.holds(row));
-            for batch in batches.iter_mut().filter(|batch| batch.snapshot <= reaches[&nth]) {
-                batch.rows = batch.rows.iter().filter(is_kept).copied().collect();
-            }
-        }
-        Some(batches)
+        Some(table.counting(batches, snapshot, count))
     }
 }

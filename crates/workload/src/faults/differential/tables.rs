@@ -19,6 +19,7 @@ use crate::faults::{
     Promise,
     check::Batch,
     data::{Column, MINUTE, Row, SECOND, Table},
+    primary_key::PrimaryKey,
     query::Query,
 };
 
@@ -28,8 +29,8 @@ const ROWS: std::ops::Range<u64> = 4_000..40_000;
 
 /// A batch's producer and number.
 pub type Identity = (String, u64);
-/// The batches that a table holds at one snapshot.
-pub type Listing = Arc<BTreeMap<Identity, Batch>>;
+/// The batches that a table holds at one snapshot, in the ledger's order.
+pub type Listing = Arc<[(Identity, Batch)]>;
 
 #[derive(Default)]
 pub struct Catalog {
@@ -43,6 +44,7 @@ pub struct Catalog {
 pub struct Incarnation {
     pub table: Table,
     pub definition: String,
+    pub key: Option<PrimaryKey>,
     /// In microseconds.
     pub retention: Option<i64>,
     /// Nearly all its times are multiples of so many microseconds.
@@ -83,8 +85,11 @@ impl Incarnation {
         // A plan that was made for the last table of this name reads the wrong columns of this one.
         let mut columns = Column::ALL.map(|it| format!("{} {}", it.name(), it.kind().sql()));
         columns.shuffle(chance);
+        let has_key = table == Table::Packed && chance.random_ratio(2, 3);
+        let key = has_key.then(|| PrimaryKey::draw(expires, chance));
+        let (constraint, version) = key.map(PrimaryKey::declaration).unwrap_or_default();
         let mut options = vec![match table {
-            Table::Packed | Table::Corrected => {
+            Table::Packed | Table::Corrected | Table::Keyed => {
                 format!("cluster_by = '{}'", pick(chance, &["district", "district", "source"]))
             }
             Table::Scattered => "placement = 'scattered'".into(),
@@ -96,7 +101,12 @@ impl Incarnation {
         }
         Self {
             table,
-            definition: format!("({}) WITH ({})", columns.join(", "), options.join(", ")),
+            definition: format!(
+                "({}{constraint}) WITH ({}{version})",
+                columns.join(", "),
+                options.join(", ")
+            ),
+            key,
             retention: seconds.map(|seconds| seconds * SECOND),
             tick: pick(chance, &[1, 1, SECOND, 20 * SECOND, 15 * MINUTE]),
             saved: Mutex::default(),

@@ -5,6 +5,7 @@
 
 mod disk;
 mod doors;
+mod keyed;
 pub(super) mod nemesis;
 mod overload;
 pub(super) mod plan;
@@ -21,6 +22,7 @@ use tokio::{task::block_in_place, time::sleep};
 
 use self::{
     doors::Doors,
+    keyed::KeyedLoad,
     nemesis::Nemesis,
     plan::{FULL_RUN, Step},
     report::Report,
@@ -80,13 +82,16 @@ pub async fn run(
     let mut stage = Stage::start(spec, steps.len(), round_trip).await?;
     stage.healthy().await?;
     let load = Load::start(Doors::of(&stage), seed, PACE).await?.with_transactions().await?;
+    let keyed = KeyedLoad::start(&stage.gateways, seed).await?;
     let rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let mut nemesis = Nemesis { stage: &stage, load: &load, rng, lasts, overload: None };
     let outcome = take_all(&mut nemesis, steps).await;
     let overload = nemesis.overload;
-    let history = load.finish().await;
+    let (history, keyed) = tokio::join!(load.finish(), keyed.finish());
+    eprintln!("the keyed table: {} batches, {} answers", keyed.batches, keyed.answers);
 
     let mut report = block_in_place(|| Report::of(&history, overload));
+    report.verdict.violations.extend(keyed.violations);
     if let Err(error) = outcome {
         report.verdict.broken(Promise::Available, format!("{error:#}"));
     }
