@@ -32,6 +32,12 @@ pub trait Disk: Send + Sync + 'static {
     /// failed.
     fn reserve(&self, reserve: Reserve);
 
+    /// When a file was last written, made or put in its place, if the disk keeps that. Only the order of
+    /// two such times means anything.
+    fn changed_micros(&self, _path: &str) -> Option<i64> {
+        None
+    }
+
     /// All of a file.
     fn read(&self, path: &str) -> Result<Bytes> {
         let file = self.open(path)?;

@@ -11,6 +11,7 @@ mod disk;
 pub mod job;
 mod local;
 mod memory;
+pub mod note;
 mod queue;
 mod reserve;
 mod share;
@@ -94,6 +95,7 @@ pub struct Host {
     /// The size of all the files that queries have spilled into, which whoever writes them keeps.
     pub spilled_bytes: Arc<AtomicU64>,
     machine: Arc<dyn Machine>,
+    memory: Budget,
     stop: CancellationToken,
 }
 
@@ -103,8 +105,24 @@ impl Host {
         Self {
             spilled_bytes: Arc::default(),
             machine: Arc::new(machine),
+            memory: Budget::new(usize::MAX),
             stop: CancellationToken::new(),
         }
+    }
+
+    /// The same for a node that has only so much memory.
+    pub fn with_memory(self, memory_bytes: usize) -> Self {
+        Self { memory: Budget::new(Share::pool_bytes(memory_bytes)), ..self }
+    }
+
+    /// The pool from which all requests have their memory.
+    pub fn memory(&self) -> &Budget {
+        &self.memory
+    }
+
+    /// See [`Budget::for_use`].
+    pub fn budget(&self, most_bytes: usize) -> Budget {
+        self.memory.for_use(most_bytes)
     }
 
     /// Runs a task in the background until it ends or the node stops. If it panics, the whole node

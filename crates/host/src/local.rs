@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{ErrorKind, Result},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -257,6 +257,11 @@ impl Disk for LocalMachine {
 
     fn sync_folder(&self, folder: &str) -> Result<()> {
         self.sync_with(folder, sync_names)
+    }
+
+    fn changed_micros(&self, path: &str) -> Option<i64> {
+        let metadata = fs::metadata(self.root.join(path)).ok()?;
+        Some(metadata.ctime() * 1_000_000 + metadata.ctime_nsec() / 1000)
     }
 
     fn free_bytes(&self) -> Result<u64> {

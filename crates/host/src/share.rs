@@ -1,7 +1,8 @@
-//! What each use of memory gets of a node's `memory_bytes`.
+//! The most that each use of memory may take of a node's `memory_bytes`.
 //!
-//! Together they fit into the whole, so no use ever waits for the space of another.
-//! `journal/memory.md` says which are kept by a [`Budget`](crate::Budget).
+//! Caches and upkeep count their memory for themselves. The rest is the node's pool, from which each kind
+//! of request has a [budget](crate::Budget::for_use). Half of that is guaranteed, so no use ever waits for
+//! the space of another, and half is borrowed. Groups spill when they cannot borrow.
 
 /// A use of memory.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +51,17 @@ impl Share {
     /// Large messages that are arriving from peers. Any confirmed batch must fit, on any node.
     pub const INBOX_BYTES: usize = 512 << 20;
 
+    /// What is left for requests on a node with so much memory. A gateway and a worker have a cache each,
+    /// and a shuffle's steps have half of [`Self::Groups`] to themselves.
+    pub fn pool_bytes(memory_bytes: usize) -> usize {
+        use Share::*;
+        let own =
+            [Forks, JoinSides, Compaction, Rollups, Dictionaries, Masks, Cache, Cache, Catalog];
+        let own_bytes: usize = own.iter().map(|share| share.of(memory_bytes)).sum();
+        let halves_bytes = (5 * DeltaContexts.of(memory_bytes) + Groups.of(memory_bytes)) / 2;
+        memory_bytes - own_bytes - halves_bytes
+    }
+
     /// Its bytes on a node with so much memory.
     pub fn of(self, memory_bytes: usize) -> usize {
         let part = memory_bytes / 64;
@@ -63,7 +75,7 @@ impl Share {
             // Each of these has space for the largest batch.
             Self::Uploads | Self::Unpacking | Self::Fetches | Self::Tiles => 4 * part,
             Self::Sessions | Self::Replies | Self::JoinSides => 4 * part,
-            Self::Groups => 11 * part,
+            Self::Groups => 12 * part,
         }
     }
 }
@@ -72,30 +84,15 @@ impl Share {
 mod tests {
     use super::Share::{self, *};
 
-    /// How many eighths of its share a use takes on a node with all roles.
-    fn eighths(share: Share) -> usize {
-        match share {
-            // Bodies, their reserve, last copies, transactions' rows, and a worker's copies.
-            Uploads => 8 + 1 + 2 + 2 + 8,
-            Queries => 8 + 1,
-            // The gateway's and the worker's, which also has delta bases.
-            Cache => 8 + 8,
-            DeltaContexts => 8 + 8 + 4,
-            _ => 8,
-        }
-    }
-
     #[test]
-    fn the_shares_fit_into_the_whole() {
-        let of_batches = [Uploads, Unpacking, Fetches];
-        let of_clients = [Queries, LongTexts, Sessions, Replies];
-        let of_queries = [Tiles, Groups, Forks, JoinSides];
-        let of_maintenance =
-            [Compaction, Rollups, Dictionaries, Masks, Cache, DeltaContexts, Catalog];
-        let all = [&of_batches[..], &of_clients, &of_queries, &of_maintenance].concat();
+    fn the_pool_has_all_that_is_guaranteed_and_lends_groups_their_whole_budget() {
         for whole in [256 << 20, 300_000_000, 1 << 30, 4 << 30, 1 << 40] {
-            let sum: usize = all.iter().map(|&share| share.of(whole) / 8 * eighths(share)).sum();
-            assert!(sum <= whole, "the shares add up to {sum} bytes of {whole}");
+            // Bodies, their reserve, last copies, transactions' rows, and a worker's copies.
+            let of_uploads = Uploads.of(whole) / 8 * (8 + 1 + 2 + 2 + 8);
+            let others = [Unpacking, Fetches, LongTexts, Sessions, Replies, Tiles];
+            let of_others: usize = others.iter().map(|share| share.of(whole)).sum();
+            let guaranteed = (of_uploads + Queries.of(whole) / 8 * 9 + of_others) / 2;
+            assert!(guaranteed + Groups.of(whole) <= Share::pool_bytes(whole), "of {whole} bytes");
         }
     }
 }

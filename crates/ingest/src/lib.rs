@@ -69,8 +69,6 @@ pub struct Config {
     pub erase_within: Duration,
     /// How fast a worker rereads its disk to find rot. With 0 it does not.
     pub scrub_bytes_per_second: u64,
-    /// The period of the ledger's group commit, for which any batch may have to wait.
-    pub ledger_tick: Duration,
     /// How fast a worker takes what it lacks from others. With 0 there is no limit.
     pub repair_bytes_per_second: u64,
     /// A shard that lacks this many batches learns of no more until it has fetched some. Each takes
@@ -96,7 +94,6 @@ impl Default for Config {
             replace_after: Duration::from_secs(60),
             erase_within: Duration::from_secs(24 * 3600),
             scrub_bytes_per_second: 1 << 20,
-            ledger_tick: tallyfold_ledger::Config::USUAL_TICK,
             repair_bytes_per_second: 64 << 20,
             most_lacking_batches: 160_000,
             has_quarantined: false,

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -36,7 +36,7 @@ pub(crate) struct Node {
     /// See [`crate::Ledger::note_sound_members`].
     pub sound_members: Mutex<BTreeSet<NodeId>>,
     /// How many of a gateway's [probes](crate::isolation) in a row have reached no majority.
-    pub failed_probes: AtomicU32,
+    pub isolation: Mutex<crate::isolation::Isolation>,
     /// That of the running incarnation, or of the next.
     pub lease: Mutex<Duration>,
     /// The lease that its links call for, if it does without that since it only follows.
@@ -94,7 +94,7 @@ impl Node {
             rivals: Rivals::default(),
             peer_reports: PeerReports::default(),
             sound_members: Mutex::default(),
-            failed_probes: AtomicU32::new(0),
+            isolation: Mutex::default(),
             left_off: Mutex::default(),
             forced_entry: Mutex::default(),
             leader: watch::Sender::default(),

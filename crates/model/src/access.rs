@@ -12,7 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Code, Error, Result};
+use crate::{Catalog, Code, Error, Limits, Result};
 
 /// One thing that a client may be allowed. The ledger stores these by position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,15 +56,21 @@ pub type TableScope = Arc<BTreeSet<String>>;
 pub struct Rights {
     bits: u8,
     scope: Option<TableScope>,
+    limits: Option<Arc<Limits>>,
+    /// The name of the token that has them. A gateway adds it, and it is never stored or sent.
+    holder: Option<Arc<str>>,
 }
 
 impl Rights {
+    const UNLISTED: Self = Self { bits: 0, scope: None, limits: None, holder: None };
+
     /// Everything.
-    pub const ALL: Self = Self { bits: Right::Admin.bit(), scope: None };
+    pub const ALL: Self =
+        Self { bits: Right::Admin.bit(), scope: None, limits: None, holder: None };
 
     /// No right, and no table in sight.
     pub fn none() -> Self {
-        Self { bits: 0, scope: Some(TableScope::default()) }
+        Self { scope: Some(TableScope::default()), ..Self::UNLISTED }
     }
 
     /// These rights, on the tables with these names or else on all. The tables need not exist yet.
@@ -78,9 +84,24 @@ impl Rights {
             }
             _ => {
                 let bits = rights.iter().fold(0, |bits, right| bits | right.bit());
-                Ok(Self { bits, scope: tables.map(Arc::new) })
+                Ok(Self { bits, scope: tables.map(Arc::new), ..Self::UNLISTED })
             }
         }
+    }
+
+    /// The same within some limits.
+    pub fn within(self, limits: Limits) -> Self {
+        Self { limits: (limits != Limits::default()).then(|| limits.into()), ..self }
+    }
+
+    /// How much of the cluster they allow, and until when.
+    pub fn limits(&self) -> Limits {
+        self.limits.as_deref().copied().unwrap_or_default()
+    }
+
+    /// The name of their token, unless that is the root token or there is none.
+    pub fn holder(&self) -> Option<Arc<str>> {
+        self.holder.clone()
     }
 
     /// The rights that were granted by name.
@@ -109,8 +130,7 @@ impl Rights {
         Err(Error::new(Code::Forbidden, format!("this token is not for the table {name:?}")))
     }
 
-    /// Fails unless the client may read every table, as it must to see the cluster's row counts or
-    /// the statements of other clients.
+    /// Fails unless the client may read every table, as it must to see the cluster's row counts.
     pub fn require_reading_everything(&self) -> Result<()> {
         self.require(Right::Read)?;
         if self.scope.is_none() {
@@ -151,11 +171,12 @@ enum Grant {
     Admin,
     Remove,
     OnlyOn(TableScope),
+    Within(Arc<Limits>),
 }
 
 impl From<Vec<Grant>> for Rights {
     fn from(grants: Vec<Grant>) -> Self {
-        let mut rights = Self { bits: 0, scope: None };
+        let mut rights = Self::UNLISTED;
         for grant in grants {
             match grant {
                 Grant::Read => rights.bits |= Right::Read.bit(),
@@ -163,6 +184,7 @@ impl From<Vec<Grant>> for Rights {
                 Grant::Admin => rights.bits |= Right::Admin.bit(),
                 Grant::Remove => rights.bits |= Right::Remove.bit(),
                 Grant::OnlyOn(scope) => rights.scope = Some(scope),
+                Grant::Within(limits) => rights.limits = Some(limits),
             }
         }
         rights
@@ -177,7 +199,11 @@ impl From<Rights> for Vec<Grant> {
             Right::Admin => Grant::Admin,
             Right::Remove => Grant::Remove,
         };
-        rights.listed().into_iter().map(grant).chain(rights.scope.map(Grant::OnlyOn)).collect()
+        let listed = rights.listed().into_iter().map(grant);
+        listed
+            .chain(rights.scope.map(Grant::OnlyOn))
+            .chain(rights.limits.map(Grant::Within))
+            .collect()
     }
 }
 
@@ -194,6 +220,12 @@ pub struct Token {
 pub const RESTORING: &str = "restoring_";
 
 impl Token {
+    /// What its bearer may do at some time, unless it has expired by then.
+    pub fn rights_at(&self, now_micros: i64) -> Option<Rights> {
+        let is_valid = self.rights.limits().expires_micros.is_none_or(|end| now_micros < end);
+        is_valid.then(|| Rights { holder: Some(self.name.as_str().into()), ..self.rights.clone() })
+    }
+
     /// Fails if a rename would put a table within its reach that is not. A table that is being restored
     /// only gets its own name back.
     pub fn check_rename(&self, former: &str, name: &str) -> Result<()> {

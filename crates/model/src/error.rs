@@ -136,6 +136,8 @@ pub enum Code {
     SerializationFailure,
     /// A transaction may or may not have committed, so to run it again might add its rows twice.
     InDoubt,
+    /// An operator has stopped the statement.
+    Cancelled,
 }
 
 impl Code {
@@ -165,6 +167,7 @@ impl Code {
             Self::Internal => "internal",
             Self::SerializationFailure => "serialization_failure",
             Self::InDoubt => "in_doubt",
+            Self::Cancelled => "cancelled",
         }
     }
 

@@ -17,6 +17,6 @@ mod tcp;
 pub use lobby::{Lobby, Visitor};
 pub use memory::{MemoryNetwork, Weather};
 pub use meter::{KernelCounts, Traffic};
-pub use net::Net;
+pub use net::{Net, is_refusal_to_connect};
 pub use request::{Linger, MAX_MESSAGE_BYTES, Method, Purpose, Request};
 pub use tcp::{PeerTls, crypto, listen};

@@ -244,6 +244,12 @@ impl Net {
     }
 }
 
+/// Whether a call has failed because the node's machine is within reach, and nothing listens there.
+pub fn is_refusal_to_connect(error: &Error) -> bool {
+    let words = std::io::ErrorKind::ConnectionRefused.to_string();
+    error.code == Code::Unavailable && error.message.to_lowercase().contains(&words)
+}
+
 async fn within(
     timeout: Duration,
     who: impl std::fmt::Display,

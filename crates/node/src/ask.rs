@@ -1,22 +1,26 @@
 //! A statement's way from any protocol to its answer: by the gateway, or from what this node knows.
 
-use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+use std::{
+    borrow::Cow,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
 
 use arrow::{array::RecordBatch, datatypes::DataType};
 use futures::{
-    FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use tallyfold_host::{Reservation, aside};
 use tallyfold_model::{Code, Error, Result};
 use tallyfold_query::{Answer, CachedRows, EncodedRows, QueryRequest, Stats};
 use tallyfold_sql::{
-    Clock, LONG_TEXT_BYTES, OutputColumn, Planned, PlannedQuery, Statement, Subject, System,
-    batch_bytes, with_statement_time,
+    Clock, LONG_TEXT_BYTES, OutputColumn, Planned, Statement, Subject, SystemQuery, batch_bytes,
+    query_keyword, with_statement_time,
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Facts, Front, Writes, expiring::expiring, system, writes::RowsSoFar};
+use crate::{Facts, Front, Writes, activity::Listing, expiring::expiring, writes::RowsSoFar};
 
 /// Queries about the system that may run at once.
 pub(crate) const MOST_OF_SYSTEM: usize = 288;
@@ -60,6 +64,8 @@ pub(crate) fn in_pieces(
 pub struct Caller<'a> {
     /// By what means.
     pub protocol: &'static str,
+    /// The process id of its session, if it has one.
+    pub pid: Option<i32>,
     /// What `current_setting` gives. Only a query about the system calls this.
     pub settings: &'a (dyn Fn() -> Vec<(String, String)> + Sync),
 }
@@ -67,7 +73,7 @@ pub struct Caller<'a> {
 impl Caller<'_> {
     /// One that has no settings.
     pub fn plain(protocol: &'static str) -> Self {
-        Self { protocol, settings: &Vec::new }
+        Self { protocol, pid: None, settings: &Vec::new }
     }
 }
 
@@ -117,39 +123,65 @@ impl Front {
     async fn answer(
         &self,
         writes: Option<&mut Writes>,
-        request: QueryRequest,
+        mut request: QueryRequest,
         caller: Caller<'_>,
     ) -> Result<(Answer, Option<Facts>)> {
         let _charge = self.charge_text(&request)?;
-        let late = request.too_late();
-        let listed =
-            self.running.list(&request.sql, caller.protocol, self.host.wall_clock_micros());
+        let (deadline, late) = (request.deadline(), request.too_late());
+        let may_change = query_keyword(&request.sql).is_none();
+        let mut listing = self.activity.list(&mut request, &caller);
+        let (work, stop) = (listing.work().clone(), listing.stop().clone());
+        let answering = work.run(self.answer_listed(writes, request, caller, &mut listing).boxed());
+        let cut_short = || Err(if may_change { Error::in_doubt(stopped()) } else { stopped() });
+        let outcome = stop.run_until_cancelled(answering).await.unwrap_or_else(cut_short);
+        let (mut answer, facts) = outcome.inspect_err(|error| listing.end(Some(error)))?;
+
+        // Rows that the result cache keeps hold nothing else.
+        let is_whole = !answer.is_read || answer.cached.is_some();
+        if is_whole {
+            listing.end(None);
+        }
+        let mut rows = answer.rows;
+        let noting = move |task: &mut Context| {
+            let next = ready!(rows.poll_next_unpin(task));
+            if !matches!(next, Some(Ok(_))) {
+                listing.end(next.as_ref().and_then(|it| it.as_ref().err()));
+            }
+            Poll::Ready(next)
+        };
+        answer.rows = stream::poll_fn(noting).boxed();
+        if !is_whole {
+            let end = timeout_at(deadline, stop.cancelled_owned());
+            answer.rows =
+                expiring(answer.rows, end.map(|it| it.map_or(late, |()| stopped())), &self.host);
+        }
+        Ok((answer, facts))
+    }
+
+    async fn answer_listed(
+        &self,
+        writes: Option<&mut Writes>,
+        request: QueryRequest,
+        caller: Caller<'_>,
+        listing: &mut Listing,
+    ) -> Result<(Answer, Option<Facts>)> {
         let deadline = request.deadline();
-        let (mut answer, facts) = match before(deadline, self.subject(&request.sql)).await? {
+        match before(deadline, self.subject(&request.sql)).await? {
             Subject::Data { sql, facts: wanted } => {
+                // Queries about the system take no such place, so a token can always stop its own statements.
+                listing.hold(self.activity.place_of_token(&request).await?);
                 let request = QueryRequest { sql, ..request };
                 let answer = self.gateway.ask(request.clone()).await?;
                 let mut answer = self.finish(answer, writes, &request, deadline).await?;
                 let facts = Facts::of(&answer);
                 facts.fill_in(&mut answer, &wanted)?;
-                (answer, Some(facts))
+                Ok((answer, Some(facts)))
             }
-            Subject::System(named) => {
-                let answering = self.of_system(request, caller, named, deadline);
-                (before(deadline, answering).await?, None)
+            Subject::System(query) => {
+                let answering = self.of_system(request, caller, &query, deadline).boxed();
+                Ok((before(deadline, answering).await?, None))
             }
-        };
-        answer.rows = answer
-            .rows
-            .inspect(move |_| {
-                let _until_the_rows_are_dropped = &listed;
-            })
-            .boxed();
-        // Rows that the result cache keeps hold nothing else.
-        if answer.is_read && answer.cached.is_none() {
-            answer.rows = expiring(answer.rows, deadline, late, &self.host);
         }
-        Ok((answer, facts))
     }
 
     /// Long statements wait for a sandbox before they have a place, so this is what bounds their queue.
@@ -173,8 +205,8 @@ impl Front {
         let planning = async {
             let sql = match self.subject(&request.sql).await? {
                 Subject::Data { sql, .. } => sql,
-                Subject::System(named) => {
-                    return Ok(self.plan_system(&request, caller, named).await?.columns);
+                Subject::System(query) => {
+                    return Ok(self.plan_system(&request, caller, &query).await?.columns);
                 }
             };
             let catalog = request.catalog(self.catalog().await?)?;
@@ -227,14 +259,18 @@ impl Front {
         &self,
         request: QueryRequest,
         caller: Caller<'_>,
-        named: BTreeSet<String>,
+        asked: &SystemQuery,
         deadline: Instant,
     ) -> Result<Answer> {
         let full = || Error::new(Code::Overloaded, "too many queries about the system at once");
         let portion = self.system_permits.portion(request.rationed_token(), SHARE_OF_SYSTEM);
         let permit = portion.try_enter(1).ok_or_else(full)?;
-        let query = self.plan_system(&request, caller, named).await?;
-        let rows = query.finish(Vec::new()).await?;
+        let query = self.plan_system(&request, caller, asked).await?;
+        let mut rows = query.finish(Vec::new()).await?;
+        if !asked.signals.is_empty() {
+            let outcomes = self.send_signals(&request, &asked.signals, rows).await?;
+            rows = stream::iter(outcomes.map(Ok)).boxed();
+        }
         let rows = stream::try_unfold((rows, permit), move |(mut rows, permit)| async move {
             Ok(before(deadline, rows.try_next()).await?.map(|batch| (batch, (rows, permit))))
         });
@@ -258,44 +294,13 @@ impl Front {
             is_read: true,
         })
     }
+}
 
-    /// Waits only for what the query names, so that `system.nodes` answers when the ledger cannot.
-    async fn plan_system(
-        &self,
-        request: &QueryRequest,
-        caller: Caller<'_>,
-        named: BTreeSet<String>,
-    ) -> Result<PlannedQuery> {
-        let may_see_cluster = request.rights.require_reading_everything();
-        if named.iter().any(|name| name.starts_with("system.")) {
-            may_see_cluster.clone()?;
-        }
-        let catalog = match named.iter().all(|name| name.starts_with("system.")) {
-            true => request.rights.visible(self.ledger.catalog()),
-            false => request.catalog(self.catalog().await?)?,
-        };
-        let needs_survey = named.contains("system.nodes") || named.contains("system.partitions");
-        let status = if needs_survey { Some(self.controller.status().await) } else { None };
-        let now_micros = self.host.wall_clock_micros();
-        let running = may_see_cluster.map(|()| self.running.all()).unwrap_or_default();
-        let erasures = match named.contains("system.erasures") {
-            true => self.ledger.newest().and_then(|_| self.controller.erasures().map(Ok)).await?,
-            false => Vec::new(),
-        };
-        let table_bytes = match named.contains(System::SIZES) {
-            true => self.controller.table_bytes(&catalog).await?,
-            false => Default::default(),
-        };
-        let tables = move || system::tables(status.as_ref(), &erasures, &running, now_micros);
-        let system = System {
-            tables: self.host.compute(tables).await?,
-            settings: (caller.settings)(),
-            rights: request.rights.listed(),
-            table_bytes,
-        };
-        let clock = Clock::new(request.now_micros(now_micros), request.zone);
-        self.sandboxed.plan_system(&request.sql, &catalog, &system, clock).await
-    }
+fn stopped() -> Error {
+    Error::new(
+        Code::Cancelled,
+        "the statement was stopped by pg_cancel_backend or pg_terminate_backend",
+    )
 }
 
 #[cfg(test)]

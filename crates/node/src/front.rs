@@ -8,10 +8,11 @@ use tallyfold_host::{Budget, Host, Queue};
 use tallyfold_ingest::{Fetcher, Intake, Original, PlacementController, Receipt};
 use tallyfold_ledger::{Advance, IdentitySet, Ledger, Locker, Offsets};
 use tallyfold_model::{BatchId, Catalog, NodeId, Result, Snapshot, Table};
+use tallyfold_net::Net;
 use tallyfold_query::Gateway;
 use tallyfold_sql::Sandboxed;
 
-use crate::system::Running;
+use crate::Activity;
 
 /// A gateway's services. They wait for as long as the ledger is out of reach, so callers set timeouts.
 #[derive(Clone)]
@@ -26,16 +27,23 @@ pub struct Front {
     pub gateway: Gateway,
     /// Reports the cluster's health.
     pub controller: PlacementController,
+    /// Lists its sessions and statements.
+    pub activity: Activity,
     pub(crate) ledger: Ledger,
     pub(crate) locker: Locker,
     pub(crate) host: Host,
     pub(crate) sandboxed: Arc<Sandboxed>,
-    pub(crate) running: Running,
+    pub(crate) net: Net,
     pub(crate) long_texts: Budget,
     pub(crate) system_permits: Queue,
 }
 
 impl Front {
+    /// Its node's pool.
+    pub fn memory(&self) -> &Budget {
+        self.host.memory()
+    }
+
     /// The tables and views, with every change that was acknowledged before the call.
     pub async fn catalog(&self) -> Result<Arc<Catalog>> {
         self.ledger.newest().await?;

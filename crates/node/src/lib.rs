@@ -11,6 +11,7 @@
 //! This crate must not know about HTTP, sockets or processes, so that a simulation can run the very
 //! node that production does.
 
+mod activity;
 mod ask;
 mod bearer;
 mod cadence;
@@ -28,7 +29,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use tallyfold_backup::{Backups, PartWorker};
-use tallyfold_host::{Budget, Host, Queue, Share};
+use tallyfold_host::{Host, Queue, Share};
 use tallyfold_ingest::{
     Dictionaries, Fetcher, Intake, PlacementController, PredicateCompiler, ProbeKeyErasure, Relay,
     Replica,
@@ -43,6 +44,7 @@ use tallyfold_sql::Planner;
 use tallyfold_store::{Store, StoreConfig};
 use tokio::{sync::SetOnce, task::unconstrained};
 
+pub use activity::{Activity, ListedSession};
 pub use ask::{Caller, encoded};
 pub use bearer::Bearer;
 pub use cadence::Cadence;
@@ -112,6 +114,7 @@ pub struct Node {
     front: Option<Front>,
     /// The store, once it has been opened, and the follower that feeds it.
     worker: Option<(Arc<SetOnce<Result<Store>>>, Follower)>,
+    replica: Arc<SetOnce<Arc<Replica>>>,
     intake: Option<Intake>,
     tokens: Option<Tokens>,
 }
@@ -135,19 +138,19 @@ impl Node {
             quarantine,
             store_may_open,
         } = config;
-        ingest.ledger_tick = ledger_config.tick;
         ingest.has_quarantined = !quarantine.is_empty();
         ledger_config.has_quarantined = ingest.has_quarantined;
         let disk = host.clone();
         ledger_config.has_rows |= host.io(move || tallyfold_store::has_shards(&disk)).await?;
         let me = ledger_config.me.clone();
-        let (planner, memory) = (Arc::new(planner), Memory::new(&query));
+        let (planner, memory) = (Arc::new(planner), Memory::within(host.memory(), &query));
         let mut node = Self {
             me: me.clone(),
             host: host.clone(),
             ledger: Arc::default(),
             front: None,
             worker: None,
+            replica: Arc::default(),
             intake: None,
             tokens: None,
         };
@@ -168,6 +171,8 @@ impl Node {
                 PlacementController::start(&ingest, host.clone(), net.clone(), ledger.clone());
             node.front = me.roles.gateway.then(|| {
                 let (net, planner, query) = (net.clone(), planner.clone(), query.clone());
+                let activity = Activity::new(me.id, host.clone());
+                activity.serve(&net);
                 Front {
                     backups: Backups::new(net.clone(), ledger.clone()),
                     fetcher: Fetcher::new(
@@ -185,7 +190,7 @@ impl Node {
                     ),
                     gateway: Gateway::start(
                         host.clone(),
-                        net,
+                        net.clone(),
                         ledger.clone(),
                         planner.clone(),
                         query,
@@ -196,8 +201,9 @@ impl Node {
                     locker: tallyfold_ledger::Locker::start(ledger.clone()),
                     host: host.clone(),
                     sandboxed: planner.sandboxed().clone(),
-                    running: Default::default(),
-                    long_texts: Budget::new(long_texts_bytes),
+                    activity,
+                    net,
+                    long_texts: host.budget(long_texts_bytes),
                     system_permits: Queue::new(ask::MOST_OF_SYSTEM),
                 }
             });
@@ -212,7 +218,7 @@ impl Node {
                 });
             }
             node.intake = node.front.as_ref().map(|front| front.intake.clone());
-            node.tokens = Some(Tokens::in_ledger(&net, ledger.clone()));
+            node.tokens = Some(Tokens::in_ledger(&net, host.clone(), ledger.clone()));
             let _ = node.ledger.set(ledger);
         }
         if let Some(dictionaries) = dictionaries {
@@ -230,6 +236,7 @@ impl Node {
             }
             if !me.roles.gateway {
                 let relay = Relay::new(net.clone(), follower.clone());
+                host.spawn(relay.clone().keep_avoiding_slow_gateways());
                 node.tokens.get_or_insert_with(|| Tokens::by_relay(relay.clone()));
                 node.intake = Some(Intake::on_worker(
                     &ingest,
@@ -241,6 +248,7 @@ impl Node {
             }
             let opened = Arc::new(SetOnce::new());
             node.worker = Some((opened.clone(), follower.clone()));
+            let slot = node.replica.clone();
             let open = async move {
                 let mut former_stores = Vec::new();
                 for disk in quarantine {
@@ -254,7 +262,7 @@ impl Node {
                     follower.clone(),
                     compiler.clone(),
                 );
-                Replica::start(
+                let replica = Replica::start(
                     &ingest,
                     host.clone(),
                     net.clone(),
@@ -263,6 +271,7 @@ impl Node {
                     dictionaries.clone(),
                     compiler,
                 );
+                let _ = slot.set(replica);
                 Worker::start(host, net, store.clone(), follower.clone(), planner, query, memory);
                 Ok(store)
             };
@@ -337,6 +346,16 @@ impl Node {
             changed.await;
         }
         Ok(())
+    }
+
+    /// Leaves on the disk what lets the next start be quick. The process should then end.
+    pub async fn note_clean_stop(&self) {
+        if let Some(front) = &self.front {
+            front.activity.save_log().await;
+        }
+        if let Some(replica) = self.replica.get() {
+            replica.note_clean_stop().await;
+        }
     }
 
     /// Returns only if the node cannot go on, and says why.

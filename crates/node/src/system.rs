@@ -1,140 +1,292 @@
-//! The tables of the schema `system`, and the list of running queries behind one of them.
+//! Queries about the system: the rows of the schema `system`, and the functions that stop statements.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
-    array::RecordBatch,
-    datatypes::{DataType, Field, Schema, TimeUnit},
+    array::{AsArray, BooleanArray, RecordBatch},
+    compute::concat_batches,
+    datatypes::{DataType, Field, Int32Type, Int64Type, Schema, TimeUnit},
+    error::ArrowError,
     json::ReaderBuilder,
 };
-use parking_lot::Mutex;
+use futures::{
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use tallyfold_ingest::{ClusterStatus, ErasureStatus};
-use tallyfold_model::{Code, Error, Result};
+use tallyfold_model::{Catalog, Code, Error, Result, Table};
+use tallyfold_query::{OnUnreachable, QueryRequest};
+use tallyfold_sql::{Clock, PlannedQuery, Signal, System, SystemQuery, batch_bytes, quoted_name};
 
-/// Of a running query's text.
-const MOST_TEXT_BYTES: usize = 1024;
+use crate::{
+    Caller, Front,
+    activity::{Report, Viewer},
+};
 
-/// The statements that this gateway is running.
-#[derive(Clone, Default)]
-pub struct Running(Arc<Mutex<(u64, BTreeMap<u64, Query>)>>);
+const ACTIVITY: &str = "pg_catalog.pg_stat_activity";
+/// The rows of a query with signals are all held at once.
+const MOST_SIGNALLING_BYTES: usize = 4 << 20;
+/// So many tables are counted at once for `system.tables`.
+const COUNTS_AT_ONCE: usize = 4;
 
-#[derive(Clone)]
-pub struct Query {
-    id: u64,
-    protocol: &'static str,
-    started_micros: i64,
-    sql: Arc<str>,
+/// The rows of the tables that a query names. The others have only their columns.
+#[derive(Default)]
+struct Known {
+    status: Option<ClusterStatus>,
+    erasures: Vec<ErasureStatus>,
+    activity: Report,
+    tables: Vec<Value>,
 }
 
-/// Takes its query off the list when it is dropped.
-pub struct Listing(Running, u64);
-
-impl Running {
-    pub fn list(&self, sql: &str, protocol: &'static str, started_micros: i64) -> Listing {
-        let sql = sql[..sql.floor_char_boundary(MOST_TEXT_BYTES)].into();
-        let (last_id, queries) = &mut *self.0.lock();
-        *last_id += 1;
-        queries.insert(*last_id, Query { id: *last_id, protocol, started_micros, sql });
-        Listing(self.clone(), *last_id)
+impl Front {
+    /// Waits only for what the query names, so that `system.nodes` answers when the ledger cannot.
+    pub(crate) async fn plan_system(
+        &self,
+        request: &QueryRequest,
+        caller: Caller<'_>,
+        SystemQuery { sql, named, signals }: &SystemQuery,
+    ) -> Result<PlannedQuery> {
+        let names = |table: &str| named.contains(table);
+        if named.iter().any(|name| name.starts_with("system.")) {
+            request.rights.require_reading_everything()?;
+        }
+        let needs_no_ledger = |name: &String| {
+            name == ACTIVITY || name.starts_with("system.") && name != "system.tables"
+        };
+        let catalog = match named.iter().all(needs_no_ledger) {
+            true => request.rights.visible(self.ledger.catalog()),
+            false => request.catalog(self.catalog().await?)?,
+        };
+        let mut known = Known::default();
+        if names("system.nodes") || names("system.partitions") {
+            known.status = Some(self.controller.status().await);
+        }
+        if names("system.erasures") {
+            let erasures = self.ledger.newest().and_then(|_| self.controller.erasures().map(Ok));
+            known.erasures = erasures.await?;
+        }
+        let with_log = names("system.query_log");
+        if with_log || ["system.queries", "system.sessions", ACTIVITY].into_iter().any(names) {
+            let viewer = Viewer::of(&request.rights);
+            known.activity = Report::gather(&self.net, &self.ledger, viewer, with_log).await;
+        }
+        if names("system.tables") {
+            known.tables = self.describe_tables(request).await?;
+        }
+        let table_bytes = match names(System::SIZES) {
+            true => self.controller.table_bytes(&catalog).await?,
+            false => Default::default(),
+        };
+        let system = System {
+            tables: self.host.compute(move || known.tables()).await?,
+            settings: (caller.settings)(),
+            rights: request.rights.listed(),
+            table_bytes,
+        };
+        let clock = Clock::new(request.now_micros(self.host.wall_clock_micros()), request.zone);
+        let mut query = self.sandboxed.plan_system(sql, &catalog, &system, clock).await?;
+        for signal in signals {
+            let column = &mut query.columns[signal.column];
+            (column.data_type, column.sql_type) = (DataType::Boolean, DataType::Boolean);
+        }
+        Ok(query)
     }
 
-    pub fn all(&self) -> Vec<Query> {
-        self.0.lock().1.values().cloned().collect()
+    /// Sends each signal to the process ids in its column, and puts in their place whether they were found.
+    pub(crate) async fn send_signals(
+        &self,
+        request: &QueryRequest,
+        signals: &[Signal],
+        mut rows: BoxStream<'static, Result<RecordBatch>>,
+    ) -> Result<Option<RecordBatch>> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while let Some(batch) = rows.try_next().await? {
+            bytes += batch_bytes(&batch);
+            if bytes > MOST_SIGNALLING_BYTES {
+                return Err(Error::new(
+                    Code::TooLarge,
+                    "too many rows for a query that stops statements",
+                ));
+            }
+            batches.push(batch);
+        }
+        let Some(schema) = batches.first().map(RecordBatch::schema) else { return Ok(None) };
+        let mut columns = concat_batches(&schema, &batches).map_err(bug)?.columns().to_vec();
+        let mut fields = schema.fields().to_vec();
+        for &Signal { column, terminates } in signals {
+            let pids =
+                columns[column].as_primitive_opt::<Int32Type>().ok_or_else(Error::met_a_bug)?;
+            let (viewer, wanted) =
+                (Viewer::of(&request.rights), BTreeSet::from_iter(pids.iter().flatten()));
+            let found = viewer.signal(&self.net, &self.ledger, wanted, terminates).await;
+            let were_found = pids.iter().map(|pid| pid.map(|pid| found.contains(&pid)));
+            columns[column] = Arc::new(BooleanArray::from_iter(were_found));
+            fields[column] = Field::new(fields[column].name(), DataType::Boolean, true).into();
+        }
+        RecordBatch::try_new(Schema::new(fields).into(), columns).map(Some).map_err(bug)
+    }
+
+    /// The committed tables. What is out of reach is NULL, so that the rest can still be seen.
+    async fn describe_tables(&self, request: &QueryRequest) -> Result<Vec<Value>> {
+        let catalog = self.ledger.catalog();
+        let bytes = self.controller.table_bytes(&catalog).await.unwrap_or_default();
+        let mut described = Vec::new();
+        for table in catalog.visible_tables() {
+            described.push(self.describe(table, &catalog, bytes.get(&table.id).copied(), request));
+        }
+        stream::iter(described).buffered(COUNTS_AT_ONCE).try_collect().await
+    }
+
+    async fn describe(
+        &self,
+        table: &Table,
+        catalog: &Catalog,
+        bytes: Option<u64>,
+        request: &QueryRequest,
+    ) -> Result<Value> {
+        let (spec, shards) = (&table.spec, self.ledger.shards(table.id, self.ledger.applied())?);
+        // The ledger knows how many rows were saved, but not how many were deleted or superseded since.
+        let rows =
+            match spec.primary_key.is_some() || self.ledger.removals(table.id).state().is_some() {
+                true => self.count(&spec.name, request).await,
+                false => Some(shards.iter().map(|shard| shard.rows as i64).sum()),
+            };
+        let name_at = |position: Option<usize>| position.map(|at| &spec.columns[at].name);
+        Ok(json!({
+            "name": spec.name,
+            "rows": rows,
+            "bytes": bytes,
+            "partitions": shards.iter().filter(|shard| shard.batches > 0).count(),
+            "time_column": name_at(spec.time_column),
+            "cluster_by": name_at(spec.cluster_by),
+            "retention_s": spec.retention.map(|retention| retention.as_secs()),
+            "views": Vec::from_iter(catalog.views_of(table.id).map(|view| &view.name)),
+        }))
+    }
+
+    async fn count(&self, table: &str, request: &QueryRequest) -> Option<i64> {
+        let counting = QueryRequest {
+            on_unreachable: OnUnreachable::Refuse,
+            timeout: request.timeout / 2,
+            rights: request.rights.clone(),
+            token: request.token,
+            runs: request.runs.clone(),
+            ..QueryRequest::new(format!("SELECT count(*) FROM {}", quoted_name(table)))
+        };
+        let rows = self.gateway.ask(counting).boxed().await.ok()?.rows.try_next().await.ok()??;
+        rows.column(0).as_primitive_opt::<Int64Type>()?.values().first().copied()
     }
 }
 
-impl Drop for Listing {
-    fn drop(&mut self) {
-        self.0.0.lock().1.remove(&self.1);
+impl Known {
+    fn tables(self) -> Result<Vec<(String, RecordBatch)>> {
+        use DataType::{Boolean, Float64, Int32, Int64, Utf8};
+        const TIME: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+        let texts = || DataType::new_list(Utf8, true);
+        let Self { status, erasures, activity, tables } = self;
+        let leader = status.as_ref().and_then(|status| status.ledger_leader.as_ref());
+        let nodes = status.iter().flat_map(|status| &status.nodes).map(|node| {
+            let mut row = json!(node);
+            row["leader"] = (Some(&node.id) == leader).into();
+            row
+        });
+        let partitions = status.iter().flat_map(|status| &status.partitions);
+        let flags = "leader voter alive caught_up disk_failing retiring";
+        [
+            table(
+                "erasures",
+                erasures,
+                [
+                    ("table_name", Utf8),
+                    ("last_removal erasing_through erased_through", Int64),
+                    ("done", Boolean),
+                    ("waiting_for", texts()),
+                ],
+            ),
+            table("nodes", nodes, [("id site peer", Utf8), ("roles", texts()), (flags, Boolean)]),
+            table(
+                "partitions",
+                partitions,
+                [
+                    ("id", Int64),
+                    ("replicas leaving", texts()),
+                    ("rows", Int64),
+                    ("under_replicated", Boolean),
+                ],
+            ),
+            table(
+                "queries",
+                activity.queries,
+                [
+                    ("id", Int64),
+                    ("protocol", Utf8),
+                    ("started", TIME),
+                    ("elapsed_ms", Float64),
+                    ("sql", Utf8),
+                    ("pid", Int32),
+                    ("gateway token query_id state", Utf8),
+                    ("cpu_ms", Float64),
+                    ("bytes_moved", Int64),
+                ],
+            ),
+            table(
+                "query_log",
+                activity.log,
+                [
+                    ("started", TIME),
+                    ("gateway token protocol query_id outcome", Utf8),
+                    ("calls", Int64),
+                    ("elapsed_ms longest_ms cpu_ms", Float64),
+                    ("bytes_moved rows_scanned", Int64),
+                    ("sql", Utf8),
+                ],
+            ),
+            table(
+                "sessions",
+                activity.sessions,
+                [
+                    ("pid", Int32),
+                    ("gateway token protocol user_name application_name", Utf8),
+                    ("started", TIME),
+                ],
+            ),
+            table(
+                "tables",
+                tables,
+                [
+                    ("name", Utf8),
+                    ("rows bytes partitions", Int64),
+                    ("time_column cluster_by", Utf8),
+                    ("retention_s", Int64),
+                    ("views", texts()),
+                ],
+            ),
+        ]
+        .into_iter()
+        .collect()
     }
 }
 
-/// Without a status, the nodes and partitions have columns but no rows.
-pub fn tables(
-    status: Option<&ClusterStatus>,
-    erasures: &[ErasureStatus],
-    running: &[Query],
-    now_micros: i64,
-) -> Result<Vec<(String, RecordBatch)>> {
-    use DataType::{Boolean, Float64, Int64, Timestamp, Utf8};
-    let texts = || DataType::new_list(Utf8, true);
-    let leader = status.and_then(|status| status.ledger_leader.as_ref());
-    let nodes = status.iter().flat_map(|status| &status.nodes).map(|node| {
-        let mut row = json!(node);
-        row["leader"] = (Some(&node.id) == leader).into();
-        row
-    });
-    let nodes = table(
-        nodes,
-        [
-            ("id", Utf8),
-            ("site", Utf8),
-            ("peer", Utf8),
-            ("roles", texts()),
-            ("leader", Boolean),
-            ("voter", Boolean),
-            ("alive", Boolean),
-            ("caught_up", Boolean),
-            ("disk_failing", Boolean),
-            ("retiring", Boolean),
-        ],
-    );
-    let partitions = table(
-        status.iter().flat_map(|status| &status.partitions),
-        [
-            ("id", Int64),
-            ("replicas", texts()),
-            ("leaving", texts()),
-            ("rows", Int64),
-            ("under_replicated", Boolean),
-        ],
-    );
-    let erasures = table(
-        erasures.iter(),
-        [
-            ("table_name", Utf8),
-            ("last_removal", Int64),
-            ("erasing_through", Int64),
-            ("erased_through", Int64),
-            ("done", Boolean),
-            ("waiting_for", texts()),
-        ],
-    );
-    let queries = running.iter().map(|Query { id, protocol, started_micros, sql }| {
-        let elapsed_ms = (now_micros - started_micros) as f64 / 1000.0;
-        json!({"id": id, "protocol": protocol, "started": started_micros, "elapsed_ms": elapsed_ms, "sql": sql})
-    });
-    let started = Timestamp(TimeUnit::Microsecond, None);
-    let queries = table(
-        queries,
-        [
-            ("id", Int64),
-            ("protocol", Utf8),
-            ("started", started),
-            ("elapsed_ms", Float64),
-            ("sql", Utf8),
-        ],
-    );
-    Ok(vec![
-        ("erasures".into(), erasures?),
-        ("nodes".into(), nodes?),
-        ("partitions".into(), partitions?),
-        ("queries".into(), queries?),
-    ])
-}
-
+/// Each of the `columns` is some names of one type.
 fn table<const N: usize>(
-    rows: impl Iterator<Item = impl Serialize>,
+    name: &str,
+    rows: impl IntoIterator<Item = impl Serialize>,
     columns: [(&str, DataType); N],
-) -> Result<RecordBatch> {
-    let fields = columns.map(|(name, data_type)| Field::new(name, data_type, true));
-    let schema = Arc::new(Schema::new(fields.to_vec()));
-    let decoded = ReaderBuilder::new(schema.clone()).build_decoder().and_then(|mut decoder| {
-        decoder.serialize(&rows.collect::<Vec<_>>())?;
+) -> Result<(String, RecordBatch)> {
+    let fields = columns.iter().flat_map(|(names, data_type)| {
+        names.split(' ').map(|name| Field::new(name, data_type.clone(), true))
+    });
+    let (schema, rows) = (Arc::new(Schema::new(Vec::from_iter(fields))), Vec::from_iter(rows));
+    let builder = ReaderBuilder::new(schema.clone()).with_batch_size(rows.len().max(1));
+    let decoded = builder.build_decoder().and_then(|mut decoder| {
+        decoder.serialize(&rows)?;
         decoder.flush()
     });
-    let decoded = decoded.map_err(|error| Error::new(Code::Internal, error.to_string()))?;
-    Ok(decoded.unwrap_or_else(|| RecordBatch::new_empty(schema)))
+    Ok((name.into(), decoded.map_err(bug)?.unwrap_or_else(|| RecordBatch::new_empty(schema))))
+}
+
+fn bug(error: ArrowError) -> Error {
+    Error::new(Code::Internal, error.to_string())
 }

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tallyfold_host::Host;
 use tallyfold_ingest::Relay;
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Result, Rights, TokenHash};
@@ -32,6 +33,7 @@ impl Request for CheckToken {
 #[derive(Clone)]
 pub(crate) enum Tokens {
     InLedger {
+        host: Host,
         ledger: Ledger,
         /// The replica has every change that was made before then.
         current_at: Arc<Mutex<Option<Instant>>>,
@@ -45,8 +47,8 @@ pub(crate) enum Tokens {
 
 impl Tokens {
     /// Looks tokens up in a replica of the ledger, for this node and for workers.
-    pub fn in_ledger(net: &Net, ledger: Ledger) -> Self {
-        let tokens = Self::InLedger { ledger, current_at: Arc::default() };
+    pub fn in_ledger(net: &Net, host: Host, ledger: Ledger) -> Self {
+        let tokens = Self::InLedger { host, ledger, current_at: Arc::default() };
         net.serve_with(tokens.clone(), |tokens, _, CheckToken(hash)| async move {
             tokens.check(hash).await
         });
@@ -60,16 +62,24 @@ impl Tokens {
     pub async fn check(&self, hash: TokenHash) -> Result<Verdict> {
         let asked = Instant::now();
         match self {
-            Self::InLedger { ledger, current_at } => {
+            Self::InLedger { host, ledger, current_at } => {
                 let mut since = *current_at.lock();
                 if since.is_none_or(|since| asked > since + TOKEN_LEASE) {
-                    ledger.newest().await?;
+                    tokio::select! {
+                        biased;
+                        newest = ledger.newest() => newest?,
+                        why = ledger.isolated() => return Err(why),
+                    };
                     since = Some(asked);
                     let mut current_at = current_at.lock();
                     *current_at = current_at.max(since);
                 }
                 let left = TOKEN_LEASE.saturating_sub(since.unwrap_or(asked).elapsed());
-                Ok(ledger.tokens().get(&hash).map(|token| (token.rights.clone(), left)))
+                let rights = ledger
+                    .tokens()
+                    .get(&hash)
+                    .and_then(|it| it.rights_at(host.wall_clock_micros()));
+                Ok(rights.map(|rights| (rights, left)))
             }
             Self::ByRelay { relay, vouched } => {
                 let known = vouched.lock().get(&hash).cloned();

@@ -56,7 +56,7 @@ class Psql(unittest.TestCase):
             FROM information_schema.tables
             WHERE quote_ident(table_schema) NOT IN ('information_schema', 'pg_catalog')
             ORDER BY CASE WHEN {on_path} THEN 0 ELSE 1 END, 1""")
-        self.assertEqual((tables[0], tables[-1]), ("district_hours", "system.queries"))
+        self.assertEqual((tables[0], tables[-1]), ("district_hours", "system.tables"))
         for name in "'readings'", "'public.readings'":
             columns = self.lines(f"""SELECT quote_ident(column_name) AS "column", data_type AS "type"
                 FROM information_schema.columns WHERE CASE WHEN array_length(parse_ident({name}),1) = 2

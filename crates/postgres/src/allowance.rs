@@ -32,8 +32,8 @@ pub struct Allowance {
 }
 
 impl SessionPool {
-    pub fn new(bytes: usize) -> Self {
-        Self { whole: Budget::new(bytes), without_rows: Budget::new(bytes / 2) }
+    pub fn new(memory: &Budget, bytes: usize) -> Self {
+        Self { whole: memory.for_use(bytes), without_rows: Budget::new(bytes / 2) }
     }
 
     /// For a new session. `token` is `None` for an admin's.
@@ -98,7 +98,7 @@ mod tests {
 
     #[test]
     fn statements_and_messages_leave_space_for_the_rows_of_a_copy() {
-        let session_pool = SessionPool::new(8 << 20);
+        let session_pool = SessionPool::new(&Budget::new(usize::MAX), 8 << 20);
         let mut sessions = [(); 16].map(|()| session_pool.allowance(None));
         assert!(sessions[1..].iter_mut().any(|session| session.keep(1 << 20).is_err()));
         assert!(sessions[0].work_on_rows(2 << 20).is_ok());
@@ -106,7 +106,7 @@ mod tests {
 
     #[test]
     fn one_token_leaves_space_for_the_statements_and_rows_of_others() {
-        let session_pool = SessionPool::new(64 << 20);
+        let session_pool = SessionPool::new(&Budget::new(usize::MAX), 64 << 20);
         let mut greedy = Vec::new();
         for hold in [Allowance::keep, Allowance::work_on_rows] {
             let one_more = || {
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn a_text_without_space_costs_its_statement_and_holds_nothing() {
-        let session_pool = SessionPool::new(8 << 20);
+        let session_pool = SessionPool::new(&Budget::new(usize::MAX), 8 << 20);
         let [mut first, mut second] = [(); 2].map(|()| session_pool.allowance(Some(1)));
         let text = "x".repeat(1 << 20);
         first.work_on_text(&text).unwrap();

@@ -48,8 +48,11 @@ impl Connection {
         Self { link, reported_zone: session.settings.zone(), session }
     }
 
-    pub async fn run(mut self, closing: &CancellationToken) {
-        let why = match self.converse(closing).await {
+    pub async fn run(mut self, closing: &CancellationToken, terminate: &CancellationToken) {
+        let terminated =
+            || Report::error("57P01", "terminating connection due to administrator command");
+        let ending = terminate.run_until_cancelled(self.converse(closing)).await;
+        let why = match ending.unwrap_or_else(|| Err(terminated())) {
             Ok(Ending::Terminated) => None,
             Ok(Ending::Revoked(why)) => {
                 // It lets go of all that it holds, and tells its client when that next listens.

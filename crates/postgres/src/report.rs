@@ -130,7 +130,7 @@ impl From<Error> for Report {
             Code::InDoubt => "08007",
             Code::Overloaded => "53000",
             Code::Unavailable => "58000",
-            Code::Timeout => "57014",
+            Code::Timeout | Code::Cancelled => "57014",
             Code::Disk => "58030",
             Code::Corrupt => "XX001",
             Code::Internal => {

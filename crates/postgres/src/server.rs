@@ -9,9 +9,9 @@ use pgwire::messages::{
     response::{GssEncResponse, SslResponse},
     startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
 };
-use tallyfold_model::Right;
+use tallyfold_model::{Right, Rights};
 use tallyfold_net::{Lobby, Visitor};
-use tallyfold_node::Bearer;
+use tallyfold_node::{Bearer, ListedSession};
 use tokio::{
     net::{TcpListener, TcpStream},
     time::timeout,
@@ -60,7 +60,7 @@ pub fn serve(
 
 async fn accept_clients(listener: TcpListener, door: Door, closing: CancellationToken) {
     let most_strangers = door.budget_bytes.div_ceil(BUDGET_FOR_A_STRANGER_BYTES);
-    let memory = SessionPool::new(door.budget_bytes);
+    let memory = SessionPool::new(door.front.memory(), door.budget_bytes);
     let server =
         Arc::new(Server { door: Arc::new(door), closing, memory, sessions: Mutex::default() });
     let lobby =
@@ -84,6 +84,7 @@ struct Registration<'a> {
     server: &'a Server,
     key: Key,
     cancel: Cancel,
+    listed: ListedSession,
 }
 
 impl Drop for Registration<'_> {
@@ -98,10 +99,12 @@ impl Server {
         let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE);
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive).ok();
         let opening = timeout(LOGIN, Box::pin(self.open(Link::new(stream), &visitor)));
-        let Some(Ok(Some((link, session, _registration)))) = visitor.stay(opening).await else {
+        let Some(Ok(Some((link, session, registration)))) = visitor.stay(opening).await else {
             return;
         };
-        visitor.stay(Connection::new(link, session).run(&self.closing)).await;
+        visitor
+            .stay(Connection::new(link, session).run(&self.closing, &registration.listed.terminate))
+            .await;
     }
 
     async fn open(
@@ -166,8 +169,10 @@ impl Server {
             link.flush().await?;
             token = Some(link.password().await?);
         }
-        let is_admin = (self.door.rights)(token.clone()).await?.require(Right::Admin).is_ok();
-        let registration = self.registration();
+        let rights = (self.door.rights)(token.clone()).await?;
+        let is_admin = rights.require(Right::Admin).is_ok();
+        let names = ["user", "application_name"].map(|name| parameters.get(name));
+        let registration = self.registration((&rights, token.is_some()), names);
         let (pid, secret) = registration.key;
         let settings = Settings::new(parameters, pid)?;
         let mut cancel = registration.cancel.clone();
@@ -186,15 +191,20 @@ impl Server {
         link.send(Backend::BackendKeyData(BackendKeyData::new(pid, SecretKey::I32(secret))))
             .await?;
         link.allowance = self.memory.allowance(cancel.bearer.digest().filter(|_| !is_admin));
-        Ok((Session::new(self.door.clone(), token, settings, cancel), registration))
+        Ok((Session::new(self.door.clone(), pid, token, settings, cancel), registration))
     }
 
-    fn registration(&self) -> Registration<'_> {
-        let key = (rand::random_range(1..i32::MAX), rand::random());
-        Registration {
-            server: self,
-            key,
-            cancel: self.sessions.lock().entry(key).or_default().clone(),
-        }
+    fn registration(
+        &self,
+        token: (&Rights, bool),
+        names: [Option<&String>; 2],
+    ) -> Registration<'_> {
+        let cancel = Cancel::default();
+        let canceller = cancel.clone();
+        let listed =
+            self.door.front.activity.open_session(token, names, move || canceller.request());
+        let key = (listed.pid, rand::random());
+        self.sessions.lock().insert(key, cancel.clone());
+        Registration { server: self, key, cancel, listed }
     }
 }

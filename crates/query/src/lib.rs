@@ -43,7 +43,7 @@ mod worker;
 
 pub use gateway::{
     Answer, BegunRead, CachedRows, EncodedRows, Gateway, Missing, OnUnreachable, Overlay, OwnRows,
-    QueryRequest, Stats, authorize_step, check_renames,
+    QueryRequest, Stats, authorize_step, check_renames, shape_of,
 };
 pub use log::QueryId;
 pub use memory::Memory;

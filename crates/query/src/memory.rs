@@ -1,7 +1,7 @@
 //! One budget for the groups of all the queries on a node.
 //!
-//! Half is a pool for queries that are answered in memory. One that finds the pool empty fails
-//! with `TooLarge`, which its gateway takes as the sign to shuffle. The other half is for shuffles,
+//! Half is a pool for queries that are answered in memory, which may borrow as much again from the node. One
+//! that finds the pool empty fails with `TooLarge`, which its gateway takes as the sign to shuffle. The other half is for shuffles,
 //! whose steps are all of a known size, and so simply take turns.
 //!
 //! A large row on its way to a client can be neither spilled nor cut, so it waits for its permit too.
@@ -42,15 +42,21 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// All of the budget is free.
+    /// For tests: with nothing to borrow.
+    #[cfg(test)]
     pub fn new(config: &QueryConfig) -> Arc<Self> {
+        Self::within(&Budget::new(0), config)
+    }
+
+    /// All of the budget is free.
+    pub fn within(node: &Budget, config: &QueryConfig) -> Arc<Self> {
         let whole_bytes = config.groups_budget_bytes;
         let pool_bytes = whole_bytes / 2;
         let plenty =
             (pool_bytes / config.slice_bytes / SLICES_IN_SMALLEST_BUDGET).clamp(1, MOST_PLENTY);
         let [receiving, spilling, serving, merging] =
             [1, 2, 2 * plenty, 4 * plenty].map(Queue::new);
-        let pool = Budget::new(pool_bytes);
+        let pool = node.child(pool_bytes, whole_bytes);
         let sides_bytes = config.joins.budget_bytes as usize;
         Arc::new(Self {
             sides: SidePool {
@@ -123,7 +129,13 @@ pub struct Grant {
 impl Grant {
     /// Notes how much its holder now uses, and fails if that is more than the pool has left.
     pub fn resize(&self, bytes: usize) -> Result<()> {
-        self.resize_within(bytes, self.memory.pool.total_bytes())
+        self.held.lock().set(bytes);
+        let full = || {
+            Error::new(Code::TooLarge, "this query and those beside it need more than one node has")
+        };
+        (bytes <= ALWAYS_GRANTED_BYTES || !self.memory.pool.is_overdrawn())
+            .then_some(())
+            .ok_or_else(full)
     }
 
     /// The same for the rows of a plain `LIMIT`, which may borrow the other half. They are copied many
@@ -144,10 +156,10 @@ impl Grant {
     }
 
     /// The same for a holder that can spill or do with less, and may stay for as long as a slow
-    /// client likes. It says whether the pool is at most half full, which leaves the rest to groups.
+    /// client likes. It says whether the pool's own part is at most half full, which leaves the rest to groups.
     pub fn resize_modestly(&self, bytes: usize) -> bool {
         let is_granted = self.resize(bytes).is_ok();
-        let is_plenty = self.memory.pool.reserved_bytes() <= self.memory.pool.total_bytes() / 2;
+        let is_plenty = self.memory.pool.reserved_bytes() <= self.memory.whole_bytes / 4;
         is_granted && (is_plenty || bytes <= ALWAYS_GRANTED_BYTES)
     }
 }
@@ -195,6 +207,18 @@ mod tests {
         assert_eq!(second.resize(2 * MIB).unwrap_err().code, Code::TooLarge);
         drop(first);
         second.resize(10 * MIB).unwrap();
+    }
+
+    #[test]
+    fn groups_borrow_what_other_uses_leave() {
+        let config = QueryConfig::within(1 << 30);
+        let node = Budget::new(tallyfold_host::Share::pool_bytes(1 << 30));
+        let grant = Memory::within(&node, &config).grant();
+        grant.resize(config.groups_budget_bytes).unwrap();
+        let mut others = node.empty_reservation();
+        others.set(node.total_bytes());
+        assert!(grant.resize(config.groups_budget_bytes).is_err());
+        grant.resize(config.groups_budget_bytes / 2).unwrap();
     }
 
     #[test]

@@ -5,7 +5,8 @@ use std::{ffi::CString, fmt::Display, fs, os::unix::ffi::OsStrExt, path::Path, t
 use nix::{
     sys::resource::{Resource, UsageWho, getrusage, setrlimit},
     sys::time::TimeValLike,
-    unistd::{SysconfVar, sysconf},
+    time::clock_getcpuclockid,
+    unistd::{Pid, SysconfVar, sysconf},
 };
 
 /// About a thirtieth of another thread's share of a core, like a long scan.
@@ -38,12 +39,7 @@ pub fn own_resident_bytes() -> Option<usize> {
 
 /// The time that all the threads of a process have spent on a core.
 pub(crate) fn cpu_time(pid: u32) -> Option<Duration> {
-    let ticks_a_second = sysconf(SysconfVar::CLK_TCK).ok()?? as u32;
-    let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let (_, after_name) = text.rsplit_once(") ")?;
-    let user_and_system = after_name.split(' ').skip(11).take(2).map(str::parse::<u64>);
-    let ticks = user_and_system.sum::<Result<u64, _>>().ok()?;
-    Some(Duration::from_secs(ticks) / ticks_a_second)
+    clock_getcpuclockid(Pid::from_raw(pid as i32)).ok()?.now().ok().map(Duration::from)
 }
 
 /// The same for all the children that this process has reaped.

@@ -17,6 +17,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
+use tallyfold_host::Work;
 use tallyfold_model::{Code, Error, Result};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader},
@@ -186,6 +187,7 @@ impl Process {
         detach: impl FnOnce(),
     ) -> Result<Bytes> {
         let shared = self.meter.shared.clone();
+        let _bill = Work::current().map(|work| Bill::open(work, &shared.account));
         let exchange = async {
             match exchange(&mut self.socket, &shared.account, request, copies).await {
                 Ok(reply) => reply,
@@ -201,6 +203,26 @@ impl Process {
             }
             () = self.meter.watch(detach) => unreachable!("it watches for ever"),
         }
+    }
+}
+
+/// Charges a request for a process's CPU time until this is dropped, so also for a call that is cut short.
+struct Bill<'a> {
+    work: Work,
+    account: &'a Account,
+    before: Duration,
+}
+
+impl<'a> Bill<'a> {
+    fn open(work: Work, account: &'a Account) -> Self {
+        Self { work, account, before: account.pid().and_then(os::cpu_time).unwrap_or_default() }
+    }
+}
+
+impl Drop for Bill<'_> {
+    fn drop(&mut self) {
+        let after = self.account.pid().and_then(os::cpu_time).unwrap_or_default();
+        self.work.charge(after.saturating_sub(self.before));
     }
 }
 

@@ -123,7 +123,7 @@ pub use steps::run_whole;
 pub use stream::{RankFunction, RowStream, SortKey, Top, WindowPass};
 pub use subquery::{aggregates_its_matches, loses_unknowns};
 pub use syntax::sql_of;
-pub use system::{Fact, Subject, System};
+pub use system::{Fact, Signal, Subject, System, SystemQuery};
 pub use tallyfold_summary::{Moment, Numeric, Regression, Statistic};
 pub use text::{
     LONG_TEXT_BYTES, bind, elements, has_returning, locate, mentions, parameter_count,

@@ -39,3 +39,10 @@ export function text(value) {
 export const isNumeric = (column) => /^(INT|BIGINT|DECIMAL\(.*\)|DOUBLE PRECISION)$/.test(column.type);
 
 export const isTime = (column) => /^(TIMESTAMP|DATE)$/.test(column.type);
+
+/** Waits so long, and then for as long as the tab is hidden. */
+export async function whileShown(pauseMs) {
+  await new Promise((resume) => setTimeout(resume, pauseMs));
+  if (document.hidden)
+    await new Promise((resume) => document.addEventListener("visibilitychange", resume, { once: true }));
+}

@@ -6,6 +6,7 @@ import { byId, html } from "./dom.js";
 import { examples } from "./examples.js";
 import { watchCluster } from "./map.js";
 import { explain, showResult } from "./result.js";
+import { tableSizes, watchRunning } from "./running.js";
 import { showTree } from "./tree.js";
 
 const editor = byId("sql");
@@ -69,7 +70,7 @@ async function showTables() {
         ...(nth === 0 && { open: "" }),
         toggle: ({ target }) => target.open && suggest(table),
       },
-      html("summary", {}, table.name),
+      html("summary", {}, table.name, html("span", { class: "quiet", "data-table": table.name })),
       html("ul", {}, table.columns.map(column)),
     );
   const advice = html(
@@ -80,6 +81,9 @@ async function showTables() {
   );
   byId("examples").replaceChildren();
   byId("tables").replaceChildren(...(tables.length ? tables.map(entry) : [advice]));
+  const sizes = await tableSizes();
+  for (const label of document.querySelectorAll("[data-table]"))
+    label.textContent = sizes.get(label.dataset.table) ?? "";
 }
 
 editor.value = sessionStorage.getItem("sql") ?? "";
@@ -90,3 +94,4 @@ byId("run").onclick = () => run();
 byId("cancel").onclick = () => running.abort();
 showTables();
 watchCluster();
+watchRunning();

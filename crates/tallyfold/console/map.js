@@ -2,7 +2,7 @@
 // rarer the larger the cluster, never two at once, and none while the tab is hidden.
 
 import { call } from "./api.js";
-import { byId, count, html } from "./dom.js";
+import { byId, count, html, whileShown } from "./dom.js";
 
 const [LEAST_PAUSE_MS, PAUSE_MS_A_NODE] = [5000, 60];
 /** With more nodes than this, each is only a square. */
@@ -18,9 +18,7 @@ export async function watchCluster() {
       showHealth("bad", error.message);
       byId("map").classList.add("stale");
     }
-    await new Promise((resume) => setTimeout(resume, Math.max(LEAST_PAUSE_MS, nodes * PAUSE_MS_A_NODE)));
-    if (document.hidden)
-      await new Promise((resume) => document.addEventListener("visibilitychange", resume, { once: true }));
+    await whileShown(Math.max(LEAST_PAUSE_MS, nodes * PAUSE_MS_A_NODE));
   }
 }
 

@@ -66,7 +66,8 @@ async fn serve(settings: &Settings) -> Result<()> {
     let load = |dir: &Path| certs::load(dir).with_context(|| format!("reading {}", dir.display()));
     let (keys, peer_tls) = settings.certs.as_deref().map(load).transpose()?.unzip();
     let machine = LocalMachine::new(folder, settings.cores, STACK_BYTES);
-    let host = Host::new(machine.with_context(|| format!("opening {}", folder.display()))?);
+    let machine = machine.with_context(|| format!("opening {}", folder.display()))?;
+    let host = Host::new(machine).with_memory(settings.memory_bytes);
     lock(folder).await?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
     delete_sorts(&host).await.context("deleting the sorts of an earlier process")?;
@@ -98,6 +99,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     let store = Box::new(move || running.store().ok().cloned());
     let migrating = migration.clone().run(node.ledger().ok().cloned(), store);
     if let Ok(front) = node.front() {
+        front.activity.keep_log_on_disk().await;
         // Not a task of the host, where a panic would stop the node.
         tokio::spawn(front.clone().warm_up());
     }
@@ -151,6 +153,8 @@ async fn serve(settings: &Settings) -> Result<()> {
     if tokio::time::timeout(GRACE, finishing).await.is_err() {
         tracing::warn!("some requests were still running after {GRACE:?}");
     }
+    // A disk that hangs must not keep the node from stopping.
+    let _ = tokio::time::timeout(GRACE, node.note_clean_stop()).await;
     Ok(())
 }
 

@@ -76,6 +76,20 @@ impl Budget {
         child
     }
 
+    /// A [child](Self::child) that can count on half of its size.
+    pub fn for_use(&self, most_bytes: usize) -> Self {
+        self.child(most_bytes / 2, most_bytes)
+    }
+
+    /// Whether it holds more than its size, or has borrowed what the pool above it does not have.
+    pub fn is_overdrawn(&self) -> bool {
+        let Books { total_bytes, reserved_bytes, loan, .. } = &*self.books.lock();
+        let is_unpaid = |loan: &Loan| {
+            *reserved_bytes > loan.guaranteed_bytes && loan.held.budget.is_overdrawn()
+        };
+        reserved_bytes > total_bytes || loan.as_ref().is_some_and(is_unpaid)
+    }
+
     /// The same budget for a client that may hold only so much of it, and takes turns with the others.
     /// Without a client there is no such limit.
     pub fn portion(&self, client: Option<u64>, most_bytes: usize) -> Self {

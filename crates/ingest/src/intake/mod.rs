@@ -137,8 +137,8 @@ impl Intake {
         ledger: LedgerClient,
         dictionaries: Option<Dictionaries>,
     ) -> Self {
-        let unpacking = Budget::new(config.unpacked_bytes);
-        let budget = Budget::new(config.budget_bytes);
+        let unpacking = host.budget(config.unpacked_bytes);
+        let budget = host.budget(config.budget_bytes);
         let restored_bytes = 3 * config.unpacked_bytes.max(Config::USUAL_BATCH_BYTES);
         Self(Arc::new_cyclic(|this| Shared {
             this: this.clone(),
@@ -151,11 +151,11 @@ impl Intake {
                 host.clone(),
                 dictionaries.unwrap_or_else(|| Dictionaries::in_memory(config)),
             ),
-            window: Window::new(host.clone(), budget.clone(), config.ledger_tick),
+            window: Window::new(host.clone(), budget.clone()),
             budget,
             timetable: Timetable::default(),
-            stragglers: Budget::new(config.budget_bytes / 4),
-            buffers: Budget::new(config.budget_bytes / 4),
+            stragglers: host.budget(config.budget_bytes / 4),
+            buffers: host.budget(config.budget_bytes / 4),
             sql_producer: SqlProducer::new(net.me(), &host),
             owners: Arc::new(OwnerCache::new(config.delta_contexts_budget_bytes / 4).into()),
             visitors: Visitors::new(),

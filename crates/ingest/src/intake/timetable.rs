@@ -57,6 +57,7 @@ pub struct Departure<'a> {
     timetable: &'a Timetable,
     producer: u64,
     is_awaited: bool,
+    is_hurried: bool,
     planned: Instant,
     /// When the copies and the commit leave, if they are kept for a beat.
     times: Option<(Instant, Instant)>,
@@ -79,7 +80,7 @@ impl Timetable {
             let copies = beat.earlier_by(COMMIT_LEAD + copying).first_after(now);
             (copies, copies + copying)
         });
-        Departure { timetable: self, producer, is_awaited, planned: now, times }
+        Departure { timetable: self, producer, is_awaited, is_hurried: false, planned: now, times }
     }
 }
 
@@ -108,6 +109,11 @@ impl Departure<'_> {
         Some(copies + GATHERING)
     }
 
+    /// Has the commit wait for no beat, since other batches wait for its answer.
+    pub fn hurry(&mut self) {
+        (self.is_hurried, self.times) = (true, None);
+    }
+
     /// Called once the copies are durable. Runs the commit when it is due. A further try waits no more.
     pub async fn commit<T>(&mut self, commit: impl Future<Output = T>) -> T {
         let (copied, mut kept) = (Instant::now(), Duration::ZERO);
@@ -120,7 +126,11 @@ impl Departure<'_> {
                 sleep_until(due).await;
             }
         }
-        let arrival = if self.is_awaited { Arrival::Awaited } else { Arrival::kept_for(kept) };
+        let arrival = if self.is_awaited || self.is_hurried {
+            Arrival::Awaited
+        } else {
+            Arrival::kept_for(kept)
+        };
         arrival.scope(commit).await
     }
 }

@@ -331,6 +331,9 @@ impl Shared {
             Some(permit) => permit.copy(parcel, Box::pin(copier.copy())).await?,
             None => copier.copy().await?,
         };
+        if permit.as_ref().is_some_and(Permit::is_awaited) {
+            departure.hurry();
+        }
         loop {
             let commit = self.ledger.commit(copies.parts.clone(), clause.cloned());
             match departure.commit(commit).await? {

@@ -11,6 +11,7 @@ mod quarantine;
 mod remains;
 mod repair;
 mod replay;
+mod scrub;
 mod serve;
 mod shipping;
 mod summaries;
@@ -19,10 +20,7 @@ mod trim_checks;
 
 use std::{
     collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -41,10 +39,6 @@ use tokio::{
 use self::{disk::DiskHealth, throttle::Throttle};
 use crate::{Config, Dictionaries, PredicateCompiler, controller::restart::AnnounceStart};
 
-/// The scrubber waits this long before each round, so that a small disk is not read over and over.
-const SCRUB_REST: Duration = Duration::from_secs(30);
-/// The first round after a start is so many times faster, since the cluster is not whole until it ends.
-const FIRST_SCRUB_SPEEDUP: u64 = 256;
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(10);
 const ANNOUNCE_PAUSE: Duration = Duration::from_millis(250);
 
@@ -76,7 +70,7 @@ pub struct Replica {
     disk: DiskHealth,
     announced: Mutex<Option<Announcement>>,
     must_announce: Notify,
-    /// Whether all that was on the disk at the start has been read. It may have rotted meanwhile.
+    /// Whether all that was on the disk at the start has been read, or is as a clean stop has left it.
     is_disk_checked: AtomicBool,
 }
 
@@ -119,7 +113,7 @@ impl Replica {
             former_stores,
             follower,
             view: watch::Sender::default(),
-            budget: Budget::new(config.budget_bytes),
+            budget: host.budget(config.budget_bytes),
             dictionaries,
             compiler,
             arriving: Mutex::default(),
@@ -180,25 +174,5 @@ impl Replica {
         }
         self.must_announce.notify_one();
         None
-    }
-
-    /// Reads what queries do not, so that rot is found while the other copies are still good.
-    async fn keep_scrubbing(self: Arc<Self>, bytes_per_second: u64) {
-        self.scrub_round(bytes_per_second.saturating_mul(FIRST_SCRUB_SPEEDUP)).await;
-        self.is_disk_checked.store(true, Relaxed);
-        loop {
-            sleep(SCRUB_REST).await;
-            self.scrub_round(bytes_per_second).await;
-        }
-    }
-
-    async fn scrub_round(&self, bytes_per_second: u64) {
-        loop {
-            let step = self.disk.wait_for(self.store.scrub()).await;
-            sleep(Duration::from_secs_f64(step.bytes as f64 / bytes_per_second as f64)).await;
-            if step.round_ended {
-                return;
-            }
-        }
     }
 }

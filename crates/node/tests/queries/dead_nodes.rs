@@ -18,6 +18,8 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("a_cut_off_site_holds_no_query", || cut_off_site_holds_no_query().boxed_local()),
+    ("a_restart_of_the_ledger_is_waited_for", || restart_is_waited_for().boxed_local()),
     ("a_lost_site_leaves_a_voter_to_spare", || spare_voter().boxed_local()),
     ("a_site_that_returns_has_a_vote", || returned_site().boxed_local()),
     ("a_worker_takes_the_vote_of_the_third_voter", || third_voter().boxed_local()),
@@ -146,6 +148,38 @@ async fn cut_off_site() -> Result<()> {
         expect_rows(&cluster, 12).await?;
     }
     Ok(())
+}
+
+/// Two seconds into a cut, even queries that would wait are sent to the sites that serve.
+async fn cut_off_site_holds_no_query() -> Result<()> {
+    let cluster = start(&NINE).await?;
+    let (inside, outside): (Vec<_>, Vec<_>) = (0..9).map(NodeId).partition(|it| it.0 % 3 == 1);
+    inside.iter().for_each(|&one| outside.iter().for_each(|&other| cluster.wires.cut(one, other)));
+    for patience_ms in [3500, 300] {
+        let query = cluster.put_at(1, QueryRequest::new("SELECT count(*) FROM t"));
+        let answer =
+            timeout(Duration::from_millis(patience_ms), query).await.context("it is held")?;
+        ensure!(answer.is_err_and(|it| it.code == Code::Unavailable));
+    }
+    cluster.wires.heal();
+    expect_rows(&cluster, 12).await
+}
+
+/// No other gateway would do better while all other nodes restart.
+async fn restart_is_waited_for() -> Result<()> {
+    let mut cluster = start(&SIX).await?;
+    (1..6).for_each(|node| cluster.kill(NodeId(node)));
+    sleep(Duration::from_secs(8)).await;
+    let front = cluster.nth_front(0).clone();
+    let client = tokio::spawn(async move {
+        front.gateway.ask(QueryRequest::new("SELECT count(*) FROM t")).await.map(drop)
+    });
+    sleep(Duration::from_secs(5)).await;
+    ensure!(!client.is_finished(), "{:?}", client.await?);
+    for node in 1..6 {
+        cluster.restart(NodeId(node)).await;
+    }
+    Ok(client.await??)
 }
 
 fn has_secret(cluster: &Cluster, node: usize) -> bool {

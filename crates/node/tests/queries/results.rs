@@ -16,6 +16,7 @@ use crate::{
 };
 
 pub const STORIES: &[(&str, Story)] = &[
+    ("a_token_may_move_only_so_many_bytes", || limit_on_bytes().boxed_local()),
     ("a_result_is_kept_until_a_batch_can_change_it", || batches().boxed_local()),
     ("a_name_may_come_to_mean_another_table", || names().boxed_local()),
     ("a_look_back_and_a_stranger_get_nothing_from_it", || others().boxed_local()),
@@ -163,5 +164,27 @@ async fn beyond_the_limit() -> Result<()> {
     let _unread = try_join_all(unread).await?;
     ensure!(ask(40).await.is_err_and(|error| error.code == Code::Overloaded));
     ask(39).await?;
+    Ok(())
+}
+
+async fn limit_on_bytes() -> Result<()> {
+    let cluster = started().await?;
+    cluster.ask("CREATE TABLE spread (n INT) WITH (placement = 'scattered')", None).await?;
+    for seq in 0..8 {
+        cluster.save("spread", "p", seq, "n\n1\n2\n").await?;
+    }
+    for sql in ["SELECT sum(n) FROM spread", "SELECT * FROM spread"] {
+        for (most_bytes, code) in [(1, Some(Code::TooLarge)), (1 << 30, None)] {
+            let limits = tallyfold_model::Limits {
+                max_bytes_moved: std::num::NonZero::new(most_bytes),
+                ..Default::default()
+            };
+            let rights = tallyfold_model::Rights::ALL.within(limits);
+            let outcome = cluster
+                .put_at(0, QueryRequest { rights, cache: false, ..QueryRequest::new(sql) })
+                .await;
+            ensure!(outcome.err().map(|error| error.code) == code, "{sql} within {most_bytes}");
+        }
+    }
     Ok(())
 }

@@ -35,6 +35,7 @@ const WRITING_VERBS: &[&str] =
 
 pub struct Session {
     door: Arc<Door>,
+    pid: i32,
     token: Option<String>,
     pub settings: Settings,
     pub statements: Statements,
@@ -92,6 +93,7 @@ pub fn is_query(sql: &str) -> Result<bool> {
 impl Session {
     pub fn new(
         door: Arc<Door>,
+        pid: i32,
         token: Option<String>,
         mut settings: Settings,
         cancel: Cancel,
@@ -99,7 +101,7 @@ impl Session {
         let transaction = Transaction::implicit(&mut settings);
         let statements = Statements::default();
         let cadence = Cadence::default();
-        Self { door, token, settings, statements, cancel, last: None, transaction, cadence }
+        Self { door, pid, token, settings, statements, cancel, last: None, transaction, cadence }
     }
 
     /// About the memory that it keeps between requests. Its transaction's rows have a budget of their own.
@@ -193,8 +195,9 @@ impl Session {
             begun_reads,
             ..self.request(link, sql).await?
         };
+        let pid = Some(self.pid);
         let Self { door, settings, last, transaction, cancel, .. } = self;
-        let caller = Caller { protocol: PROTOCOL, settings: &|| all_settings(settings, last) };
+        let caller = Caller { protocol: PROTOCOL, pid, settings: &|| all_settings(settings, last) };
         let querying =
             cancel.or(link, Box::pin(door.front.ask_in(&mut transaction.writes, request, caller)));
         let outcome = querying.await?;
@@ -239,6 +242,7 @@ impl Session {
             _ => {
                 let caller = Caller {
                     protocol: PROTOCOL,
+                    pid: Some(self.pid),
                     settings: &|| all_settings(&self.settings, &self.last),
                 };
                 let planning = self.door.front.columns(self.request(link, sql).await?, caller);

@@ -5,23 +5,24 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use tallyfold_host::{Class, Queue, Work};
-use tallyfold_model::Result;
+use futures::StreamExt;
+use tallyfold_host::{Class, Queue};
+use tallyfold_model::{Code, Error, Limits, Result};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    QueryRequest, Shared,
+    QueryRequest, Shared, Stats,
     planner::{FragmentPlan, Statistics},
     scans::{Admission, Asker, Reading, shape_of, too_many},
     statement::StatementPlace,
 };
-use crate::tuning::gateway::LONGEST_QUEUEING;
+use crate::{stream::Rows, tuning::gateway::LONGEST_QUEUEING};
 
 pub struct Admitter<'a> {
     gateway: &'a Shared,
     sql: &'a str,
     token: Option<u64>,
-    weight: u64,
+    limits: Limits,
     place: StatementPlace,
     /// Its token's portion of the places for statements that scan.
     scanning: Queue,
@@ -35,7 +36,7 @@ impl<'a> Admitter<'a> {
             gateway,
             sql: &request.sql,
             token: request.token,
-            weight: 1,
+            limits: request.rights.limits(),
             place,
             scanning: request.half_of(gateway.scans.statements()),
             fragments: 0,
@@ -48,10 +49,11 @@ impl<'a> Admitter<'a> {
         &mut self,
         planned: &FragmentPlan,
         statistics: &Statistics,
-        work: &Work,
+        stats: &Stats,
         deadline: Instant,
     ) -> Result<Option<Arc<Admission<'a>>>> {
         self.fragments += 1;
+        let work = stats.work();
         if !statistics.reads_anew(&planned.root) {
             work.set_turn(Class::Live);
             return Ok(None);
@@ -71,10 +73,30 @@ impl<'a> Admitter<'a> {
             let place = timeout_at(until, self.scanning.enter()).await;
             *self.place.lock() = Some(place.map_err(|_| too_many())?);
         }
-        let asker = Asker { work, token: self.token, weight: self.weight, deadline };
-        let admission = Arc::new(scans.admit(reading, asker).await?);
+        let asker =
+            Asker { work, token: self.token, weight: self.limits.priority.weight(), deadline };
+        stats.costs().is_queued = true;
+        let admission = scans.admit(reading, asker).await;
+        stats.costs().is_queued = false;
+        let admission = Arc::new(admission?);
         self.current = Arc::downgrade(&admission);
         Ok(Some(admission))
+    }
+
+    /// A fragment's rows, which end with an error once the query has moved more than its token may.
+    pub fn metered(&self, rows: Rows, stats: &Stats) -> Result<Rows> {
+        let Some(most_bytes) = self.limits.max_bytes_moved else { return Ok(rows) };
+        let stats = stats.clone();
+        let check = move || match stats.bytes_moved() <= most_bytes.get() {
+            true => Ok(()),
+            false => {
+                let why =
+                    format!("the query moves more than the {most_bytes} bytes that this token may");
+                Err(Error::new(Code::TooLarge, why))
+            }
+        };
+        check()?;
+        Ok(rows.map(move |rows| check().and(rows)).boxed())
     }
 
     /// Lets others scan while the fragment waits for a partition that is out of reach.

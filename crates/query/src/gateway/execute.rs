@@ -112,8 +112,7 @@ impl Run<'_> {
             self.gateway.check_retained(fragment, &statistics.table, self.snapshot)?;
             self.tables.insert(fragment.table);
 
-            let admitting =
-                self.admitter.admit(&planned, &statistics, self.stats.work(), self.deadline);
+            let admitting = self.admitter.admit(&planned, &statistics, &self.stats, self.deadline);
             let admission = admitting.await?;
             let actuals = self.stats.costs().profile.as_ref().map(|_| Vec::new());
             let mut execution = Execution {
@@ -148,6 +147,7 @@ impl Run<'_> {
                 Err(Stop::TooLarge(error) | Stop::Failed(error)) => return Err(error),
                 Err(Stop::GaveUp) => return Err(Error::met_a_bug()),
             };
+            let rows = self.admitter.metered(rows, &self.stats)?;
             self.note_covered(&planned.plan, &statistics.shards);
             return Ok(match planned.plan.grand_totals_of_nothing()? {
                 Some(totals) => or_if_empty(rows, totals),

@@ -42,6 +42,7 @@ pub use self::overlay::Overlay;
 pub use self::own_writes::OwnRows;
 pub use self::request::{Answer, BegunRead, Missing, OnUnreachable, QueryRequest, Stats};
 pub use self::results::{CachedRows, EncodedRows};
+pub use self::scans::shape_of;
 use self::{
     cache::Cache, clock::SharedClock, directory::Directories, joins::SideVersions,
     lookups::Lookups, results::ResultCache, scans::Scans,

@@ -58,6 +58,8 @@ pub struct QueryRequest {
     pub zone: SessionZone,
     /// Where it notes what it begins to read. Even if it then fails, its error may tell of those rows.
     pub begun_reads: Option<Arc<Mutex<Vec<BegunRead>>>>,
+    /// Where each query that is run for it notes its costs, as soon as it begins.
+    pub runs: Option<Arc<Mutex<Vec<Stats>>>>,
     /// Whether that transaction must change nothing.
     pub is_read_only: bool,
     /// The rows that this transaction has inserted, once it has changed anything.
@@ -69,7 +71,13 @@ pub struct QueryRequest {
 impl QueryRequest {
     /// When its time is up, if it is asked now.
     pub fn deadline(&self) -> Instant {
-        Instant::now() + self.timeout.min(LONGEST_TIMEOUT)
+        Instant::now() + self.allowed_time().min(LONGEST_TIMEOUT)
+    }
+
+    /// Its timeout, or its token's if that is shorter.
+    fn allowed_time(&self) -> Duration {
+        let limit_ms = self.rights.limits().max_time_ms;
+        limit_ms.map_or(self.timeout, |ms| self.timeout.min(Duration::from_millis(ms.get())))
     }
 
     /// The catalog as it sees it: the committed one, with the changes of its own transaction, and
@@ -114,7 +122,9 @@ impl QueryRequest {
 
     /// What it is told once its time is up.
     pub fn too_late(&self) -> Error {
-        Error::new(Code::Timeout, format!("no answer within {} ms", self.timeout.as_millis()))
+        let allowed = self.allowed_time();
+        let whose = if allowed < self.timeout { ", which is the limit of this token" } else { "" };
+        Error::new(Code::Timeout, format!("no answer within {} ms{whose}", allowed.as_millis()))
     }
 
     /// A new client's query, with the default settings and every right.
@@ -134,6 +144,7 @@ impl QueryRequest {
             began_micros: None,
             zone: SessionZone::UTC,
             begun_reads: None,
+            runs: None,
             is_read_only: false,
             own_rows: None,
             overlay: Overlay::default(),
@@ -269,6 +280,7 @@ pub(crate) struct Costs {
     pub partitions_with_rows: Option<BTreeSet<PartitionId>>,
     pub open_groups: usize,
     pub slices: usize,
+    pub is_queued: bool,
     pub rows_covered: u64,
     pub row_bytes: u64,
     /// Under `EXPLAIN ANALYZE`, the lines that describe each plan that has run.
@@ -302,6 +314,11 @@ impl Stats {
     /// a refresh, the one that waited longest pays for all.
     pub fn bytes_moved(&self) -> u64 {
         self.costs().edges.iter().fold(0, |bytes, edge| bytes.saturating_add(edge.bytes))
+    }
+
+    /// Whether it is waiting for its turn to scan.
+    pub fn is_queued(&self) -> bool {
+        self.costs().is_queued
     }
 
     /// The calls that moved them.

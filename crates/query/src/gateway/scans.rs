@@ -87,8 +87,15 @@ enum State {
 /// Tells statements apart by all but their numbers and quoted texts, at far less cost than parsing them.
 pub fn shape_of(sql: &str) -> u64 {
     let mut hasher = DefaultHasher::new();
-    let unquoted = sql.split('\'').step_by(2).flat_map(str::bytes);
-    unquoted.filter(u8::is_ascii_alphabetic).for_each(|letter| hasher.write_u8(letter));
+    let mut is_in_name = false;
+    for byte in sql.split('\'').step_by(2).flat_map(str::bytes) {
+        is_in_name =
+            byte.is_ascii_alphabetic() || byte == b'_' || is_in_name && byte.is_ascii_digit();
+        // A list of constants has the same shape whatever its length.
+        if is_in_name || !matches!(byte, b'0'..=b'9' | b'.' | b',' | b' ') {
+            hasher.write_u8(byte);
+        }
+    }
     hasher.finish()
 }
 
@@ -249,6 +256,14 @@ mod tests {
         let slow_refusals = refusals.iter().filter(|waited| !waited.is_zero()).count();
         assert!(outcomes.len() - refusals.len() >= 400, "{} refused", refusals.len());
         assert!(slow_refusals * 5 < refusals.len(), "{slow_refusals} were slow");
+    }
+
+    #[test]
+    fn only_constants_are_no_part_of_a_shape() {
+        let shape = shape_of("SELECT a FROM t1 WHERE b IN (1, 2.5) AND c = 'x'");
+        assert_eq!(shape, shape_of("SELECT a FROM t1 WHERE b IN (73) AND c = 'it''s'"));
+        assert_ne!(shape, shape_of("SELECT a FROM t2 WHERE b IN (1, 2.5) AND c = 'x'"));
+        assert_ne!(shape, shape_of("SELECT a FROM t1 WHERE b IN (1, 2.5) AND c > 'x'"));
     }
 
     #[tokio::test(start_paused = true)]

@@ -35,6 +35,7 @@ impl Gateway {
         let answering = async {
             loop {
                 let stats = Stats::of(query, work.clone());
+                request.runs.iter().for_each(|runs| runs.lock().push(stats.clone()));
                 let statement = Statement::begin(&self.0, &request, deadline, stats);
                 match statement.await?.answer().await {
                     // A change that commits by itself has lost to a rival, and is planned again.
@@ -110,6 +111,7 @@ impl<'a> Statement<'a> {
             newest = timeout_at(deadline, reading) => newest.ok(),
             () = gateway.ledger.cut_off(LONGEST_ELECTION), if may_give_up => None,
             why = gateway.ledger.isolated(), if may_give_up => Some(Err(why)),
+            why = gateway.ledger.site_cut_off(), if !may_give_up => Some(Err(why)),
         };
         let heard = heard.ok_or_else(|| Error::unavailable(Error::NO_LEDGER))??;
         let applied = gateway.ledger.applied();

@@ -56,6 +56,19 @@ SELECT 10 AS oid, 'tallyfold' AS rolname, false AS rolsuper, true AS rolinherit,
 
 CREATE VIEW pg_settings AS SELECT name, setting FROM pg_catalog.settings;
 
+CREATE VIEW pg_stat_activity AS
+SELECT 1 AS datid, 'tallyfold' AS datname, s.pid, NULL::INT AS leader_pid, 10 AS usesysid,
+  coalesce(s.token, user_name) AS usename, coalesce(application_name, '') AS application_name,
+  NULL::TEXT AS client_addr, NULL::TEXT AS client_hostname, NULL::INT AS client_port,
+  s.started AS backend_start, q.started AS xact_start, q.started AS query_start,
+  q.started AS state_change, CASE WHEN q.state = 'queued' THEN 'Lock' END AS wait_event_type,
+  CASE WHEN q.state = 'queued' THEN 'scan' END AS wait_event,
+  CASE WHEN q.state IS NULL THEN 'idle' ELSE 'active' END AS state, coalesce(sql, '') AS query,
+  'client backend' AS backend_type
+FROM system.sessions s LEFT JOIN
+  (SELECT DISTINCT ON (pid) pid, started, state, sql FROM system.queries ORDER BY pid, started DESC) q
+  ON q.pid = s.pid;
+
 CREATE VIEW pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'tallyfold' AS tableowner
 FROM pg_catalog.relations WHERE kind = 'r';

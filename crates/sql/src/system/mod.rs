@@ -11,6 +11,7 @@
 mod empty;
 mod lists;
 mod respell;
+mod signals;
 mod tables;
 
 use std::{
@@ -24,6 +25,7 @@ use datafusion::{
     sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, Visitor},
 };
 use serde::{Deserialize, Serialize};
+pub use signals::Signal;
 pub(crate) use tables::source;
 use tallyfold_model::{Right, TableId};
 
@@ -46,7 +48,7 @@ pub struct System {
 }
 
 impl System {
-    /// Stands among the relations of a [`Subject::System`] if the query calls a function of sizes.
+    /// Stands among the relations of a [`SystemQuery`] if the query calls a function of sizes.
     pub const SIZES: &str = "pg_catalog.sizes";
 }
 
@@ -60,8 +62,19 @@ pub enum Subject {
         /// The output columns, by name, that ask for a fact about the answer that they stand in.
         facts: Vec<(String, Fact)>,
     },
-    /// The system, and no table or view. It names these relations, each with its schema.
-    System(BTreeSet<String>),
+    /// The system, and no table or view.
+    System(SystemQuery),
+}
+
+/// A query about the system.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SystemQuery {
+    /// Its text, with the process id in the place of each signal.
+    pub sql: String,
+    /// The relations that it names, each with its schema.
+    pub named: BTreeSet<String>,
+    /// What it sends.
+    pub signals: Vec<Signal>,
 }
 
 /// Something that is known of an answer once it is made.
@@ -113,7 +126,9 @@ impl Subject {
         let mut named = Named::default();
         let _ = query.walk(&mut named);
         if named.others.is_subset(&named.with_queries) {
-            return Ok(Self::System(named.of_system));
+            let signals = signals::take(&mut query)?;
+            let sql = if signals.is_empty() { sql.into() } else { syntax::sql_of(&query) };
+            return Ok(Self::System(SystemQuery { sql, named: named.of_system, signals }));
         }
         let facts = take_facts(&mut query)?;
         let sql = if facts.is_empty() { sql.into() } else { syntax::sql_of(&query) };

@@ -11,7 +11,7 @@ use datafusion::{
 };
 use tallyfold_model::Catalog;
 
-use super::{Fact, System, empty, lists, tables};
+use super::{Fact, System, empty, lists, signals, tables};
 use crate::{
     bind,
     error::carry,
@@ -220,6 +220,9 @@ impl Respeller<'_> {
     }
 
     fn call(&mut self, name: &str, arguments: &[ast::FunctionArg]) -> Result<Option<Expr>> {
+        if signals::is_signal(name) {
+            return Err(signals::misplaced(name));
+        }
         if let ("current_setting", [Unnamed(Argument(name)), ..]) = (name, arguments)
             && let Some(name) = text_of(name)
         {

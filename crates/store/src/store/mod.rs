@@ -157,6 +157,24 @@ impl Store {
 
     /// Checks the next segment or log. What is damaged becomes lacking.
     pub async fn scrub(&self) -> Scrubbed {
+        self.scrub_if(|_, _| true).await
+    }
+
+    /// Where the scrubber stands: in this shard, after this snapshot. `None` is the start of a round.
+    pub fn scrub_place(&self) -> Option<(Shard, Snapshot)> {
+        self.shards.lock().scrubbed
+    }
+
+    /// Has the scrubber go on from there.
+    pub fn resume_scrub(&self, place: Option<(Shard, Snapshot)>) {
+        self.shards.lock().scrubbed = place;
+    }
+
+    /// The same as [`Self::scrub`], but passes over a segment unless its path and size are `wanted`.
+    pub async fn scrub_if(
+        &self,
+        wanted: impl FnOnce(&str, u64) -> bool + Send + 'static,
+    ) -> Scrubbed {
         let (local, segment, round_ended) = {
             let shards = &mut *self.shards.lock();
             let place = shards.scrubbed.take();
@@ -174,6 +192,7 @@ impl Store {
             (open.local.clone(), segment, shards.scrubbed.is_none())
         };
         let check = move |local: &Arc<LocalShard>| match segment {
+            Some(segment) if !wanted(&segment.path, segment.metadata.size_bytes) => 0,
             Some(segment) => {
                 local.segments.scrub(&segment);
                 segment.metadata.size_bytes

@@ -67,11 +67,16 @@ pub struct Upload {
 }
 
 impl Uploads {
-    pub fn new(largest_batch_bytes: usize, budget_bytes: usize, queries_bytes: usize) -> Self {
+    pub fn new(
+        memory: &Budget,
+        largest_batch_bytes: usize,
+        budget_bytes: usize,
+        queries_bytes: usize,
+    ) -> Self {
         Self {
             largest_batch_bytes,
-            batches: Bodies::new(budget_bytes),
-            queries: Bodies::new(queries_bytes),
+            batches: Bodies::new(memory, budget_bytes),
+            queries: Bodies::new(memory, queries_bytes),
         }
     }
 
@@ -97,9 +102,9 @@ struct Bodies {
 }
 
 impl Bodies {
-    fn new(bytes: usize) -> Self {
+    fn new(memory: &Budget, bytes: usize) -> Self {
         let reserve_bytes = bytes / 8;
-        let budget = Budget::new(bytes + reserve_bytes + REQUEST_BYTES);
+        let budget = memory.for_use(bytes + reserve_bytes + REQUEST_BYTES);
         Self { budget, reserve_bytes, ran_out: Notify::new() }
     }
 

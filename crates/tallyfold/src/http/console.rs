@@ -25,6 +25,7 @@ const FILES: &[(&str, &str)] = built_in![
     "map.js",
     "ranks.js",
     "result.js",
+    "running.js",
     "tree.js",
     "vendor/uPlot.LICENSE",
     "vendor/uPlot.iife.min.js",

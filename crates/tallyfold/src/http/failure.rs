@@ -39,7 +39,7 @@ impl From<Error> for Failure {
             Code::Unauthenticated => StatusCode::UNAUTHORIZED,
             Code::Forbidden => StatusCode::FORBIDDEN,
             Code::UnknownTable | Code::UnknownBatch => StatusCode::NOT_FOUND,
-            Code::AlreadyExists | Code::Conflict => StatusCode::CONFLICT,
+            Code::AlreadyExists | Code::Conflict | Code::Cancelled => StatusCode::CONFLICT,
             Code::Expired => StatusCode::GONE,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,

@@ -36,9 +36,9 @@ pub struct Fetched {
 }
 
 impl Fetches {
-    pub fn within(memory_bytes: usize) -> Self {
+    pub fn within(memory: &Budget, memory_bytes: usize) -> Self {
         let permits = Permits::new(memory_bytes / MEMORY_FOR_A_PERMIT_BYTES);
-        Self { permits, budget: Budget::new(Share::Fetches.of(memory_bytes)) }
+        Self { permits, budget: memory.for_use(Share::Fetches.of(memory_bytes)) }
     }
 
     pub fn permit(&self) -> Permit<'_> {

@@ -28,7 +28,7 @@ use axum::{
     routing::{get, post, put},
 };
 use futures::FutureExt;
-use tallyfold_host::Share;
+use tallyfold_host::{Budget, Share};
 use tallyfold_migrate::Migration;
 use tallyfold_model::{Code, Error, Result, Right};
 use tallyfold_net::{Net, Visitor};
@@ -79,14 +79,21 @@ pub fn router(
     guard: Guard,
     migration: Arc<Migration>,
 ) -> Router {
+    let memory = &node.host().memory().clone();
     let queries_bytes = Share::Queries.of(settings.memory_bytes);
-    let uploads =
-        Uploads::new(settings.max_batch_bytes(), settings.upload_budget_bytes(), queries_bytes);
+    let uploads = Uploads::new(
+        memory,
+        settings.max_batch_bytes(),
+        settings.upload_budget_bytes(),
+        queries_bytes,
+    );
     let restored_bytes = settings.restored_body_bytes();
-    let restored_uploads = Uploads::new(restored_bytes, restored_bytes, 0);
+    // A confirmed batch must fit whatever the size of the node, and a restore is rare.
+    let restored_uploads =
+        Uploads::new(&Budget::new(usize::MAX), restored_bytes, restored_bytes, 0);
     let is_only_for_this_machine = settings.is_only_for_this_machine();
     let metrics = Metrics::new(net);
-    let fetches = Fetches::within(settings.memory_bytes);
+    let fetches = Fetches::within(memory, settings.memory_bytes);
     let app = Arc::new(App {
         node,
         guard,
@@ -95,7 +102,7 @@ pub fn router(
         uploads,
         restored_uploads,
         fetches,
-        replies: Replies::within(settings.memory_bytes),
+        replies: Replies::within(memory, settings.memory_bytes),
         sandboxes,
         metrics,
     });

@@ -51,11 +51,11 @@ struct Unread {
 }
 
 impl Replies {
-    pub fn within(memory_bytes: usize) -> Self {
+    pub fn within(memory: &Budget, memory_bytes: usize) -> Self {
         let listings = Queue::new((memory_bytes / MEMORY_FOR_A_LISTING_BYTES).max(8));
         Self {
             listings,
-            budget: Budget::new(Share::Replies.of(memory_bytes)),
+            budget: memory.for_use(Share::Replies.of(memory_bytes)),
             unread: Arc::default(),
         }
     }
@@ -185,7 +185,7 @@ mod tests {
 
     #[test]
     fn one_token_cannot_take_all_the_space() {
-        let replies = Replies::within(128 << 20);
+        let replies = Replies::within(&Budget::new(usize::MAX), 128 << 20);
         let fill =
             |token| Vec::from_iter(std::iter::from_fn(|| replies.claim(1 << 20, token).ok()));
         let space_mib = |token| fill(token).len();
@@ -198,7 +198,7 @@ mod tests {
 
     #[test]
     fn the_largest_row_leaves_space_for_its_own_stream() {
-        let replies = Replies::within(256 << 20);
+        let replies = Replies::within(&Budget::new(usize::MAX), 256 << 20);
         let _row = replies.claim_rows(None, 1 << 30, Some(1)).unwrap();
         let _stream = replies.claim(STREAM_BYTES, Some(1)).unwrap();
         assert!(replies.claim_rows(None, 2 << 20, Some(1)).is_err());
@@ -207,7 +207,7 @@ mod tests {
 
     #[test]
     fn a_stream_that_has_sent_a_large_row_keeps_its_space_for_the_next() {
-        let replies = Replies::within(256 << 20);
+        let replies = Replies::within(&Budget::new(usize::MAX), 256 << 20);
         let mut held = replies.claim_rows(None, 2 << 20, Some(1)).unwrap();
         for row_bytes in [4 << 20, 1, 4 << 20] {
             held = replies.claim_rows(held, row_bytes, Some(1)).unwrap();

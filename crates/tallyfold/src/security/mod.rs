@@ -55,7 +55,7 @@ impl Guard {
         }
         let cut_off = |_| Error::unavailable("no majority of the ledger, to check the token");
         let rights = timeout(PATIENCE, self.node.rights(hash)).await.map_err(cut_off)??;
-        rights.ok_or_else(|| refusal("the token is unknown, or has been revoked"))
+        rights.ok_or_else(|| refusal("the token is unknown, has expired, or has been revoked"))
     }
 
     /// What the ledger knows this token by, unless it is one that cannot be revoked.

@@ -1,12 +1,16 @@
 //! `tallyfold token`.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    num::{NonZeroU32, NonZeroU64},
+};
 
 use anyhow::Result;
+use chrono::{DateTime, SecondsFormat};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyfold_client::{Credentials, escaped};
-use tallyfold_model::{Error, Right, Rights, Token};
+use tallyfold_model::{Code, Error, Limits, Priority, Right, Rights, Token};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,8 +36,23 @@ enum Action {
         /// The only tables that it may use, with their views [default: all]
         #[arg(long, value_delimiter = ',')]
         tables: Option<Vec<String>>,
+        /// When it stops working, such as 2027-06-30T00:00:00Z [default: never]
+        #[arg(long)]
+        expires: Option<String>,
+        /// Its share of the scans while they wait [default: normal]
+        #[arg(long, value_parser = ["low", "normal", "high"])]
+        priority: Option<String>,
+        /// How many of its statements run at once at a gateway
+        #[arg(long)]
+        max_concurrent: Option<NonZeroU32>,
+        /// The longest that a statement runs
+        #[arg(long)]
+        max_time_ms: Option<NonZeroU64>,
+        /// How many bytes a query may move between nodes
+        #[arg(long)]
+        max_bytes_moved: Option<NonZeroU64>,
     },
-    /// Show the tokens' names, rights and tables
+    /// Show the tokens' names, rights, tables and limits
     List,
     /// Make a token useless; when this returns, no gateway accepts it
     Revoke {
@@ -60,38 +79,100 @@ pub struct DescribedToken {
     rights: Vec<Right>,
     #[serde(skip_serializing_if = "Option::is_none")]
     tables: Option<BTreeSet<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    priority: Option<Priority>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_concurrent: Option<NonZeroU32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_time_ms: Option<NonZeroU64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_bytes_moved: Option<NonZeroU64>,
 }
 
 impl From<&Token> for DescribedToken {
     fn from(Token { name, rights }: &Token) -> Self {
         let tables = rights.scope().map(|scope| BTreeSet::clone(scope));
-        Self { name: name.clone(), rights: rights.listed(), tables }
+        let Limits { expires_micros, priority, max_concurrent, max_time_ms, max_bytes_moved } =
+            rights.limits();
+        let expires = expires_micros.and_then(DateTime::from_timestamp_micros);
+        Self {
+            name: name.clone(),
+            rights: rights.listed(),
+            tables,
+            expires: expires.map(|time| time.to_rfc3339_opts(SecondsFormat::AutoSi, true)),
+            priority: Some(priority).filter(|&it| it != Priority::default()),
+            max_concurrent,
+            max_time_ms,
+            max_bytes_moved,
+        }
     }
 }
 
 impl TryFrom<DescribedToken> for Token {
     type Error = Error;
 
-    fn try_from(DescribedToken { name, rights, tables }: DescribedToken) -> Result<Self, Error> {
-        Ok(Self { name, rights: Rights::new(&rights, tables)? })
+    fn try_from(described: DescribedToken) -> Result<Self, Error> {
+        let DescribedToken { max_concurrent, max_time_ms, max_bytes_moved, .. } = described;
+        let limits = Limits {
+            expires_micros: described.expires.as_deref().map(expiry).transpose()?,
+            priority: described.priority.unwrap_or_default(),
+            max_concurrent,
+            max_time_ms,
+            max_bytes_moved,
+        };
+        let rights = Rights::new(&described.rights, described.tables)?.within(limits);
+        Ok(Self { name: described.name, rights })
+    }
+}
+
+fn expiry(text: &str) -> Result<i64, Error> {
+    let bad = |why| Error::new(Code::BadRequest, format!("expires: {text:?} {why}"));
+    let time =
+        DateTime::parse_from_rfc3339(text).map_err(|_| bad("is not like 2027-06-30T00:00:00Z"))?;
+    (time > chrono::Utc::now()).then(|| time.timestamp_micros()).ok_or_else(|| bad("has passed"))
+}
+
+impl DescribedToken {
+    /// Its fields, with tabs between them. Each limit is `name=value`.
+    fn line(&self) -> String {
+        let rights = Vec::from_iter(self.rights.iter().map(Right::to_string)).join(",");
+        let tables = self.tables.clone().map(|tables| Vec::from_iter(tables).join(","));
+        let all = json!(self);
+        let limits = ["expires", "priority", "max_concurrent", "max_time_ms", "max_bytes_moved"];
+        let limits = limits.into_iter().filter_map(|name| {
+            all.get(name).map(|value| format!("{name}={}", value.to_string().trim_matches('"')))
+        });
+        Vec::from_iter([self.name.clone(), rights].into_iter().chain(tables).chain(limits))
+            .join("\t")
     }
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let gateway = args.credentials.client(&args.url);
     match args.action {
-        Action::Create { name, rights, tables } => {
-            let token = json!({"name": name, "rights": rights, "tables": tables});
+        Action::Create {
+            name,
+            rights,
+            tables,
+            expires,
+            priority,
+            max_concurrent,
+            max_time_ms,
+            max_bytes_moved,
+        } => {
+            let token = json!({
+                "name": name, "rights": rights, "tables": tables,
+                "expires": expires, "priority": priority, "max_concurrent": max_concurrent,
+                "max_time_ms": max_time_ms, "max_bytes_moved": max_bytes_moved,
+            });
             let reply = gateway.post("/v1/tokens", &token).await?;
             println!("{}", serde_json::from_slice::<Issued>(&reply)?.token);
         }
         Action::List => {
             let Listing { tokens } = serde_json::from_slice(&gateway.get("/v1/tokens").await?)?;
-            for DescribedToken { name, rights, tables } in tokens {
-                let rights: Vec<_> = rights.iter().map(Right::to_string).collect();
-                let tables = tables.map(|tables| format!("\t{}", Vec::from_iter(tables).join(",")));
-                println!("{name}\t{}{}", rights.join(","), tables.unwrap_or_default());
-            }
+            tokens.iter().for_each(|token| println!("{}", token.line()));
         }
         Action::Revoke { name } => {
             gateway.post(&format!("/v1/tokens/{}/revoke", escaped(&name)), &()).await?;

@@ -121,7 +121,7 @@ test("an analyst's visit", async (t) => {
   });
 
   await t.test("the tree shows every byte of the trace", async () => {
-    const answering = page.waitForResponse("**/v1/query");
+    const answering = page.waitForResponse((it) => it.request().postData()?.includes("id * 3"));
     await ask("SELECT sum(id * 3) FROM t");
     const { tree } = (await (await answering).json()).stats;
     const drawn = await page.$$eval("#tree .edge", (edges) =>
@@ -132,6 +132,16 @@ test("an analyst's visit", async (t) => {
       drawn,
       tree.reduce((sum, edge) => sum + edge.bytes, 0),
     );
+  });
+
+  await t.test("a table has its size, and a statement at another gateway can be stopped", async () => {
+    await page.waitForSelector("#tables summary:has-text('4,000 rows')");
+    const sql = `SELECT count(*) AS "${MARKUP}" FROM generate_series(1, 1000000000000) g(n) WHERE n % 7 = 9`;
+    const body = JSON.stringify({ sql, timeout_ms: 600_000 });
+    const endless = fetch(`http://${nodes[1].http}/v1/query`, { method: "POST", body });
+    await page.click(".statement:has-text('generate_series') button");
+    assert.equal((await (await endless).json()).error.code, "cancelled");
+    assert.equal(await page.locator("img").count(), 0);
   });
 
   await t.test("a lost partition shows on the map and over the answer", async () => {

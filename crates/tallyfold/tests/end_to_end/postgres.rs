@@ -3,6 +3,7 @@
 mod compound;
 mod drivers;
 mod limits;
+mod operator;
 mod rivals;
 mod sessions;
 mod transactions;

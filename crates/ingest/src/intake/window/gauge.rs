@@ -53,6 +53,22 @@ impl Gauge {
         self.places.portion(Some(flow), usize::MAX).enter_within(turn.into(), patience).await
     }
 
+    /// Whether the next batch would have to wait.
+    pub fn is_full(&self) -> bool {
+        self.places.taken() >= self.places.width()
+    }
+
+    /// Notes that a batch can come through in this time. A window that has not been full for a while is
+    /// narrowed to its idle width.
+    pub fn note_possible(&self, took: Duration) {
+        let readings = &mut *self.readings.lock();
+        readings.best = readings.best.min(took);
+        if readings.period.elapsed() >= CAUTION && self.places.width() > self.idle_width {
+            self.places
+                .set_width((2 * self.places.taken()).clamp(self.idle_width, self.places.width()));
+        }
+    }
+
     /// Notes that a batch of this size has come through.
     pub fn note(&self, began: Instant, bytes: usize) {
         let (took, in_demand) = (began.elapsed(), self.places.taken() + self.places.wanted());

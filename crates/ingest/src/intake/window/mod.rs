@@ -32,8 +32,8 @@ const LONGEST_BACKLOG_WAIT: Duration = Duration::from_secs(8);
 /// For how long copies may stand in queues, and how many go at once whatever that is.
 const COPY_SLACK: Duration = Duration::from_millis(60);
 const FEWEST_COPIES: usize = 16;
-/// The same for backlogs. Their slack is a tick of the ledger, for which any commit may wait, or else this.
-const LEAST_BACKLOG_SLACK: Duration = Duration::from_millis(20);
+/// The same for backlogs, through their commits.
+const BACKLOG_SLACK: Duration = Duration::from_millis(30);
 const FEWEST_OF_BACKLOGS: usize = 4;
 /// A producer is remembered for one or two of these after each batch.
 const LATELY: Duration = Duration::from_secs(1);
@@ -72,17 +72,17 @@ pub struct Permit<'a> {
     /// When its copying began, and its size.
     began: Option<(Instant, usize)>,
     _of_backlogs: Option<Place>,
+    is_awaited: bool,
 }
 
 impl Window {
-    /// `tick` is the period of the ledger's group commit.
-    pub fn new(host: Host, budget: Budget, tick: Duration) -> Self {
+    pub fn new(host: Host, budget: Budget) -> Self {
         // A node has at least as many batches of backlogs in hand as it has cores to code them on.
         let of_backlogs = host.background_width().max(FEWEST_OF_BACKLOGS);
         let (flows, earlier_flows, latest_micros) = Default::default();
         Self {
             copies: Gauge::new(FEWEST_COPIES, WIDEST, COPY_SLACK),
-            backlogs: Gauge::new(of_backlogs, 2 * of_backlogs, tick.max(LEAST_BACKLOG_SLACK)),
+            backlogs: Gauge::new(of_backlogs, 2 * of_backlogs, BACKLOG_SLACK),
             under_way: Backlog::default(),
             senders: Senders { since: Instant::now(), flows, earlier_flows, latest_micros }.into(),
             host,
@@ -107,6 +107,7 @@ impl Window {
             flow: None,
             began: None,
             _of_backlogs: None,
+            is_awaited: false,
         })
     }
 
@@ -180,6 +181,7 @@ impl Permit<'_> {
         if is_backlog {
             let place = window.backlogs.enter(flow, turn, window.backlog_patience()).await;
             self._of_backlogs = Some(place.ok_or_else(full)?);
+            self.is_awaited = window.backlogs.is_full();
         }
         let _place = window.copies.enter(flow, turn, LONGEST_WAIT).await.ok_or_else(full)?;
         self.under_way = Some(window.under_way.track());
@@ -189,9 +191,18 @@ impl Permit<'_> {
         Work::new(class).run(copying).await.inspect(|_| window.copies.note(began, bytes))
     }
 
-    /// The ledger has counted the batch. Live ones tell too how long that takes, and it is for their sake.
+    /// Whether other batches may be waiting for its place, which it has until it is committed.
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
+    }
+
+    /// The ledger has counted the batch. One that may have waited for a beat shows only how quick that can be.
     pub fn committed(self) {
-        self.began.inspect(|&(began, bytes)| self.window.backlogs.note(began, bytes));
+        let Some((began, bytes)) = self.began else { return };
+        match self.is_awaited {
+            true => self.window.backlogs.note(began, bytes),
+            false => self.window.backlogs.note_possible(began.elapsed()),
+        }
     }
 }
 
@@ -232,8 +243,7 @@ mod tests {
 
     impl Rig {
         fn new() -> Self {
-            let window =
-                Window::new(Host::new(MemoryMachine::new(0)), Budget::new(1 << 20), 35 * MS);
+            let window = Window::new(Host::new(MemoryMachine::new(0)), Budget::new(1 << 20));
             Self { window, workers: Default::default() }
         }
 

@@ -112,9 +112,9 @@ impl Scanner {
     pub fn new(host: Host, config: ScanConfig) -> Self {
         let (steps, was_long, long_scans) = Default::default();
         Self {
+            tiles: host.budget(config.tiles_budget_bytes),
             host,
             config,
-            tiles: Budget::new(config.tiles_budget_bytes),
             steps,
             was_long,
             long_scans,

@@ -1,0 +1,324 @@
+//! What the clients of a gateway are doing and have done, so that an operator can see it and stop it.
+//!
+//! Each gateway knows only its own sessions and statements, and sends nothing until another asks. As in
+//! PostgreSQL, a session is named by a process id. A statement over HTTP is a session by itself.
+
+mod gather;
+mod log;
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyfold_host::{Class, Host, Place, Queue, Work};
+use tallyfold_model::{Code, Error, NodeId, Result, Right, Rights};
+use tallyfold_query::{QueryRequest, Stats};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+use self::log::QueryLog;
+pub use self::{gather::Report, log::Logged};
+use crate::Caller;
+
+/// Of a running statement's text.
+const MOST_TEXT_BYTES: usize = 1024;
+/// A page that asks a few more statements at once than its token may run is slowed, and not refused.
+const LONGEST_WAIT_FOR_OWN: Duration = Duration::from_secs(1);
+/// What the tables call the root token. No other can have this name.
+const ROOT: &str = "(root)";
+
+/// One gateway's sessions, statements and log. Cheap to clone.
+#[derive(Clone)]
+pub struct Activity(Arc<Shared>);
+
+struct Shared {
+    gateway: NodeId,
+    host: Host,
+    /// It begins at random, so that the ids of different gateways are unlikely to meet.
+    last_pid: AtomicU32,
+    sessions: Mutex<BTreeMap<i32, Session>>,
+    statements: Mutex<BTreeMap<i32, Arc<Statement>>>,
+    /// Has no bound but each token's own.
+    of_tokens: Queue,
+    log: QueryLog,
+}
+
+/// Whose sessions and statements a client may see and stop.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Viewer {
+    Admin,
+    Token(Option<Arc<str>>),
+}
+
+struct Session {
+    row: SessionRow,
+    cancel: Box<dyn Fn() + Send + Sync>,
+    terminate: CancellationToken,
+}
+
+struct Statement {
+    number: i32,
+    /// That of its session, if it has one.
+    pid: Option<i32>,
+    token: Option<Arc<str>>,
+    protocol: &'static str,
+    sql: Box<str>,
+    started_micros: i64,
+    began: Instant,
+    work: Work,
+    runs: Arc<Mutex<Vec<Stats>>>,
+    stop: CancellationToken,
+}
+
+/// A row of `system.sessions`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SessionRow {
+    pid: i32,
+    gateway: String,
+    token: Option<Arc<str>>,
+    protocol: String,
+    user_name: Option<String>,
+    application_name: Option<String>,
+    started: i64,
+}
+
+/// A row of `system.queries`.
+#[derive(Serialize, Deserialize)]
+pub struct QueryRow {
+    id: i64,
+    protocol: String,
+    started: i64,
+    elapsed_ms: f64,
+    sql: String,
+    pid: i32,
+    gateway: String,
+    token: Option<Arc<str>>,
+    query_id: Option<String>,
+    state: String,
+    cpu_ms: f64,
+    bytes_moved: u64,
+}
+
+/// A session of PostgreSQL's protocol, which is listed until this is dropped.
+pub struct ListedSession {
+    activity: Activity,
+    /// Its process id.
+    pub pid: i32,
+    /// Cancelled when the session is to end.
+    pub terminate: CancellationToken,
+}
+
+/// A statement that is listed until this is dropped, and is then logged.
+pub struct Listing {
+    activity: Activity,
+    statement: Arc<Statement>,
+    deadline: Instant,
+    outcome: Option<&'static str>,
+    _of_token: Option<Place>,
+}
+
+impl Viewer {
+    pub fn of(rights: &Rights) -> Self {
+        rights.require(Right::Admin).map_or_else(|_| Self::Token(rights.holder()), |()| Self::Admin)
+    }
+
+    fn sees(&self, token: &Option<Arc<str>>) -> bool {
+        match self {
+            Self::Admin => true,
+            Self::Token(own) => own == token,
+        }
+    }
+}
+
+/// What the tables call a client's token. On an open cluster there is none.
+fn token_name(rights: &Rights, has_token: bool) -> Option<Arc<str>> {
+    rights.holder().or_else(|| has_token.then(|| ROOT.into()))
+}
+
+impl Activity {
+    pub(crate) fn new(gateway: NodeId, host: Host) -> Self {
+        Self(Arc::new(Shared {
+            gateway,
+            last_pid: AtomicU32::new(host.random() as u32),
+            host,
+            sessions: Mutex::default(),
+            statements: Mutex::default(),
+            of_tokens: Queue::new(usize::MAX),
+            log: QueryLog::default(),
+        }))
+    }
+
+    /// Lists a session. `cancel` stops whatever it is running at that moment.
+    pub fn open_session(
+        &self,
+        (rights, has_token): (&Rights, bool),
+        [user_name, application_name]: [Option<&String>; 2],
+        cancel: impl Fn() + Send + Sync + 'static,
+    ) -> ListedSession {
+        let (pid, terminate) = (self.next_pid(), CancellationToken::new());
+        let row = SessionRow {
+            pid,
+            gateway: self.0.gateway.to_string(),
+            token: token_name(rights, has_token),
+            protocol: "postgres".into(),
+            user_name: user_name.map(|name| beginning(name, 64).into()),
+            application_name: application_name.map(|name| beginning(name, 64).into()),
+            started: self.0.host.wall_clock_micros(),
+        };
+        let session = Session { row, cancel: Box::new(cancel), terminate: terminate.clone() };
+        self.0.sessions.lock().insert(pid, session);
+        ListedSession { activity: self.clone(), pid, terminate }
+    }
+
+    /// Lists a statement, and has its request note there what it runs.
+    pub(crate) fn list(&self, request: &mut QueryRequest, caller: &Caller) -> Listing {
+        let statement = Arc::new(Statement {
+            number: self.next_pid(),
+            pid: caller.pid,
+            token: token_name(&request.rights, request.token.is_some()),
+            protocol: caller.protocol,
+            sql: beginning(&request.sql, MOST_TEXT_BYTES).into(),
+            started_micros: self.0.host.wall_clock_micros(),
+            began: Instant::now(),
+            work: Work::new(Class::Lookup),
+            runs: request.runs.insert(Arc::default()).clone(),
+            stop: CancellationToken::new(),
+        });
+        self.0.statements.lock().insert(statement.number, statement.clone());
+        let deadline = request.deadline();
+        Listing { activity: self.clone(), statement, deadline, outcome: None, _of_token: None }
+    }
+
+    /// Waits until a token that may run only so many statements at once has fewer.
+    pub(crate) async fn place_of_token(&self, request: &QueryRequest) -> Result<Option<Place>> {
+        let Some(most) = request.rights.limits().max_concurrent else { return Ok(None) };
+        let portion = self.0.of_tokens.portion(request.token, most.get() as usize);
+        let message = || format!("this token may run {most} statements at once at a gateway");
+        let place = timeout(LONGEST_WAIT_FOR_OWN.min(request.timeout), portion.enter()).await;
+        place.map(Some).map_err(|_| Error::new(Code::Overloaded, message()))
+    }
+
+    /// Cancels what a session runs, or ends the session. Says whether it is here, and is the viewer's.
+    fn signal(&self, viewer: &Viewer, pid: i32, terminates: bool) -> bool {
+        if let Some(session) =
+            self.0.sessions.lock().get(&pid).filter(|it| viewer.sees(&it.row.token))
+        {
+            if terminates {
+                session.terminate.cancel()
+            } else {
+                (session.cancel)()
+            }
+            return true;
+        }
+        let statements = self.0.statements.lock();
+        let alone = statements.get(&pid).filter(|it| it.pid.is_none() && viewer.sees(&it.token));
+        alone.inspect(|statement| statement.stop.cancel()).is_some()
+    }
+
+    fn rows(&self, viewer: &Viewer) -> (Vec<SessionRow>, Vec<QueryRow>) {
+        let gateway = self.0.gateway;
+        let mut sessions = Vec::from_iter(self.0.sessions.lock().values().map(|it| it.row.clone()));
+        let mut statements = Vec::from_iter(self.0.statements.lock().values().cloned());
+        sessions.retain(|session| viewer.sees(&session.token));
+        statements.retain(|statement| viewer.sees(&statement.token));
+        let alone = statements.iter().filter(|statement| statement.pid.is_none());
+        sessions.extend(alone.map(|statement| statement.as_session(gateway)));
+        (sessions, statements.iter().map(|statement| statement.row(gateway)).collect())
+    }
+
+    fn next_pid(&self) -> i32 {
+        (self.0.last_pid.fetch_add(1, Relaxed) % i32::MAX as u32 + 1) as i32
+    }
+}
+
+impl Statement {
+    fn row(&self, gateway: NodeId) -> QueryRow {
+        let is_queued = self.runs.lock().iter().any(Stats::is_queued);
+        QueryRow {
+            id: i64::from(gateway.0) << 32 | i64::from(self.number),
+            protocol: self.protocol.into(),
+            started: self.started_micros,
+            elapsed_ms: milliseconds(self.began.elapsed()),
+            sql: self.sql.to_string(),
+            pid: self.pid.unwrap_or(self.number),
+            gateway: gateway.to_string(),
+            token: self.token.clone(),
+            query_id: self.query_id(),
+            state: if is_queued { "queued" } else { "running" }.into(),
+            cpu_ms: milliseconds(self.work.cpu_time()),
+            bytes_moved: self.total(Stats::bytes_moved),
+        }
+    }
+
+    fn as_session(&self, gateway: NodeId) -> SessionRow {
+        SessionRow {
+            pid: self.number,
+            gateway: gateway.to_string(),
+            token: self.token.clone(),
+            protocol: self.protocol.into(),
+            user_name: None,
+            application_name: None,
+            started: self.started_micros,
+        }
+    }
+
+    fn query_id(&self) -> Option<String> {
+        self.runs.lock().first().map(|stats| stats.query().to_string())
+    }
+
+    fn total(&self, cost: fn(&Stats) -> u64) -> u64 {
+        self.runs.lock().iter().map(cost).fold(0, u64::saturating_add)
+    }
+}
+
+impl Listing {
+    pub fn work(&self) -> &Work {
+        &self.statement.work
+    }
+
+    /// Cancelled when an operator stops the statement.
+    pub fn stop(&self) -> &CancellationToken {
+        &self.statement.stop
+    }
+
+    /// Keeps its token's place for as long as it is listed.
+    pub fn hold(&mut self, of_token: Option<Place>) {
+        self._of_token = of_token;
+    }
+
+    /// Says how it has ended.
+    pub fn end(&mut self, error: Option<&Error>) {
+        self.outcome.get_or_insert(error.map_or("ok", |error| error.code.name()));
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        let Shared { gateway, statements, log, .. } = &*self.activity.0;
+        statements.lock().remove(&self.statement.number);
+        let cut_short =
+            if Instant::now() < self.deadline { Code::Cancelled } else { Code::Timeout };
+        log.add(*gateway, &self.statement, self.outcome.unwrap_or(cut_short.name()));
+    }
+}
+
+impl Drop for ListedSession {
+    fn drop(&mut self) {
+        self.activity.0.sessions.lock().remove(&self.pid);
+    }
+}
+
+fn beginning(text: &str, most_bytes: usize) -> &str {
+    &text[..text.floor_char_boundary(most_bytes)]
+}
+
+fn milliseconds(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1e3
+}
