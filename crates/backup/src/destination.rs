@@ -20,11 +20,13 @@ use tallyfold_model::{Code, Error, Result};
 use tokio::time::sleep;
 
 use crate::{
-    Manifest, Part, PartName,
+    Manifest, Part, PartFile, PartName,
     location::{S3_SCHEME, refused},
 };
 
 const TABLES_FOLDER: &str = "tables";
+/// It lies within a table's, where a pattern for that table's files does not reach.
+const SUPERSEDED_FOLDER: &str = "superseded";
 /// A folder has no conditional write, so its manifest is replaced only while this file is locked.
 const LOCK_FILE: &str = "manifest.lock";
 
@@ -77,7 +79,7 @@ impl Destination {
         let leftovers = self.folder().map(|it| leftovers(&it.join(TABLES_FOLDER), manifest));
         let leftovers =
             leftovers.transpose().map_err(|why| refused(format!("{}: {why}", self.url)))?;
-        let is_whole = |(path, part): (Path, &Part)| match unlisted.remove(&path) {
+        let is_whole = |(path, part): (Path, PartFile)| match unlisted.remove(&path) {
             Some(file) if file.bytes == part.bytes => Ok(()),
             _ => {
                 Err(Error::corrupt("it is missing or incomplete; do all workers share this place?")
@@ -155,8 +157,8 @@ impl Destination {
     }
 
     /// The contents of a part, if they are what was written. `Corrupt` if they are not.
-    pub async fn read_part(&self, table: &str, name: PartName, size: u64) -> Result<Bytes> {
-        let path = self.path_of(table, name);
+    pub async fn read_part(&self, table: &str, file: PartFile) -> Result<Bytes> {
+        let (path, PartFile { name, bytes: size, .. }) = (self.path_of(table, file), file);
         let flaw = match self.read(&path).await? {
             None => "it is missing".into(),
             Some((bytes, _)) if bytes.len() as u64 != size => {
@@ -170,27 +172,35 @@ impl Destination {
         Err(Error::corrupt(flaw).at(self.shown(&path)))
     }
 
-    pub(crate) async fn write_part(&self, table: &str, name: PartName, bytes: Bytes) -> Result<()> {
-        let path = self.path_of(table, name);
+    pub(crate) async fn write_part(&self, table: &str, file: PartFile, bytes: Bytes) -> Result<()> {
+        let path = self.path_of(table, file);
         self.store.put(&path, bytes.into()).await.map(drop).map_err(|why| self.failure(&path, &why))
     }
 
-    /// The files of one table, in the order of their names.
+    /// The first file of each part of one table, in the order of their names.
     pub async fn list_parts(&self, table: &str) -> Result<Vec<StoredFile>> {
         let listed = self.list(&self.prefix.clone().join(TABLES_FOLDER).join(table)).await?;
-        let mut files = Vec::from_iter(listed.into_values());
+        let is_first = |(path, StoredFile { name, bytes, .. }): &(Path, StoredFile)| {
+            *path
+                == self
+                    .path_of(table, PartFile { name: *name, bytes: *bytes, is_superseded: false })
+        };
+        let mut files = Vec::from_iter(listed.into_iter().filter(is_first).map(|(_, file)| file));
         files.sort_unstable_by_key(|file| file.name);
         Ok(files)
     }
 
-    fn paths_in<'a>(&self, manifest: &'a Manifest) -> impl Iterator<Item = (Path, &'a Part)> {
+    fn paths_in(&self, manifest: &Manifest) -> impl Iterator<Item = (Path, PartFile)> {
         manifest.tables.iter().flat_map(move |table| {
-            table.parts.iter().map(move |part| (self.path_of(&table.spec.name, part.file), part))
+            let files = table.parts.iter().flat_map(Part::files);
+            files.map(move |file| (self.path_of(&table.spec.name, file), file))
         })
     }
 
-    fn path_of(&self, table: &str, name: PartName) -> Path {
-        self.prefix.clone().join(TABLES_FOLDER).join(table).join(name.to_string())
+    fn path_of(&self, table: &str, file: PartFile) -> Path {
+        let folder = self.prefix.clone().join(TABLES_FOLDER).join(table);
+        let folder = if file.is_superseded { folder.join(SUPERSEDED_FOLDER) } else { folder };
+        folder.join(file.name.to_string())
     }
 
     /// Files that are not named as parts are someone else's, and are never touched.
@@ -236,10 +246,11 @@ fn leftovers(tables: &std::path::Path, manifest: &Manifest) -> io::Result<Vec<Pa
         entries => entries?.collect(),
     };
     let parts = manifest.tables.iter().flat_map(|table| &table.parts);
-    let listed = BTreeSet::from_iter(parts.map(|part| part.file.to_string()));
+    let listed = BTreeSet::from_iter(parts.flat_map(Part::files).map(|file| file.name.to_string()));
     let mut found = Vec::new();
     for table in entries(tables)? {
-        for file in entries(&table.path())? {
+        let superseded = entries(&table.path().join(SUPERSEDED_FOLDER))?;
+        for file in entries(&table.path())?.into_iter().chain(superseded) {
             let Ok(name) = file.file_name().into_string() else { continue };
             let part = name.split_once('#').map_or(&*name, |(part, _)| part);
             if part.parse::<PartName>().is_ok() && !listed.contains(&name) {

@@ -20,6 +20,10 @@ use crate::{
 /// A part ends with the batch that takes it past one of these. Its worker may end it sooner.
 const PART_ROWS: u64 = 4 << 20;
 const PART_BATCHES: usize = 8192;
+/// A file is made in memory.
+const PART_BYTES: usize = 32 << 20;
+/// A restore of a keyed table holds a part of each shard at once, which may take so much in all.
+const MERGED_BYTES: usize = 512 << 20;
 /// It allows for a queue at the worker, and for a slow upload.
 const PART_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -223,7 +227,9 @@ impl Backups {
             entry,
         };
         let batches = entries.into_iter().map(listed).collect();
-        let task = WritePart { request, table, status, removals: state, batches };
+        let open_at_once = if table.is_keyed() { self.ledger.layout().partitions.len() } else { 1 };
+        let most_bytes = (MERGED_BYTES / open_at_once.max(1)).min(PART_BYTES);
+        let task = WritePart { request, table, status, removals: state, batches, most_bytes };
 
         let mut failure = Error::unavailable("it has no holder");
         for holder in self.holders(shard.partition) {

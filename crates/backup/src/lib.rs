@@ -3,6 +3,7 @@
 //! ```text
 //! manifest.json                        the snapshot, the declarations, and the list of parts
 //! tables/readings/p3-812.2.77-….parquet  a part: the rows of consecutive batches of one shard
+//! tables/readings/superseded/p3-….parquet  in a keyed table, those of its rows that no longer count
 //! ```
 //!
 //! The command `tallyfold backup` leads, and the cluster keeps no state about it. The command asks
@@ -20,6 +21,7 @@
 //! none adopts it unless a manifest has listed it. So what a backup deletes, no later one needs.
 //!
 //! A file's footer lists the identities of its batches, so a restore saves each batch again under its own.
+//! For a keyed table it also says where each stood in the ledger's order, and a restore keeps to that.
 //!
 //! This crate must not know about HTTP or SQL.
 
@@ -27,6 +29,7 @@ mod destination;
 mod gateway;
 mod location;
 mod manifest;
+mod merge;
 mod part;
 mod part_file;
 mod worker;
@@ -35,6 +38,7 @@ pub use destination::{Destination, StoredFile, StoredManifest};
 pub use gateway::{Backups, Inventory, PartReply, PartRequest, ShardSize};
 pub use location::Location;
 pub use manifest::{LostRows, Manifest, TableManifest, ViewManifest};
-pub use part::{Part, PartName, Position};
+pub use merge::MergedBatches;
+pub use part::{Part, PartFile, PartName, Position};
 pub use part_file::{BatchRecord, PartReader};
 pub use worker::PartWorker;

@@ -14,8 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Part;
 
 /// Formats 1 and 2 are still read. Neither says when columns were changed, and format 1 has no
-/// generations and no losses.
-const FORMAT: u32 = 3;
+/// generations and no losses. Format 3 has no primary keys.
+const FORMAT: u32 = 4;
 
 /// One snapshot of all that clients can see of a cluster, apart from its tokens.
 #[derive(Clone, Debug, Serialize, Deserialize)]

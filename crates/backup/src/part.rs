@@ -103,4 +103,27 @@ pub struct Part {
     pub file: PartName,
     /// The size of that file.
     pub bytes: u64,
+    /// The file with those rows of its batches that others have superseded, and its size.
+    #[serde(default)]
+    pub superseded: Option<(PartName, u64)>,
+}
+
+/// One of a part's files.
+#[derive(Clone, Copy, Debug)]
+pub struct PartFile {
+    /// Its name.
+    pub name: PartName,
+    /// Its size.
+    pub bytes: u64,
+    /// Whether it has superseded rows, and so lies apart from those that count.
+    pub is_superseded: bool,
+}
+
+impl Part {
+    /// Its one or two files.
+    pub fn files(&self) -> impl Iterator<Item = PartFile> + use<> {
+        let own = PartFile { name: self.file, bytes: self.bytes, is_superseded: false };
+        let other = |(name, bytes)| PartFile { name, bytes, is_superseded: true };
+        [own].into_iter().chain(self.superseded.map(other))
+    }
 }

@@ -20,10 +20,13 @@ use parquet::{
 };
 use serde::{Deserialize, Serialize};
 use tallyfold_ingest::Original;
-use tallyfold_model::{BatchId, Code, Error, Result};
+use tallyfold_model::{BatchId, Code, Error, Part, Result};
+
+use crate::{PartName, Position};
 
 const BATCHES_KEY: &str = "tallyfold.batches";
 const GENERATION_KEY: &str = "tallyfold.generation";
+const SUPERSEDED_KEY: &str = "tallyfold.superseded";
 const ROWS_READ_AT_ONCE: usize = 8192;
 
 /// What the footer says of one batch.
@@ -37,6 +40,9 @@ pub struct BatchRecord {
     /// What it was when it was saved, if some or all of its rows have been removed since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original: Option<Original>,
+    /// In a keyed table, its place in the ledger's order, and which of the rows that were sent these are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub within: Option<(Position, Part)>,
 }
 
 /// Makes a part's file in memory.
@@ -53,19 +59,9 @@ impl PartWriter {
         Ok(Self { writer: writer.map_err(unwritable)?, records: Vec::new() })
     }
 
-    pub fn add(
-        &mut self,
-        batch: BatchId,
-        original: Option<Original>,
-        rows: &RecordBatch,
-    ) -> Result<()> {
-        self.records.push(BatchRecord { batch, rows: rows.num_rows(), original });
+    pub fn add(&mut self, record: BatchRecord, rows: &RecordBatch) -> Result<()> {
+        self.records.push(record);
         self.writer.write(rows).map_err(unwritable)
-    }
-
-    /// How many batches it has.
-    pub fn batches(&self) -> usize {
-        self.records.len()
     }
 
     pub fn rows(&self) -> u64 {
@@ -76,7 +72,12 @@ impl PartWriter {
         self.writer.bytes_written() + self.writer.memory_size()
     }
 
-    pub fn finish(mut self, generation: u64) -> Result<Bytes> {
+    /// `superseded` is the other file of its part, if that has one.
+    pub fn finish(mut self, generation: u64, superseded: Option<(PartName, u64)>) -> Result<Bytes> {
+        if let Some(file) = superseded {
+            let file = serde_json::to_string(&file).expect("a name is plain data");
+            self.writer.append_key_value_metadata(KeyValue::new(SUPERSEDED_KEY.into(), file));
+        }
         let records = serde_json::to_string(&self.records).expect("records are plain data");
         self.writer.append_key_value_metadata(KeyValue::new(BATCHES_KEY.into(), records));
         let generation = KeyValue::new(GENERATION_KEY.into(), generation.to_string());
@@ -97,6 +98,8 @@ pub struct PartReader {
     ahead: RecordBatch,
     /// That of the manifest for which it was written. Files of format 1 have none.
     pub(crate) generation: Option<u64>,
+    /// See [`crate::Part::superseded`].
+    pub(crate) superseded: Option<(PartName, u64)>,
 }
 
 impl PartReader {
@@ -106,11 +109,13 @@ impl PartReader {
         let entries = builder.metadata().file_metadata().key_value_metadata();
         let value = |key| entries?.iter().find(|entry| entry.key == key)?.value.as_deref();
         let generation = value(GENERATION_KEY).and_then(|text| text.parse().ok());
+        let superseded = value(SUPERSEDED_KEY).map(serde_json::from_str).transpose();
+        let superseded = superseded.map_err(unreadable)?;
         let records = value(BATCHES_KEY).unwrap_or_default();
         let records: Vec<BatchRecord> = serde_json::from_str(records).map_err(unreadable)?;
         let reader = builder.with_batch_size(ROWS_READ_AT_ONCE).build().map_err(unreadable)?;
         let ahead = RecordBatch::new_empty(reader.schema());
-        Ok(Self { reader, records: records.into_iter(), ahead, generation })
+        Ok(Self { reader, records: records.into_iter(), ahead, generation, superseded })
     }
 
     /// Whether its columns are the first of these.
@@ -161,9 +166,11 @@ mod tests {
         });
         let mut writer = PartWriter::new(batches[0].schema()).unwrap();
         for (seq, rows) in (0..).zip(&batches) {
-            writer.add(BatchId { producer: "p".into(), seq }, None, rows).unwrap();
+            let batch = BatchId { producer: "p".into(), seq };
+            let record = BatchRecord { batch, rows: rows.num_rows(), original: None, within: None };
+            writer.add(record, rows).unwrap();
         }
-        let read = PartReader::new(writer.finish(0).unwrap()).unwrap().map(Result::unwrap);
+        let read = PartReader::new(writer.finish(0, None).unwrap()).unwrap().map(Result::unwrap);
         let (records, rows): (Vec<_>, Vec<_>) = read.unzip();
         assert_eq!(rows, batches);
         assert!(records.iter().map(|record| record.batch.seq).eq(0..sizes.len() as u64));

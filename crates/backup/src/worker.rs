@@ -1,29 +1,31 @@
 //! A worker's share of a backup: it writes a part from its own disk, straight to the destination.
 //!
-//! A part's fingerprint covers the values of its batches, and of what a `DELETE` has left of them. Ids,
+//! A part's fingerprint covers the values of its batches, and of what a `DELETE` has left of them, and which
+//! of those are superseded. Ids,
 //! snapshots and counts would not do: a cluster that was put back to an older copy of its disks uses
 //! them again, and another table may have taken this one's name.
 
 use std::{sync::Arc, time::Duration};
 
 use arrow::{array::RecordBatch, datatypes::SchemaRef};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
-use tallyfold_ingest::{CopyDecoder, Original, PredicateCompiler};
+use tallyfold_ingest::{CopyDecoder, Original, Placed, PredicateCompiler, positions};
 use tallyfold_ledger::{Follower, ShardStatus};
-use tallyfold_model::{Code, Digest, Entry, Error, Removals, Result, Snapshot, Table};
+use tallyfold_model::{
+    self as model, Code, Digest, Entry, Error, Removals, Result, Snapshot, Table, TimeSpan,
+};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tallyfold_store::{BatchCopy, Store, Wanted};
+use tallyfold_store::{BatchCopy, ShardReader, Store, Wanted};
 use tokio::{sync::Semaphore, time::timeout};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::{
-    Destination, Part, PartName, PartReader, PartReply, PartRequest, Position, StoredFile,
-    manifest::spec_at, part_file::PartWriter,
+    BatchRecord, Destination, Part, PartFile, PartName, PartReader, PartReply, PartRequest,
+    Position, StoredFile, manifest::spec_at, part_file::PartWriter,
 };
 
-/// A file is made in memory, and ends with the batch that takes it past this size.
-const PART_BYTES: usize = 32 << 20;
 const PARTS_AT_ONCE: usize = 2;
 /// Copies are read and encoded in steps of about this size, between which a call can be cancelled.
 const STEP_BYTES: usize = 256 << 10;
@@ -39,6 +41,8 @@ pub(crate) struct WritePart {
     pub status: ShardStatus,
     pub removals: Arc<Removals>,
     pub batches: Vec<ListedBatch>,
+    /// The part ends with the batch that takes it past this size.
+    pub most_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,51 +87,38 @@ impl PartWorker {
         self.follower.expect(status.changed);
         let reader =
             timeout(CATCH_UP, self.store.reader(request.shard, status.changed, status.batches));
-        reader.await.map_err(|_| Error::unavailable("it is behind the ledger"))??;
+        let reader = reader.await.map_err(|_| Error::unavailable("it is behind the ledger"))??;
 
         let location = request.location.clone();
         let destination = self.host.io(move || location.open()).await?;
-        if let Some(file) = self.file_to_keep(&task, &destination).await? {
-            return Ok(PartReply::Kept(Part { file: file.name, bytes: file.bytes }));
+        if let Some(part) = self.part_to_keep(&task, &reader, &destination).await? {
+            return Ok(PartReply::Kept(part));
         }
-        let (file, remains) = self.encode(&task).await?;
-        let rows = file.rows();
-        let generation = request.generation;
-        let finish =
-            move || file.finish(generation).map(|bytes| (PartName::checksum_of(&bytes), bytes));
-        let (checksum, bytes) = self.host.background(finish).await?;
-        let name = PartName {
-            partition: request.shard.partition,
-            through: Position::of(&task.batches[remains.len() - 1].entry),
-            rows,
-            fingerprint: task.fingerprint(&remains),
-            checksum,
-        };
-        let part = Part { file: name, bytes: bytes.len() as u64 };
-        destination.write_part(&request.table_name, name, bytes).await?;
+        let files = self.encode(&task, &reader).await?;
+        let finishing = task.clone();
+        let (part, contents) = self.host.background(move || files.finish(&finishing)).await?;
+        // The first file names the other, and so is written last.
+        for (file, bytes) in Vec::from_iter(part.files().zip(contents)).into_iter().rev() {
+            destination.write_part(&request.table_name, file, bytes).await?;
+        }
         Ok(PartReply::Written(part))
     }
 
-    /// An existing file that has all the batches as they are now, and is undamaged.
-    async fn file_to_keep(
+    /// An existing part that has all the batches as they are now, and is undamaged.
+    async fn part_to_keep(
         &self,
         task: &Arc<WritePart>,
+        reader: &ShardReader,
         destination: &Destination,
-    ) -> Result<Option<StoredFile>> {
+    ) -> Result<Option<Part>> {
         let request = &task.request;
         if request.existing.is_empty() {
             return Ok(None);
         }
-        let fingerprint = task.fingerprint(&self.remains(task).await?);
+        let fingerprint = task.fingerprint(&self.remains(task, reader).await?);
         for &file in request.existing.iter().filter(|it| it.name.fingerprint == fingerprint) {
-            let read = destination.read_part(&request.table_name, file.name, file.bytes).await;
-            match read.and_then(PartReader::new) {
-                Ok(part)
-                    if part.fits(&task.schema())
-                        && (file.is_listed || part.generation == Some(request.generation)) =>
-                {
-                    return Ok(Some(file));
-                }
+            match task.sound_part(file, destination).await {
+                Ok(Some(part)) => return Ok(Some(part)),
                 Err(error) if error.code != Code::Corrupt => return Err(error),
                 _ => {}
             }
@@ -135,14 +126,16 @@ impl PartWorker {
         Ok(None)
     }
 
-    /// What is left of each batch. Only those that are older than the last `DELETE` are read.
-    async fn remains(&self, task: &Arc<WritePart>) -> Result<Vec<Remains>> {
+    /// What is left of each batch. Without a key, only those that are older than the last `DELETE` are read.
+    async fn remains(&self, task: &Arc<WritePart>, reader: &ShardReader) -> Result<Vec<Remains>> {
         let deletions = task.removals.deletions.iter().map(|deletion| deletion.snapshot);
         let last_deletion = deletions.fold(task.removals.erased, Snapshot::max);
-        let touched = task.batches.partition_point(|it| it.entry.snapshot <= last_deletion);
+        let is_touched =
+            |it: &ListedBatch| task.table.is_keyed() || it.entry.snapshot <= last_deletion;
+        let touched = task.batches.partition_point(is_touched);
         let mut remains = Vec::new();
         while remains.len() < touched {
-            let read = self.read(task, &task.batches[remains.len()..touched]).await?;
+            let read = self.read(task, reader, &task.batches[remains.len()..touched]).await?;
             let task = task.clone();
             let step = move || -> Result<_> {
                 for rows in read.rows(&task.batches[remains.len()..]) {
@@ -156,35 +149,34 @@ impl PartWorker {
         Ok(remains)
     }
 
-    /// A file with as many of the batches as fit, and what is left of each of those.
-    async fn encode(&self, task: &Arc<WritePart>) -> Result<(PartWriter, Vec<Remains>)> {
-        let mut file = PartWriter::new(task.schema())?;
-        let mut remains = Vec::new();
-        while file.batches() < task.batches.len() && file.heap_bytes() < PART_BYTES {
-            let read = self.read(task, &task.batches[file.batches()..]).await?;
+    /// Files with as many of the batches as fit.
+    async fn encode(&self, task: &Arc<WritePart>, reader: &ShardReader) -> Result<Files> {
+        let [counting, superseded] = [(); 2].map(|()| PartWriter::new(task.schema()));
+        let mut files = Files { counting: counting?, superseded: superseded?, remains: Vec::new() };
+        while !files.are_full(task) {
+            let read = self.read(task, reader, &task.batches[files.remains.len()..]).await?;
             let task = task.clone();
             let step = move || -> Result<_> {
-                for rows in read.rows(&task.batches[file.batches()..]) {
-                    let rows = rows?;
-                    let ListedBatch { entry, original } = &task.batches[file.batches()];
-                    remains.push(task.remains(file.batches(), &rows));
-                    let is_intact = !original.is_removed()
-                        && rows.num_rows() == entry.rows as usize
-                        && !entry.digest.is_of_remains();
-                    file.add(entry.batch.clone(), (!is_intact).then_some(*original), &rows)?;
-                    if file.heap_bytes() >= PART_BYTES {
+                for rows in read.rows(&task.batches[files.remains.len()..]) {
+                    files.add(&task, &rows?)?;
+                    if files.are_full(&task) {
                         break;
                     }
                 }
-                Ok((file, remains))
+                Ok(files)
             };
-            (file, remains) = self.host.background(step).await?;
+            files = self.host.background(step).await?;
         }
-        Ok((file, remains))
+        Ok(files)
     }
 
     /// The copies of the first of some batches, and of as many more as make a step.
-    async fn read(&self, task: &WritePart, batches: &[ListedBatch]) -> Result<Copies> {
+    async fn read(
+        &self,
+        task: &WritePart,
+        reader: &ShardReader,
+        batches: &[ListedBatch],
+    ) -> Result<Copies> {
         let PartRequest { shard, snapshot, .. } = task.request;
         let table = Arc::new(task.table.clone());
         let decoder = CopyDecoder::new(table, task.removals.clone(), snapshot, &self.compiler);
@@ -194,32 +186,134 @@ impl PartWorker {
         if copies.is_empty() || !was_suited || !self.store.suits(shard, decoder.erasure()) {
             return Err(Error::unavailable("its erasures are not those of the ledger"));
         }
-        Ok(Copies { copies, decoder, schema: task.schema() })
+        let keyed = task.table.is_keyed().then(|| reader.clone());
+        Ok(Copies { copies, decoder, schema: task.schema(), keyed })
     }
 }
 
-/// The hash of the rows that a `DELETE` has left of a batch, if it has taken any.
+/// A hash of what a `DELETE` has left of a batch, if it has taken any rows or the table has a key.
 type Remains = Option<Digest>;
+
+/// The rows that a snapshot has of one batch.
+struct Rows {
+    counting: Placed,
+    /// Present in a keyed table.
+    superseded: Option<Placed>,
+}
+
+impl Rows {
+    fn all(&self) -> impl Iterator<Item = &Placed> {
+        [&self.counting].into_iter().chain(&self.superseded)
+    }
+
+    fn count(&self) -> usize {
+        self.all().map(|placed| placed.rows.num_rows()).sum()
+    }
+}
 
 /// What has been read of some consecutive batches.
 struct Copies {
     copies: Vec<Option<BatchCopy>>,
     decoder: CopyDecoder,
     schema: SchemaRef,
+    /// Tells which rows of a keyed table are superseded.
+    keyed: Option<ShardReader>,
 }
 
 impl Copies {
     /// Each one's rows, with the columns of the backup's snapshot. `batches` begins with the first.
-    fn rows(&self, batches: &[ListedBatch]) -> impl Iterator<Item = Result<RecordBatch>> {
+    fn rows(&self, batches: &[ListedBatch]) -> impl Iterator<Item = Result<Rows>> {
         self.copies.iter().zip(batches).map(|(copy, ListedBatch { entry, original })| {
             if original.is_removed() {
-                return Ok(RecordBatch::new_empty(self.schema.clone()));
+                let rows = RecordBatch::new_empty(self.schema.clone());
+                return Ok(Rows {
+                    counting: Placed { rows, positions: Vec::new() },
+                    superseded: None,
+                });
             }
             let lacking = || Error::unavailable(format!("it lacks batch {}", entry.batch));
-            let rows = self.decoder.rows(entry, copy.as_ref().ok_or_else(lacking)?)?;
+            let Placed { rows, positions } =
+                self.decoder.rows(entry, copy.as_ref().ok_or_else(lacking)?)?;
+            let mask = self.keyed.as_ref().map(|it| it.superseded(entry, &rows)).transpose()?;
             let columns = rows.columns()[..self.schema.fields().len()].to_vec();
-            RecordBatch::try_new(self.schema.clone(), columns).map_err(|_| Error::met_a_bug())
+            let rows = RecordBatch::try_new(self.schema.clone(), columns);
+            let all = Placed { rows: rows.map_err(|_| Error::met_a_bug())?, positions };
+            Ok(match mask {
+                None => Rows { counting: all, superseded: None },
+                Some(mask) => {
+                    Rows { counting: all.only(!&mask)?, superseded: Some(all.only(mask)?) }
+                }
+            })
         })
+    }
+}
+
+/// The files of a part while they are made.
+struct Files {
+    counting: PartWriter,
+    superseded: PartWriter,
+    /// One for each batch so far.
+    remains: Vec<Remains>,
+}
+
+impl Files {
+    fn are_full(&self, task: &WritePart) -> bool {
+        let bytes = self.counting.heap_bytes() + self.superseded.heap_bytes();
+        self.remains.len() == task.batches.len()
+            || !self.remains.is_empty() && task.most_bytes <= bytes
+    }
+
+    /// Adds the next batch.
+    fn add(&mut self, task: &WritePart, rows: &Rows) -> Result<()> {
+        let ListedBatch { entry, original } = &task.batches[self.remains.len()];
+        self.remains.push(task.remains(self.remains.len(), rows));
+        let is_intact = !original.is_removed()
+            && rows.count() == entry.rows as usize
+            && match task.table.is_keyed() {
+                // A restore may have kept its identity for longer than its rows.
+                true => {
+                    entry.part.is_none()
+                        || entry.zone_map.times.map(|it| it.last) == task.last_time(rows)
+                }
+                false => !entry.digest.is_of_remains(),
+            };
+        let record = |Placed { rows, positions }: &Placed| {
+            let part = || model::Part {
+                batch_digest: entry.batch_digest(),
+                batch_rows: entry.part.as_ref().map_or(entry.rows, |part| part.batch_rows),
+                positions: positions::encode(positions),
+            };
+            BatchRecord {
+                batch: entry.batch.clone(),
+                rows: rows.num_rows(),
+                original: (!is_intact).then_some(*original),
+                within: task.table.is_keyed().then(|| (Position::of(entry), part())),
+            }
+        };
+        if let Some(superseded) = rows.superseded.as_ref().filter(|it| !it.positions.is_empty()) {
+            self.superseded.add(record(superseded), &superseded.rows)?;
+        }
+        self.counting.add(record(&rows.counting), &rows.counting.rows)
+    }
+
+    /// The part, and the contents of each of its files.
+    fn finish(self, task: &WritePart) -> Result<(Part, Vec<Bytes>)> {
+        let finish = |file: PartWriter, superseded| {
+            let (rows, bytes) = (file.rows(), file.finish(task.request.generation, superseded)?);
+            let name = PartName {
+                partition: task.request.shard.partition,
+                through: Position::of(&task.batches[self.remains.len() - 1].entry),
+                rows,
+                fingerprint: task.fingerprint(&self.remains),
+                checksum: PartName::checksum_of(&bytes),
+            };
+            Result::<_>::Ok(((name, bytes.len() as u64), bytes))
+        };
+        let has_superseded = self.superseded.rows() > 0;
+        let other = has_superseded.then(|| finish(self.superseded, None)).transpose()?;
+        let (superseded, other) = other.unzip();
+        let ((file, bytes), own) = finish(self.counting, superseded)?;
+        Ok((Part { file, bytes, superseded }, [own].into_iter().chain(other).collect()))
     }
 }
 
@@ -228,10 +322,43 @@ impl WritePart {
         spec_at(&self.table, self.request.snapshot).arrow_schema()
     }
 
-    fn remains(&self, nth: usize, rows: &RecordBatch) -> Remains {
+    fn remains(&self, nth: usize, rows: &Rows) -> Remains {
         let ListedBatch { entry, original } = &self.batches[nth];
-        let has_lost_rows = !original.is_removed() && rows.num_rows() != entry.rows as usize;
-        has_lost_rows.then(|| tallyfold_codec::digest(&self.table.stored_form(rows.clone())))
+        let has_lost_rows = !original.is_removed() && rows.count() != entry.rows as usize;
+        let digest = |it: &Placed| {
+            has_lost_rows.then(|| tallyfold_codec::digest(&self.table.stored_form(it.rows.clone())))
+        };
+        if rows.superseded.is_none() {
+            return digest(&rows.counting);
+        }
+        let both = Vec::from_iter(rows.all().map(|it| (digest(it), &it.positions)));
+        Some(Digest(
+            xxh3_128(&postcard::to_stdvec(&both).expect("they are plain data")).to_le_bytes(),
+        ))
+    }
+
+    fn last_time(&self, rows: &Rows) -> Option<i64> {
+        let column = self.table.spec.time_column?;
+        rows.all().filter_map(|it| Some(TimeSpan::of(it.rows.column(column))?.last)).max()
+    }
+
+    /// The part of an existing file, if this backup may list it. `Corrupt` if a file of it is damaged.
+    async fn sound_part(
+        &self,
+        file: StoredFile,
+        destination: &Destination,
+    ) -> Result<Option<Part>> {
+        let PartRequest { table_name, generation, .. } = &self.request;
+        let first = PartFile { name: file.name, bytes: file.bytes, is_superseded: false };
+        let read = PartReader::new(destination.read_part(table_name, first).await?)?;
+        if !read.fits(&self.schema()) || !file.is_listed && read.generation != Some(*generation) {
+            return Ok(None);
+        }
+        let part = Part { file: file.name, bytes: file.bytes, superseded: read.superseded };
+        for other in part.files().skip(1) {
+            destination.read_part(table_name, other).await?;
+        }
+        Ok(Some(part))
     }
 
     /// That of a part with the first batches, of which this is left.

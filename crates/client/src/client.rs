@@ -135,6 +135,11 @@ impl Client {
         Ok(self.save(&path, Format::Arrow, body).await?.receipt)
     }
 
+    /// Saves what a backup has of some batches of a keyed table, and gives the JSON of the reply.
+    pub async fn restore_in_order(&self, batches: Bytes) -> Result<Bytes, Failure> {
+        self.send(self.http.post(format!("{}/v1/restore/batches", self.url)).body(batches)).await
+    }
+
     /// Moves a producer's offset over a range that has no rows.
     pub async fn advance(
         &self,

@@ -135,9 +135,9 @@ impl CopyDecoder {
     }
 
     /// The rows of a batch that has been neither retracted nor truncated.
-    pub fn rows(&self, batch: &Entry, copy: &BatchCopy) -> Result<RecordBatch> {
+    pub fn rows(&self, batch: &Entry, copy: &BatchCopy) -> Result<Placed> {
         let rows = verified_rows(&self.table, &batch.into(), copy, self.erasure())?;
-        Ok(self.remains(batch, rows)?.rows)
+        self.remains(batch, rows)
     }
 
     /// Those of a batch's stored rows that have been neither deleted nor passed by their retention.

@@ -20,7 +20,7 @@ mod dictionaries;
 mod fetcher;
 mod intake;
 mod permits;
-mod positions;
+pub mod positions;
 mod relay;
 mod replica;
 
@@ -38,7 +38,7 @@ pub use controller::{
 pub use copies::ask_holder;
 pub use dictionaries::Dictionaries;
 pub use fetcher::{CopyDecoder, Fetcher};
-pub use intake::{Intake, Original, Receipt, StagedBatch, with_token};
+pub use intake::{Intake, KeyedBatch, Original, Receipt, Restored, StagedBatch, with_token};
 pub use permits::{Permit, Permits};
 pub use positions::Placed;
 pub use relay::Relay;

@@ -1,8 +1,9 @@
 //! Where the rows of a [`Part`] stood in their batch, so that it can be given back as it was sent.
 
 use arrow::{
-    array::{RecordBatch, UInt32Array},
-    compute::{concat_batches, take_record_batch},
+    array::{BooleanArray, RecordBatch, UInt32Array},
+    buffer::BooleanBuffer,
+    compute::{concat_batches, filter_record_batch, take_record_batch},
     datatypes::SchemaRef,
 };
 use tallyfold_codec::{Reader, Writer};
@@ -71,6 +72,13 @@ pub struct Placed {
 }
 
 impl Placed {
+    /// Those of its rows that a mask has.
+    pub fn only(&self, mask: BooleanBuffer) -> Result<Self> {
+        let positions = mask.set_indices().map(|row| self.positions[row]).collect();
+        let rows = filter_record_batch(&self.rows, &BooleanArray::from(mask));
+        Ok(Self { rows: rows.map_err(|_| Error::met_a_bug())?, positions })
+    }
+
     /// The rows of several parts, in the order of their positions.
     pub fn merged(schema: &SchemaRef, mut parts: Vec<Self>) -> Result<RecordBatch> {
         if parts.len() == 1 {

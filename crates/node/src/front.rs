@@ -3,9 +3,12 @@
 use std::{num::NonZeroU64, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use tallyfold_backup::Backups;
 use tallyfold_host::{Budget, Host, Queue};
-use tallyfold_ingest::{Fetcher, Intake, Original, PlacementController, Receipt};
+use tallyfold_ingest::{
+    Fetcher, Intake, KeyedBatch, Original, PlacementController, Receipt, Restored,
+};
 use tallyfold_ledger::{Advance, IdentitySet, Ledger, Locker, Offsets};
 use tallyfold_model::{BatchId, Catalog, NodeId, Result, Snapshot, Table};
 use tallyfold_net::Net;
@@ -100,6 +103,23 @@ impl Front {
             self.ledger.keep_taken(self.ledger.catalog().table(table)?.id, trimmed).await?;
         }
         Ok(receipt)
+    }
+
+    /// The same for some batches of a keyed table, which count in this order.
+    pub async fn restore_in_order(
+        &self,
+        table: &str,
+        batches: &[KeyedBatch],
+    ) -> Result<Vec<Restored>> {
+        let restored = self.intake.restore_in_order(&self.ledger, table, batches).await?;
+        let removals = self.ledger.removals(self.ledger.catalog().table(table)?.id);
+        let saved =
+            batches.iter().zip(&restored).filter(|(_, it)| matches!(it, Restored::Saved(_)));
+        let retractions = saved.filter_map(|(KeyedBatch { batch, original, .. }, _)| {
+            let replacement = NonZeroU64::new(original.as_ref()?.replacement?);
+            Some(removals.retract_as_replaced(batch, replacement))
+        });
+        try_join_all(Vec::from_iter(retractions)).await.map(|_| restored)
     }
 
     /// Has a node hand over its partitions and leave. Says what that waits for, until it has left.

@@ -20,6 +20,7 @@ mod place;
 mod relayed;
 mod relayed_keys;
 mod restore;
+mod restore_keyed;
 mod route;
 mod stage;
 mod study;
@@ -38,12 +39,18 @@ use tallyfold_ledger::{Clause, Ledger, too_old};
 use tallyfold_model::{BatchId, Code, Entry, Error, Result, Shard, Snapshot, Table};
 use tallyfold_net::Net;
 
+pub(crate) use self::route::KEYS_IN_A_COMMAND;
 use self::{
     delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, owner_cache::OwnerCache, pack::Packer,
     relayed::Relayed, stage::SqlProducer, timetable::Timetable, visitors::Visitors, window::Window,
     write::Parcel, writer::Writer,
 };
-pub use self::{relayed::with_token, restore::Original, stage::StagedBatch};
+pub use self::{
+    relayed::with_token,
+    restore::Original,
+    restore_keyed::{KeyedBatch, Restored},
+    stage::StagedBatch,
+};
 use crate::{Config, Dictionaries, Format, Relay, budget::admit};
 
 /// The name is in every ledger record of the producer's.

@@ -8,13 +8,16 @@ use std::{borrow::Cow, sync::Arc};
 use arrow::{array::UInt32Array, compute::take_record_batch};
 use tallyfold_codec::Reader;
 use tallyfold_ledger::{Route, too_old};
-use tallyfold_model::{Error, Part, PartitionId, Placement, Result, RowKeys, Snapshot, Table};
+use tallyfold_model::{
+    Digest, Error, Part, PartitionId, Placement, Result, RowKeys, Snapshot, Table,
+};
 
 use super::{
     Receipt, Shared,
     place::spread,
     route::Share,
     write::{Copier, Copies, Parcel, Piece, Transfer},
+    writer::OpenAttempt,
 };
 use crate::{copies, positions};
 
@@ -24,9 +27,30 @@ const MOST_PACKED_PARTITIONS: usize = 16;
 
 /// The rows that a batch has lost.
 pub struct Rest {
-    rows: Vec<u32>,
+    pub rows: Vec<u32>,
     /// See [`tallyfold_ledger::Parts::beside`].
     pub beside: Snapshot,
+}
+
+/// A [`Part`] whose positions are spelt out.
+pub struct Within {
+    pub batch_digest: Digest,
+    pub batch_rows: u32,
+    pub positions: Vec<u32>,
+}
+
+impl Parcel {
+    /// How some of its rows belong to the batch that was sent, unless they are all of that.
+    fn part(&self, rows: &[u32]) -> Option<Part> {
+        let Some(Within { batch_digest, batch_rows, positions }) = self.within.as_deref() else {
+            let Self { digest: batch_digest, rows: batch_rows, .. } = *self;
+            let part = || Part { batch_digest, batch_rows, positions: positions::encode(rows) };
+            return (rows.len() < batch_rows as usize).then(part);
+        };
+        let positions = Vec::from_iter(rows.iter().map(|&row| positions[row as usize]));
+        let positions = positions::encode(&positions);
+        Some(Part { batch_digest: *batch_digest, batch_rows: *batch_rows, positions })
+    }
 }
 
 impl<'a> Copier<'a> {
@@ -44,12 +68,7 @@ impl<'a> Copier<'a> {
             }
         };
         let piece = |(share, own): (&Share, Cow<'a, Parcel>)| {
-            let part = (own.rows != parcel.rows).then(|| Part {
-                batch_digest: parcel.digest,
-                batch_rows: parcel.rows,
-                positions: positions::encode(&share.rows),
-            });
-            let route = Route { part: part.map(Arc::new), ..share.route(&own) };
+            let route = Route { part: parcel.part(&share.rows).map(Arc::new), ..share.route(&own) };
             Piece { partition: share.partition, parcel: own, route: Some(route) }
         };
         Ok(self.shares.iter().zip(parcels).map(piece).collect())
@@ -77,16 +96,8 @@ impl<'a> Copier<'a> {
 
     async fn route(&self, keys: &Arc<RowKeys>) -> Result<Vec<Share>> {
         let Self { intake, table, parcel, .. } = *self;
-        if parcel.rows == 0 {
-            // It rests on no claim, so no cession concerns it.
-            let (partition, last_cession) = (self.place()?, Snapshot(u64::MAX));
-            let newest_unreserved = i64::MIN;
-            return Ok(vec![Share {
-                partition,
-                last_cession,
-                rows: Vec::new(),
-                newest_unreserved,
-            }]);
+        if table.limit.is_above(parcel.zone_map.times) {
+            return Err(too_old(table));
         }
         let mut rows =
             self.rest.as_ref().map_or_else(|| (0..parcel.rows).collect(), |it| it.rows.clone());
@@ -94,7 +105,9 @@ impl<'a> Copier<'a> {
             rows.retain(|&row| table.limit.0 <= keys.times[row as usize]);
         }
         if rows.is_empty() {
-            return Err(too_old(table));
+            // It rests on no claim, so no cession concerns it.
+            let (partition, last_cession) = (self.place()?, Snapshot(u64::MAX));
+            return Ok(vec![Share { partition, last_cession, rows, newest_unreserved: i64::MIN }]);
         }
         intake.route(table, keys, rows, || self.homes_of_new_keys()).await
     }
@@ -129,16 +142,25 @@ fn cut(table: &Table, whole: &Parcel, shares: &[Share]) -> Result<Vec<Parcel>> {
     let mut parts = shares.iter().map(part).collect::<Result<Vec<_>>>()?;
     // A restored batch keeps its identity for as long as its erased rows would have lasted.
     let last = |parcel: &Parcel| parcel.zone_map.times.map(|times| times.last);
-    if let Some(newest) = parts.iter_mut().max_by_key(|part| last(part))
-        && let Some((times, last)) = newest.zone_map.times.as_mut().zip(last(whole))
-        && whole.digest.is_of_remains()
-    {
-        times.last = last;
+    let newest = parts.iter_mut().max_by_key(|part| last(part));
+    if let Some(newest) = newest.filter(|_| whole.within.is_some()) {
+        newest.outlast(last(whole));
     }
     Ok(parts)
 }
 
 impl Shared {
+    /// Names for the parts of a batch that must count after those for which this was called before.
+    pub(super) async fn reserve_attempts(&self, table: &Table) -> Result<Vec<OpenAttempt>> {
+        let most_parts = self.ledger.layout().partitions.len();
+        if !table.is_keyed() || most_parts == 0 {
+            return Ok(Vec::new());
+        }
+        let attempts = self.ledger.begin_attempts(most_parts).await?;
+        attempts.iter().for_each(OpenAttempt::spare);
+        Ok(attempts)
+    }
+
     /// The receipt for a batch, once those of its parts that have been given up are saved again.
     pub(super) async fn mended(
         &self,
@@ -146,7 +168,7 @@ impl Shared {
         replay: &Parcel,
         receipt: Receipt,
     ) -> Result<Receipt> {
-        let may_lack_parts = receipt.duplicate && table.lost_batches().next().is_some();
+        let may_lack_parts = receipt.duplicate && table.real_losses().next().is_some();
         let Some(keys) = replay.keys.as_ref().filter(|_| may_lack_parts) else {
             return Ok(receipt);
         };

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{BatchId, Digest, Entry, Result, Table, TimeSpan};
+use tallyfold_host::Reservation;
+use tallyfold_model::{BatchId, Code, Digest, Entry, Error, Result, Table, TimeSpan, ZoneMap};
 
-use super::{Intake, Receipt};
+use super::{Intake, Receipt, write::Parcel};
 use crate::{Format, budget};
 
 /// What a backup keeps of a batch besides its identity and the rows that remain.
@@ -28,7 +29,7 @@ impl Original {
     /// That of a committed batch.
     pub fn of(batch: &Entry, replacement: Option<u64>) -> Self {
         let last_time = batch.zone_map.times.map(|times| times.last);
-        Self { digest_prefix: batch.digest.prefix(), last_time, replacement }
+        Self { digest_prefix: batch.batch_digest().prefix(), last_time, replacement }
     }
 
     /// Whether the batch was retracted, replaced or truncated.
@@ -51,24 +52,46 @@ impl Intake {
         let _reservation = budget::admit(&self.0.budget, body.len())?;
         self.0.ledger.newest().await?;
         let table = self.0.ledger.catalog().table(table)?.clone();
+        if table.is_keyed() {
+            let message =
+                "the batches of a keyed table are restored in their order, and not one by one";
+            return Err(Error::new(Code::BadRequest, message));
+        }
         let permit = self.0.window.admit(table.id, &batch.producer)?;
+        let (mut parcel, _reservation) =
+            self.pack_restored(&table, batch, columns, original, &body).await?;
+        if let Some(original) = original {
+            parcel.digest = Digest::of_remains(original.digest_prefix, parcel.digest);
+        }
+        self.0.write(&table, &parcel, None, permit).await
+    }
+
+    /// The rows of such a stream, as a batch that expires when the original would have.
+    pub(super) async fn pack_restored(
+        &self,
+        table: &Table,
+        batch: &BatchId,
+        columns: usize,
+        original: Option<Original>,
+        body: &Bytes,
+    ) -> Result<(Parcel, Option<Reservation>)> {
         // Columns that were added after the batch would be filled with NULL, only to be left out again.
-        let mut narrow = Table::clone(&table);
+        let mut narrow = table.clone();
         narrow.spec.columns.truncate(columns.max(table.original_width()));
         for (position, column) in narrow.spec.columns.iter_mut().enumerate() {
             column.name = position.to_string();
         }
-        let narrow = Arc::new(narrow);
-        let (mut parcel, _reservation) =
-            self.0.restorer.pack(&narrow, batch, Format::Arrow, &body).await?;
-        if let Some(original) = original {
-            parcel.digest = Digest::of_remains(original.digest_prefix, parcel.digest);
-        }
-        if let Some(last) = original.and_then(|it| it.last_time) {
-            let end = TimeSpan { first: last, last };
-            parcel.zone_map.times =
-                Some(parcel.zone_map.times.map_or(end, |times| times.hull(end)));
-        }
-        self.0.write(&table, &parcel, None, permit).await
+        let (mut parcel, reservation) =
+            self.0.restorer.pack(&Arc::new(narrow), batch, Format::Arrow, body).await?;
+        parcel.outlast(original.and_then(|it| it.last_time));
+        Ok((parcel, reservation))
+    }
+}
+
+impl Parcel {
+    /// Widens its times to take in a later one, so that its identity is kept until that expires.
+    pub(super) fn outlast(&mut self, last: Option<i64>) {
+        let times = last.map(|last| TimeSpan { first: last, last });
+        self.zone_map.include(&ZoneMap { times, ..ZoneMap::default() });
     }
 }

@@ -92,11 +92,7 @@ impl Intake {
     /// The batches of a keyed table count in the order in which these calls are first polled, once
     /// they have been through [`Self::restage`].
     pub async fn stage(&self, table: &Arc<Table>, rows: RecordBatch) -> Result<StagedBatch> {
-        let most_parts = if table.is_keyed() { self.0.ledger.layout().partitions.len() } else { 0 };
-        let reserved = match most_parts {
-            0 => Vec::new(),
-            count => self.0.ledger.begin_attempts(count).await?,
-        };
+        let reserved = self.0.reserve_attempts(table).await?;
         let mut batch = self.0.sql_producer.next_batch(table.id);
         while self.abandon_if_taken(table.id, &batch).await {
             batch = self.0.sql_producer.next_batch(table.id);

@@ -16,8 +16,13 @@ use tallyfold_model::{
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    Receipt, Shared, conflict, delta::Delta, parts::Rest, place::place, route::Share,
-    window::Permit, writer::OpenAttempt,
+    Receipt, Shared, conflict,
+    delta::Delta,
+    parts::{Rest, Within},
+    place::place,
+    route::Share,
+    window::Permit,
+    writer::OpenAttempt,
 };
 use crate::{
     budget,
@@ -39,6 +44,8 @@ pub struct Parcel {
     pub copy: Bytes,
     /// Present for a whole batch of a keyed table.
     pub keys: Option<Arc<RowKeys>>,
+    /// Present if such a batch is restored without some of the rows that were sent.
+    pub within: Option<Arc<Within>>,
     /// See [`Receipt::expired_rows`].
     pub expired_rows: u32,
 }
@@ -63,6 +70,7 @@ impl Parcel {
             zone_map,
             copy: copies::encode(&rows)?,
             keys: None,
+            within: None,
             expired_rows: 0,
         })
     }
@@ -193,7 +201,8 @@ impl<'a> Copier<'a> {
     async fn attempts(&mut self, count: usize) -> Result<Vec<OpenAttempt>> {
         let mut attempts = std::mem::take(&mut self.reserved);
         let kept = if attempts.len() < count { 0 } else { count };
-        attempts.drain(kept..).for_each(OpenAttempt::unused);
+        attempts.truncate(kept);
+        attempts.iter().for_each(OpenAttempt::used);
         if attempts.is_empty() {
             self.intake.ledger.begin_attempts(count).await
         } else {

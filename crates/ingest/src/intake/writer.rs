@@ -92,7 +92,8 @@ pub struct OpenAttempt {
     writer: Option<Arc<Writer>>,
     /// Shows that its lease is in use.
     _lease: Option<Arc<Attempt>>,
-    is_committed: AtomicBool,
+    /// Whether it leaves no uncommitted copy behind.
+    is_harmless: AtomicBool,
 }
 
 impl Writer {
@@ -114,7 +115,7 @@ impl Writer {
             name: Attempt { writer, serial },
             writer: Some(self.clone()),
             _lease: None,
-            is_committed: false.into(),
+            is_harmless: false.into(),
         };
         Ok(serials.map(attempt).collect())
     }
@@ -235,7 +236,7 @@ impl Writer {
 
 impl OpenAttempt {
     pub fn leased(name: Attempt, lease: Arc<Attempt>) -> Self {
-        Self { name, writer: None, _lease: Some(lease), is_committed: false.into() }
+        Self { name, writer: None, _lease: Some(lease), is_harmless: false.into() }
     }
 
     /// Says that its copies are made, and that it now waits for its transaction.
@@ -245,13 +246,18 @@ impl OpenAttempt {
         }
     }
 
-    /// Ends it before it has made any copy, so that it needs no fence.
-    pub fn unused(self) {
-        self.committed();
+    /// Says that it may end before it has made any copy, and will then need no fence.
+    pub fn spare(&self) {
+        self.is_harmless.store(true, Relaxed);
+    }
+
+    /// Says that a [spare](Self::spare) one is about to make copies.
+    pub fn used(&self) {
+        self.is_harmless.store(false, Relaxed);
     }
 
     pub fn committed(&self) {
-        self.is_committed.store(true, Relaxed);
+        self.is_harmless.store(true, Relaxed);
     }
 }
 
@@ -261,7 +267,7 @@ impl Drop for OpenAttempt {
         let mut serials = writer.serials.lock();
         serials.open.remove(&self.name.serial);
         serials.staged.remove(&self.name.serial);
-        if !self.is_committed.load(Relaxed) {
+        if !self.is_harmless.load(Relaxed) {
             serials.highest_abandoned = serials.highest_abandoned.max(Some(self.name.serial));
         }
     }

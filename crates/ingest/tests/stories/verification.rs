@@ -274,6 +274,6 @@ async fn a_backup_takes_a_trimmed_copy_only_if_it_has_the_agreed_digest() {
     let table = ledger.catalog().table("t").unwrap().clone();
     let removals = ledger.removals(shard.table).state().unwrap();
     let decoder = CopyDecoder::new(table, removals, ledger.applied(), &negatives());
-    assert_eq!(decoder.rows(&entry, &right).unwrap().num_rows(), 2);
+    assert_eq!(decoder.rows(&entry, &right).unwrap().rows.num_rows(), 2);
     assert!(wrong_copies(&right).iter().all(|wrong| decoder.rows(&entry, wrong).is_err()));
 }

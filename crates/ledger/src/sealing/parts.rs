@@ -60,7 +60,17 @@ impl Node {
             if self.is_removed_whole(table, batch, first).await {
                 return Ok(Outcome::Duplicate(first));
             }
-            self.read_view(self.furthest(), |view| view.require_untouched(&parts, first))?;
+            if let Err(taken) =
+                self.read_view(self.furthest(), |it| it.require_untouched(&parts, first))
+            {
+                // A restored batch lacks the rows that had been deleted, without having lost any.
+                let has_lost = self.find_given_up(table, batch).await?.is_some();
+                return if has_lost || taken.code.is_retryable() {
+                    Err(taken)
+                } else {
+                    Ok(Outcome::Duplicate(first))
+                };
+            }
             let command = Command::CheckedCommit { parts: parts.clone(), checked };
             let (at, mut answers) = self.submit(vec![command]).await?;
             match answers.remove(0)? {

@@ -23,6 +23,8 @@ pub struct Batch {
     /// How many of the table's columns the body has.
     pub columns: usize,
     pub body: Bytes,
+    /// What its rows take in memory.
+    pub rows_bytes: usize,
 }
 
 impl Batch {
@@ -36,7 +38,8 @@ impl Batch {
         let last_time = ZoneMap::of(table, &rows).times.map(|times| times.last);
         let last_time = last_time.max(record.original.and_then(|it| it.last_time));
         let rows = as_saved(rows, first_width);
-        Ok(Self { record, last_time, columns: rows.num_columns(), body: body_of(&rows)? })
+        let (columns, rows_bytes) = (rows.num_columns(), tallyfold_sql::batch_bytes(&rows));
+        Ok(Self { record, last_time, columns, body: body_of(&rows)?, rows_bytes })
     }
 }
 

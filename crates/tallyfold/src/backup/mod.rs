@@ -3,6 +3,7 @@
 mod admin;
 mod batch;
 mod declarations;
+mod keyed;
 mod progress;
 pub mod restore;
 pub mod save;

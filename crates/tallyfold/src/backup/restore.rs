@@ -13,13 +13,15 @@
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyfold_backup::{
-    BatchRecord, Destination, Location, Manifest, Part, PartReader, TableManifest, ViewManifest,
+    BatchRecord, Destination, Location, Manifest, Part, PartFile, PartReader, TableManifest,
+    ViewManifest,
 };
 use tallyfold_client::{Client, Failure};
 use tallyfold_ledger::IdentitySet;
@@ -38,7 +40,7 @@ use crate::{
     shell::show::count,
 };
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(60);
 /// The batches of one file that are on their way at once. Each waits for a tick of the ledger.
 const BATCHES_AT_ONCE: usize = 16;
 const OFFSETS_AT_ONCE: usize = 256;
@@ -72,11 +74,12 @@ pub async fn run(args: Args) -> Result<()> {
     let manifest = stored.manifest;
     let restore = Restore {
         admin: Admin::new(&args.connect),
-        source,
+        source: source.into(),
         id: manifest.checksum(),
         manifest,
         jobs: args.jobs.into(),
         expired_rows: Cell::new(0),
+        trimmed: RefCell::default(),
         expired_through: RefCell::default(),
     };
     let snapshot = restore.manifest.snapshot;
@@ -100,14 +103,16 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-struct Restore {
-    admin: Admin,
-    source: Destination,
+pub(super) struct Restore {
+    pub admin: Admin,
+    pub source: Arc<Destination>,
     manifest: Manifest,
     /// It is a part of every temporary name.
     id: String,
     jobs: usize,
-    expired_rows: Cell<u64>,
+    pub expired_rows: Cell<u64>,
+    /// For each keyed table, the batches that have lost rows, which no retry may bring back.
+    pub trimmed: RefCell<BTreeMap<TableId, IdentitySet>>,
     /// For each table, the newest time in the batches that have passed its retention since the backup.
     expired_through: RefCell<BTreeMap<TableId, i64>>,
 }
@@ -194,24 +199,24 @@ impl Restore {
         tables.map(|table| table.spec.name.clone()).chain(views).collect()
     }
 
-    fn parts(&self) -> impl Iterator<Item = (&TableManifest, &Part)> {
+    fn files(&self) -> impl Iterator<Item = (&TableManifest, PartFile)> {
         let tables = self.manifest.tables.iter();
-        tables.flat_map(|table| table.parts.iter().map(move |part| (table, part)))
+        tables.flat_map(|it| it.parts.iter().flat_map(Part::files).map(move |file| (it, file)))
     }
 
     fn progress(&self, activity: &'static str) -> Progress {
-        Progress::new(activity, self.parts().map(|(_, part)| part.file.rows).sum())
+        Progress::new(activity, self.files().map(|(_, file)| file.name.rows).sum())
     }
 
-    fn temporary_name(&self, table: &TableManifest) -> String {
+    pub fn temporary_name(&self, table: &TableManifest) -> String {
         format!("{RESTORING}{}_{}", self.id, table.id)
     }
 
     async fn check_files(&self) -> Result<()> {
         let progress = self.progress("checking");
-        let checks = stream::iter(self.parts()).map(async |(table, part)| {
-            let read = self.source.read_part(&table.spec.name, part.file, part.bytes).await;
-            progress.advance(part.file.rows);
+        let checks = stream::iter(self.files()).map(async |(table, file)| {
+            let read = self.source.read_part(&table.spec.name, file).await;
+            progress.advance(file.name.rows);
             read.err().map(|error| error.message)
         });
         let flaws: Vec<_> =
@@ -254,11 +259,16 @@ impl Restore {
                 }
                 let due =
                     table.parts.iter().filter(|it| table.column_changes_before(it) == changes);
-                parts.extend(due.map(|part| (*table, part)));
+                if table.spec.primary_key.is_none() {
+                    parts.extend(due.flat_map(Part::files).map(|file| (*table, file)));
+                    continue;
+                }
+                let saved = self.save_in_order(table, due.cloned().collect(), &progress).await;
+                saved.with_context(|| format!("table {}", table.spec.name))?;
             }
             let saves = stream::iter(parts).map(async |(table, part)| {
                 let saved = self.save_part(table, part, &progress).await;
-                saved.with_context(|| format!("table {}, file {}", table.spec.name, part.file))
+                saved.with_context(|| format!("table {}, file {}", table.spec.name, part.name))
             });
             saves.buffer_unordered(self.jobs).try_collect::<()>().await?;
         }
@@ -274,7 +284,9 @@ impl Restore {
         self.save_batches(tables, begun).await?;
         for table in tables {
             // These go last, since some batches that count may be among them.
-            for kept_taken in table.kept_taken.split(IDENTITY_BLOCKS_AT_ONCE) {
+            let trimmed = self.trimmed.borrow_mut().remove(&table.id).unwrap_or_default();
+            let sets = [&table.kept_taken, &trimmed].map(|set| set.split(IDENTITY_BLOCKS_AT_ONCE));
+            for kept_taken in sets.concat() {
                 let state = RestoredTable {
                     table: self.temporary_name(table),
                     watermark: RetentionWatermark::NONE,
@@ -323,10 +335,10 @@ impl Restore {
     async fn save_part(
         &self,
         table: &TableManifest,
-        part: &Part,
+        file: PartFile,
         progress: &Progress,
     ) -> Result<()> {
-        let contents = self.source.read_part(&table.spec.name, part.file, part.bytes).await?;
+        let contents = self.source.read_part(&table.spec.name, file).await?;
         let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
         let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
         let spec = table.spec.clone();
@@ -352,24 +364,29 @@ impl Restore {
     }
 
     async fn save_batch(&self, table: &TableManifest, batch: &Batch) -> Result<()> {
-        let Batch { ref record, last_time, columns, ref body } = *batch;
-        let BatchRecord { batch, original, .. } = record.clone();
+        let Batch { ref record, columns, ref body, .. } = *batch;
+        let BatchRecord { batch: id, original, .. } = record.clone();
         let described =
-            RestoredBatch { table: self.temporary_name(table), batch, columns, original };
+            RestoredBatch { table: self.temporary_name(table), batch: id, columns, original };
         let described = &serde_json::to_string(&described)?;
         let restore = |to: Client| async move {
             to.with_timeout(TIMEOUT).restore(described, body.clone()).await
         };
         match self.admin.request(restore).await {
             Err(Failure::Refused(refusal)) if refusal.code == Code::Expired.name() => {
-                self.expired_rows.update(|rows| rows + record.rows as u64);
-                let mut through = self.expired_through.borrow_mut();
-                let newest = through.get(&table.id).copied().max(last_time);
-                through.extend(newest.map(|time| (table.id, time)));
+                self.note_expired(table, batch);
                 Ok(())
             }
             outcome => Ok(outcome.map(drop)?),
         }
+    }
+
+    /// Notes a batch that was left out, since all of it has passed its retention.
+    pub fn note_expired(&self, table: &TableManifest, batch: &Batch) {
+        self.expired_rows.update(|rows| rows + batch.record.rows as u64);
+        let mut through = self.expired_through.borrow_mut();
+        let newest = through.get(&table.id).copied().max(batch.last_time);
+        through.extend(newest.map(|time| (table.id, time)));
     }
 
     /// Gives the tables their own names, and creates the views. Batches and statements go by name, and

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_backup::{Inventory, LostRows, PartReply};
-use tallyfold_ingest::Original;
+use tallyfold_ingest::{KeyedBatch, Original, Restored};
 use tallyfold_ledger::IdentitySet;
 use tallyfold_model::{BatchId, Code, Error, RetentionWatermark};
 
@@ -96,4 +96,15 @@ pub async fn restore_batch(
     let receipt =
         within(TIMEOUT, "the batch may or may not be saved; send it again", restoring).await?;
     Ok(acknowledgement(receipt))
+}
+
+/// The body has the name of a keyed table and some of its batches, in the encoding `postcard`.
+pub async fn restore_in_order(State(app): Shared, request: Request) -> Reply<Json<Vec<Restored>>> {
+    let upload = app.restored_uploads.batch(request).await?;
+    let (table, batches): (String, Vec<KeyedBatch>) = postcard::from_bytes(&upload.bytes)
+        .map_err(|why| Error::new(Code::BadRequest, format!("these are no batches: {why}")))?;
+    let restoring = app.node.front()?.restore_in_order(&table, &batches);
+    Ok(Json(
+        within(TIMEOUT, "the batches may or may not be saved; send them again", restoring).await?,
+    ))
 }

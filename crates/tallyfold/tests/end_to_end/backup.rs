@@ -1,6 +1,7 @@
 //! `tallyfold backup` and `tallyfold restore`, between real clusters. S3 and DuckDB are in `tests/backup`.
 
 mod expiry;
+mod keys;
 mod mishaps;
 mod renames;
 

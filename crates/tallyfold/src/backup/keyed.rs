@@ -1,0 +1,77 @@
+//! Restores a keyed table. The order of its batches decides which rows count, so they are sent in runs,
+//! one after another.
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use tallyfold_backup::{BatchRecord, MergedBatches, Part, TableManifest};
+use tallyfold_client::Client;
+use tallyfold_ingest::{KeyedBatch, Restored};
+use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
+
+use super::{
+    batch::Batch,
+    progress::Progress,
+    restore::{Restore, TIMEOUT},
+};
+
+/// A run has at most so many batches, and only its first may take it past so many bytes of rows.
+const RUN_BATCHES: usize = 256;
+const RUN_BYTES: usize = 8 << 20;
+
+impl Restore {
+    /// Saves the batches of some parts, which are all those between two changes to the columns.
+    pub async fn save_in_order(
+        &self,
+        table: &TableManifest,
+        parts: Vec<Part>,
+        progress: &Progress,
+    ) -> Result<()> {
+        let (sender, mut runs) = mpsc::channel(1);
+        let first_width = table.former_columns.first().map_or(usize::MAX, Vec::len);
+        let (spec, source, runtime) = (table.spec.clone(), self.source.clone(), Handle::current());
+        let merging = spawn_blocking(move || -> Result<()> {
+            let read = |file| runtime.block_on(source.read_part(&spec.name, file));
+            let (mut run, mut bytes) = (Vec::new(), 0);
+            for batch in MergedBatches::new(spec.clone(), parts.iter(), read)? {
+                let (record, rows) = batch?;
+                let batch = Batch::new(record, rows, &spec, first_width)?;
+                bytes += batch.rows_bytes;
+                if run.len() == RUN_BATCHES || RUN_BYTES < bytes && !run.is_empty() {
+                    sender.blocking_send(std::mem::take(&mut run))?;
+                    bytes = batch.rows_bytes;
+                }
+                run.push(batch);
+            }
+            Ok(sender.blocking_send(run)?)
+        });
+        while let Some(run) = runs.recv().await {
+            self.save_run(table, &run).await?;
+            progress.advance(run.iter().map(|batch| batch.record.rows as u64).sum());
+        }
+        merging.await?
+    }
+
+    async fn save_run(&self, table: &TableManifest, run: &[Batch]) -> Result<()> {
+        let batches = Vec::from_iter(run.iter().map(|Batch { record, columns, body, .. }| {
+            let BatchRecord { batch, original, within, .. } = record.clone();
+            let part = within.map(|(_, part)| part);
+            KeyedBatch { batch, original, part, columns: *columns, body: body.clone() }
+        }));
+        let body = &Bytes::from(postcard::to_stdvec(&(self.temporary_name(table), batches))?);
+        let restore = |to: Client| async move {
+            to.with_timeout(TIMEOUT).restore_in_order(body.clone()).await
+        };
+        let restored: Vec<Restored> = serde_json::from_slice(&self.admin.request(restore).await?)?;
+        ensure!(restored.len() == run.len(), "the gateway has not answered for every batch");
+        for (batch, restored) in run.iter().zip(restored) {
+            match restored {
+                Restored::Expired => self.note_expired(table, batch),
+                Restored::Saved(expired) => self.expired_rows.update(|it| it + u64::from(expired)),
+            }
+            if batch.record.original.is_some_and(|original| !original.is_removed()) {
+                self.trimmed.borrow_mut().entry(table.id).or_default().insert(&batch.record.batch);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! A keyed table keeps the order of its batches through a backup, and so the rows that count.
+
+use std::{fs, path::Path};
+
+use serde_json::{Value, json};
+use tallyfold_backup::PartReader;
+use tempfile::TempDir;
+
+use super::{back_up, restore, send};
+use crate::harness::{Cluster, raw_text};
+
+const TABLE: &str = "CREATE TABLE t (meter INT, ts TIMESTAMP, v INT, PRIMARY KEY (meter, ts)) \
+    WITH (time_column = 'ts', cluster_by = 'v')";
+const BATCHES: u64 = 40;
+
+/// Each of the first batches brings five new meters, with a value that gets a home of its own. The others correct
+/// meters of all those, one of them twice.
+fn batch(seq: u64) -> String {
+    let meters = match seq {
+        0..8 => Vec::from_iter(5 * seq..5 * seq + 5),
+        _ => Vec::from_iter([7, 3, 11, 7, 13].map(|step| seq * step % 40)),
+    };
+    let row = |(nth, meter)| {
+        format!("{meter},2020-01-01T0{}:00:00Z,{}\n", seq % 2, 10 * seq + nth * u64::from(seq >= 8))
+    };
+    format!("meter,ts,v\n{}", String::from_iter((0..).zip(meters).map(row)))
+}
+
+fn get(cluster: &Cluster, path: &str) -> String {
+    let request =
+        format!("GET /v1/tables/t/{path} HTTP/1.0\r\nhost: localhost\r\naccept: text/csv\r\n\r\n");
+    let (status, body) = raw_text(cluster.node(0).http, &request, false);
+    assert_eq!(status, 200, "{body}");
+    body
+}
+
+fn listing(cluster: &Cluster) -> Vec<Value> {
+    get(cluster, "batches").lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// How many rows the files of a folder have.
+fn rows_in(folder: &Path) -> usize {
+    let files = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    let read = |path| PartReader::new(fs::read(path).unwrap().into()).unwrap();
+    files.filter(|path| path.is_file()).flat_map(read).map(|it| it.unwrap().1.num_rows()).sum()
+}
+
+#[tokio::test]
+async fn a_restore_gives_the_same_winners_and_the_same_batches() {
+    let (cluster, folder) = (Cluster::start(9), TempDir::new().unwrap());
+    cluster.ask(TABLE).await;
+    for seq in 0..BATCHES {
+        if seq == 20 {
+            back_up(&cluster, folder.path());
+            cluster.ask("ALTER TABLE t ADD COLUMN note TEXT").await;
+        }
+        assert_eq!(send(&cluster, "PUT", &seq.to_string(), &batch(seq)).0, 200);
+    }
+    let listed = listing(&cluster);
+    assert!(listed.iter().map(|line| line["seq"].as_u64().unwrap()).eq(0..BATCHES));
+    assert!(listed.iter().any(|line| line["parts"].as_array().unwrap().len() > 1), "{listed:?}");
+    let (status, refusal) =
+        send(&cluster, "PUT", "99", "meter,ts,v\n1,2020-01-01,1\n,2020-01-01,2\n");
+    assert_eq!((status, &refusal["error"]["code"]), (400, &json!("bad_row")), "{refusal}");
+    assert_eq!(send(&cluster, "DELETE", "30", "").0, 200);
+    cluster.ask("DELETE FROM t WHERE meter = 17").await;
+
+    back_up(&cluster, folder.path());
+    assert!(back_up(&cluster, folder.path()).contains("0 files written"));
+    let (all, files) = ("SELECT * FROM t ORDER BY meter, ts", folder.path().join("tables/t"));
+    assert_eq!(rows_in(&files), cluster.rows(all).await.as_array().unwrap().len());
+    assert!(rows_in(&files.join("superseded")) > 100);
+
+    let other = Cluster::start(6);
+    restore(&other, folder.path()).unwrap();
+    let seqs =
+        |cluster| Vec::from_iter(listing(cluster).into_iter().map(|line| line["seq"].clone()));
+    assert_eq!(seqs(&other), seqs(&cluster));
+    for seq in 0..BATCHES {
+        let (_, replay) = send(&other, "PUT", &seq.to_string(), &batch(seq));
+        assert_eq!((&replay["duplicate"], &replay["rows"]), (&json!(true), &json!(5)), "{seq}");
+        assert_eq!(send(&other, "PUT", &seq.to_string(), &batch(seq + 1)).0, 409);
+        let path = format!("batches/p/{seq}");
+        assert!(seq == 30 || get(&other, &path) == get(&cluster, &path), "{seq}");
+    }
+    // The superseded rows count again in the same order.
+    for seq in (25..BATCHES).rev() {
+        assert_eq!(other.rows(all).await, cluster.rows(all).await, "before {seq} is retracted");
+        for cluster in [&cluster, &other] {
+            assert_eq!(send(cluster, "DELETE", &seq.to_string(), "").0, 200);
+        }
+    }
+
+    let superseded =
+        fs::read_dir(files.join("superseded")).unwrap().next().unwrap().unwrap().path();
+    fs::write(&superseded, "damaged").unwrap();
+    other.ask("DROP TABLE t PURGE").await;
+    assert!(restore(&other, folder.path()).unwrap_err().contains("superseded"));
+}
