@@ -10,7 +10,7 @@ use tallyfold_model::{
 };
 
 use crate::{
-    Claim, Commit, HandOver, Ledger,
+    Claim, Commit, HandOver, KeySearch, Ledger,
     rules::{Command, KeyChange, dropped},
     storage::View,
 };
@@ -105,8 +105,25 @@ impl Ledger {
         self.change_keys(table, KeyChange::HandOver(due)).await.map(Some)
     }
 
+    /// The shards that may have claims without rows.
+    pub fn key_searches(&self) -> Vec<KeySearch> {
+        self.0.state(|state| state.ownership.searches().collect())
+    }
+
+    /// About so many of the keys that a shard owns at any time, in order from a fingerprint on, and the
+    /// fingerprint from which there may be more.
+    pub async fn keys_of(
+        &self,
+        shard: Shard,
+        from: KeyFingerprint,
+        most: usize,
+    ) -> Result<(Vec<KeyFingerprint>, Option<KeyFingerprint>)> {
+        let view = self.0.view()?;
+        self.0.suspect_index(self.0.host.chore(move || view.keys_of(shard, from, most)).await)
+    }
+
     /// Waits until this replica shows the change, and gives its snapshot.
-    async fn change_keys(&self, table: TableId, change: KeyChange) -> Result<Snapshot> {
+    pub async fn change_keys(&self, table: TableId, change: KeyChange) -> Result<Snapshot> {
         let (at, mut answers) = self.0.submit(vec![Command::Keys(table, change)]).await?;
         self.reached(at).await;
         answers.remove(0).map(|_| at)

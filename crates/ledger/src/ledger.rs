@@ -413,9 +413,13 @@ impl Ledger {
         self.0.entries(shard, span, limit).await
     }
 
-    /// A snapshot through which this replica's disk has no entry of the log any more.
+    /// A snapshot through which this replica's disk has no entry of the log any more, nor a key that
+    /// such an entry has erased.
     pub fn log_erased_through(&self) -> Snapshot {
-        self.0.incarnation().map_or(Snapshot::EMPTY, |incarnation| incarnation.log_erased_through())
+        match (self.0.incarnation(), self.0.view().and_then(|view| view.unpurged_through())) {
+            (Ok(incarnation), Ok(None)) => incarnation.log_erased_through(),
+            _ => Snapshot::EMPTY,
+        }
     }
 
     /// What has been removed from a table, and the means to remove more.

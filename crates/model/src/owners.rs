@@ -70,7 +70,7 @@ impl Owners {
     }
 
     /// The snapshot at which the key was found to have no row left in some owner. Whoever has a new
-    /// row for it must claim it again, or else that owner gives it up.
+    /// row for it must claim it again, or else that owner vacates it.
     pub fn doubted_at(&self) -> Option<Snapshot> {
         self.details.as_ref()?.doubted_at
     }
@@ -90,7 +90,9 @@ impl Owners {
     pub fn handed_over(&self, from: i64, to: PartitionId, watermark: RetentionWatermark) -> Self {
         let retained = self.tenures().filter(|&(from, _)| watermark.0 < from);
         let hand_overs = retained.chain([(from, to)]).collect();
-        Self::only(self.at(watermark.0)).amended(|details| details.hand_overs = hand_overs)
+        let owners = Self::only(self.at(watermark.0)).amended(|it| it.hand_overs = hand_overs);
+        // If the new owner vacates the key, the old one has the reserved times again.
+        owners.reserving(self.reserved_through())
     }
 
     /// The owners that are left without a partition, whose times go to their neighbours.

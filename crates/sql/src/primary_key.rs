@@ -109,9 +109,10 @@ pub(crate) fn check_options(spec: &TableSpec) -> Result<()> {
              could outlast the one that replaced it",
         ));
     }
-    if spec.placement == Placement::Scattered {
+    if spec.placement == Placement::Scattered && spec.key_time_column().is_some() {
         return Err(bad_sql(
-            "a table with a PRIMARY KEY cannot be 'scattered', since the rows of one key must meet",
+            "a table with its time_column in the PRIMARY KEY cannot be 'scattered', since the rows of \
+             one series stay together",
         ));
     }
     Ok(())

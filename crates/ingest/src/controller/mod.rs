@@ -10,6 +10,7 @@ pub(crate) mod erasure;
 pub(crate) mod keys;
 pub(crate) mod losses;
 mod plan;
+pub(crate) mod release;
 mod report;
 pub(crate) mod restart;
 pub(crate) mod sizes;
@@ -91,6 +92,7 @@ impl PlacementController {
         host.spawn(controller.clone().keep_watch(config.replace_after, incomplete, is_amiss));
         host.spawn(controller.clone().keep_reporting(to_report));
         host.spawn(controller.clone().keep_mending(to_mend));
+        host.spawn(release::keep_releasing(controller.net.clone(), controller.ledger.clone()));
         host.spawn(erasure::keep_erasing(
             controller.net.clone(),
             controller.ledger.clone(),

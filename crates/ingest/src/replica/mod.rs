@@ -4,6 +4,7 @@
 //! assigned partition all look the same from here: the store's cursor is behind, or it lacks some
 //! batches. `follow` and `replay` mend the first, and `repair` the second.
 
+mod absent_keys;
 mod deltas;
 mod disk;
 mod follow;

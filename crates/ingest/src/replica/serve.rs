@@ -16,6 +16,7 @@ use crate::{
     controller::{
         erasure::ProbeErasure,
         keys::ListKeys,
+        release::ListAbsent,
         sizes::ProbeSizes,
         survey::{Probe, Report},
     },
@@ -54,6 +55,7 @@ impl Replica {
         self.net.serve(move |_, ProbeErasure(table)| std::future::ready(Ok(replica.erased(table))));
         let replica = self.clone();
         self.net.serve(move |_, take: TakeInventory| replica.clone().inventory(take));
+        self.net.serve_with(self.clone(), |replica, _, list: ListAbsent| replica.absent_keys(list));
         self.net.serve_with(
             self.store.clone(),
             |store, _, ListKeys { shard, erased }| async move {

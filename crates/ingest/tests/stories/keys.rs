@@ -351,3 +351,68 @@ async fn rows_expire_by_their_own_times_and_those_that_have_are_not_saved() {
     let replay = story.save(1, batch, &rows).await;
     assert_eq!(replay, Ok(Receipt { duplicate: true, expired_rows: 3, ..saved }));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_releases_the_claims_of_the_keys_that_it_has_taken() {
+    let mut cluster = Cluster::of(9).await;
+    cluster.config.erase_within = Duration::from_secs(3);
+    for gateway in 0..3 {
+        let machine = cluster.kill(gateway);
+        cluster.start(gateway, machine).await;
+        cluster.heal().await;
+    }
+    let story = Story::of(cluster, spec(&[0, 1])).await.settled().await;
+    story.save(4, id("a", 1), &readings([77, 3], 1)).await.unwrap();
+    let table = story.table();
+    let keys = RowKeys::of(&table, &story.arrow(&readings([77, 3], 1))).unwrap().fingerprints;
+    let traces = || {
+        let trace = &postcard::to_stdvec(&(keys[0].0 as u32 & 0xfff_ffff)).unwrap()[..];
+        let files = (0..3).flat_map(|gateway| story.cluster.machine(gateway).image().files);
+        // A log has the whole fingerprint and a page its low bits, which begin alike but for one bit.
+        let has_trace = |bytes: &[u8]| {
+            bytes.windows(4).any(|it| it[..3] == trace[..3] && it[3] & 127 == trace[3])
+        };
+        files.filter(|(path, bytes)| path.starts_with("ledger") && has_trace(bytes)).count()
+    };
+    assert!(traces() >= 3);
+
+    story.cluster.intake(0).retract("t", &id("a", 1)).await.unwrap();
+    for waited_s in 0.. {
+        let erasures = story.cluster.controller(0).erasures().await;
+        if erasures.iter().all(|erasure| erasure.done) {
+            break;
+        }
+        // These workers keep no summaries, and nobody else says so.
+        for store in (3..12).map(|worker| story.cluster.store(worker)) {
+            let readers = store.shards().into_iter().filter_map(|it| store.local_reader(it).ok());
+            readers.for_each(|reader| reader.note_summaries_erased());
+        }
+        assert!(waited_s < 60, "{erasures:?}, {:?}", story.cluster.ledger(0).key_searches());
+        seconds(1).await;
+    }
+    let owners = story.cluster.ledger(0).owners(table.id, &keys).unwrap();
+    assert_eq!(owners, [None, Some(Owners::only(story.owner(0, 0)))]);
+    assert_eq!(traces(), 0);
+
+    // The worker still remembers the old owner.
+    story.save(0, id("b", 1), &readings([77], 1)).await.unwrap();
+    story.save(4, id("a", 2), &readings([77, 3], 1)).await.unwrap();
+    assert_eq!(story.owner(77, 1), story.owner(10, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn claims_outlast_a_power_cut_and_reach_a_replica_that_has_lost_its_disk() {
+    let mut story = Story::new().await.settled().await;
+    story.visit(7, &[3], 2..8).await;
+    let owners = |story: &Story| {
+        [(3, 0), (3, 7), (12, 7), (25, 0)].map(|(meter, at)| story.owner(meter, at))
+    };
+    let before = owners(&story);
+    for is_wiped in [false, true] {
+        let machine = story.cluster.kill(0);
+        story.cluster.start(0, if is_wiped { MemoryMachine::new(99) } else { machine }).await;
+        story.cluster.heal().await;
+        story.cluster.ledger(0).newest().await.unwrap();
+        assert_eq!(owners(&story), before);
+    }
+}

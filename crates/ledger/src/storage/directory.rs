@@ -21,6 +21,9 @@ use crate::rules::Directory;
 const PAGE_BITS: u32 = 20;
 const REST_BITS: u32 = KeyFingerprint::BITS - PAGE_BITS;
 
+/// The log waits while so many pages are settled.
+const PAGES_AT_ONCE: u32 = 1024;
+
 /// The number of a fingerprint's page, and the bits that the page has of it.
 fn place_of(key: KeyFingerprint) -> (u32, u32) {
     ((key.0 >> REST_BITS) as u32, (key.0 & ((1 << REST_BITS) - 1)) as u32)
@@ -79,6 +82,75 @@ impl View {
     /// The keys that a shard gave up at a snapshot, unless the list has been deleted.
     pub fn ceded_keys(&self, shard: Shard, at: Snapshot) -> Result<Option<Vec<KeyFingerprint>>> {
         self.index.get(&keys::cession(shard, at))?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    /// See [`crate::Ledger::keys_of`].
+    pub fn keys_of(
+        &self,
+        shard: Shard,
+        from: KeyFingerprint,
+        most: usize,
+    ) -> Result<(Vec<KeyFingerprint>, Option<KeyFingerprint>)> {
+        let page_key = |number| keys::directory_page(shard.table, number);
+        let mut owned = Vec::new();
+        for pair in self.index.range(page_key(place_of(from).0)..page_key(1 << PAGE_BITS)) {
+            let (key, bytes) = pair?;
+            let first = u64::from(keys::page_number_in(&key)) << REST_BITS;
+            if owned.len() >= most {
+                return Ok((owned, Some(KeyFingerprint(first))));
+            }
+            let mut page = decode::<Page>(&bytes)?;
+            page.settle(self.head.snapshot());
+            page.settled
+                .retain(|(_, owners)| owners.tenures().any(|(_, it)| it == shard.partition));
+            owned.extend(
+                page.settled.iter().map(|&(rest, _)| KeyFingerprint(first | u64::from(rest))),
+            );
+        }
+        Ok((owned, None))
+    }
+
+    /// The snapshot through which the files of the index must have no trace of a vacated key, if they
+    /// may still have one. That is called for only by an erasure.
+    pub fn unpurged_through(&self) -> Result<Option<Snapshot>> {
+        let Some(due) = self.erasing_tables().map(|(_, through)| through).max() else {
+            return Ok(None);
+        };
+        let purged = self.index.get(keys::PURGED)?.map(|bytes| decode(&bytes)).transpose()?;
+        Ok((purged < Some(due)).then_some(due))
+    }
+
+    fn erasing_tables(&self) -> impl Iterator<Item = (TableId, Snapshot)> {
+        let state = &self.head.state;
+        state.ownership.0.iter().filter_map(|(&table, ownership)| {
+            let through = ownership.vacated_at.min(state.removals.of(table)?.log_erasing?);
+            (through > Snapshot::EMPTY).then_some((table, through))
+        })
+    }
+
+    /// Leaves no trace of the keys that were vacated by this view, before which no replay may begin.
+    pub(super) fn purge_directory(&self) -> Result<()> {
+        let through = self.head.snapshot();
+        for (table, _) in self.erasing_tables() {
+            for first in (0..1 << PAGE_BITS).step_by(PAGES_AT_ONCE as usize) {
+                let _no_change_meanwhile = self.directory_writer.lock();
+                let [start, end] =
+                    [first, first + PAGES_AT_ONCE].map(|it| keys::directory_page(table, it));
+                let mut writes = Writes::new();
+                for pair in self.index.range(start..end) {
+                    let (key, bytes) = pair?;
+                    let mut page = decode::<Page>(&bytes)?;
+                    if page.recent.iter().any(|(at, _, owners)| *at <= through && owners.is_none())
+                    {
+                        page.settle(through);
+                        writes.insert(key, page.stored());
+                    }
+                }
+                self.index.write(writes)?;
+            }
+        }
+        self.index.purge()?;
+        self.index.write([(Bytes::from_static(keys::PURGED), Some(encode(&through).into()))].into())
     }
 
     fn directory_page(&self, key: &[u8]) -> Result<Page> {

@@ -24,6 +24,8 @@ use crate::rules::Recorded;
 /// Holds the snapshot through which the index was last synced, and that by which it was last swept. It
 /// sorts after every table.
 pub const SYNCED: &[u8] = &[0xff; 4];
+/// Holds the snapshot through which no file has a fingerprint that was erased from the key directory.
+pub const PURGED: &[u8] = &[0xff; 5];
 /// No UTF-8 has this byte, nor the next.
 const END_OF_PRODUCER: u8 = 0xfe;
 
@@ -94,6 +96,11 @@ pub fn fold_cursor(table: TableId) -> Bytes {
 
 pub fn directory_page(table: TableId, number: u32) -> Bytes {
     key(table, 10, &[&number.to_be_bytes()])
+}
+
+/// The number in the key of such a page.
+pub fn page_number_in(key: &[u8]) -> u32 {
+    key.last_chunk().map_or(0, |bytes| u32::from_be_bytes(*bytes))
 }
 
 pub fn cession(shard: Shard, at: Snapshot) -> Bytes {

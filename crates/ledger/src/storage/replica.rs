@@ -53,6 +53,8 @@ impl Head {
 pub struct View {
     pub head: Head,
     pub index: Arc<dyn Index>,
+    /// Held from reading a page of the key directory until it is written again.
+    pub(super) directory_writer: Arc<Mutex<()>>,
     /// Names the index on disk.
     pub(super) generation: u64,
     /// The size of the commands that have been applied since it was loaded or made.
@@ -65,6 +67,7 @@ impl View {
         &self,
         entries: Vec<LogEntry>,
     ) -> Result<(Self, Vec<Answers>, BTreeSet<PartitionId>)> {
+        let _only_writer = self.directory_writer.lock();
         let mut additions = Additions::to(self);
         let (view, answers) = self.after(entries, &mut additions)?;
         self.index.write(additions.writes()?)?;
@@ -99,8 +102,13 @@ impl View {
             };
             answers.push(head.state.apply_entry(Snapshot(log_id.index), commands, additions)?);
         }
-        let view =
-            Self { head, index: self.index.clone(), generation: self.generation, applied_bytes };
+        let view = Self {
+            head,
+            index: self.index.clone(),
+            directory_writer: self.directory_writer.clone(),
+            generation: self.generation,
+            applied_bytes,
+        };
         Ok((view, answers))
     }
 }
@@ -146,7 +154,13 @@ impl Replica {
     }
 
     fn open_view(&self, (generation, head): (u64, Head)) -> Result<View> {
-        Ok(View { head, index: self.open_index(generation)?, generation, applied_bytes: 0 })
+        Ok(View {
+            head,
+            index: self.open_index(generation)?,
+            directory_writer: Arc::default(),
+            generation,
+            applied_bytes: 0,
+        })
     }
 
     /// A view of nothing, with an index of its own.
@@ -180,6 +194,9 @@ impl Replica {
         if may_hold_garbage || !view.head.state.ownership.0.is_empty() {
             view.index.begin_sweep(view.head.snapshot())?;
         }
+        if view.unpurged_through()?.is_some() {
+            view.purge_directory()?;
+        }
         if !may_hold_garbage {
             return Ok(());
         }
@@ -206,7 +223,9 @@ impl Replica {
     /// Whether a sweep of this view would delete records, or spare a restart a long replay.
     pub fn needs_sweep(&self, view: &View) -> bool {
         let replay_bytes = view.applied_bytes.saturating_sub(self.saved_bytes.load(Relaxed));
-        replay_bytes > MOST_REPLAY_BYTES || self.may_hold_garbage(view)
+        replay_bytes > MOST_REPLAY_BYTES
+            || self.may_hold_garbage(view)
+            || view.unpurged_through() != Ok(None)
     }
 
     /// Whether a sweep of this view would delete records.

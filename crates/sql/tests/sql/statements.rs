@@ -60,7 +60,7 @@ fn a_primary_key_is_declared_in_either_place_and_takes_no_null() {
         "(a INT) WITH (version_column = 'a')",
         "(a INT PRIMARY KEY) WITH (version_column = 'a')",
         "(a INT PRIMARY KEY, b TEXT) WITH (version_column = 'b')",
-        "(a INT PRIMARY KEY) WITH (placement = 'scattered')",
+        "(a DATE PRIMARY KEY) WITH (time_column = 'a', placement = 'scattered')",
         "(a INT PRIMARY KEY, b DATE) WITH (time_column = 'b', retention = '1 day')",
     ] {
         assert!(Database::new().plan(&format!("CREATE TABLE t {refused}")).is_err(), "{refused}");

@@ -6,6 +6,7 @@ use tallyfold_model::{Code, Error, Result, Snapshot, TableId};
 
 use super::State;
 use crate::rules::{
+    claims::KeyChange,
     command::{Change, Command, Done},
     commit::Clause,
     membership::MembershipChange,
@@ -84,6 +85,11 @@ impl State {
             Command::NarrowKeys(remaining) => self.narrow_keys(at, remaining),
             Command::Keys(id, change) => {
                 let Some(table) = self.definitions.table(id) else { return Ok(Err(dropped(id))) };
+                // The log has the fingerprints of the erased keys, up to this very command.
+                if matches!(change, KeyChange::Vacate { .. }) && self.ownership.holds_up_erasure(id)
+                {
+                    self.removals.of_mut(at, id).log_erasing = Some(at);
+                }
                 self.ownership.apply(at, table, change, records.directory())?;
             }
             Command::Lock(id, writes) => {

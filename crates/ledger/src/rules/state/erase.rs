@@ -7,7 +7,7 @@ use tallyfold_model::{
 };
 
 use super::State;
-use crate::rules::{keys::RemainingKeys, removals::ErasureStep};
+use crate::rules::{claims::KeySearch, keys::RemainingKeys, removals::ErasureStep};
 
 impl State {
     /// The snapshot of a table's last removal, or the empty one.
@@ -63,13 +63,15 @@ impl State {
                 if erases_keys {
                     self.forget_unlisted_keys(at, table, &self.keys_removed(table, through));
                 }
+                self.call_key_searches(at, table, through);
+                let has_claims = self.ownership.holds_up_erasure(table);
                 let has_later_tombstones = through < self.retracted.last_in(table);
                 let removals = self.removals.of_mut(at, table);
                 if removals.deletions_in(Span::through(through)).any(|it| it.predicate.is_some()) {
                     removals.forgotten_at = Some(at);
                 }
                 let left_some_out = matches!(step, ErasureStep::FinishAtHolders { .. });
-                if erases_keys || left_some_out || removals.forgotten_at == Some(at) {
+                if erases_keys || has_claims || left_some_out || removals.forgotten_at == Some(at) {
                     removals.lingering_after.get_or_insert(removals.erased);
                     removals.log_erasing = Some(at);
                 }
@@ -81,11 +83,28 @@ impl State {
                 self.last_discard = at;
             }
             ErasureStep::Confirm(through)
-                if removals.lingering_after.is_some() && removals.log_erasing <= Some(through) =>
+                if removals.lingering_after.is_some()
+                    && removals.log_erasing <= Some(through)
+                    && !self.ownership.holds_up_erasure(table) =>
             {
                 self.removals.of_mut(at, table).lingering_after = None;
             }
             _ => {}
+        }
+    }
+
+    /// Has the shards searched from which the unerased removals through a snapshot may take a key's last row.
+    fn call_key_searches(&mut self, at: Snapshot, id: TableId, through: Snapshot) {
+        let (table, removals) =
+            (&self.definitions.catalog.tables[&id], &self.removals.by_table[&id]);
+        let is_deleted_from = |_| removals.deletions_in(Span::through(through)).next().is_some();
+        for partition in self.shards.in_table(id).map(|status| status.partition) {
+            let shard = Shard { table: id, partition };
+            let has_tombstones =
+                self.retracted.of(shard).is_some_and(|it| removals.erased < it.changed);
+            if has_tombstones || is_deleted_from(partition) {
+                self.ownership.call_search(table, KeySearch { shard, due: at, erasure: Some(at) });
+            }
         }
     }
 

@@ -12,11 +12,12 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyfold_model::{
-    Alteration, Code, Error, Loss, Result, RetentionWatermark, Snapshot, Table, TableId,
+    Alteration, Code, Error, Loss, Result, RetentionWatermark, Shard, Snapshot, Table, TableId,
 };
 
 use super::State;
 use crate::rules::{
+    claims::KeySearch,
     command::{LossTtlBuckets, Split},
     tallies::{ShardStatus, Tally, TtlBuckets},
 };
@@ -47,11 +48,13 @@ impl State {
         let Some(limit) = self.raised_limit(table, now) else { return };
         let mut watermark = self.watermark_past_batches(table, limit);
         // The rows of a keyed table expire by their own times, and so before their batches do.
-        let is_due =
-            |status: &ShardStatus| status.zone_map.times.is_some_and(|it| it.first < limit.0);
-        if table.is_keyed() && self.shards.in_table(id).any(is_due) {
+        let has_old_rows =
+            |it: &&ShardStatus| it.zone_map.times.is_some_and(|it| it.first < limit.0);
+        for status in self.shards.in_table(id).filter(|it| table.is_keyed() && has_old_rows(it)) {
             watermark = limit;
             self.ownership.0.entry(id).or_default().rows_expired_at = at;
+            let shard = Shard { table: id, partition: status.partition };
+            self.ownership.call_search(table, KeySearch { shard, due: at, erasure: None });
         }
         self.expire_below(at, id, watermark, limit);
     }

@@ -10,9 +10,13 @@
 //! asking any worker: the one after the newest in the shard. So that one meter with a wrong clock does
 //! not push that into the far future, a sender *reserves* such times for their key alone.
 //!
-//! A key whose rows have all been erased is given up in two steps. It is first *doubted*, which is a
-//! cession, so no further row is committed unless the key is claimed again. If a replica that is
-//! complete through there still has no row, the shard *vacates* the key.
+//! A key whose rows have all been erased or have expired is released in three steps. It is *doubted*, so
+//! that whoever looks it up must claim it again. The shard is *fenced*, which is a cession, so that
+//! everybody looks it up. If a replica that is complete through the fence still has no row of the key,
+//! and the doubt has stood, the shard *vacates* it.
+
+#[cfg(test)]
+mod model;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -40,10 +44,21 @@ pub enum KeyChange {
     Claim(Claim),
     /// Gives their later times to another partition, as far as that is worth it.
     HandOver(HandOver),
-    /// Says that they seem to have no row left in a partition.
-    Doubt(PartitionId, Vec<KeyFingerprint>),
-    /// Says that they had none there once they had been doubted at this snapshot.
-    Vacate(PartitionId, Vec<KeyFingerprint>, Snapshot),
+    /// Says that they seem to have no row left in some partition.
+    Doubt(Vec<KeyFingerprint>),
+    /// Refuses the commits for a partition that were routed before now.
+    Fence(PartitionId),
+    /// Takes those from a partition that were doubted before a fence.
+    Vacate {
+        /// The partition.
+        partition: PartitionId,
+        /// It had no row of these at the fence.
+        keys: Vec<KeyFingerprint>,
+        /// The snapshot of its fence.
+        fence: Snapshot,
+    },
+    /// Ends the [`KeySearch`] of a partition that fell due at a snapshot.
+    Searched(PartitionId, Snapshot),
 }
 
 /// A request for the owners of some keys, which must have one afterwards.
@@ -79,10 +94,10 @@ impl Claim {
 }
 
 /// What the rules must know of the keys of each keyed table. The keys themselves are in the [`Directory`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ownership(pub(crate) BTreeMap<TableId, TableOwnership>);
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct TableOwnership {
     shards: SharedMap<PartitionId, ShardOwnership>,
     /// The last snapshot at which rows expired by their own times.
@@ -91,7 +106,7 @@ pub(crate) struct TableOwnership {
     pub vacated_at: Snapshot,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct ShardOwnership {
     /// No row that the shard has ever had is later, unless its time was reserved.
     newest_time: Option<i64>,
@@ -99,6 +114,18 @@ struct ShardOwnership {
     cessions: Arc<VecDeque<(Snapshot, i64)>>,
     /// The last cession that is not among those.
     forgotten: Snapshot,
+    search: Option<KeySearch>,
+}
+
+/// A shard that must be searched for keys without rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeySearch {
+    /// The shard.
+    pub shard: Shard,
+    /// The snapshot at which it last lost rows for good.
+    pub due: Snapshot,
+    /// That of the last erasure among those losses, which is not done until then.
+    pub erasure: Option<Snapshot>,
 }
 
 impl Ownership {
@@ -170,21 +197,27 @@ impl Ownership {
                     self.hand_over(at, table, key, &hand_over, directory)?;
                 }
             }
-            KeyChange::Doubt(partition, keys) => {
+            KeyChange::Doubt(keys) => {
                 for key in keys {
                     directory.amend(at, id, key, |owners| Some(owners?.doubted(Some(at))))?;
                 }
-                self.cede_unlisted(at, shard(partition), directory);
             }
-            KeyChange::Vacate(partition, keys, doubted_at) => {
-                let vacated = |owners: Owners| match owners.doubted_at() == Some(doubted_at) {
-                    true => owners.without(partition),
-                    false => Some(owners),
+            KeyChange::Fence(partition) => self.cede_unlisted(at, shard(partition), directory),
+            KeyChange::Vacate { partition, keys, fence } => {
+                let vacated = |owners: Owners| match owners.doubted_at() {
+                    Some(doubted_at) if doubted_at < fence => owners.without(partition),
+                    _ => Some(owners),
                 };
                 for key in keys {
                     directory.amend(at, id, key, |owners| vacated(owners?))?;
                 }
                 self.0.entry(id).or_default().vacated_at = at;
+            }
+            KeyChange::Searched(partition, due) => {
+                let search = &mut self.of_mut(shard(partition)).search;
+                let later =
+                    |it: KeySearch| KeySearch { erasure: it.erasure.filter(|&at| due < at), ..it };
+                *search = search.filter(|it| due < it.due).map(later);
             }
         }
         Ok(())
@@ -238,6 +271,25 @@ impl Ownership {
     /// The last snapshot at which rows of a keyed table expired by their own times, or the empty one.
     pub fn rows_expired_at(&self, table: TableId) -> Snapshot {
         self.0.get(&table).map_or(Snapshot::EMPTY, |it| it.rows_expired_at)
+    }
+
+    /// Calls for a search of a shard that has lost rows, unless its keys are only slots.
+    pub(super) fn call_search(&mut self, table: &Table, search: KeySearch) {
+        if table.spec.key_time_column().is_some() {
+            let earlier = self.of(search.shard).and_then(|shard| shard.search);
+            let erasure = search.erasure.or(earlier.and_then(|it| it.erasure));
+            self.of_mut(search.shard).search = Some(KeySearch { erasure, ..search });
+        }
+    }
+
+    /// The searches that have yet to be made.
+    pub fn searches(&self) -> impl Iterator<Item = KeySearch> {
+        self.0.values().flat_map(|table| table.shards.values().filter_map(|shard| shard.search))
+    }
+
+    /// Whether an erasure of a table waits for some search.
+    pub(super) fn holds_up_erasure(&self, table: TableId) -> bool {
+        self.searches().any(|search| search.shard.table == table && search.erasure.is_some())
     }
 
     fn of(&self, shard: Shard) -> Option<&ShardOwnership> {

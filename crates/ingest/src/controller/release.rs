@@ -1,0 +1,109 @@
+//! Releases the claims of keys whose last row has been erased, or has expired.
+//!
+//! The ledger sees no rows, so a holder is asked which of a shard's keys it has none of. Those are
+//! doubted and fenced, the holder is asked about the batches that have come meanwhile, and the keys that
+//! are still absent are vacated. Every step may be repeated, so a new leader simply begins again.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyfold_ledger::{KeyChange, Ledger};
+use tallyfold_model::{Error, KeyFingerprint, Result, Shard, Snapshot, Span};
+use tallyfold_net::{Method, Net, Purpose, Request};
+use tokio::time::{Instant, sleep};
+
+use crate::{ask_holder, copies::holders, intake::KEYS_IN_A_COMMAND};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// So many keys are held in memory, and looked for in one scan.
+const KEYS_AT_ONCE: usize = 2 << 20;
+/// A scan reads the series of all the shard's tiles.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(1800);
+/// Expiry may call for a search every second, which then takes only one part in so many of the time.
+const SEARCHING_ONE_PART_IN: u32 = 10;
+
+/// Asks a holder which of some keys no row has in a span of batches, whether that row counts or not.
+#[derive(Serialize, Deserialize)]
+pub struct ListAbsent {
+    pub shard: Shard,
+    pub span: Span,
+    /// How many batches the shard has at the span's end.
+    pub batches: u64,
+    pub keys: Vec<KeyFingerprint>,
+}
+
+impl Request for ListAbsent {
+    type Reply = Vec<KeyFingerprint>;
+    const METHOD: Method = Method { id: 174, purpose: Purpose::Maintenance, cancellable: true };
+}
+
+/// Runs on every node that keeps the ledger, and acts only on its leader.
+pub async fn keep_releasing(net: Net, ledger: Ledger) {
+    let mut rested = Instant::now();
+    loop {
+        sleep(LOOK_EVERY).await;
+        let has_rested = rested <= Instant::now();
+        for search in ledger.key_searches() {
+            if ledger.leader() != Some(net.me()) || !has_rested && search.erasure.is_none() {
+                continue;
+            }
+            let began = Instant::now();
+            if let Err(error) = release(&net, &ledger, search.shard, search.due).await {
+                let (shard, error) = (search.shard, error.for_log());
+                tracing::debug!(%shard, error, "claims were not released, and will be tried again");
+            }
+            rested = rested.max(began) + began.elapsed() * SEARCHING_ONE_PART_IN;
+        }
+    }
+}
+
+async fn release(net: &Net, ledger: &Ledger, shard: Shard, due: Snapshot) -> Result<()> {
+    let Shard { table, partition } = shard;
+    let mut next = Some(KeyFingerprint(0));
+    while let Some(from) = next {
+        let keys;
+        (keys, next) = ledger.keys_of(shard, from, KEYS_AT_ONCE).await?;
+        let (keys, searched) = absent(net, ledger, shard, Snapshot::EMPTY, keys).await?;
+        if keys.is_empty() {
+            continue;
+        }
+        for keys in keys.chunks(KEYS_IN_A_COMMAND) {
+            ledger.change_keys(table, KeyChange::Doubt(keys.to_vec())).await?;
+        }
+        let fence = ledger.change_keys(table, KeyChange::Fence(partition)).await?;
+        let (keys, _) = absent(net, ledger, shard, searched, keys).await?;
+        for keys in keys.chunks(KEYS_IN_A_COMMAND) {
+            ledger
+                .change_keys(table, KeyChange::Vacate { partition, keys: keys.to_vec(), fence })
+                .await?;
+        }
+    }
+    ledger.change_keys(table, KeyChange::Searched(partition, due)).await.map(drop)
+}
+
+/// Those of some keys that no batch has from after a snapshot through the one that is returned, which is
+/// as far as this replica has come.
+async fn absent(
+    net: &Net,
+    ledger: &Ledger,
+    shard: Shard,
+    after: Snapshot,
+    keys: Vec<KeyFingerprint>,
+) -> Result<(Vec<KeyFingerprint>, Snapshot)> {
+    let through = ledger.head().snapshot;
+    let statuses = ledger.shards(shard.table, through)?;
+    let status = statuses.iter().find(|status| status.partition == shard.partition);
+    let Some(status) = status.filter(|status| after < status.changed && !keys.is_empty()) else {
+        return Ok((keys, through));
+    };
+    let span = Span { after, through: status.changed };
+    let request = ListAbsent { shard, span, batches: status.batches, keys };
+    let mut failure = Error::unavailable("it has no holder");
+    for holder in holders(net, &ledger.layout(), shard) {
+        match ask_holder(net, holder, &request, SCAN_TIMEOUT).await {
+            Ok(absent) => return Ok((absent, through)),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
