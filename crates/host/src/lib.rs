@@ -158,6 +158,16 @@ impl Host {
         self.run_in(Lane::Compute, work).await
     }
 
+    /// The same, but work that is sure to be brief and not to block is done on the caller's thread. To go
+    /// to another and back would cost more.
+    pub async fn compute_unless<T: Send + 'static>(
+        &self,
+        is_brief: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if is_brief { work() } else { self.compute(work).await }
+    }
+
     /// Runs the coding or checking of batches.
     pub async fn bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.run_in(Lane::Bulk, work).await

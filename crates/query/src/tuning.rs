@@ -17,6 +17,10 @@ pub mod gateway {
     pub const LONGEST_QUEUEING: Duration = Duration::from_secs(1);
     /// The pause before a partition that was out of reach is tried again.
     pub const RETRY: Duration = Duration::from_millis(100);
+    /// So many values are picked or sorted in some tens of microseconds, which no other thread is woken for.
+    pub const BRIEF_VALUES: usize = 2048;
+    /// The same of so many bytes of states to merge.
+    pub const BRIEF_BYTES: usize = 2048;
     /// What a value of text is taken to weigh, in a query's statistics.
     pub const TEXT_BYTES: usize = 8;
 }
@@ -40,6 +44,10 @@ pub mod cache {
     pub const MOST_ENTRIES: usize = 1024;
     /// A dashboard's fragment has a few hundred bytes. A longer one is not cached.
     pub const LONGEST_FRAGMENT_BYTES: usize = 8 << 10;
+    /// Compiled fragments take this part of the cache's budget.
+    pub const COMPILED_AT_ONE_IN: usize = 8;
+    /// A compiled fragment remembers how it is answered from so many partials, or that it is not.
+    pub const MOST_PROJECTIONS: usize = 8;
     /// An entry is evicted after so long unread. That is longer than dashboards pause between refreshes.
     pub const IDLE: Duration = Duration::from_secs(600);
     /// Most queries that are asked once are never asked again, so their entries go sooner.

@@ -3,9 +3,11 @@
 //! Without a key, a row is named by its values. All rows with the same values meet the same conditions,
 //! so a statement has found all of them or none.
 
+use std::collections::BTreeSet;
+
 use arrow::array::RecordBatch;
-use tallyfold_ledger::{CountedRows, Step};
-use tallyfold_model::{Result, Snapshot};
+use tallyfold_ledger::{CountedRows, Step, Transaction};
+use tallyfold_model::{PartitionId, Result, RowKeys, Snapshot};
 use tallyfold_query::predicate_among;
 use tallyfold_sql::{RowSet, Verb, row_hashes};
 
@@ -67,7 +69,8 @@ impl Writer<'_> {
         }
         let listed =
             (!columns.is_empty()).then(|| RowSet::new(&columns_at(rows, columns))).transpose()?;
-        let predicate = predicate_among(table, columns, listed.map(Into::into))?;
+        let mut predicate = predicate_among(table, columns, listed.map(Into::into))?;
+        predicate.partitions = self.owners_of(rows).await?;
         let (id, name, are_all) = (table.id, table.spec.name.clone(), columns.is_empty());
         let pushed = self.writes.steps.push(Step::DeleteCounted(CountedRows {
             id,
@@ -77,6 +80,18 @@ impl Writer<'_> {
             through,
         }));
         pushed.map_err(|error| error.at("the removed rows must be listed"))
+    }
+
+    /// The partitions that have every version of some rows' keys, if the table has a key.
+    async fn owners_of(&self, rows: &RecordBatch) -> Result<Option<BTreeSet<PartitionId>>> {
+        if self.table.spec.primary_key.is_none() || Transaction::is_pending(self.table.id) {
+            return Ok(None);
+        }
+        let (ledger, id, keys) =
+            (self.front.ledger.clone(), self.table.id, RowKeys::of(self.table, rows)?);
+        let owners = self.front.host.io(move || ledger.owners_of_rows(id, &keys)).await?;
+        // A row that the transaction has added itself may have no owner yet.
+        Ok(owners.into_iter().collect())
     }
 
     /// The same for the rows that the transaction has added.

@@ -20,7 +20,7 @@ use super::{
     run::Run,
     validity::{Footprint, ReadPoint},
 };
-use crate::{plan::Plan, stream::Rows, tree::cut_off};
+use crate::{plan::Plan, stream::Rows, tree::cut_off, tuning::gateway::BRIEF_VALUES};
 
 /// Why a step has no rows to give.
 #[derive(Clone, Debug)]
@@ -134,7 +134,13 @@ impl Run<'_> {
                 Ok(Output::Streamed(rows)) => rows,
                 Ok(Output::InMemory(batches)) => {
                     let plan = planned.plan.clone();
-                    let rows = self.gateway.tree.host.compute(move || plan.present(&batches));
+                    // A pushdown's expressions may have to be evaluated in a sandbox.
+                    let values = batches.iter().map(|it| it.num_rows() * it.num_columns());
+                    let is_brief = plan.fragment.pushdown.is_open()
+                        && plan.groups().is_some()
+                        && values.sum::<usize>() <= BRIEF_VALUES;
+                    let present = move || plan.present(&batches);
+                    let rows = self.gateway.tree.host.compute_unless(is_brief, present);
                     stream::iter([Ok(rows.await?)]).boxed()
                 }
                 Err(Stop::Unreachable(unreached)) => {
@@ -167,6 +173,7 @@ impl Run<'_> {
             left_out: self.left_out.clone(),
             may_cache,
             cached: cached.unwrap_or_default(),
+            fragments: may_cache.then(|| gateway.cache.fragments.clone()),
             gap_end: None,
             rounds: gateway.tree.config.rounds,
             table,
@@ -273,7 +280,9 @@ impl<'a> Execution<'a, '_, '_> {
             Step::ProjectPartial { definition, projection, is_own } => {
                 let sheet = self.read(definition, Method::Deltas, &[], *is_own).await?.sheet;
                 let projection = projection.clone();
-                let rows = self.run.gateway.tree.host.compute(move || projection.apply(&sheet));
+                let is_brief = projection.is_brief(&sheet);
+                let apply = move || projection.apply(&sheet);
+                let rows = self.run.gateway.tree.host.compute_unless(is_brief, apply);
                 // An error may lie in a group that the query does not ask about.
                 vec![rows.await.ok().flatten().ok_or(Stop::GaveUp)?]
             }

@@ -379,7 +379,8 @@ impl Gathering {
             return self.begin_again(gateway).map(|()| unreached);
         }
         let partial = self.partial.take().expect(HAS_FAILED);
-        let partial = tree.host.compute(move || partial.merge(news)).await?;
+        let is_brief = news.is_brief();
+        let partial = tree.host.compute_unless(is_brief, move || partial.merge(news)).await?;
         partial.charge(&tree.memory.grant())?;
         self.partial = Some(partial);
         let mut notes = BTreeMap::from_iter(notes);

@@ -26,6 +26,7 @@ use crate::{
     fold::{Cells, FirstRows},
     memory::Grant,
     plan::{GroupPlan, Plan, Target},
+    tuning::gateway::BRIEF_BYTES,
 };
 
 /// The states of exactly the batches in its coverage.
@@ -136,6 +137,12 @@ impl Partial {
             }
             Body::Rows(first) => first.heap_bytes(),
         }
+    }
+
+    /// Whether it has only a few small groups to add, and none to remove.
+    pub fn is_brief(&self) -> bool {
+        matches!(self.body, Body::Groups { removals: None, .. })
+            && self.heap_bytes() <= 16 * BRIEF_BYTES
     }
 
     /// How many groups travelled as states.

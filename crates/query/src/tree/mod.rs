@@ -26,7 +26,10 @@ use crate::{
     partial::Partial,
     plan::Plan,
     scheduled::Call,
-    tuning::tree::{DELTA_FAN_IN_FACTOR, MERGERS_TRIED},
+    tuning::{
+        gateway::BRIEF_BYTES,
+        tree::{DELTA_FAN_IN_FACTOR, MERGERS_TRIED},
+    },
 };
 
 /// One node's part in the trees of all queries.
@@ -90,13 +93,17 @@ impl Tree {
         // machine going to another thread and back for each would take far longer than merging them.
         while let Some(news) = replies.news().await? {
             let grant = grant.clone();
+            // A delta has no rows in the place of states, whose expressions might cost anything.
+            let is_brief = matches!(task.fragment, Wording::Numbered(_))
+                && pieces.iter().all(|piece| piece.span.after > Snapshot::EMPTY)
+                && news.iter().map(|(_, states)| states.len()).sum::<usize>() <= BRIEF_BYTES;
             let merge = move || {
                 news.into_iter().try_fold(partial, |partial, (coverage, states)| {
                     let partial = partial.absorb(&coverage, &states)?;
                     partial.charge(&grant).map(|()| partial)
                 })
             };
-            partial = replies.during(self.host.compute(merge)).await?;
+            partial = replies.during(self.host.compute_unless(is_brief, merge)).await?;
         }
         Ok(replies.finish(partial))
     }

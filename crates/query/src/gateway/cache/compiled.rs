@@ -33,7 +33,11 @@ impl Compiled {
     }
 
     /// See [`Projection::find`].
-    pub fn projection(&self, planner: &Planner, source: &Arc<Definition>) -> Option<Arc<Projection>> {
+    pub fn projection(
+        &self,
+        planner: &Planner,
+        source: &Arc<Definition>,
+    ) -> Option<Arc<Projection>> {
         let is_source = |(known, _): &&Source| known.as_ptr() == Arc::as_ptr(source);
         if let Some((_, known)) = self.projections.lock().iter().find(is_source) {
             return known.clone();
@@ -66,12 +70,18 @@ impl CompiledFragments {
         Self(Mutex::new(Cache::with_weighter(MOST_ENTRIES, budget_bytes as u64, ByBytes)))
     }
 
-    pub fn get(&self, planner: &Planner, table: &Arc<Table>, fragment: Fragment) -> Result<Arc<Compiled>> {
+    pub fn get(
+        &self,
+        planner: &Planner,
+        table: &Arc<Table>,
+        fragment: Fragment,
+    ) -> Result<Arc<Compiled>> {
         if let Some(known) = self.0.lock().get(&fragment).filter(|it| it.plan.table == *table) {
             return Ok(known.clone());
         }
         let compiled = Compiled::new(planner, table, fragment)?;
-        if compiled.plan.groups().is_some() && compiled.plan.encoded.len() <= LONGEST_FRAGMENT_BYTES {
+        if compiled.plan.groups().is_some() && compiled.plan.encoded.len() <= LONGEST_FRAGMENT_BYTES
+        {
             self.0.lock().insert(compiled.plan.fragment.clone(), compiled.clone());
         }
         Ok(compiled)

@@ -10,6 +10,7 @@
 //! Nothing is pushed, so an entry that nobody reads costs nothing but memory. Which entry serves a
 //! query is not decided here, but by the planner.
 
+mod compiled;
 mod entry;
 mod key;
 mod refresh;
@@ -28,13 +29,17 @@ use tokio::time::Instant;
 
 use self::entry::Entry;
 pub use self::{
+    compiled::{Compiled, CompiledFragments},
     entry::{CachedPartial, Method, Request, Served},
     key::{Definition, Key},
     sheet::{Projection, Sheet},
 };
-use crate::tuning::cache::{IDLE, IDLE_IF_READ_ONCE, MOST_ENTRIES, OLDEST, SWEEP_EVERY};
+use crate::tuning::cache::{
+    COMPILED_AT_ONE_IN, IDLE, IDLE_IF_READ_ONCE, MOST_ENTRIES, OLDEST, SWEEP_EVERY,
+};
 
 pub struct Cache {
+    pub fragments: Arc<CompiledFragments>,
     budget_bytes: usize,
     entries: Mutex<Entries>,
 }
@@ -56,7 +61,9 @@ impl Cache {
             made: 0,
             swept: Instant::now(),
         };
-        Self { budget_bytes, entries: entries.into() }
+        let fragments_bytes = budget_bytes / COMPILED_AT_ONE_IN;
+        let fragments = Arc::new(CompiledFragments::new(fragments_bytes));
+        Self { fragments, budget_bytes: budget_bytes - fragments_bytes, entries: entries.into() }
     }
 
     pub fn is_enabled(&self) -> bool {

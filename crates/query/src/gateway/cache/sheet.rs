@@ -1,11 +1,12 @@
 //! The finished groups of a cached partial, and how other fragments read them.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
 
 use arrow::{
     array::{ArrayRef, BooleanArray, RecordBatch, UInt64Array},
     compute::{filter_record_batch, interleave_record_batch, take},
 };
+use parking_lot::Mutex;
 use tallyfold_model::{Result, TimeSpan};
 use tallyfold_sql::{Measure, Planner, Shape};
 
@@ -17,6 +18,7 @@ use crate::{
     grain::Grain,
     partial::Changes,
     plan::{GroupPlan, Plan},
+    tuning::gateway::BRIEF_VALUES,
 };
 
 /// Every group of a partial, finished, in the order in which they first appeared.
@@ -103,8 +105,8 @@ pub struct Projection {
     /// The sheet's column for each of the fragment's measures.
     measures: Vec<usize>,
     onto: Arc<GroupPlan>,
-    /// The planner's choice from a page, which the executor can nearly always use again.
-    chosen: OnceLock<(Arc<RecordBatch>, Chosen)>,
+    /// The choice from the last page, which holds until the partial gains or loses a group.
+    chosen: Mutex<(Weak<RecordBatch>, Option<Chosen>)>,
 }
 
 /// The sheet's rows that are wanted, and the fragment's key for each.
@@ -141,7 +143,7 @@ impl Projection {
             || source.shape.bucket.as_ref().is_some_and(|bucket| {
                 keys.iter().any(|key| Grain::naming(key, &bucket.column) == Some(bucket.grain))
             });
-        edges_are_apart.then_some(Self { fit, measures, onto, chosen: OnceLock::new() })
+        edges_are_apart.then_some(Self { fit, measures, onto, chosen: Mutex::default() })
     }
 
     /// The times that the fragment wants and that no whole bucket of the source covers.
@@ -151,6 +153,13 @@ impl Projection {
 
     pub fn is_one_to_one(&self, sheet: &Sheet) -> bool {
         matches!(self.choose(sheet), Ok(Some(_)))
+    }
+
+    /// Whether [`Self::apply`] need only copy a few values.
+    pub fn is_brief(&self, sheet: &Sheet) -> bool {
+        let (page, chosen) = &*self.chosen.lock();
+        let rows = chosen.as_ref().map_or(0, |(rows, _)| rows.len());
+        page.as_ptr() == Arc::as_ptr(&sheet.page) && rows * self.measures.len() <= BRIEF_VALUES
     }
 
     /// The fragment's groups, unless two of the sheet's would have to be merged into one.
@@ -164,18 +173,18 @@ impl Projection {
 
     /// Gives `None` unless the chosen keys all differ.
     fn choose(&self, sheet: &Sheet) -> Result<Option<Chosen>> {
-        if let Some((_, chosen)) = self.chosen.get().filter(|it| Arc::ptr_eq(&it.0, &sheet.page)) {
-            return Ok(Some(chosen.clone()));
+        if let (page, chosen) = &*self.chosen.lock()
+            && page.as_ptr() == Arc::as_ptr(&sheet.page)
+        {
+            return Ok(chosen.clone());
         }
         let (rows, keys) = self.fit.choose(&sheet.page)?;
         let mut distinct = Keys::new(&self.onto.types.keys)?;
         distinct.number(&keys)?;
-        if distinct.len() < rows.len() {
-            return Ok(None);
-        }
-        let chosen = (UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64)), keys);
-        self.chosen.get_or_init(|| (sheet.page.clone(), chosen.clone()));
-        Ok(Some(chosen))
+        let rows = UInt64Array::from_iter_values(rows.into_iter().map(|row| row as u64));
+        let chosen = (distinct.len() == rows.len()).then_some((rows, keys));
+        *self.chosen.lock() = (Arc::downgrade(&sheet.page), chosen.clone());
+        Ok(chosen)
     }
 }
 

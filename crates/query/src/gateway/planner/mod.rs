@@ -29,7 +29,7 @@ pub use self::{
     step::{Reason, Step},
     window::{gap_end, gap_probe},
 };
-use super::cache::{CachedPartial, Definition, Key};
+use super::cache::{CachedPartial, Compiled, CompiledFragments, Definition, Key};
 use crate::{RoundsConfig, plan::Plan, region::Region};
 
 /// Gives an equivalent fragment, and the times whose emptiness makes it so.
@@ -59,6 +59,8 @@ pub struct Statistics {
     pub may_cache: bool,
     /// The cached partials of the table that leave out the same partitions.
     pub cached: Vec<CachedPartial>,
+    /// Spares compiling a fragment again, and has no bearing on its plan.
+    pub fragments: Option<Arc<CompiledFragments>>,
     /// What the [`gap_probe`] found: no row passes the filter from the window's start until then.
     pub gap_end: Option<i64>,
     pub rounds: RoundsConfig,
@@ -78,6 +80,7 @@ struct Context<'a> {
     compiler: &'a Compiler,
     statistics: &'a Statistics,
     plan: &'a Arc<Plan>,
+    compiled: &'a Compiled,
     /// The key under which the fragment would be cached as it is.
     key: Key,
 }
@@ -96,9 +99,13 @@ pub fn plan(
         }
     }
     let key = statistics.key_of(&fragment);
-    let plan = Arc::new(Plan::compile(compiler, statistics.table.clone(), fragment)?);
+    let compiled = match &statistics.fragments {
+        Some(fragments) => fragments.get(compiler, &statistics.table, fragment)?,
+        None => Compiled::new(compiler, &statistics.table, fragment)?,
+    };
+    let plan = compiled.plan.clone();
 
-    let context = Context { compiler, statistics, plan: &plan, key };
+    let context = Context { compiler, statistics, plan: &plan, compiled: &compiled, key };
     let mut steps = Vec::new();
     for rule in RULES {
         steps.extend(rule(&context)?);

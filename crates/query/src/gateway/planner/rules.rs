@@ -21,14 +21,14 @@ pub fn split_every_set(context: &Context) -> Result<Option<Step>> {
 
 /// Serves many dashboards that differ in one constant from one partial that is grouped by it.
 pub fn group_by_constant(context: &Context) -> Result<Option<Step>> {
-    let Context { compiler, statistics, plan, key } = context;
+    let Context { compiler, statistics, compiled, key, .. } = context;
     let varied = Varied::find(key, statistics).filter(|it| it.is_worth_grouping(statistics));
     let Some(Varied { grouped, .. }) = varied.filter(|_| context.may_cache()) else {
         return Ok(None);
     };
     let is_usable = |cached: &&CachedPartial| context.can_wait_for(cached);
     for cached in statistics.family_of(&grouped).filter(is_usable) {
-        if let Some(projection) = Projection::find(compiler, &cached.definition, plan) {
+        if let Some(projection) = compiled.projection(compiler, &cached.definition) {
             return context.project(cached.definition.clone(), projection, true).map(Some);
         }
     }
@@ -61,7 +61,7 @@ pub fn reuse_partial(context: &Context) -> Result<Option<Step>> {
             return Ok(Some(Step::ReadPartial(definition.clone())));
         }
         let is_own = is_own(&definition.key);
-        let Some(projection) = Projection::find(context.compiler, definition, context.plan) else {
+        let Some(projection) = context.compiled.projection(context.compiler, definition) else {
             continue;
         };
         if is_own || sheet.as_ref().is_some_and(|sheet| projection.is_one_to_one(sheet)) {
@@ -135,7 +135,7 @@ impl Context<'_> {
 
     fn project_from(&self, key: &Key) -> Result<Option<Step>> {
         let definition = self.statistics.definition(self.compiler, key)?;
-        let projection = Projection::find(self.compiler, &definition, self.plan);
+        let projection = self.compiled.projection(self.compiler, &definition);
         projection.map(|projection| self.project(definition, projection, true)).transpose()
     }
 
@@ -143,11 +143,10 @@ impl Context<'_> {
     fn project(
         &self,
         definition: Arc<Definition>,
-        projection: Projection,
+        projection: Arc<Projection>,
         is_own: bool,
     ) -> Result<Step> {
         let edges = projection.edges().to_vec();
-        let projection = Arc::new(projection);
         let whole_buckets = Step::ProjectPartial { definition, projection, is_own };
         if edges.is_empty() {
             return Ok(whole_buckets);

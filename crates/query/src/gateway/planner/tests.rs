@@ -72,6 +72,7 @@ impl Case {
             may_cache: true,
             cached: Vec::new(),
             gap_end: None,
+            fragments: None,
             rounds: RoundsConfig::default(),
         };
         let catalog = Catalog { tables: [(id, table)].into(), ..Catalog::default() };
