@@ -1,7 +1,7 @@
 //! What the store remembers of a committed batch, and how a list of them is written.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::Bound::{self, Excluded, Included},
     sync::Arc,
 };
@@ -41,6 +41,27 @@ pub(crate) fn last_of(snapshot: Snapshot) -> Position {
 /// The positions of a span's batches.
 pub(crate) fn positions(span: Span) -> (Bound<Position>, Bound<Position>) {
     (Excluded(last_of(span.after)), Included(last_of(span.through.max(span.after))))
+}
+
+/// Says that of the batches of a span, only some may have wanted rows.
+pub struct Listed {
+    pub span: Span,
+    pub batches: BTreeSet<Position>,
+}
+
+impl Listed {
+    pub fn leaves(&self, batch: Position) -> bool {
+        !self.span.contains(batch.0) || self.batches.contains(&batch)
+    }
+
+    /// Whether it speaks of all the batches of a span.
+    pub fn covers(&self, span: Span) -> bool {
+        self.span.after <= span.after && span.through <= self.span.through
+    }
+
+    pub fn within(&self, span: Span) -> impl Iterator<Item = Position> {
+        self.batches.range(positions(span)).copied()
+    }
 }
 
 /// What a copy is kept under. With the digest in it, a copy of other rows can never count.

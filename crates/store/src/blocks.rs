@@ -121,7 +121,15 @@ impl Request {
                 |at: usize| delta.may_affect(units[at].unit.span(), &units[at].unit.zone_map);
             wanted.retain(|&at| changed.contains(&at) || is_affected(at));
         }
-        for Condition { test, key_hashes, .. } in &self.conditions {
+        let mut conditions = &self.conditions[..];
+        if let Some(listed) = &selection.listed {
+            let has_listed = stored.units_with(listed.within(segment.span()))?;
+            wanted.retain(|at| has_listed.contains(at) || !listed.covers(units[*at].unit.span()));
+            if listed.covers(segment.span()) {
+                conditions = &[];
+            }
+        }
+        for Condition { test, key_hashes, .. } in conditions {
             if let (Some(hashes), &[column], [_, _, ..]) = (key_hashes, test.columns(), &wanted[..])
                 && let Some(may_have) = stored.source.may_have(column, hashes)
             {

@@ -28,7 +28,7 @@ pub struct StoreConfig {
     pub log_slack_bytes: u64,
     /// A segment from another replica is received and synced in chunks of this size.
     pub shipping_chunk_bytes: u64,
-    /// The memory for knowing which rows do not count. Half of it is a cache.
+    /// The memory for knowing which rows do not count.
     pub masks_budget_bytes: usize,
     /// Whether each segment has parity beside it, from which small flaws are mended without a peer.
     pub keeps_parity: bool,

@@ -204,6 +204,10 @@ pub struct Removed {
 }
 
 impl Removed {
+    pub fn is_empty(&self) -> bool {
+        self.truncated == Snapshot::EMPTY && self.retracted.is_empty() && self.filters.is_empty()
+    }
+
     /// Whether all of a batch is removed.
     pub fn has_whole(&self, batch: &Batch) -> bool {
         batch.id.snapshot < self.truncated || self.retracted.contains(&batch.id.position())

@@ -7,7 +7,7 @@ use tallyfold_model::{
 };
 
 use crate::{
-    batch::{Batch, Position},
+    batch::{Batch, Listed, Position},
     key::KeyColumns,
     removed::{Filter, Removed},
     segment::{SegmentMetadata, Unit},
@@ -37,6 +37,7 @@ pub struct Selection {
     /// If given, the rows that are superseded at `as_of` are left out, and so are expired rows.
     pub key: Option<Arc<KeyColumns>>,
     pub delta: Option<Delta>,
+    pub listed: Option<Listed>,
 }
 
 /// Narrows a read to the rows that do not count at another snapshot.
@@ -86,6 +87,7 @@ impl Selection {
             removed: Removed::default(),
             key: None,
             delta: None,
+            listed: None,
         }
     }
 
@@ -146,6 +148,7 @@ impl Selection {
     /// Whether it would take a batch that had the wanted times and keys.
     pub fn counts(&self, batch: &Batch) -> bool {
         self.span.contains(batch.id.snapshot)
+            && self.listed.as_ref().is_none_or(|listed| listed.leaves(batch.id.position()))
             && !self.watermark.is_above(batch.times)
             && !is_given_up(&self.losses, batch)
             && !self.removed.has_whole(batch)
@@ -161,6 +164,9 @@ impl Selection {
         self.span.after < metadata.last_snapshot
             && self.removed.truncated <= metadata.last_snapshot
             && self.touches_zone_map(&metadata.zone_map)
+            && self.listed.as_ref().is_none_or(|it| {
+                !it.covers(metadata.span) || it.within(metadata.span).next().is_some()
+            })
             && self.delta.as_ref().is_none_or(|delta| {
                 let span = Span { through: metadata.last_snapshot, ..metadata.span };
                 delta.may_affect(span, &metadata.zone_map)
@@ -185,6 +191,7 @@ impl Selection {
             && self.span.contains(unit.snapshots.1)
             && unit.zone_map.times.is_none_or(|times| self.watermark.0 <= times.first)
             && self.repaired.is_empty()
+            && self.listed.as_ref().is_none_or(|listed| !listed.span.overlaps(span))
             && !self.losses.iter().any(|loss| loss.touches(span))
             && !self.removed.may_have_whole(span)
     }

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tallyfold_model::{Attempt, Entry, Error, KeySet, Result, Snapshot, Span};
 
 use crate::{
-    batch::{Batch, Wanted},
+    batch::{Batch, Listed, Wanted},
     batch_copy::BatchCopy,
     folder::Folder,
     log::Place,
@@ -81,11 +81,18 @@ impl LocalShard {
                     let changed = self.folder.superseded.changed_batches(needs);
                     delta.changed = changed.ok_or_else(|| self.folder.overtaken())?;
                 }
+                let older = Span::through(delta.not_at);
+                let changed = delta
+                    .changed
+                    .within(older, selection.times)
+                    .filter(|_| delta.removed.is_empty());
+                selection.listed =
+                    changed.map(|changed| Listed { span: older, batches: changed.collect() });
             }
         }
         let mut logged = Vec::new();
         let mut passed_over = Vec::new();
-        for (batch, place) in shard_state.loose(span) {
+        for (batch, place) in shard_state.loose_among(span, selection.listed.as_ref()) {
             // Even a batch that is not wanted must be known as damaged, so that its tile is skipped.
             if shard_state.segment_at(batch.id.snapshot).is_some() {
                 selection.repaired.insert(batch.id.position());

@@ -9,7 +9,10 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, TimeSpan};
 
-use super::search::{Appetite, Order, Rows, Version};
+use super::{
+    rows::Rows,
+    search::{Appetite, Order, Search, Version},
+};
 use crate::{
     batch::{Position, Wanted},
     batch_copy::decode,
@@ -57,14 +60,14 @@ impl Outcome {
 /// sorted, and each says where its earlier rows are best looked for. It is `None` if the span has over
 /// `most_rows` such rows.
 pub fn elect_arrivals(
-    rows: &Rows,
+    search: &Search,
     keys: &[(Key, Order)],
     span: Span,
     most_rows: usize,
 ) -> Result<Option<Outcome>> {
-    let mut arrivals = Vec::new();
+    let (rows, mut arrivals) = (search.rows, Vec::new());
     let all_keys = keys.iter().map(|(key, _)| *key).collect();
-    let searched = rows.search(all_keys, (span, Order::OldestFirst), |version| {
+    let searched = search.run(all_keys, (span, Order::OldestFirst), |version| {
         arrivals.push(version);
         let fits = arrivals.len() <= most_rows;
         fits.then_some(Appetite::More).ok_or_else(|| Error::new(Code::TooLarge, "too many rows"))
@@ -91,7 +94,7 @@ pub fn elect_arrivals(
     let mut counting = hashbrown::HashMap::new();
     for order in [Order::NewestFirst, Order::OldestFirst] {
         let keys = keys.iter().filter(|key| key.1 == order).map(|(key, _)| *key).collect();
-        rows.search(keys, (Span::through(span.after), order), |version| {
+        search.run(keys, (Span::through(span.after), order), |version| {
             if version.is_superseded_at(first) {
                 return Ok(Appetite::More);
             }
@@ -152,11 +155,16 @@ fn elect_within_batches(
 }
 
 /// Decides anew, from a snapshot on, about the keys of some open marks whose rivals may have been removed.
-pub fn elect_again(rows: &Rows, doubtful: &[(Position, Mark)], at: Snapshot) -> Result<Outcome> {
+pub fn elect_again(
+    search: &Search,
+    doubtful: &[(Position, Mark)],
+    at: Snapshot,
+) -> Result<Outcome> {
+    let rows = search.rows;
     let keys = BTreeSet::from_iter(doubtful.iter().map(|(_, mark)| mark.key));
     let (mut winners, mut unmarked) = (BTreeMap::<Key, Version>::new(), Vec::new());
     let earlier = (Span::through(at.previous()), Order::OldestFirst);
-    rows.search(keys.into_iter().collect(), earlier, |version| {
+    search.run(keys.into_iter().collect(), earlier, |version| {
         unmarked.extend((!version.is_superseded_at(at)).then(|| version.clone()));
         match winners.entry(version.key) {
             Entry::Vacant(first) => drop(first.insert(version)),

@@ -6,14 +6,19 @@
 //! 1. If the step begins with a removal, the marks that name a removed row are [decided again](election).
 //! 2. The keys of the new rows are compared with the [newest time](newest) of their series. Nearly all are
 //!    later, and that is all they cost.
-//! 3. For the other keys the row that counts is [searched](search) for, and each loser is marked.
+//! 3. For the others, an [index of recent keys](recent_keys) and the zone maps say which batches may have
+//!    them. For a batch that is merely late there are none.
+//! 4. Those batches are [searched](search) for the row that counts, and each loser is marked.
 //!
 //! Rows that are being erased are taken to be gone, whether or not this disk still has them. A `DELETE`
 //! is true of all the versions of a key or of none, so it needs no marks of its own.
 
 mod election;
 mod newest;
+mod recent_keys;
+mod rows;
 mod search;
+mod sightings;
 mod step;
 mod sweep;
 
@@ -22,7 +27,7 @@ use std::{sync::Arc, time::Duration};
 use tallyfold_model::{Error, Result, RetentionWatermark, Snapshot, Span};
 use tokio::time::{sleep, timeout};
 
-use self::{search::Rows, step::Stepper, sweep::Sweep};
+use self::{rows::Rows, step::Stepper, sweep::Sweep};
 use crate::{key::KeyColumns, shard::LocalShard, shard_state::Rivals, superseded::Progress};
 
 /// Unless a reader waits, news gathers for this long. Rollups look once a second, and must find it taken in.
@@ -30,7 +35,7 @@ const REST: Duration = Duration::from_millis(400);
 /// A checkpoint is written after the rows of so many blocks, which bounds what a restart reads again.
 const UNSAVED_BLOCKS: usize = 16;
 /// A row that had to be searched for counts as so many.
-const ROWS_PER_SUSPECT: usize = 256;
+const ROWS_PER_SEARCH: usize = 256;
 
 struct Resolver {
     shard: Arc<LocalShard>,
@@ -152,7 +157,7 @@ impl Resolver {
             self.swept = Some(generation.watermark);
         }
         let unsaved_rows =
-            self.stepper.unsaved_rows + ROWS_PER_SUSPECT * self.stepper.unsaved_suspects;
+            self.stepper.unsaved_rows + ROWS_PER_SEARCH * self.stepper.unsaved_searches;
         if std::mem::take(&mut self.must_save)
             || unsaved_rows >= UNSAVED_BLOCKS * folder.context.config.block_rows
         {
@@ -192,13 +197,15 @@ impl Resolver {
             }
             Chore::Sweep => {
                 let rows = rows(erasing)?;
-                if self.sweep.as_mut().map(|sweep| sweep.advance(&rows)).transpose()? == Some(false)
+                let search = self.stepper.search(&rows);
+                if self.sweep.as_mut().map(|sweep| sweep.advance(&search)).transpose()?
+                    == Some(false)
                 {
                     self.must_save = self.sweep.take().is_some_and(|sweep| sweep.has_written);
                 }
             }
             Chore::Save => {
-                (self.stepper.unsaved_rows, self.stepper.unsaved_suspects) = (0, 0);
+                (self.stepper.unsaved_rows, self.stepper.unsaved_searches) = (0, 0);
                 list.save()?;
             }
         }

@@ -20,9 +20,19 @@ pub enum Standing {
     Earlier,
 }
 
+/// Numbers series that first came together, and so probably will again.
+pub type Cohort = u32;
+
+pub fn hash_of(series: Fingerprint) -> u64 {
+    series.low ^ (series.high as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
 pub struct Newest {
     /// The hash and the newest time of each series, in the order in which they came.
     series: Vec<(u64, i64)>,
+    cohorts: Vec<Cohort>,
+    /// A new series joins the cohort of the one before it.
+    last_cohort: Option<Cohort>,
     places: HashTable<u32>,
     hasher: DefaultHashBuilder,
     /// A producer lists its series in the same order each time, so the next one seldom needs a lookup.
@@ -36,41 +46,61 @@ pub struct Newest {
 
 impl Newest {
     pub fn new(allowance: Allowance) -> Self {
-        let (series, places, hasher) = Default::default();
-        Self { series, places, hasher, expected: 0, floor: None, lowest_floor: i64::MIN, allowance }
+        let (series, cohorts, last_cohort, places, hasher) = Default::default();
+        Self {
+            series,
+            cohorts,
+            last_cohort,
+            places,
+            hasher,
+            expected: 0,
+            floor: None,
+            lowest_floor: i64::MIN,
+            allowance,
+        }
     }
 
-    /// Shows it rows of one series, and gives each time with its standing.
+    /// Says that the series which are shown next have nothing to do with the last.
+    pub fn begin_cohort(&mut self) {
+        self.last_cohort = None;
+    }
+
+    /// Shows it rows of one series, and gives each time with its standing, and the series' cohort if it has one.
     #[inline]
     pub fn show(
         &mut self,
         series: Fingerprint,
         times: &[i64],
-        mut each: impl FnMut(i64, Standing),
+        mut each: impl FnMut(i64, Standing, Option<Cohort>),
     ) {
-        let hash = series.low ^ (series.high as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let floor = self.floor.unwrap_or(i64::MAX);
-        let mut place = match self.series.get(self.expected) {
-            Some(expected) if expected.0 == hash => Some(self.expected),
-            _ => self.find(hash),
-        };
+        let (hash, floor) = (hash_of(series), self.floor.unwrap_or(i64::MAX));
+        let is_expected = |place: &usize| self.series.get(*place).is_some_and(|it| it.0 == hash);
+        let mut place =
+            (self.expected..self.expected + 2).find(is_expected).or_else(|| self.find(hash));
         for &time in times {
             let newest = place.map(|place| self.series[place].1);
-            each(
-                time,
-                match newest {
-                    Some(newest) if time == newest => Standing::Latest,
-                    _ if time < newest.unwrap_or(floor).max(floor) => Standing::Earlier,
-                    _ => Standing::First,
-                },
-            );
+            let standing = match newest {
+                Some(newest) if time == newest => Standing::Latest,
+                _ if time < newest.unwrap_or(floor).max(floor) => Standing::Earlier,
+                _ => Standing::First,
+            };
             match place {
                 Some(place) => self.series[place].1 = self.series[place].1.max(time),
-                None if time >= floor => place = Some(self.insert(hash, time)),
+                None if time >= floor => {
+                    let cohort = self.last_cohort.unwrap_or(self.series.len() as Cohort);
+                    place = Some(self.insert((hash, time), cohort));
+                }
                 None => {}
             }
+            each(time, standing, place.map(|place| self.cohorts[place]));
         }
-        self.expected = place.map_or(self.expected, |place| place + 1);
+        if let Some(place) = place {
+            (self.expected, self.last_cohort) = (place + 1, Some(self.cohorts[place]));
+        }
+    }
+
+    pub fn cohort_of(&self, series: Fingerprint) -> Option<Cohort> {
+        self.find(hash_of(series)).map(|place| self.cohorts[place])
     }
 
     fn find(&self, hash: u64) -> Option<usize> {
@@ -78,7 +108,8 @@ impl Newest {
         self.places.find(self.hasher.hash_one(hash), is_it).map(|&place| place as usize)
     }
 
-    fn insert(&mut self, hash: u64, time: i64) -> usize {
+    fn insert(&mut self, (hash, time): (u64, i64), cohort: Cohort) -> usize {
+        self.cohorts.push(cohort);
         let Self { series, places, hasher, .. } = self;
         series.push((hash, time));
         let rehash = |&place: &u32| hasher.hash_one(series[place as usize].0);
@@ -86,24 +117,28 @@ impl Newest {
         series.len() - 1
     }
 
-    /// Forgets the series that have been silent for longest, if it takes too much memory.
-    pub fn fit(&mut self) {
+    /// Forgets the series that have been silent for longest, if it takes too much memory, and says whether it did.
+    pub fn fit(&mut self) -> bool {
+        let before = self.series.len();
         while self.allowance.is_exceeded_by(self.bytes()) && !self.series.is_empty() {
             let mut times = Vec::from_iter(self.series.iter().map(|series| series.1));
             let middle = times.len() / 2;
             self.lowest_floor = times.select_nth_unstable(middle).1.saturating_add(1);
             self.floor = self.floor.max(Some(self.lowest_floor));
             self.places = HashTable::new();
-            for (hash, time) in std::mem::take(&mut self.series) {
-                if time >= self.lowest_floor {
-                    self.insert(hash, time);
+            let cohorts = std::mem::take(&mut self.cohorts);
+            for (series, cohort) in std::mem::take(&mut self.series).into_iter().zip(cohorts) {
+                if series.1 >= self.lowest_floor {
+                    self.insert(series, cohort);
                 }
             }
         }
+        self.series.len() < before
     }
 
     fn bytes(&self) -> usize {
-        self.series.capacity() * size_of::<(u64, i64)>() + self.places.allocation_size()
+        self.series.capacity() * (size_of::<(u64, i64)>() + size_of::<Cohort>())
+            + self.places.allocation_size()
     }
 }
 
@@ -113,7 +148,7 @@ mod tests {
 
     fn shown(newest: &mut Newest, series: i128, times: &[i64]) -> Vec<Standing> {
         let mut standings = Vec::new();
-        newest.show(series.into(), times, |_, standing| standings.push(standing));
+        newest.show(series.into(), times, |_, standing, _| standings.push(standing));
         standings
     }
 

@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
-use tallyfold_codec::{Condition, Tile, hash_of_integer};
-use tallyfold_model::{KeySet, Result, Snapshot, Span, Table, TimeSpan};
+use tallyfold_codec::{Condition, hash_of_integer};
+use tallyfold_model::{KeySet, Result, Snapshot, Span, TimeSpan};
 
+use super::{
+    rows::{Rows, Stop, each_block, tiles_of},
+    sightings::Sightings,
+};
 use crate::{
-    batch::{Batch, Wanted},
+    batch::Wanted,
     blocks::{OpenBlock, Request},
-    key::{Key, KeyColumns, versions_of},
+    key::{Key, versions_of},
     key_lookup::KeyLookup,
-    log::Place,
     masks::{deleted, ranges},
-    segment_handle::Segment,
-    selection::{Role, Selection},
-    shard::{LocalShard, Selected},
+    selection::Role,
     superseded::BatchMarks,
 };
 
@@ -58,77 +59,26 @@ pub enum Appetite {
     Enough,
 }
 
-/// A keyed shard as it is once the removals through some snapshot are applied.
-pub struct Rows<'a> {
-    pub shard: &'a Arc<LocalShard>,
-    pub table: Arc<Table>,
-    pub columns: &'a KeyColumns,
-    pub as_of: Snapshot,
+/// Searches a shard with the help of what its resolver has seen.
+pub struct Search<'a> {
+    pub rows: &'a Rows<'a>,
+    pub sightings: &'a Sightings,
 }
 
-/// A file or a copy that a read takes.
-enum Stop {
-    Segment(Arc<Segment>),
-    Logged(Batch, Place),
-}
-
-impl Rows<'_> {
-    fn request(&self, span: Span, times: Option<TimeSpan>) -> Request {
-        let watermark = self.shard.folder.shard_state.lock().watermark();
-        let times = times.filter(|_| self.columns.time.is_some());
-        let selection =
-            Selection { as_of: Some(self.as_of), times, ..Selection::everything(span, watermark) };
-        let schema = self.table.spec.arrow_schema();
-        let window = self.columns.time.zip(times);
-        let window =
-            window.map(|(at, times)| Condition::during(schema.field(at).data_type(), at, times));
-        let columns =
-            self.columns.all().chain(self.columns.version).chain(self.table.spec.cluster_by);
-        Request {
-            shard: self.shard.clone(),
-            selection,
-            columns: columns.collect(),
-            conditions: window.into_iter().collect(),
-            schema,
-            names_batches: true,
+impl Search<'_> {
+    /// Whether zone maps leave it open that a span has rows with the times of some keys, which are sorted.
+    pub fn may_have(&self, keys: &[Key], span: Span) -> Result<bool> {
+        if keys.is_empty() || span.is_empty() {
+            return Ok(false);
         }
-    }
-
-    /// Where the batches of a request lie, oldest first.
-    fn stops(&self, request: &mut Request) -> Result<Vec<Stop>> {
-        let Selected { segments, mut logged, passed_over } =
-            self.shard.select(&mut request.selection)?;
-        for (batch, place) in passed_over {
-            logged.extend(request.narrowed(&batch, &place)?.map(|batch| (batch, place)));
-        }
-        let logged = logged.into_iter().map(|(batch, place)| Stop::Logged(batch, place));
-        let mut stops = Vec::from_iter(segments.into_iter().map(Stop::Segment).chain(logged));
-        stops.sort_by_key(|stop| match stop {
-            Stop::Segment(segment) => segment.span().through,
-            Stop::Logged(batch, _) => batch.id.snapshot,
-        });
-        Ok(stops)
-    }
-
-    /// Visits the tiles of a span that may have rows of some times, removed ones among them.
-    pub fn visit(
-        &self,
-        span: Span,
-        times: Option<TimeSpan>,
-        mut visit: impl FnMut(Tile) -> Result<()>,
-    ) -> Result<()> {
-        let mut request = self.request(span, times);
-        for stop in self.stops(&mut request)? {
-            each_block(&request, &stop, |block| {
-                tiles_of(&request, &block)?.into_iter().try_for_each(&mut visit)
-            })?;
-        }
-        Ok(())
+        let mut request = self.rows.request(span, Some(TimeSpan::ALL));
+        self.aim(&mut request, &[], keys);
+        Ok(!self.rows.stops(&mut request)?.is_empty())
     }
 
     /// Gives the rows of a span that have some keys, which are sorted. A key of which the caller has had
     /// enough is not looked for in further files.
-    pub fn search(
+    pub fn run(
         &self,
         mut keys: Vec<Key>,
         (span, order): (Span, Order),
@@ -138,10 +88,12 @@ impl Rows<'_> {
             return Ok(());
         }
         let mut request = self
+            .rows
             .request(span, Some(TimeSpan { first: keys[0].time, last: keys[keys.len() - 1].time }));
         let window = request.conditions.clone();
         self.aim(&mut request, &window, &keys);
-        let mut stops = self.stops(&mut request)?;
+        request.selection.listed = self.sightings.batches_with(&keys);
+        let mut stops = self.rows.stops(&mut request)?;
         if order == Order::NewestFirst {
             stops.reverse();
         }
@@ -176,9 +128,9 @@ impl Rows<'_> {
     /// Lets zone maps and key indexes rule out what has none of some keys.
     fn aim(&self, request: &mut Request, window: &[Condition], keys: &[Key]) {
         let times = keys.chunk_by(|a, b| a.time == b.time).map(|same| same[0].time);
-        request.selection.instants = self.columns.time.map(|_| times.collect());
+        request.selection.instants = self.rows.columns.time.map(|_| times.collect());
         request.conditions = window.to_vec();
-        let Some(column) = self.columns.integer else { return };
+        let Some(column) = self.rows.columns.integer else { return };
         let values = keys.iter().map(|key| key.series.low as i64);
         let range = values.clone().min().unwrap_or(0)..=values.clone().max().unwrap_or(0);
         let hashes = values.map(|value| hash_of_integer(column, value));
@@ -197,7 +149,7 @@ impl Rows<'_> {
         let mut marks = vec![None; batches.len()];
         for tile in tiles_of(request, block)? {
             let wanted = |batch: usize| if batches[batch].1 == Role::None { &[] } else { keys };
-            let mut hits = lookup.find(&tile, self.columns, wanted)?;
+            let mut hits = lookup.find(&tile, self.rows.columns, wanted)?;
             if hits.is_empty() {
                 continue;
             }
@@ -208,15 +160,16 @@ impl Rows<'_> {
             while let Some(tile) = tile.as_mut().filter(|tile| !tile.is_finished()) {
                 let slice = tile.next_slice(usize::MAX)?;
                 let column = |at: Option<usize>| at.map(|at| slice.column(at, None)).transpose();
-                let cluster_keys = column(self.table.spec.cluster_by)?;
+                let cluster_keys = column(self.rows.table.spec.cluster_by)?;
                 let cluster_keys = Arc::new(cluster_keys.map_or(KeySet::Any, |it| KeySet::of(&it)));
-                let numbers = versions_of(column(self.columns.version)?, slice.rows());
+                let numbers = versions_of(column(self.rows.columns.version)?, slice.rows());
                 for (number, hit) in numbers.into_iter().zip(&mut hits) {
                     let batch = batches[hit.batch].0;
                     let marks = match &mut marks[hit.batch] {
                         Some(known) => known,
-                        unknown => unknown
-                            .insert(self.shard.folder.superseded.marks_of(batch.position(), None)?),
+                        unknown => unknown.insert(
+                            self.rows.shard.folder.superseded.marks_of(batch.position(), None)?,
+                        ),
                     };
                     let (cluster_keys, marks) = (cluster_keys.clone(), marks.clone());
                     versions.push(Version { key: hit.key, batch, number, cluster_keys, marks });
@@ -225,25 +178,4 @@ impl Rows<'_> {
         }
         Ok(versions)
     }
-}
-
-fn each_block(
-    request: &Request,
-    stop: &Stop,
-    mut visit: impl FnMut(OpenBlock) -> Result<()>,
-) -> Result<()> {
-    match stop {
-        Stop::Logged(batch, place) => {
-            request.open_logged(batch, place)?.into_iter().try_for_each(visit)
-        }
-        Stop::Segment(segment) => request
-            .units_of(segment)?
-            .iter()
-            .try_for_each(|unit| request.open_unit(unit)?.into_iter().try_for_each(&mut visit)),
-    }
-}
-
-fn tiles_of(request: &Request, block: &OpenBlock) -> Result<Vec<Tile>> {
-    let is_wanted = Vec::from_iter(block.batches.iter().flatten().map(|it| it.1 != Role::None));
-    Tile::all_of(&block.reader, Some(&is_wanted), &request.conditions)
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use hashbrown::HashSet;
 use tallyfold_model::{Result, RetentionWatermark, ShardChange, Snapshot, Span, TimeSpan};
 
-use super::search::{Appetite, Order, Rows};
+use super::search::{Appetite, Order, Search};
 use crate::{key::Key, superseded::Progress};
 
 /// One round through the pages.
@@ -43,7 +43,8 @@ impl Sweep {
     }
 
     /// Sweeps the next page that needs it, and says whether there was one.
-    pub fn advance(&mut self, rows: &Rows) -> Result<bool> {
+    pub fn advance(&mut self, search: &Search) -> Result<bool> {
+        let rows = search.rows;
         let list = &rows.shard.folder.superseded;
         let is_erased = |span: Span, times: TimeSpan| {
             let times = rows.columns.times_of_rows(times);
@@ -72,7 +73,7 @@ impl Sweep {
         if is_searched {
             let old = marks.iter().filter(|((snapshot, _), _)| searched.contains(*snapshot));
             let keys = BTreeSet::from_iter(old.flat_map(|(_, marks)| marks.keys()));
-            rows.search(keys.into_iter().collect(), (searched, Order::OldestFirst), |version| {
+            search.run(keys.into_iter().collect(), (searched, Order::OldestFirst), |version| {
                 if version.marks.is_some() {
                     remaining.insert((version.batch.position(), version.key));
                 }

@@ -33,7 +33,7 @@ pub use self::{
 };
 use self::{quarantine::QuarantinedFiles, removals::KnownRemovals};
 use crate::{
-    batch::{Batch, CopyName, Listing, Position, Wanted, positions},
+    batch::{Batch, CopyName, Listed, Listing, Position, Wanted, positions},
     log::Place,
     segment_handle::Segment,
 };
@@ -203,6 +203,20 @@ impl ShardState {
     pub fn loose(&self, span: Span) -> impl Iterator<Item = (&Batch, Option<&Place>)> {
         let batches = self.loose.range(positions(span)).map(|(_, batch)| batch);
         batches.map(|batch| (batch, self.copies.get(&self.copy_name(&batch.id))))
+    }
+
+    /// The same, without a look at those that a list rules out.
+    pub fn loose_among(
+        &self,
+        span: Span,
+        listed: Option<&Listed>,
+    ) -> Vec<(&Batch, Option<&Place>)> {
+        let Some(listed) = listed else { return self.loose(span).collect() };
+        let before = self.loose(Span { through: span.through.min(listed.span.after), ..span });
+        let after = self.loose(Span { after: span.after.max(listed.span.through), ..span });
+        let within = listed.within(span).filter_map(|position| self.loose.get(&position));
+        let within = within.map(|batch| (batch, self.copies.get(&self.copy_name(&batch.id))));
+        before.chain(within).chain(after).collect()
     }
 
     /// Those of them that have a copy.

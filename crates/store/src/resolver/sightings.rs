@@ -1,0 +1,229 @@
+//! What is remembered of the rows that a resolver has seen, so that few new ones must be searched for.
+//! None of it is kept on disk. All that is here blocks.
+
+use tallyfold_codec::{Expression, Slice, Tile};
+use tallyfold_model::{Result, Snapshot, Span, TimeSpan};
+
+use super::{
+    newest::{Newest, Standing},
+    recent_keys::RecentKeys,
+    rows::Rows,
+};
+use crate::{
+    batch::{Listed, Position, Wanted},
+    context::StoreContext,
+    key::{Fingerprint, Key, KeyColumns, series_of, times_of},
+    selection::Role,
+};
+
+/// So many keys are computed at a time.
+const SLICE_ROWS: usize = 1 << 14;
+/// The floor is lowered once so many rows have come from below it, if those are most.
+const ROWS_WORTH_A_LOWER_FLOOR: usize = 1 << 14;
+
+/// A new row that may have a rival.
+#[derive(Clone, Copy)]
+pub struct Suspect {
+    pub key: Key,
+    pub batch: Position,
+    pub standing: Standing,
+}
+
+pub struct Sightings {
+    newest: Newest,
+    recent: RecentKeys,
+    /// How many rows have come lately, and how many of those from below the floor.
+    rows: usize,
+    rows_below_floor: usize,
+}
+
+impl Sightings {
+    pub fn new(context: &StoreContext) -> Self {
+        let (newest, recent) = (context.newest_times.clone(), context.recent_keys.clone());
+        Self {
+            newest: Newest::new(newest),
+            recent: RecentKeys::new(recent),
+            rows: 0,
+            rows_below_floor: 0,
+        }
+    }
+
+    /// Takes in a tile of a step's new rows, and adds its suspects.
+    pub fn show(
+        &mut self,
+        (rows, step): (&Rows, Span),
+        (mut tile, batches): (Tile, &[(Wanted, Role)]),
+        suspects: &mut Vec<Suspect>,
+    ) -> Result<()> {
+        let slices = Runs::all_of(&mut tile, rows.columns)?;
+        if let Some(first) = slices.first() {
+            self.cover(rows, step, &first.times)?;
+        }
+        self.show_runs(&slices, batches, true, |suspect| suspects.push(suspect));
+        self.fit(step);
+        Ok(())
+    }
+
+    fn show_runs(
+        &mut self,
+        slices: &[Runs],
+        batches: &[(Wanted, Role)],
+        is_indexed: bool,
+        mut suspect: impl FnMut(Suspect),
+    ) {
+        let Self { newest, recent, .. } = self;
+        let mut sources = vec![None; batches.len()];
+        newest.begin_cohort();
+        for Runs { series, lengths, times, batches: of_row } in slices {
+            for &batch in of_row.iter().filter(|_| is_indexed) {
+                sources[batch as usize]
+                    .get_or_insert_with(|| recent.list(batches[batch as usize].0.position()));
+            }
+            let mut row = 0;
+            for (run, &series) in series.iter().enumerate() {
+                let length = lengths.as_ref().map_or(1, |lengths| lengths[run] as usize);
+                newest.show(series, &times[row..row + length], |time, standing, cohort| {
+                    let (key, batch) =
+                        (Key { time, series }, of_row[row.min(of_row.len() - 1)] as usize);
+                    if let Some(Some(source)) = sources[batch] {
+                        recent.show(source.of_suspects(standing != Standing::First), key, cohort);
+                    }
+                    if standing != Standing::First {
+                        suspect(Suspect { key, batch: batches[batch].0.position(), standing });
+                    }
+                    row += 1;
+                });
+            }
+        }
+        recent.enter();
+    }
+
+    fn fit(&mut self, step: Span) {
+        // The index cannot be asked about a series whose cohort is forgotten.
+        if self.newest.fit() && self.recent.after < step.through {
+            self.recent.begin_after(step.through);
+        }
+        self.recent.fit();
+    }
+
+    /// Sees to it that the newest times are known from about these on, unless few rows are that old.
+    fn cover(&mut self, rows: &Rows, step: Span, times: &[i64]) -> Result<()> {
+        let old_floor = self.newest.floor;
+        self.rows += times.len();
+        self.rows_below_floor +=
+            old_floor.map_or(0, |floor| times.iter().filter(|&&it| it < floor).count());
+        let is_too_high = self.rows_below_floor >= ROWS_WORTH_A_LOWER_FLOOR.max(self.rows / 2);
+        if self.rows > 4 * ROWS_WORTH_A_LOWER_FLOOR || is_too_high {
+            (self.rows, self.rows_below_floor) = (0, 0);
+        }
+        if times.is_empty() || old_floor.is_some() && !is_too_high {
+            return Ok(());
+        }
+        let (flushed, is_empty) = {
+            let state = rows.shard.folder.shard_state.lock();
+            let last = state.segments(Span::through(step.after)).last().map(|it| it.span().through);
+            (last.unwrap_or_default().min(step.after), state.changed(step.after) == Snapshot::EMPTY)
+        };
+        // An empty shard has nothing to be read, however low the floor.
+        let median = || *times.to_vec().select_nth_unstable(times.len() / 2).1;
+        let floor = if is_empty && old_floor.is_none() { i64::MIN } else { median() };
+        let floor = floor.max(self.newest.lowest_floor);
+        self.newest.floor = Some(floor.min(old_floor.unwrap_or(floor)));
+        let read = match old_floor {
+            Some(old) if old <= floor => Ok(()),
+            // This step may have passed over rows below the old floor already.
+            Some(old) => self.read(
+                rows,
+                step,
+                Span::through(step.through),
+                Some(TimeSpan { first: floor, last: old - 1 }),
+            ),
+            None => {
+                // A key without a time would have a single cell for each cohort.
+                self.recent.begin_after(rows.columns.time.map_or(Snapshot(u64::MAX), |_| flushed));
+                let newer = Some(TimeSpan { first: floor, ..TimeSpan::ALL });
+                (self.read(rows, step, Span::through(flushed), newer)).and_then(|()| {
+                    self.read(rows, step, Span { after: flushed, through: step.after }, None)
+                })
+            }
+        };
+        if read.is_err() {
+            self.recent.begin_after(
+                old_floor.map_or(Snapshot(u64::MAX), |_| step.through.max(self.recent.after)),
+            );
+            self.newest.floor = old_floor.map(|old| old.max(self.newest.lowest_floor));
+        }
+        read
+    }
+
+    /// Takes in the rows that some earlier batches have of some times. If that is all times, it indexes them.
+    fn read(&mut self, rows: &Rows, step: Span, span: Span, times: Option<TimeSpan>) -> Result<()> {
+        rows.visit(span, times, |mut tile, batches| {
+            self.show_runs(
+                &Runs::all_of(&mut tile, rows.columns)?,
+                batches,
+                times.is_none(),
+                |_| (),
+            );
+            self.fit(step);
+            Ok(())
+        })
+    }
+
+    /// Whether the index knows of another row that may have a suspect's key, other than a suspect of its batch.
+    pub fn has_seen_a_rival(&self, Suspect { key, batch, .. }: &Suspect) -> bool {
+        self.recent.may_have(*key, self.newest.cohort_of(key.series), *batch)
+    }
+
+    /// The batches that the index knows nothing of.
+    pub fn unindexed(&self, through: Snapshot) -> Span {
+        Span::through(self.recent.after.min(through))
+    }
+
+    /// Those of the indexed batches that may have some keys.
+    pub fn batches_with(&self, keys: &[Key]) -> Option<Listed> {
+        let span = Span { after: self.recent.after, through: Snapshot(u64::MAX) };
+        let keys = keys.iter().map(|&key| (key, self.newest.cohort_of(key.series)));
+        (!span.is_empty()).then(|| Listed { span, batches: self.recent.batches_with(keys) })
+    }
+}
+
+/// The keys of some rows, as runs of one series.
+struct Runs {
+    series: Vec<Fingerprint>,
+    /// `None` if each run is one row.
+    lengths: Option<Vec<u32>>,
+    times: Vec<i64>,
+    /// The place of each row's batch in its block, or the only one.
+    batches: Vec<u32>,
+}
+
+impl Runs {
+    fn all_of(tile: &mut Tile, columns: &KeyColumns) -> Result<Vec<Self>> {
+        let mut all = Vec::new();
+        while !tile.is_finished() {
+            let slice = tile.next_slice(SLICE_ROWS)?;
+            if slice.rows() > 0 {
+                let batches =
+                    if let &[only] = tile.batches() { vec![only] } else { slice.batches()? };
+                all.push(Self::of(&slice, columns, batches)?);
+            }
+        }
+        Ok(all)
+    }
+
+    fn of(slice: &Slice, columns: &KeyColumns, batches: Vec<u32>) -> Result<Self> {
+        let entries = slice.entries();
+        let has_runs =
+            columns.series.iter().all(|&at| entries.can_evaluate(&Expression::column(at)));
+        let values = columns.series.iter().map(|&at| match has_runs {
+            true => entries.evaluate(&Expression::column(at))?.into_array(),
+            false => slice.column(at, None),
+        });
+        let lengths = has_runs.then(|| entries.counts().to_vec());
+        let count = lengths.as_ref().map_or(slice.rows(), Vec::len);
+        let series = series_of(&values.collect::<Result<Vec<_>>>()?, count);
+        let times = columns.time.map(|at| slice.column(at, None)).transpose()?;
+        Ok(Self { series, lengths, times: times_of(times, slice.rows()), batches })
+    }
+}
