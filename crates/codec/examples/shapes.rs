@@ -8,10 +8,10 @@
 #[expect(dead_code, reason = "the tests use the rest")]
 mod shapes;
 
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 use arrow::array::RecordBatch;
-use tallyfold_codec::{BatchMetadata, Batches, Block};
+use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, digest};
 use tallyfold_model::TimeSpan;
 
 use self::shapes::{End, Order, Shape, TIME, copy_of, in_turn, labels_in};
@@ -50,7 +50,10 @@ fn main() {
         ("topic, aligned", Shape { order: Order::Phased, ..topic }),
         ("topic, random", Shape { order: Order::Random, clock_micros: 1000, ..topic }),
     ];
-    println!("{:16} labels  B: whole delta early  block  memory  ns: encode decode  block", "");
+    println!(
+        "{:16} labels  B: whole delta early  block  memory  ns: encode decode  block  proof",
+        ""
+    );
     for (name, shape) in shapes.iter().filter(|(name, _)| name.contains(&wanted)) {
         let producers = shape.batches();
         print!("{name:16}");
@@ -91,14 +94,26 @@ fn measure(batches: &[RecordBatch], by_producer: &[RecordBatch]) {
     let times = |rows: &RecordBatch| TimeSpan::of(rows.column(TIME));
     let metadata =
         stored.iter().map(|rows| BatchMetadata { rows: rows.num_rows(), times: times(rows) });
-    let mut all = Batches::new(metadata.collect()).expect("they fit a block");
+    let space = || Batches::new(metadata.clone().collect()).expect("they fit a block");
+    let mut all = space();
     let began = Instant::now();
     (0..)
         .zip(&stored_copies)
         .for_each(|(at, copy)| all.fill_from_copy(at, copy).expect("it is sound"));
     let block = Block::write(&all, BLOCK_ROWS / 2).expect("it can be written");
+    let written = began.elapsed();
+    let reader =
+        BlockReader::untyped(&block.head, Arc::new(block.body.clone())).expect("it is sound");
+    let mut back = space();
+    reader.restore(&Vec::from_iter((0..stored.len()).zip(0..)), &mut back).expect("it comes back");
+    let digest_at =
+        |at| BatchRows::Among(&back, at).digest(stored[0].schema_ref(), usize::MAX).ok();
+    let digests = Vec::from_iter((0..stored.len()).map(digest_at));
+    assert_eq!(reader.has_true_totals(), Ok(true));
+    let proven = began.elapsed() - written;
+    assert!(digests.into_iter().eq(stored.iter().map(|rows| Some(digest(rows)))));
     println!(
-        " {:6b} {:9.2} {:5.3} {:5.2} {:6.2} {:7.0} {:11.1} {:6.1} {:6.1}",
+        " {:6b} {:9.2} {:5.3} {:5.2} {:6.2} {:7.0} {:11.1} {:6.1} {:6.1} {:6.1}",
         labels.0,
         copies.iter().map(Vec::len).sum::<usize>() as f64 / rows,
         bytes_in(&messages[third..]) / rows_in(&batches[third..]),
@@ -107,6 +122,7 @@ fn measure(batches: &[RecordBatch], by_producer: &[RecordBatch]) {
         memory as f64 / receiver.dictionary.series() as f64,
         encoded.as_nanos() as f64 / rows,
         decoded.as_nanos() as f64 / rows,
-        began.elapsed().as_nanos() as f64 / rows_in(stored),
+        written.as_nanos() as f64 / rows_in(stored),
+        proven.as_nanos() as f64 / rows_in(stored),
     );
 }

@@ -10,11 +10,15 @@ use arrow::{
     array::{Array, AsArray, BooleanArray, RecordBatch},
     buffer::NullBuffer,
     compute::filter,
-    datatypes::{DataType, Float64Type, Schema, ToByteSlice},
+    datatypes::{DataType, Float64Type, ToByteSlice},
 };
 use tallyfold_model::{ColumnType, Digest, Result};
 
-use crate::{Reader, corrupt, text::SHORT_WORD_BYTES, unpacked::Values};
+use crate::{
+    corrupt,
+    text::SHORT_WORD_BYTES,
+    unpacked::{Unpacked, Values},
+};
 
 /// Values are laid out for the hash so many at a time, which stay in the CPU's cache.
 const CHUNK_VALUES: usize = 1024;
@@ -27,31 +31,6 @@ pub fn digest(rows: &RecordBatch) -> Digest {
     let mut digester = Digester::new(rows.num_rows(), usize::MAX);
     rows.columns().iter().for_each(|column| digester.array(column));
     digester.finish()
-}
-
-impl Reader<'_> {
-    /// The [`digest`] of what [`crate::Writer::rows`] wrote, which are the first columns of a schema.
-    /// Beyond the first `least_width`, those at the end that have only NULLs are left out.
-    pub fn digest(mut self, schema: &Schema, least_width: usize) -> Result<Digest> {
-        let coded = self.coded_rows()?;
-        if coded.columns.len() > schema.fields().len() {
-            return Err(corrupt("its table has no such column"));
-        }
-        let mut digester = Digester::new(coded.rows, least_width);
-        for (at, field) in schema.fields().iter().enumerate().take(coded.columns.len()) {
-            let column = coded.unpack(at, field.data_type())?;
-            let nulls = column.nulls.as_ref();
-            match column.values {
-                Values::Ints(ints) => digester.integers(field.data_type(), &ints.into_vec(), nulls),
-                Values::Words { words, codes } => {
-                    let words = (words.value_data(), words.value_offsets());
-                    digester.words(words, &codes.into_vec(), nulls)?;
-                }
-                Values::Array(array) => digester.array(&array),
-            }
-        }
-        self.finish().map(|()| digester.finish())
-    }
 }
 
 /// Takes a digest column by column, from whatever form each is in.
@@ -112,6 +91,18 @@ impl Digester {
                 hash_values(&present.expect("a column is as long as its NULLs"), &mut self.hasher);
             }
         }
+    }
+
+    pub fn unpacked(&mut self, column: Unpacked) -> Result<()> {
+        let nulls = column.nulls.as_ref();
+        match column.values {
+            Values::Ints(ints) => self.integers(&column.data_type, &ints.into_vec(), nulls),
+            Values::Words { words, codes } => {
+                self.words((words.value_data(), words.value_offsets()), &codes.into_vec(), nulls)?;
+            }
+            Values::Array(array) => self.array(&array),
+        }
+        Ok(())
     }
 
     /// A column of a type whose values are integers.

@@ -12,6 +12,7 @@
 //!
 //! This crate must not know about disks, sockets or what the numbers mean.
 
+mod batch_rows;
 mod bins;
 mod block;
 mod column;
@@ -33,6 +34,7 @@ mod uniform;
 mod unpacked;
 mod words;
 
+pub use batch_rows::BatchRows;
 pub use block::{
     BatchMetadata, Batches, Block, BlockReader, Damage, Level, MOST_BLOCK_ROWS, Storage, Total,
     Totals, hash_of_integer, hash_of_text,

@@ -39,6 +39,11 @@ impl Words {
         word_at(&self.bytes, &self.offsets, code as usize)
     }
 
+    /// The bytes of all its words, and their offsets as Arrow has them.
+    pub fn laid_out(&self) -> (&[u8], &[i32]) {
+        (&self.bytes, &self.offsets)
+    }
+
     pub fn find(&self, word: &[u8]) -> Option<i64> {
         let found = self.codes.find(xxh3_64(word), |&code| self.word(code.into()) == word);
         found.map(|&code| code.into())

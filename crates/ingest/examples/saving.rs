@@ -16,7 +16,7 @@ use arrow_ipc::writer::StreamWriter;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRandom};
 use rand_distr::LogNormal;
-use tallyfold_codec::{Reader, Writer, digest};
+use tallyfold_codec::{BatchRows, Reader, Writer, digest};
 use tallyfold_ingest::{Format, check};
 use tallyfold_model::{Column, ColumnType, TableSpec, ZoneMap};
 
@@ -71,7 +71,7 @@ fn measure(batches: &[RecordBatch], wanted: &str, rounds: usize) -> Outcome<()> 
     time("decode a whole copy", &|at| used(Reader::new(&copies[at]).rows(&schema, None)?))?;
 
     time("digest of a whole copy", &|at| {
-        used(Reader::new(&copies[at]).digest(&schema, usize::MAX)?)
+        used(BatchRows::of(&copies[at]).digest(&schema, usize::MAX)?)
     })?;
     Ok(())
 }

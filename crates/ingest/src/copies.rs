@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_codec::{Reader, Writer};
+use tallyfold_codec::{BatchRows, Reader, Writer};
 use tallyfold_host::Host;
 use tallyfold_model::{
     Attempt, Digest, Error, Layout, NodeId, Result, Shard, Snapshot, Table, TableSpec,
@@ -46,7 +46,7 @@ pub fn verify(table: &Table, copy: &[u8], digest: Digest) -> Result<()> {
 
 /// The digest of a copy's rows in their [stored form](Table::stored_form).
 pub fn digest_of(table: &Table, copy: &[u8]) -> Result<Digest> {
-    Reader::new(copy).digest(&table.spec.arrow_schema(), table.original_width())
+    BatchRows::of(copy).digest(&table.spec.arrow_schema(), table.original_width())
 }
 
 /// Panics for a table named `cursed`, since no input is known that makes the coding of deltas panic.

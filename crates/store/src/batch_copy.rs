@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::{array::RecordBatch, datatypes::Schema};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_codec::Reader;
+use tallyfold_codec::{BatchRows, Reader};
 use tallyfold_model::{Digest, Result, Table};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -27,8 +27,11 @@ impl TrimmedDigest {
         while rows.columns().last().is_some_and(|last| last.null_count() == last.len()) {
             rows.remove_column(rows.num_columns() - 1);
         }
-        let count = (remaining.num_rows() as u64).to_le_bytes();
-        let hashed = [&saved.0[..], &count, &tallyfold_codec::digest(&rows).0].concat();
+        Self::of_digest(saved, remaining.num_rows(), tallyfold_codec::digest(&rows))
+    }
+
+    fn of_digest(saved: Digest, rows: usize, remaining: Digest) -> Self {
+        let hashed = [&saved.0[..], &(rows as u64).to_le_bytes(), &remaining.0].concat();
         Self(xxh3_128(&hashed).to_le_bytes())
     }
 
@@ -65,6 +68,22 @@ impl BatchCopy {
             None => saved.is_verified_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))),
         }
     }
+}
+
+/// [`BatchCopy::is_verified_by`], for rows that have not been spelled out.
+pub fn are_right(
+    table: &Table,
+    saved: Digest,
+    trimmed: Option<TrimmedDigest>,
+    rows: &BatchRows,
+) -> Result<bool> {
+    let schema = table.spec.arrow_schema();
+    Ok(match trimmed {
+        Some(agreed) => {
+            agreed == TrimmedDigest::of_digest(saved, rows.count()?, rows.digest(&schema, 0)?)
+        }
+        None => saved.is_verified_by(rows.digest(&schema, table.original_width())?),
+    })
 }
 
 /// The rows of a copy, with as many of its table's columns as it was stored with.

@@ -7,14 +7,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyfold_codec::Reader;
+use tallyfold_codec::{BatchRows, Reader};
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot, Table};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     batch::Batch,
-    batch_copy::{BatchCopy, decode},
+    batch_copy::{BatchCopy, are_right},
     context::{StoreContext, unheard},
     key::KeyColumns,
     shard_state::ShardState,
@@ -121,9 +121,8 @@ impl Folder {
     /// Whether a copy of a batch matches its digest. It fails if there is no telling yet.
     pub fn is_right(&self, batch: &Batch, copy: &BatchCopy) -> Result<bool> {
         let table = self.table()?;
-        let verify = |reader| {
-            decode(&table, reader).map(|rows| copy.is_verified_by(&table, batch.id.digest, &rows))
-        };
+        let verify =
+            |reader| are_right(&table, batch.id.digest, copy.trimmed, &BatchRows::Copy(reader));
         let small = Reader::with_limit(&copy.bytes, SMALL_BYTES / table.spec.columns.len().max(1));
         let verified = verify(small).or_else(|_| {
             let _permit = self.context.verifying.lock();

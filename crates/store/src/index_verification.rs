@@ -8,20 +8,16 @@
 
 use std::sync::Arc;
 
-use tallyfold_codec::{Block, BlockReader, Reader};
-use tallyfold_model::{Error, KeySet, Result, TableSpec, TimeSpan, ZoneMap};
+use tallyfold_codec::{BatchRows, Block, BlockReader};
+use tallyfold_model::{KeySet, Result, TableSpec, TimeSpan, ZoneMap};
 
-/// Takes the zone map of a copy, and decodes only the columns that it needs.
-pub fn zone_map_of(table: &TableSpec, copy: &[u8]) -> Result<ZoneMap> {
-    if Reader::new(copy).row_count()? == 0 {
+/// Takes the zone map of some rows, and decodes only the columns that it needs.
+pub fn zone_map_of(table: &TableSpec, rows: &BatchRows) -> Result<ZoneMap> {
+    if rows.count()? == 0 {
         return Ok(ZoneMap::default());
     }
-    let stored = Vec::from_iter(0..Reader::new(copy).column_count()?);
-    let schema = table.arrow_schema().project(&stored);
-    let schema = schema.map_err(|error| Error::corrupt(error.to_string()))?.into();
     let column = |at: Option<usize>| {
-        let rows = at.map(|at| Reader::new(copy).rows(&schema, Some(&[at])));
-        rows.map(|rows| rows.map(|rows| rows.column(0).clone())).transpose()
+        at.map(|at| rows.values(at, &table.columns[at].column_type.arrow())).transpose()
     };
     Ok(ZoneMap {
         times: column(table.time_column)?.and_then(|it| TimeSpan::of(&it)),

@@ -10,6 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tallyfold_codec::BatchRows;
 use tallyfold_model::{Result, Snapshot, ZoneMap};
 
 use crate::{
@@ -124,7 +125,7 @@ impl Wal {
             return Ok(known);
         }
         let copy = self.verify_anew(batch, place)?;
-        let found = Arc::new(zone_map_of(&self.folder.table()?.spec, &copy.bytes)?);
+        let found = Arc::new(zone_map_of(&self.folder.table()?.spec, &BatchRows::of(&copy.bytes))?);
         place.note_zone_map(found.clone());
         Ok(found)
     }

@@ -4,16 +4,22 @@
 //! or tick of another block keeps just those values, and the rows point to them. So merging blocks of
 //! meter readings moves one column, and not six.
 
-use std::{cell::LazyCell, ops::Range};
+use std::{ops::Range, sync::Arc};
 
-use arrow::datatypes::DataType;
+use arrow::{
+    array::{Array, ArrayRef, make_array},
+    datatypes::DataType,
+};
 use tallyfold_model::{Code, Error, Result, TimeSpan};
 
 use super::{
     Level, MOST_BLOCK_ROWS,
     codes::{CodeColumn, Encoded},
 };
-use crate::{Reader, Writer, corrupt, series::Comparable};
+use crate::{
+    Reader, Writer, batch_rows::unknown, column::carrier_byte, corrupt, digest::Digester,
+    series::Comparable, unpacked::Unpacked,
+};
 
 /// What the owner of a batch knows of it without decoding it.
 #[derive(Clone, Copy, Debug)]
@@ -193,46 +199,69 @@ impl Batches {
         })
     }
 
-    /// Unfilled space for the same batches.
-    pub(super) fn blank_copy(&self) -> Result<Self> {
-        let columns = self.columns.iter().map(CodeColumn::blank_copy).collect();
-        Ok(Self { columns, ..Self::new(self.batch_metadata.clone())? })
+    pub(crate) fn rows_of(&self, batch: usize) -> usize {
+        self.ranges[batch].len()
     }
 
-    /// Whether a filled [`Self::blank_copy`] has the same rows.
-    pub(super) fn equals(&self, copy: &Self) -> bool {
-        // Rows that point to the same two values as an earlier row need not be compared again.
-        let by_series = LazyCell::new(|| distinct_pairs(&self.by_series, &copy.by_series));
-        let by_tick = LazyCell::new(|| distinct_pairs(&self.by_tick, &copy.by_tick));
-        self.columns.iter().zip(&copy.columns).enumerate().all(|(at, (ours, theirs))| {
-            let are_equal = |(our, their): (usize, usize)| {
-                ours.codes[our] == theirs.codes[their]
-                    && ours.is_null_at(our) == theirs.is_null_at(their)
-            };
-            let position = |index: Option<&[u32]>, row| index.map_or(row, |it| it[row] as usize);
-            let (our_index, their_index) = (self.index_of(at), copy.index_of(at));
-            match (ours.level, theirs.level) {
-                (Level::Series, Level::Series) => by_series.iter().copied().all(are_equal),
-                (Level::Tick, Level::Tick) => by_tick.iter().copied().all(are_equal),
-                (Level::Row, Level::Row) if !ours.has_nulls() && !theirs.has_nulls() => {
-                    ours.codes == theirs.codes
-                }
-                _ => (0..self.rows())
-                    .all(|row| are_equal((position(our_index, row), position(their_index, row)))),
-            }
+    pub(crate) fn width(&self) -> usize {
+        self.columns.len()
+    }
+
+    /// A column that can carry a type, with its codes in one batch.
+    fn codes_in(
+        &self,
+        batch: usize,
+        at: usize,
+        data_type: &DataType,
+    ) -> Result<(&CodeColumn, Encoded)> {
+        let column =
+            self.columns.get(at).filter(|it| carrier_byte(&it.carrier) == carrier_byte(data_type));
+        let (column, rows) = (column.ok_or_else(unknown)?, self.ranges[batch].clone());
+        Ok(match self.index_of(at) {
+            Some(index) => (column, column.gather(index[rows].iter().map(|&at| at as usize))),
+            None => (column, column.gather(rows)),
         })
     }
-}
 
-/// The pairs of positions that rows have in two indexes. A pair may be listed more than once.
-fn distinct_pairs(ours: &Index, theirs: &Index) -> Vec<(usize, usize)> {
-    let mut partners = vec![u32::MAX; ours.length];
-    let mut pairs = Vec::new();
-    for (&our, &their) in ours.of_row.iter().zip(&theirs.of_row) {
-        if partners[our as usize] != their {
-            partners[our as usize] = their;
-            pairs.push((our as usize, their as usize));
+    /// Adds one column of a batch to its digest.
+    pub(crate) fn hash(
+        &self,
+        batch: usize,
+        at: usize,
+        data_type: &DataType,
+        digester: &mut Digester,
+    ) -> Result<()> {
+        let (column, values) = self.codes_in(batch, at, data_type)?;
+        match column.texts() {
+            Some(words) => {
+                digester.words(words.laid_out(), &values.codes, values.nulls.as_ref())?
+            }
+            None if column.is_integer() => {
+                digester.integers(data_type, &values.codes, values.nulls.as_ref())
+            }
+            None => digester.array(&column.decode(values)?),
+        }
+        Ok(())
+    }
+
+    /// See [`crate::BatchRows::values`].
+    pub(crate) fn values(&self, batch: usize, at: usize, data_type: &DataType) -> Result<ArrayRef> {
+        let (column, mut values) = self.codes_in(batch, at, data_type)?;
+        if values.nulls.is_none() {
+            values.codes.dedup();
+        }
+        match column.texts() {
+            Some(words) if values.nulls.is_none() => {
+                Ok(Arc::new(words.used_by(&mut values.codes)?))
+            }
+            _ if column.is_integer() => {
+                Unpacked::of_integers(data_type, values.codes, values.nulls).whole()
+            }
+            _ => {
+                let data =
+                    column.decode(values)?.into_data().into_builder().data_type(data_type.clone());
+                data.build().map(make_array).map_err(corrupt)
+            }
         }
     }
-    pairs
 }

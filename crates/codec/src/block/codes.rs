@@ -62,20 +62,19 @@ impl CodeColumn {
         Self { carrier, level: Level::Constant, codes: Vec::new(), is_null: Vec::new(), dictionary }
     }
 
-    /// A column with no codes, in which equal values will get the same codes as here.
-    pub fn blank_copy(&self) -> Self {
-        Self { dictionary: self.dictionary.clone(), ..Self::new(self.carrier.clone()) }
-    }
-
     /// Whether its codes are its values, as integers.
     pub fn is_integer(&self) -> bool {
         matches!(self.carrier, DataType::Int64 | DataType::Decimal128(..))
             && self.dictionary.is_none()
     }
 
+    /// The words that its codes stand for, if it is of text.
+    pub fn texts(&self) -> Option<&Words> {
+        self.dictionary.as_ref().filter(|_| self.carrier == DataType::Utf8)
+    }
+
     pub fn text_of(&self, code: i64) -> Option<&[u8]> {
-        let dictionary = self.dictionary.as_ref().filter(|_| self.carrier == DataType::Utf8)?;
-        Some(dictionary.word(code))
+        Some(self.texts()?.word(code))
     }
 
     /// No value in it is a longer text than this.
@@ -86,10 +85,6 @@ impl CodeColumn {
 
     pub fn has_nulls(&self) -> bool {
         !self.is_null.is_empty()
-    }
-
-    pub fn is_null_at(&self, position: usize) -> bool {
-        self.is_null.get(position) == Some(&true)
     }
 
     /// The codes, with one for NULL that no value has.

@@ -1,13 +1,11 @@
-//! Writes a block: finds its series and ticks, transposes each tile, and reads it all back to compare.
-
-use std::sync::Arc;
+//! Writes a block: finds its series and ticks, and transposes each tile.
 
 use bytes::Bytes;
 use tallyfold_model::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    Batches, BlockReader, Level, SHORT_TEXT_BYTES,
+    Batches, Level, SHORT_TEXT_BYTES,
     codes::{CodeColumn, Encoded},
     head::{Body, ColumnHead, Head, Part, TileHead, Zone},
     order, presence, runs,
@@ -15,7 +13,7 @@ use super::{
     ticks::Ticks,
     totals::{StoredTotals, Total, Totals},
 };
-use crate::{Writer, column::carrier_byte, corrupt, series::Comparable};
+use crate::{Writer, column::carrier_byte, series::Comparable};
 
 /// A tile of one series has at most this many rows, so that its columns stay in the CPU's cache.
 const MOST_ROWS_WITHOUT_SERIES: usize = 1 << 16;
@@ -44,14 +42,9 @@ pub fn hash_of_text(column: usize, value: &[u8]) -> u64 {
 
 impl Block {
     /// Codes batches that have all been filled in, as tiles of at most `tile_rows` where they allow.
-    /// The originals may be dropped once it succeeds: it has read the block back and compared.
+    /// Before the originals are dropped, the caller must read it back and verify what it gets.
     pub fn write(batches: &Batches, tile_rows: usize) -> Result<Self> {
-        let block = Matrix::of(batches).write(tile_rows)?;
-        let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone()))?;
-        let mut restored = batches.blank_copy()?;
-        let all: Vec<_> = (0..batches.ranges.len()).map(|batch| (batch, batch)).collect();
-        reader.restore(&all, &mut restored)?;
-        batches.equals(&restored).then_some(block).ok_or_else(|| corrupt("it does not come back"))
+        Matrix::of(batches).write(tile_rows)
     }
 }
 

@@ -55,8 +55,9 @@ impl Table {
     pub fn code(&mut self, coder: &mut impl Coder, symbol: usize) -> usize {
         let starts = &self.starts;
         let owner = |number: u16| {
-            let reached = starts[..SYMBOLS].iter().map(|&start| u8::from(start <= number));
-            usize::from(reached.sum::<u8>() - 1)
+            // In this form it becomes one comparison of vectors.
+            let is_reached = |at: usize| u32::from(starts[at] <= number) << at;
+            (0..SYMBOLS).fold(0, |reached, at| reached | is_reached(at)).count_ones() as usize - 1
         };
         let share_of = |symbol: usize| {
             let (start, end) = (starts[symbol % SYMBOLS], starts[symbol % SYMBOLS + 1]);

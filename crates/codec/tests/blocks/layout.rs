@@ -55,7 +55,14 @@ fn batches_from_blocks_of_any_shape_and_from_copies_make_one_block() {
             (0..all.len()).all(|at| space.copy(at).unwrap() == copy_of(&all[at])),
             "seed {seed}"
         );
-        Block::write(&space, 1 << 19).unwrap();
+        let block = Block::write(&space, 1 << 19).unwrap();
+        let mut back = capacity_for(&all);
+        let reader = BlockReader::untyped(&block.head, Arc::new(block.body)).unwrap();
+        reader.restore(&Vec::from_iter((0..all.len()).zip(0..)), &mut back).unwrap();
+        assert!(
+            (0..all.len()).all(|at| back.copy(at).unwrap() == copy_of(&all[at])),
+            "seed {seed}"
+        );
     }
 }
 

@@ -8,7 +8,7 @@ use arrow::{
     datatypes::TimestampMicrosecondType,
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRandom};
-use tallyfold_codec::{BatchMetadata, Batches, Block, BlockReader, Writer};
+use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, Writer, digest};
 use tallyfold_model::{Result, TimeSpan};
 
 pub const METER: usize = 0;
@@ -192,6 +192,14 @@ pub fn write(batches: &[RecordBatch], tile_rows: usize) -> Result<Block> {
     // No sound block may fail its verification.
     let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone())).unwrap();
     assert!(reader.has_true_totals().unwrap());
+    let mut restored = capacity_for(batches);
+    reader.restore(&Vec::from_iter((0..batches.len()).zip(0..)), &mut restored).unwrap();
+    for (at, rows) in
+        batches.iter().enumerate().filter(|(_, it)| it.num_columns() == reader.columns())
+    {
+        let back = BatchRows::Among(&restored, at);
+        assert_eq!(back.digest(rows.schema_ref(), usize::MAX).unwrap(), digest(rows));
+    }
     for (column, hashes) in &block.keys {
         let found = reader.key_hashes(*column).unwrap().unwrap();
         assert_eq!(BTreeSet::from_iter(&found), BTreeSet::from_iter(hashes));

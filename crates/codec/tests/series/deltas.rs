@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
-use tallyfold_codec::{Decoded, DeltaStream, Labels, NumberedRows, Reader, digest};
+use tallyfold_codec::{BatchRows, Decoded, DeltaStream, Labels, NumberedRows, Reader, digest};
 
 use crate::{
     rows::{batch, oddities},
@@ -225,7 +225,7 @@ fn a_copy_has_the_digest_of_its_rows_less_the_empty_columns_at_their_end() {
     let mut random = Random::seed_from_u64(1);
     for _ in 0..500 {
         let (mut rows, least_width) = (oddities(&mut random), random.random_range(0..12));
-        let found = Reader::new(&copy_of(&rows)).digest(rows.schema_ref(), least_width).unwrap();
+        let found = BatchRows::of(&copy_of(&rows)).digest(rows.schema_ref(), least_width).unwrap();
         while rows.num_columns() > least_width
             && rows.columns().last().is_some_and(|it| it.null_count() == it.len())
         {
@@ -257,9 +257,10 @@ fn damaged_deltas_and_pages_and_the_wrong_state_do_no_harm() {
                 _ => message = sender.send(&copy_of(rows)),
             }
             match receiver.receive(&message) {
-                Ok(Decoded::Copy(copy)) => {
-                    drop(Reader::with_limit(&copy, 1 << 24).digest(rows.schema_ref(), 0))
-                }
+                Ok(Decoded::Copy(copy)) => drop(
+                    BatchRows::Copy(Reader::with_limit(&copy, 1 << 24))
+                        .digest(rows.schema_ref(), 0),
+                ),
                 Ok(Decoded::Lacking(_)) => {}
                 Err(_) => return,
             }

@@ -1,7 +1,7 @@
 //! One batch of a segment that is about to be written: where it lies now, and how it will be listed.
 
 use bytes::Bytes;
-use tallyfold_codec::Reader;
+use tallyfold_codec::{BatchRows, Reader};
 use tallyfold_model::{Error, Result};
 
 use crate::{
@@ -43,7 +43,7 @@ impl Member {
     /// The new segment is verified against all that is taken from the copy here.
     pub fn in_log(shard: &LocalShard, mut batch: Batch, place: Place) -> Result<(Self, usize)> {
         let BatchCopy { bytes, trimmed } = shard.wal.read_committed(&batch, &place)?;
-        let found = zone_map_of(&shard.folder.table()?.spec, &bytes);
+        let found = zone_map_of(&shard.folder.table()?.spec, &BatchRows::of(&bytes));
         // A trimmed copy's count of rows is relied on, and one that cannot be decoded must be reported.
         if trimmed.is_some() || found.is_err() {
             shard.wal.verify_anew(&batch, &place)?;

@@ -19,7 +19,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_codec::{Block, BlockReader, Reader};
+use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, Reader};
 use tallyfold_model::{Error, Result, RetentionWatermark, Span, ZoneMap};
 
 use self::{
@@ -28,7 +28,7 @@ use self::{
 };
 use crate::{
     batch::{Batch, Listing, Position},
-    batch_copy::BatchCopy,
+    batch_copy::{BatchCopy, are_right},
     config::StoreConfig,
     erasure::TrimPlan,
     folder::Folder,
@@ -263,29 +263,55 @@ impl Compaction {
         places.iter().zip(self.untrimmed_copies(unit, &inputs)?).map(trim).collect()
     }
 
-    /// Codes a unit, and decodes it again to see what the digests say of its batches.
+    /// Codes a unit, and decodes it again to see what the digests say of its batches. They stay copies
+    /// if they cannot be made a block, or if that does not come back right.
     fn code_and_verify(&self, unit: usize, inputs: &[Input]) -> Result<(CodedUnit, UnitHash)> {
-        let coded = self.code(unit, inputs)?;
-        // The hash comes first, so that it cannot vouch for a change after the verification.
-        let hash = coded.hash();
-        let batches = Vec::from_iter(self.units[unit].iter().map(|&at| self.batch(at)));
-        let batch_metadata = Vec::from_iter(batches.iter().copied().map(metadata_of));
-        let decoded = match &coded {
-            CodedUnit::Copies(copies) => Vec::from_iter(copies.iter().cloned().map(Input::Copy)),
-            CodedUnit::Block(Block { head, body, .. }) => {
-                let block = BlockReader::untyped(head, Arc::new(body.clone()))?;
-                (0..batches.len()).map(|place| Input::InBlock(block.clone(), place)).collect()
+        let places = &self.units[unit];
+        let batch_metadata = Vec::from_iter(places.iter().map(|&at| metadata_of(self.batch(at))));
+        if let Some(block) = self.block_of(unit, &batch_metadata, inputs) {
+            let coded = CodedUnit::Block(block);
+            // The hash comes first, so that it cannot vouch for a change after the verification.
+            let hash = coded.hash();
+            if matches!(&coded, CodedUnit::Block(it) if self.is_block_right(places, &batch_metadata, it) == Ok(true))
+            {
+                return Ok((coded, hash));
             }
-        };
-        for (&at, copy) in self.units[unit].iter().zip(copies_of(&batch_metadata, &decoded)?) {
-            self.verify(at, copy)?;
         }
-        if let CodedUnit::Block(block) = &coded
-            && !is_true_of_its_rows(block)?
-        {
-            return Err(Error::corrupt("a new unit has wrong totals, zone maps or keys"));
-        }
+        let copies = copies_of(&batch_metadata, inputs)?;
+        let coded = CodedUnit::Copies(copies.clone());
+        let hash = coded.hash();
+        places.iter().zip(copies).try_for_each(|(&at, copy)| self.verify(at, copy))?;
         Ok((coded, hash))
+    }
+
+    /// Whether a block has the rows that were saved, and tells the truth about them. They are hashed
+    /// from their codes, so no text is spelled out in Arrow's form.
+    fn is_block_right(
+        &self,
+        places: &[u32],
+        metadata: &[BatchMetadata],
+        block: &Block,
+    ) -> Result<bool> {
+        let (table, mut restored) = (self.folder.table()?, Batches::new(metadata.to_vec())?);
+        let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone()))?;
+        reader.restore(&Vec::from_iter((0..places.len()).zip(0..)), &mut restored)?;
+        for (nth, &at) in places.iter().enumerate() {
+            let (batch, rows) = (self.batch(at), BatchRows::Among(&restored, nth));
+            let trimmed = self.contents.trimmed_digest(batch);
+            if !are_right(&table, batch.id.digest, trimmed, &rows)?
+                || !self.is_listed_rightly(at, &rows)?
+            {
+                return Ok(false);
+            }
+        }
+        drop(restored);
+        is_true_of_its_rows(block)
+    }
+
+    /// Whether a batch's rows lie within the zone map that the new segment lists.
+    fn is_listed_rightly(&self, at: u32, rows: &BatchRows) -> Result<bool> {
+        let listed = ZoneMap { times: self.batch(at).times, keys: (*self.batch(at).keys).clone() };
+        Ok(encloses(&listed, &zone_map_of(&self.folder.table()?.spec, rows)?))
     }
 
     /// Fails unless a batch's rows match the digest and the zone map that the new segment lists.
@@ -295,8 +321,7 @@ impl Compaction {
         if !self.folder.is_right(batch, &copy)? {
             return Err(wrong_rows());
         }
-        let listed = ZoneMap { times: batch.times, keys: (*batch.keys).clone() };
-        if encloses(&listed, &zone_map_of(&self.folder.table()?.spec, &copy.bytes)?) {
+        if self.is_listed_rightly(at, &BatchRows::of(&copy.bytes))? {
             return Ok(());
         }
         if let Origin::Segment { source, .. } = self.origins[at as usize] {
@@ -306,27 +331,19 @@ impl Compaction {
         Err(Error::corrupt("a batch has times or keys that are not listed for it"))
     }
 
-    /// Makes a block of a unit's batches. Those that cannot be made one stay copies, and so does a
-    /// lone batch that would gain nothing, or whose coding would take too much memory.
-    fn code(&self, unit: usize, inputs: &[Input]) -> Result<CodedUnit> {
-        let batch_metadata = self.units[unit].iter().map(|&at| metadata_of(self.batch(at)));
-        let batch_metadata: Vec<_> = batch_metadata.collect();
+    /// A block of a unit's batches, if they can be made one. A lone batch is not if it would gain
+    /// nothing, or if its coding would take too much memory.
+    fn block_of(&self, unit: usize, metadata: &[BatchMetadata], inputs: &[Input]) -> Option<Block> {
         let StoreConfig { tile_rows, block_rows, blocks_at_once, .. } = self.folder.context.config;
         let most_weight = block_rows.saturating_mul(blocks_at_once).max(LIGHT_WEIGHT);
-        if let [Input::Copy(copy)] = inputs
-            && self.contents.weights[self.units[unit][0] as usize] as usize > most_weight
-        {
-            return Ok(CodedUnit::Copies(vec![copy.clone()]));
+        let weight = self.contents.weights[self.units[unit][0] as usize] as usize;
+        if matches!(inputs, [Input::Copy(_)]) && weight > most_weight {
+            return None;
         }
-        match decode(&batch_metadata, inputs).and_then(|all| Block::write(&all, tile_rows)) {
-            Ok(block) if inputs.len() > 1 => Ok(CodedUnit::Block(block)),
-            Ok(block) => {
-                let copies = copies_of(&batch_metadata, inputs)?;
-                let is_smaller = 2 * block.head.len() + block.body.len() < copies[0].len();
-                Ok(if is_smaller { CodedUnit::Block(block) } else { CodedUnit::Copies(copies) })
-            }
-            Err(_) => copies_of(&batch_metadata, inputs).map(CodedUnit::Copies),
-        }
+        let block = decode(metadata, inputs).and_then(|all| Block::write(&all, tile_rows)).ok()?;
+        let is_smaller =
+            |copies: Vec<Bytes>| 2 * block.head.len() + block.body.len() < copies[0].len();
+        (inputs.len() > 1 || copies_of(metadata, inputs).is_ok_and(is_smaller)).then_some(block)
     }
 }
 
