@@ -11,10 +11,9 @@ mod shapes;
 use std::{sync::Arc, time::Instant};
 
 use arrow::array::RecordBatch;
-use tallyfold_codec::{BatchMetadata, BatchRows, Batches, Block, BlockReader, digest};
-use tallyfold_model::TimeSpan;
+use tallyfold_codec::{BatchRows, Block, BlockReader, digest};
 
-use self::shapes::{End, Order, Shape, TIME, copy_of, in_turn, labels_in};
+use self::shapes::{End, Order, Shape, TIME, copy_of, in_turn, labels_in, space_for};
 
 const BLOCK_ROWS: usize = 1 << 20;
 
@@ -91,11 +90,7 @@ fn measure(batches: &[RecordBatch], by_producer: &[RecordBatch]) {
     let fits = |rows: &&RecordBatch| (filled += rows.num_rows(), filled <= BLOCK_ROWS).1;
     let stored = &by_producer[..by_producer.iter().take_while(fits).count()];
     let stored_copies = Vec::from_iter(stored.iter().map(copy_of));
-    let times = |rows: &RecordBatch| TimeSpan::of(rows.column(TIME));
-    let metadata =
-        stored.iter().map(|rows| BatchMetadata { rows: rows.num_rows(), times: times(rows) });
-    let space = || Batches::new(metadata.clone().collect()).expect("they fit a block");
-    let mut all = space();
+    let mut all = space_for(stored);
     let began = Instant::now();
     (0..)
         .zip(&stored_copies)
@@ -104,7 +99,7 @@ fn measure(batches: &[RecordBatch], by_producer: &[RecordBatch]) {
     let written = began.elapsed();
     let reader =
         BlockReader::untyped(&block.head, Arc::new(block.body.clone())).expect("it is sound");
-    let mut back = space();
+    let mut back = space_for(stored);
     reader.restore(&Vec::from_iter((0..stored.len()).zip(0..)), &mut back).expect("it comes back");
     let digest_at =
         |at| BatchRows::Among(&back, at).digest(stored[0].schema_ref(), usize::MAX).ok();

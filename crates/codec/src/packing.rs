@@ -146,7 +146,7 @@ impl Packed {
     pub fn range<T: Lane>(&self, first: usize, count: usize) -> Vec<T> {
         assert!(first + count <= self.count, "the rows lie within their column");
         let width = self.width as u8;
-        let stretch = Stretch { bit: first * self.width, count, width, base: self.base };
+        let stretch = Stretch { bit: first * self.width, count, width, base: self.base, unit: 1 };
         let mut values = Vec::new();
         unpack(&self.bits.0, &[stretch], &mut values);
         values
@@ -187,6 +187,8 @@ pub struct Stretch {
     pub count: usize,
     pub width: u8,
     pub base: i64,
+    /// What each packed number is multiplied by before the base is added.
+    pub unit: u32,
 }
 
 /// Makes `values` those of some stretches. `bytes` must go on for [`WINDOW_BYTES`] beyond the last of them.
@@ -216,8 +218,9 @@ pub fn unpack<T: Lane>(bytes: &[u8], stretches: &[Stretch], values: &mut Vec<T>)
 #[inline(always)]
 fn unpack_eights<const PER_WORD: usize, T: Lane>(bytes: &[u8], stretch: &Stretch, out: &mut [T]) {
     let width = usize::from(stretch.width);
-    let mask = mask(stretch.width);
-    let base = stretch.base;
+    // That both factors have 32 bits makes their product one instruction.
+    let mask = u64::from(mask(stretch.width) as u32);
+    let (base, unit) = (stretch.base, u64::from(stretch.unit));
     let word_bit = |lane: usize| stretch.bit + lane / PER_WORD * PER_WORD * width;
     let shift = |lane: usize| (word_bit(lane) % 8 + lane % PER_WORD * width) as u64;
     // If the compiler knows how the shifts came about, it does them one by one.
@@ -225,7 +228,7 @@ fn unpack_eights<const PER_WORD: usize, T: Lane>(bytes: &[u8], stretch: &Stretch
     let mut offset = 0;
     for eight in out[..stretch.count.next_multiple_of(LANES)].as_chunks_mut::<LANES>().0 {
         let words: [u64; LANES] = array::from_fn(|lane| load(bytes, offset + word_bit(lane) / 8));
-        let distance = |lane: usize| (words[lane] >> shifts[lane] & mask) as i64;
+        let distance = |lane: usize| ((words[lane] >> shifts[lane] & mask) * unit) as i64;
         *eight = array::from_fn(|lane| T::truncate(base.wrapping_add(distance(lane))));
         offset += width;
     }
@@ -236,7 +239,8 @@ fn unpack_singly<T: Lane>(bytes: &[u8], stretch: &Stretch, out: &mut [T]) {
     let mask = mask(stretch.width);
     let bits = (stretch.bit..).step_by(stretch.width.into());
     for (value, bit) in out[..stretch.count].iter_mut().zip(bits) {
-        *value = T::truncate(stretch.base.wrapping_add((word(bytes, bit) & mask) as i64));
+        let distance = (word(bytes, bit) & mask).wrapping_mul(stretch.unit.into());
+        *value = T::truncate(stretch.base.wrapping_add(distance as i64));
     }
 }
 

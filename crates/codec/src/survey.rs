@@ -67,16 +67,26 @@ pub fn is_smooth(values: &[i64], min: i64, max: i64) -> bool {
 
 /// The greatest common divisor of the values' distances from `min`.
 pub fn common_step(values: &[i64], min: i64) -> u64 {
-    let mut step = 0;
-    for value in values {
-        let mut other = value.abs_diff(min);
-        while step != 0 {
-            (other, step) = (step, other % step);
-        }
-        step = other;
-        if step == 1 {
-            break;
+    common_unit(values.iter().map(|value| value.abs_diff(min)))
+}
+
+pub fn gcd(mut one: u64, mut other: u64) -> u64 {
+    while one != 0 {
+        (other, one) = (one, other % one);
+    }
+    other
+}
+
+/// The greatest number that divides all of these, or 0 if they are all 0.
+pub fn common_unit(numbers: impl Iterator<Item = u64>) -> u64 {
+    let mut unit = 0;
+    for number in numbers {
+        if number.checked_rem(unit) != Some(0) {
+            unit = gcd(unit, number);
+            if unit == 1 {
+                break;
+            }
         }
     }
-    step
+    unit
 }

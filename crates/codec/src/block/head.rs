@@ -78,6 +78,10 @@ pub struct ColumnHead {
     pub zone: Option<Zone>,
     /// Whether `values` is bit-packed series by series, against the bounds of each.
     pub is_packed_by_series: bool,
+    /// If so, whether each series has a unit.
+    pub has_units: bool,
+    /// Whether `values` has each row's distance from the least value of its tick.
+    pub is_offset_by_tick: bool,
     pub values: Part,
     pub by_series: TotalsParts,
     pub by_tick: TotalsParts,
@@ -153,6 +157,8 @@ const HAS_ZONE: u8 = 1;
 const HAS_NULLS: u8 = 2;
 const PACKED_BY_SERIES: u8 = 4;
 const HAS_TOTALS: u8 = 8;
+const HAS_UNITS: u8 = 16;
+const OFFSET_BY_TICK: u8 = 32;
 
 impl Head {
     pub fn write(&self) -> Vec<u8> {
@@ -220,6 +226,8 @@ fn write_column(column: &ColumnHead, out: &mut Writer) {
         (HAS_ZONE, column.zone.is_some()),
         (HAS_NULLS, column.zone.as_ref().is_some_and(|zone| zone.has_nulls)),
         (PACKED_BY_SERIES, column.is_packed_by_series),
+        (HAS_UNITS, column.has_units),
+        (OFFSET_BY_TICK, column.is_offset_by_tick),
         (HAS_TOTALS, totals.iter().any(|totals| !totals.bounds.is_absent())),
     ];
     let flags: u8 = flags.iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag).sum();
@@ -282,6 +290,8 @@ impl HeadReader<'_> {
             column.zone = Some(Zone { values, has_nulls: flags & HAS_NULLS != 0 });
         }
         column.is_packed_by_series = flags & PACKED_BY_SERIES != 0;
+        column.has_units = flags & HAS_UNITS != 0;
+        column.is_offset_by_tick = flags & OFFSET_BY_TICK != 0 && level == Level::Row;
         column.values = self.part()?;
         if flags & HAS_TOTALS != 0 {
             column.by_series = self.totals()?;

@@ -18,6 +18,9 @@
 //! and then by tick, so each series is one run of narrow integers. A tile also stores the totals of
 //! each series and of each tick, which answer most aggregates without a look at the rows.
 //!
+//! The batches of a topic have few of the series each, in no order, and each row has its own time.
+//! Each batch is then one tick, and the matrix is sparse.
+//!
 //! A table without series, such as a web log, is the case of one series: its ticks are its batches,
 //! and its rows stay in the order in which they came.
 //!
@@ -26,6 +29,7 @@
 mod batches;
 mod codes;
 mod head;
+mod offsets;
 mod order;
 mod presence;
 mod reader;

@@ -3,7 +3,7 @@
 //! A series usually reports in every tick from its first to its last, but for a few. Then only that
 //! *band* and its gaps are stored. Otherwise the tick of each row is listed.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
 use tallyfold_model::Result;
 
@@ -105,6 +105,18 @@ impl Presence {
             }
         }
         Ok(Self::Listed(listed))
+    }
+
+    /// The tick of each row. `starts` has the first row of each series, and then the end.
+    pub fn of_rows(&self, starts: &[u32]) -> Cow<'_, [u32]> {
+        if let Self::Listed(ticks) = self {
+            return ticks.into();
+        }
+        let mut ticks = Vec::new();
+        for (series, &[start, end]) in starts.array_windows().enumerate() {
+            self.push_ticks(series, start, 0..end - start, &mut ticks);
+        }
+        ticks.into()
     }
 
     /// The ticks from a series' first through its last. `rows` are its rows, of which it must have some.

@@ -16,12 +16,18 @@ use tallyfold_model::{Error, Result};
 use super::{
     Axis, Level, SHORT_TEXT_BYTES, SLICE_TEXT_BYTES, Total, Totals,
     head::{ColumnHead, Head, Part, TileHead},
+    offsets,
     presence::Presence,
     runs::PackedRuns,
     totals,
     write::{TILE_TEXT_BYTES, starts_of},
 };
-use crate::{Reader, column::carrier, corrupt, unpacked::Unpacked};
+use crate::{
+    Reader,
+    column::{carrier, carrier_byte},
+    corrupt,
+    unpacked::Unpacked,
+};
 
 /// A constant column of a batch takes no more than this, unless it is a long text.
 const CONSTANT_COLUMN_BYTES: usize = 48;
@@ -351,10 +357,29 @@ impl TileReader {
         let count = match self.level(column) {
             Level::Constant | Level::Series => return self.block.shared_column(column),
             Level::Tick => head.batches.len(),
+            Level::Row if head.columns[column].is_offset_by_tick => {
+                return once(&self.columns[column].plain, || self.read_offsets(column));
+            }
             Level::Row => head.rows,
         };
         let read = || self.block.read_column(&head.columns[column].values, column, count);
         once(&self.columns[column].plain, read)
+    }
+
+    fn read_offsets(&self, column: usize) -> Result<Unpacked> {
+        let (head, data_type, presence) =
+            (self.head(), &self.block.types[column], self.presence()?);
+        if !matches!(carrier(carrier_byte(data_type))?, DataType::Int64 | DataType::Decimal128(..))
+        {
+            return Err(corrupt("it is of another type"));
+        }
+        let ticks = presence.of_rows(self.series_starts()?);
+        let values = offsets::read(
+            &self.block.read(&head.columns[column].values)?,
+            &ticks,
+            head.batches.len(),
+        )?;
+        Ok(Unpacked::of_integers(data_type, values, None))
     }
 
     /// A column's runs, if it is packed by series.
@@ -364,7 +389,12 @@ impl TileReader {
             let bounds = self.read_totals(column, Axis::Series, Total::Bounds, true)?;
             let bounds = (&bounds.least[..], &bounds.greatest[..]);
             let part = self.block.read(&head.values)?;
-            PackedRuns::read(part, self.has_nulls(column), self.series_starts()?, bounds)
+            PackedRuns::read(
+                part,
+                (self.has_nulls(column), head.has_units),
+                self.series_starts()?,
+                bounds,
+            )
         };
         head.is_packed_by_series.then(|| once(&self.columns[column].packed, read)).transpose()
     }

@@ -8,6 +8,7 @@ use super::{Axis, Batches, BlockReader, Level, codes::Encoded, order::Order, wri
 use crate::{
     corrupt,
     scan::{Slice, Tile},
+    unpacked::Unpacked,
 };
 
 /// The wanted rows of one tile, with the place that each is to have.
@@ -140,10 +141,27 @@ impl BlockReader {
             let rows = tile.places().zip(tile.slice.series_of_rows());
             rows.for_each(|(place, its_series)| series[place - first as usize] = its_series);
         }
+        let mut times = Vec::new();
+        if let Some(column) = ranges.iter().find_map(|(batch, _)| orders[*batch].time_column()) {
+            times.resize(series.len(), 0);
+            for tile in tiles.iter() {
+                let own =
+                    (column < self.types.len()).then(|| tile.slice.decode(column)).transpose()?;
+                let own = own
+                    .as_ref()
+                    .and_then(Unpacked::integers)
+                    .ok_or_else(|| corrupt("its order has no times"))?;
+                tile.places()
+                    .zip(own.0)
+                    .for_each(|(place, &time)| times[place - first as usize] = time);
+            }
+        }
         let mut moved: Vec<u32> = (first..end).collect();
         for (batch, range) in ranges {
             let own = (range.start - first) as usize..(range.end - first) as usize;
-            let positions = orders[*batch].positions(&series[own.clone()])?.into_iter().flatten();
+            let times = times.get(own.clone()).unwrap_or_default();
+            let positions =
+                orders[*batch].positions(&series[own.clone()], times)?.into_iter().flatten();
             moved[own].iter_mut().zip(positions).for_each(|(place, at)| *place = range.start + at);
         }
         let places = tiles.iter_mut().flat_map(|tile| &mut tile.places);

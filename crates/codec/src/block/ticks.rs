@@ -20,6 +20,8 @@ pub struct Tick {
     pub batch: u32,
     /// The time of its rows, or of the earliest if they differ.
     pub time: i64,
+    /// Whether its rows lie in more than one hour.
+    pub is_straddling: bool,
     pub rows: u32,
     pub first_row: u32,
 }
@@ -38,8 +40,10 @@ impl Ticks {
             (0..).zip(batches.batch_metadata.iter().zip(&batches.ranges))
         {
             let time = metadata.times.map_or(i64::MIN, |times| times.first);
+            let last = metadata.times.map_or(time, |times| times.last);
+            let is_straddling = time.div_euclid(HOUR_MICROS) != last.div_euclid(HOUR_MICROS);
             let first_row = rows.start as u32;
-            ticks.all.push(Tick { batch, time, rows: rows.len() as u32, first_row });
+            ticks.all.push(Tick { batch, time, is_straddling, rows: rows.len() as u32, first_row });
             ticks.of_row.resize(rows.end, batch);
         }
         ticks
@@ -63,7 +67,7 @@ impl Ticks {
             if distinct.len() > 1 && (first + distinct.len()) * FEWEST_ROWS_PER_TICK > rows.end {
                 return None;
             }
-            let empty = |&time| Tick { batch, time, rows: 0, first_row: 0 };
+            let empty = |&time| Tick { batch, time, is_straddling: false, rows: 0, first_row: 0 };
             ticks.all.extend(distinct.iter().map(empty));
             for run in runs {
                 let tick = first + distinct.partition_point(|&time| time < run[0]);
@@ -81,10 +85,20 @@ impl Ticks {
     /// The tiles, each as its ticks in rising order. Only a tile of one tick has over `most_rows`.
     pub fn tiles(&self, series: usize, most_rows: usize) -> Vec<Vec<u32>> {
         let mut by_time: Vec<u32> = (0..self.all.len() as u32).collect();
-        by_time.sort_by_key(|&tick| self.all[tick as usize].time);
+        // A batch of a topic that crosses an hour must not make a whole tile cross it.
+        let is_apart = |tick: &Tick| tick.is_straddling && series > 1;
+        by_time.sort_by_key(|&tick| {
+            let tick = &self.all[tick as usize];
+            (tick.time.div_euclid(HOUR_MICROS), is_apart(tick), tick.time)
+        });
         // Where a block is too short for any period to be thick, its main period still stands alone.
         let thick_rows = (series * THICK_ROWS_PER_SERIES).min(self.of_row.len() / 3);
-        let cutter = Cutter { ticks: &self.all, thick_rows: thick_rows.max(THICK_ROWS), most_rows };
+        let cutter = Cutter {
+            ticks: &self.all,
+            is_apart: &is_apart,
+            thick_rows: thick_rows.max(THICK_ROWS),
+            most_rows,
+        };
         let mut tiles = Vec::new();
         cutter.by_period(&by_time, &PERIODS_MICROS, &mut tiles);
         tiles.iter_mut().for_each(|tile| tile.sort_unstable());
@@ -94,6 +108,7 @@ impl Ticks {
 
 struct Cutter<'a> {
     ticks: &'a [Tick],
+    is_apart: &'a dyn Fn(&Tick) -> bool,
     thick_rows: usize,
     most_rows: usize,
 }
@@ -106,7 +121,10 @@ impl Cutter<'_> {
     /// Gives each thick period its tiles, and cuts what lies between them by the next longer period.
     fn by_period(&self, ticks: &[u32], periods: &[i64], tiles: &mut Vec<Vec<u32>>) {
         let [period, longer @ ..] = periods else { return self.by_size(ticks, tiles) };
-        let period_of = |tick: &u32| self.ticks[*tick as usize].time.div_euclid(*period);
+        let period_of = |&tick: &u32| {
+            let tick = &self.ticks[tick as usize];
+            (tick.time.div_euclid(*period), *period == HOUR_MICROS && (self.is_apart)(tick))
+        };
         let mut thin = 0..0;
         for together in ticks.chunk_by(|a, b| period_of(a) == period_of(b)) {
             let end = thin.end + together.len();

@@ -230,7 +230,7 @@ fn add_runs(values: &[i64], wanted: Total, totals: &mut Totals) -> bool {
 
 /// The totals that a tile stores along one axis, before they are written.
 pub struct StoredTotals {
-    pub bounds: Totals,
+    bounds: Totals,
     sums: Option<Totals>,
     has_nulls: bool,
 }
@@ -248,6 +248,11 @@ impl StoredTotals {
             sums: Totals::of_runs(values, nulls, lengths, wanted),
             has_nulls: nulls.is_some(),
         })
+    }
+
+    /// The least and the greatest value of each set.
+    pub fn extremes(&self) -> (&[i64], &[i64]) {
+        (&self.bounds.least, &self.bounds.greatest)
     }
 
     pub fn write(&self, body: &mut Body) -> TotalsParts {

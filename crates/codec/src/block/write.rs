@@ -8,7 +8,7 @@ use super::{
     Batches, Level, SHORT_TEXT_BYTES,
     codes::{CodeColumn, Encoded},
     head::{Body, ColumnHead, Head, Part, TileHead, Zone},
-    order, presence, runs,
+    offsets, order, presence, runs,
     series::Series,
     ticks::Ticks,
     totals::{StoredTotals, Total, Totals},
@@ -17,6 +17,8 @@ use crate::{Writer, column::carrier_byte, series::Comparable};
 
 /// A tile of one series has at most this many rows, so that its columns stay in the CPU's cache.
 const MOST_ROWS_WITHOUT_SERIES: usize = 1 << 16;
+/// Runs of this many rows are long enough for totals of any column.
+const LONG_RUN_ROWS: usize = 32;
 /// A column of text is spelled out while its tile is written, and then takes about this much at most.
 pub(super) const TILE_TEXT_BYTES: usize = 32 << 20;
 
@@ -54,6 +56,7 @@ struct Matrix<'a> {
     series: Series,
     ticks: Ticks,
     levels: Vec<Level>,
+    time_column: Option<usize>,
 }
 
 /// The rows of one tile, as positions among the batches' rows.
@@ -100,7 +103,7 @@ impl<'a> Matrix<'a> {
             () => Level::Row,
         };
         let levels = (0..codes.len()).map(level).collect();
-        Self { batches, series, ticks, levels }
+        Self { batches, series, ticks, levels, time_column: time }
     }
 
     fn write(&self, tile_rows: usize) -> Result<Block> {
@@ -129,7 +132,14 @@ impl<'a> Matrix<'a> {
             keys.extend(key_hashes(at, column, &values).map(|hashes| (at, hashes)));
             head.shared.push(body.add(plain(column, values)?));
         }
-        let (sorted, orders) = order::sort(ranges, &self.ticks.of_row, &self.series.of_row);
+        let own_times = self.time_column.filter(|&at| {
+            self.levels[at] == Level::Row
+                && columns[at].level == Level::Row
+                && !columns[at].has_nulls()
+        });
+        let own_times = own_times.map(|at| (at, &columns[at].codes[..]));
+        let (sorted, orders) =
+            order::sort(ranges, &self.ticks.of_row, &self.series.of_row, own_times);
         head.orders = body.add(orders);
 
         let tick_starts = starts_of(self.ticks.all.iter().map(|tick| tick.rows));
@@ -212,7 +222,9 @@ impl<'a> Matrix<'a> {
             tile.columns.push(match self.levels[at] {
                 Level::Constant | Level::Series => ColumnHead::default(),
                 Level::Tick => write_plain(column, gather(&first_rows), body)?,
-                Level::Row if column.is_integer() => write_measure(column, rows, gather, body)?,
+                Level::Row if column.is_integer() => {
+                    write_measure(column, Some(at) == self.time_column, rows, gather, body)?
+                }
                 Level::Row => write_plain(column, gather(&rows.by_series), body)?,
             });
         }
@@ -249,6 +261,7 @@ fn write_plain(column: &CodeColumn, values: Encoded, body: &mut Body) -> Result<
 /// Writes an integer column that has a value for each row, with its totals.
 fn write_measure(
     column: &CodeColumn,
+    is_time: bool,
     rows: &TileRows,
     gather: impl Fn(&[u32]) -> Encoded,
     body: &mut Body,
@@ -257,19 +270,42 @@ fn write_measure(
         StoredTotals::of(&values.codes, values.nulls.as_ref(), lengths)
     };
     let values = gather(&rows.by_series);
-    let by_series = totals(&values, &rows.series_lengths);
-    let by_tick = totals(&gather(&rows.by_tick), &rows.tick_lengths);
-    let bounds = by_series.as_ref().map(|it| (&it.bounds.least[..], &it.bounds.greatest[..]));
+    let in_ticks = gather(&rows.by_tick);
+    let by_tick = totals(&in_ticks, &rows.tick_lengths);
     let has_series = rows.series_lengths.len() > 1;
+    let ranges = || {
+        offsets::Ranges::of(
+            (&values.codes, &rows.series_starts),
+            (&in_ticks.codes, &rows.tick_lengths),
+        )
+    };
+    let offset_by = (is_time && has_series && values.nulls.is_none()).then(ranges).flatten();
+    drop(in_ticks);
+    // A series' totals of such a column would take more than its few values.
+    let is_worth_totals =
+        offset_by.is_none() || values.codes.len() >= LONG_RUN_ROWS * rows.series_lengths.len();
+    let by_series = is_worth_totals.then(|| totals(&values, &rows.series_lengths)).flatten();
     let suits = |&bounds: &_| has_series && runs::suits(&values.codes, &rows.series_starts, bounds);
-    let mut head = match bounds.filter(suits) {
-        Some(bounds) => ColumnHead {
+    let packed_by = by_series.as_ref().map(StoredTotals::extremes).filter(suits);
+    let mut head = match (offset_by, packed_by) {
+        (Some(ranges), _) => ColumnHead {
             zone: zone(&values),
-            is_packed_by_series: true,
-            values: body.add(runs::write(&values, &rows.series_starts, bounds)),
+            is_offset_by_tick: true,
+            values: body.add(offsets::write(&values.codes, &rows.ticks, &ranges)),
             ..ColumnHead::default()
         },
-        None => write_plain(column, values, body)?,
+        (None, Some(bounds)) => {
+            let (part, has_units) = runs::write(&values, &rows.series_starts, bounds);
+            let (zone, values) = (zone(&values), body.add(part));
+            ColumnHead {
+                zone,
+                is_packed_by_series: true,
+                has_units,
+                values,
+                ..ColumnHead::default()
+            }
+        }
+        (None, None) => write_plain(column, values, body)?,
     };
     head.by_series = by_series.map(|totals| totals.write(body)).unwrap_or_default();
     head.by_tick = by_tick.map(|totals| totals.write(body)).unwrap_or_default();

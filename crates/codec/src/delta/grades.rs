@@ -38,27 +38,6 @@ pub fn grade_at(log: i32) -> i32 {
     (log / 64 - 4).max(log / 128).clamp(1, HIGHEST_GRADE)
 }
 
-pub fn gcd(mut one: u64, mut other: u64) -> u64 {
-    while one != 0 {
-        (other, one) = (one, other % one);
-    }
-    other
-}
-
-/// The greatest number that divides all of these, or 0 if they are all 0.
-pub fn common_unit(numbers: impl Iterator<Item = u64>) -> u64 {
-    let mut unit = 0;
-    for number in numbers {
-        if number.checked_rem(unit) != Some(0) {
-            unit = gcd(unit, number);
-            if unit == 1 {
-                break;
-            }
-        }
-    }
-    unit
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -12,7 +12,7 @@ use tallyfold_model::Result;
 
 use super::{
     LARGEST_BYTES,
-    grades::{DOUBLING, common_unit, log},
+    grades::{DOUBLING, log},
     numbers::{Naturals, RoundNumbers},
     plan::Plan,
     rans::Coder,
@@ -25,6 +25,7 @@ use crate::{
     corrupt,
     floats::Scale,
     series::reserve_gently,
+    survey::common_unit,
     unpacked::{self, Unpacked},
 };
 

@@ -3,7 +3,8 @@
 //! The sender remembers the last values of a sample of the series, and keeps a running estimate of
 //! what each plan would have cost on them. The receiver is only told the choice.
 
-use super::grades::{DOUBLING, common_unit, log};
+use super::grades::{DOUBLING, log};
+use crate::survey::common_unit;
 
 /// The first series are all in the sample, and then one in so many.
 const FIRST_SAMPLED: u32 = 64;

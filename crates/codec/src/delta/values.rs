@@ -9,11 +9,12 @@
 use std::hint::select_unpredictable;
 
 use super::{
-    grades::{DOUBLING, HIGHEST_GRADE, gcd, grade, grade_at, least_of, log, low_bits},
+    grades::{DOUBLING, HIGHEST_GRADE, grade, grade_at, least_of, log, low_bits},
     numbers::Naturals,
     rans::Coder,
     table::{Prior, SYMBOLS, Table, blend},
 };
+use crate::survey::gcd;
 
 const ZERO: usize = 0;
 /// The same magnitude as the series' last.

@@ -5,6 +5,11 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use arrow::{
+    array::{Int64Array, RecordBatch, TimestampMicrosecondArray},
+    compute::{cast, kernels::numeric::mul},
+    datatypes::DataType,
+};
 use bytes::Bytes;
 use crc32c::crc32c;
 use tallyfold_codec::{BlockReader, LARGEST_COLUMN_BYTES, Storage, Tile, Total};
@@ -79,6 +84,26 @@ fn with_checksum(mut bytes: Vec<u8>, checksum: u32) -> Bytes {
     bytes.into()
 }
 
+/// Batches whose rows follow their own times, but for a wrong clock, and whose energy counts in steps.
+fn topic(shape: Shape) -> Vec<RecordBatch> {
+    let retime = |(turn, rows): (i64, RecordBatch)| {
+        let times = (0..rows.num_rows() as i64)
+            .map(|row| if row == 9 { 0 } else { turn * HOUR / 50 + row / 2 });
+        let times = TimestampMicrosecondArray::from_iter_values(times);
+        let mut columns = rows.columns().to_vec();
+        columns[TIME] = cast(&times, columns[TIME].data_type()).unwrap();
+        let steps = cast(&columns[WH], &DataType::Int64).unwrap();
+        columns[WH] =
+            cast(&mul(&steps, &Int64Array::new_scalar(10)).unwrap(), columns[WH].data_type())
+                .unwrap();
+        RecordBatch::try_new(rows.schema(), columns).unwrap()
+    };
+    (1..)
+        .zip(Shape { order: Order::Shuffled, meters_each: 40, ..shape }.batches(0))
+        .map(retime)
+        .collect()
+}
+
 #[test]
 fn no_change_to_a_head_or_to_a_part_with_a_true_checksum_makes_a_reader_panic() {
     let small = Shape { meters_each: 12, batches_each: 40, null_share: 0.1, ..Shape::STEADY };
@@ -89,7 +114,7 @@ fn no_change_to_a_head_or_to_a_part_with_a_true_checksum_makes_a_reader_panic() 
     ];
     let long = Shape { meters_each: 900, batches_each: 6, ..Shape::STEADY };
     let skewed = [long, Shape { null_share: 0.05, ..long }].map(|it| extremes::batches(it, 0));
-    let all = shapes.map(|shape| shape.batches(0)).into_iter().chain(skewed);
+    let all = shapes.map(|shape| shape.batches(0)).into_iter().chain(skewed).chain([topic(small)]);
     let blocks = Vec::from_iter(all.map(|batches| {
         let block = write(&batches, 1 << 19).unwrap();
         let noting =

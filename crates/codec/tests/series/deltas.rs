@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
 use tallyfold_codec::{BatchRows, Decoded, DeltaStream, Labels, NumberedRows, Reader, digest};
 
 use crate::{
-    rows::{batch, oddities},
+    rows::{batch, homes, oddities},
     shapes::{End, Message, Order, Shape, TIME, copy_of, in_turn, labels_in},
 };
 
@@ -33,23 +33,6 @@ fn bytes_a_row(batches: &[RecordBatch]) -> f64 {
     let mut ends = ends(labels_in(first, time).unwrap(), &first[0]);
     pass_all(&mut ends, first);
     pass_all(&mut ends, last)
-}
-
-/// Homes that count in steps of their own, and switch between a base load and a few appliances.
-fn homes() -> Vec<Vec<i64>> {
-    let mut random = Random::seed_from_u64(1);
-    let home = |_| {
-        let unit = [1, 4, 10, 25][random.random_range(0..4)];
-        let (base, mut appliance) = (random.random_range(5..20), 0);
-        let read = |_| {
-            if random.random_bool(0.15) {
-                appliance = [0, 0, 0, 30, 120][random.random_range(0..5)];
-            }
-            unit * (base + appliance + random.random_range(0..3))
-        };
-        (0..500).map(read).collect()
-    };
-    (0..300).map(home).collect()
 }
 
 #[test]

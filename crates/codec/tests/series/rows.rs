@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use rand::{RngExt, rngs::Xoshiro256PlusPlus as Random};
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random};
 
 pub fn batch<const N: usize>(columns: [ArrayRef; N]) -> RecordBatch {
     let named = columns.into_iter().enumerate().map(|(at, it)| (at.to_string(), it, true));
@@ -44,4 +44,21 @@ pub fn oddities(random: &mut Random) -> RecordBatch {
         drawn!(Date32Array, |v| v as i32),
         drawn!(TimestampMicrosecondArray, |v| v),
     ])
+}
+
+/// Homes that count in steps of their own, and switch between a base load and a few appliances.
+pub fn homes() -> Vec<Vec<i64>> {
+    let mut random = Random::seed_from_u64(1);
+    let home = |_| {
+        let unit = [1, 4, 10, 25][random.random_range(0..4)];
+        let (base, mut appliance) = (random.random_range(5..20), 0);
+        let read = |_| {
+            if random.random_bool(0.15) {
+                appliance = [0, 0, 0, 30, 120][random.random_range(0..5)];
+            }
+            unit * (base + appliance + random.random_range(0..3))
+        };
+        (0..500).map(read).collect()
+    };
+    (0..300).map(home).collect()
 }

@@ -6,9 +6,10 @@ use arrow::{array::*, datatypes::SchemaRef};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus as Random, seq::SliceRandom};
 use rand_distr::StandardNormal;
 use tallyfold_codec::{
-    Decoded, DeltaStream, LabelSearch, Labels, NumberedRows, PagedDictionary, Reader, Writer,
-    digest,
+    BatchMetadata, Batches, Block, Decoded, DeltaStream, LabelSearch, Labels, NumberedRows,
+    PagedDictionary, Reader, Writer, digest,
 };
+use tallyfold_model::TimeSpan;
 
 pub const TIME: usize = 4;
 const ROUND_MICROS: i64 = 900_000_000;
@@ -266,4 +267,19 @@ impl End {
         );
         message.bytes()
     }
+}
+
+/// Unfilled space for some batches.
+pub fn space_for(batches: &[RecordBatch]) -> Batches {
+    let metadata = |rows: &RecordBatch| BatchMetadata {
+        rows: rows.num_rows(),
+        times: TimeSpan::of(rows.column(TIME)),
+    };
+    Batches::new(batches.iter().map(metadata).collect()).unwrap()
+}
+
+pub fn block_of(batches: &[RecordBatch]) -> Block {
+    let mut space = space_for(batches);
+    (0..).zip(batches).for_each(|(at, rows)| space.fill_from_copy(at, &copy_of(rows)).unwrap());
+    Block::write(&space, 1 << 19).unwrap()
 }

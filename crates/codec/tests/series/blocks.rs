@@ -1,0 +1,84 @@
+//! Blocks find the series of a topic, and the unit of each series.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{AsArray, RecordBatch},
+    datatypes::{Decimal128Type, Int64Type, TimestampMicrosecondType},
+};
+use tallyfold_codec::{BatchRows, Block, BlockReader, Expression, Level, Tile, digest};
+
+use crate::{
+    rows::homes,
+    shapes::{Order, Shape, TIME, block_of, space_for},
+};
+
+const TOPIC: Shape = Shape {
+    producers: 1,
+    meters: 20_000,
+    rounds: 10,
+    order: Order::Phased,
+    clock_micros: 1000,
+    ..Shape::PLAIN
+};
+
+fn tiles(block: &Block, rows: &RecordBatch) -> Vec<Tile> {
+    let body = Arc::new(block.body.clone());
+    Tile::all_of(&BlockReader::new(&block.head, body, rows.schema_ref(), &[]).unwrap(), None, &[])
+        .unwrap()
+}
+
+/// Each row's meter, time and energy.
+fn triples([meters, times, energies]: [arrow::array::ArrayRef; 3]) -> Vec<(i64, i64, i128)> {
+    let meters = meters.as_primitive::<Int64Type>().values().iter();
+    let times = times.as_primitive::<TimestampMicrosecondType>().values();
+    let rows = meters.zip(times).zip(energies.as_primitive::<Decimal128Type>().values());
+    rows.map(|((&meter, &time), &energy)| (meter, time, energy)).collect()
+}
+
+#[test]
+fn real_shapes_make_tiles_of_series_and_come_back_as_they_were_sent() {
+    let small = Shape { producers: 1, meters: 500, rounds: 96, ..Shape::PLAIN };
+    for (name, shape, budget) in [
+        ("topic", TOPIC, 4.9),
+        ("random topic", Shape { order: Order::Random, ..TOPIC }, 4.9),
+        ("in whole seconds", Shape { clock_micros: 1_000_000, ..TOPIC }, 4.2),
+        ("in whole rounds", Shape { clock_micros: 0, ..TOPIC }, 3.9),
+        ("with oddities", Shape { oddities: 0.002, ..TOPIC }, 5.1),
+        ("six decimals", Shape { scale: 1000, ..small }, 1.45),
+        ("in steps", Shape { homes: &homes(), ..small }, 1.15),
+    ] {
+        let batches = shape.batches().concat();
+        let block = block_of(&batches);
+        let bytes = block.body.len() as f64
+            / batches.iter().map(RecordBatch::num_rows).sum::<usize>() as f64;
+        assert!(bytes <= budget, "{name}: {bytes}");
+
+        let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone())).unwrap();
+        assert!(reader.has_true_totals().unwrap());
+        let some = Vec::from_iter(batches.iter().step_by(3).cloned());
+        let mut back = space_for(&some);
+        reader.restore(&Vec::from_iter((0..some.len()).map(|at| (3 * at, at))), &mut back).unwrap();
+        for (at, rows) in some.iter().enumerate() {
+            let found = BatchRows::Among(&back, at).digest(rows.schema_ref(), usize::MAX);
+            assert_eq!(found, Ok(digest(rows)), "{name}");
+        }
+
+        let (columns, mut scanned) = ([0, TIME, TIME + 1], Vec::new());
+        for mut tile in tiles(&block, &batches[0]) {
+            assert_eq!(tile.level(&Expression::column(0)), Level::Series, "{name}");
+            while !tile.is_finished() {
+                let slice = tile.next_slice(7777).unwrap();
+                let column =
+                    |at| slice.evaluate(&Expression::column(at)).unwrap().into_array().unwrap();
+                scanned.extend(triples(columns.map(column)));
+            }
+        }
+        let mut sent = Vec::from_iter(
+            batches.iter().flat_map(|it| triples(columns.map(|at| it.column(at).clone()))),
+        );
+        sent.sort_unstable();
+        scanned.sort_unstable();
+        assert!(sent == scanned, "{name}");
+    }
+}
