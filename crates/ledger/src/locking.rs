@@ -19,6 +19,7 @@ const LOOK_FOR_STALE_LOCKS: Duration = Duration::from_secs(1);
 pub struct Lock {
     ledger: Ledger,
     id: u64,
+    writes: Vec<WriteSet>,
     /// Whether the ledger is known not to have it.
     has_ended: bool,
 }
@@ -27,6 +28,12 @@ impl Lock {
     /// What a [`crate::CheckedWrites`] calls it.
     pub fn id(&self) -> u64 {
         self.id
+    }
+
+    /// Whether it is a lock for all of these, of which there are some.
+    pub fn covers(&self, writes: &[WriteSet]) -> bool {
+        !writes.is_empty()
+            && writes.iter().all(|it| self.writes.iter().any(|locked| locked.contains(it)))
     }
 
     /// Says that its transaction has committed, which has ended it.
@@ -70,8 +77,12 @@ impl Locker {
         if is_taken || writes.iter().any(|it| waiting.contains(&it.table)) {
             return Ok(None);
         }
-        let mut lock =
-            Lock { ledger: ledger.clone(), id: ledger.0.host.random(), has_ended: false };
+        let mut lock = Lock {
+            ledger: ledger.clone(),
+            id: ledger.0.host.random(),
+            writes: writes.clone(),
+            has_ended: false,
+        };
         let (snapshot, done) = ledger.submit_at_once(Command::Lock(lock.id, writes)).await?;
         lock.has_ended = done == Done::CheckAgain;
         ledger.reached(snapshot).await;

@@ -171,8 +171,7 @@ impl Front {
                 // Queries about the system take no such place, so a token can always stop its own statements.
                 listing.hold(self.activity.place_of_token(&request).await?);
                 let request = QueryRequest { sql, ..request };
-                let answer = self.gateway.ask(request.clone()).await?;
-                let mut answer = self.finish(answer, writes, &request, deadline).await?;
+                let mut answer = self.run(writes, &request, deadline).await?;
                 let facts = Facts::of(&answer);
                 facts.fill_in(&mut answer, &wanted)?;
                 Ok((answer, Some(facts)))

@@ -88,6 +88,7 @@ class Jdbc {
       expect("meter_id int8 19 0 NO .* kwh numeric 12 3 YES .*", meta.getColumns(null, null, "readings", "%"),
           "COLUMN_NAME", "TYPE_NAME", "COLUMN_SIZE", "DECIMAL_DIGITS", "IS_NULLABLE");
       expect("", meta.getPrimaryKeys(null, "public", "readings"), "COLUMN_NAME");
+      expect("ts 1 meter 2", meta.getPrimaryKeys(null, "public", "versioned"), "COLUMN_NAME", "KEY_SEQ");
       expect("", meta.getImportedKeys(null, "public", "readings"), "PKTABLE_NAME");
       expect("", meta.getIndexInfo(null, "public", "readings", false, true), "INDEX_NAME");
       expect("", meta.getFunctions(null, "public", "%"), "FUNCTION_NAME");

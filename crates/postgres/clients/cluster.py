@@ -8,6 +8,8 @@ TABLE = """CREATE TABLE readings (meter_id BIGINT NOT NULL, district TEXT NOT NU
   WITH (time_column = 'ts')"""
 VIEW = """CREATE MATERIALIZED VIEW district_hours AS
   SELECT district, date_trunc('hour', ts) AS hour, sum(kwh) FROM readings GROUP BY 1, 2"""
+# Tools ask the catalog about keys, which has any only while such a table exists.
+KEYED = "CREATE TABLE versioned (meter INT, ts TIMESTAMP, PRIMARY KEY (ts, meter))"
 ROWS = """meter_id,district,feeder,ts,kwh,voltage,day,ok
 1,north,1,2026-01-01 00:10:00,1.500,230.5,2026-01-01,true
 2,north,,2026-01-01 00:20:00.25,2.250,229.5,2026-01-01,false
@@ -55,6 +57,6 @@ class Cluster:
 @functools.cache
 def shared():
     cluster = Cluster()
-    cluster.ask(TABLE), cluster.ask(VIEW)
+    cluster.ask(TABLE), cluster.ask(VIEW), cluster.ask(KEYED)
     cluster.put("readings", "p/1", ROWS)
     return cluster

@@ -28,6 +28,7 @@ use crate::{
 
 const WHAT_CAN_BE_DONE: &str =
     "ALTER TABLE can ADD COLUMN, RENAME COLUMN, RENAME TO, and SET (retention = '...')";
+const KEY_IS_FIXED: &str = "a PRIMARY KEY cannot be added or dropped: create another table, and fill it by INSERT ... SELECT";
 
 pub(crate) fn plan(alter: &ast::AlterTable, catalog: &Catalog, clock: Clock) -> Result<Statement> {
     if alter.location.is_some() || alter.on_cluster.is_some() || alter.table_type.is_some() {
@@ -69,6 +70,13 @@ fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Resu
             if is_taken(&column.name) {
                 return if *if_not_exists { Ok(()) } else { Err(taken(&column.name)) };
             }
+            if column_def
+                .options
+                .iter()
+                .any(|it| matches!(it.option, ast::ColumnOption::PrimaryKey(_)))
+            {
+                return Err(unsupported(KEY_IS_FIXED));
+            }
             if !column.nullable {
                 let why = "the rows that are already saved have NULL there";
                 return Err(unsupported(format!("\"{}\" cannot be NOT NULL: {why}", column.name)));
@@ -104,6 +112,8 @@ fn apply(operation: &Operation, spec: &mut TableSpec, catalog: &Catalog) -> Resu
             }
             ddl::check_options(spec)?;
         }
+        Operation::AddConstraint { constraint: ast::TableConstraint::PrimaryKey(_), .. }
+        | Operation::DropConstraint { .. } => return Err(unsupported(KEY_IS_FIXED)),
         _ => return Err(unsupported(WHAT_CAN_BE_DONE)),
     }
     Ok(())

@@ -98,7 +98,7 @@ pub use clock::Clock;
 pub use copy::{ColumnChoice, CopyDirection, CopyFormat, CopyHeader, CopyOptions, CopyStatement};
 pub use error::error_of;
 pub use fragment::{Fragment, GroupingSet, Measure, Shape, as_key};
-pub use insert::{InsertSource, Values, encode_rows, listed_columns};
+pub use insert::{InsertSource, InsertTokens, RepeatedInsert, Values, encode_rows, listed_columns};
 pub use joins::{InputSize, JoinInput, JoinLimits, JoinSite, JoinStatistics};
 pub use listed::among;
 pub use lookup::{

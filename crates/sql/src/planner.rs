@@ -129,7 +129,13 @@ impl Planner {
         let clock = clock.into();
         let names = Names::new(catalog, Some(system), Some(clock));
         guarded(sql, || {
-            let query = self.query(syntax::parse_query(sql)?, &names)?;
+            let mut select = syntax::parse_query(sql)?;
+            // A tool that asks about keys in SQL which is not understood must still see its tables.
+            let query = self.query(select.clone(), &names).or_else(|error| {
+                crate::system::hide_keys(&mut select);
+                self.query(select, &Names::new(catalog, Some(system), Some(clock)))
+                    .map_err(|_| error)
+            })?;
             match query.fragments.is_empty() {
                 true => Ok(query),
                 false => Err(unsupported("a query cannot read both a table and the system")),

@@ -3,7 +3,7 @@
 //! The ledger sees no rows. So the gateway checks that those rows are unchanged through some snapshot, and
 //! the ledger sees to the moment between that and the commit: either the table has had no write at all, or
 //! the gateway has held a *lock* since before its check. A lock keeps others from the same times and key
-//! buckets for one check and one commit, and never while a client thinks.
+//! buckets for one commit, or one quick statement, and never while a client thinks.
 //!
 //! No promise rests on how long a lock is held. Anyone may break one, and its holder then checks again.
 
@@ -53,6 +53,14 @@ impl WriteSet {
     /// Any rows at some times.
     pub fn during(table: TableId, times: Option<TimeSpan>) -> Self {
         Self { table, times: times.unwrap_or(TimeSpan::ALL), buckets: None }
+    }
+
+    pub(crate) fn contains(&self, other: &Self) -> bool {
+        let has_all =
+            |ours: &BTreeSet<u16>| other.buckets.as_ref().is_some_and(|it| it.is_subset(ours));
+        self.table == other.table
+            && self.times.hull(other.times) == self.times
+            && self.buckets.as_ref().is_none_or(has_all)
     }
 
     fn meets(&self, other: &Self) -> bool {

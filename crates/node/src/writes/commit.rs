@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tallyfold_ledger::{CheckedWrites, Staged, Step, conflict};
+use tallyfold_ledger::{CheckedWrites, Lock, Staged, Step, conflict};
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table};
 use tallyfold_query::{QueryRequest, authorize_step, check_renames};
 
@@ -13,13 +13,24 @@ use crate::{Front, ask::before};
 impl Front {
     /// Commits a transaction, with a query's rights and timeout. After `InDoubt` it may yet take
     /// effect, as a whole. After any other error it never will.
-    pub async fn commit(&self, mut writes: Writes, request: &QueryRequest) -> Result<Snapshot> {
+    pub async fn commit(&self, writes: Writes, request: &QueryRequest) -> Result<Snapshot> {
+        self.commit_under(None, writes, request).await
+    }
+
+    /// The same with a lock that may have been taken before the transaction read.
+    pub(super) async fn commit_under(
+        &self,
+        lock: Option<Lock>,
+        mut writes: Writes,
+        request: &QueryRequest,
+    ) -> Result<Snapshot> {
         writes.guard_later_batches(self.ledger.catalog())?;
         let steps = writes.steps.steps();
         steps.iter().try_for_each(|step| authorize_step(&request.rights, step))?;
         let deadline = request.deadline();
         before(deadline, self.stage_all(&mut writes)).await?;
-        let mut validation = Validation::new(self, request);
+        let mut validation =
+            Validation::new(self, request, lock.filter(|it| it.covers(&writes.write_sets())));
         loop {
             check_renames(&self.ledger, writes.steps.steps())?;
             let steps = before(deadline, Box::pin(validation.checked_steps(&writes))).await?;

@@ -22,21 +22,21 @@ mod keyed;
 mod own_rows;
 mod reads;
 mod removal;
+mod repeated;
+mod retry;
 mod statement;
 mod validation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use tallyfold_ingest::StagedBatch;
-use tallyfold_ledger::{AlterTable, Step, Transaction};
+use tallyfold_ledger::{AlterTable, Step, Transaction, WriteSet};
 use tallyfold_model::{Code, Error, Result, Snapshot, Table, TableId, TimeSpan};
 use tallyfold_query::{Answer, QueryRequest};
-use tallyfold_sql::Verb;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 pub use self::append::Append;
 pub(crate) use self::own_rows::RowsSoFar;
@@ -45,8 +45,6 @@ use crate::{Front, ask::before};
 
 /// The commit names each batch, and other commits wait while it is replicated.
 const MOST_BATCHES: usize = 4096;
-/// A statement that keeps losing to rivals waits twice as long each time, up to this.
-const LONGEST_BACKOFF: Duration = Duration::from_millis(100);
 
 /// All that an open transaction has done. A clone shares the rows, and so serves as a savepoint.
 #[derive(Clone, Default)]
@@ -58,6 +56,8 @@ pub struct Writes {
     reads: BTreeMap<TableId, Reads>,
     /// The snapshot at which it first altered or dropped each table.
     claimed: BTreeMap<TableId, Snapshot>,
+    /// The most recent first.
+    inserts: Vec<repeated::Kept>,
 }
 
 /// The rows that a transaction has added to one table.
@@ -112,72 +112,30 @@ impl Writes {
         }
     }
 
+    /// What its commit would have to lock.
+    fn write_sets(&self) -> Vec<WriteSet> {
+        self.reads.values().filter_map(|reads| Some(reads.written.as_ref()?.0.clone())).collect()
+    }
+
     fn staged_batches(&self) -> usize {
         self.rows.values().map(|rows| rows.staged.len()).sum()
     }
 }
 
 impl Front {
-    /// Carries out what the gateway's answer has left to do. Outside a transaction, a write that has lost
-    /// to a rival reads its rows again.
-    pub(crate) async fn finish(
-        &self,
-        mut answer: Answer,
-        mut open: Option<&mut Writes>,
-        request: &QueryRequest,
-        deadline: Instant,
-    ) -> Result<Answer> {
-        let mut backoff = Duration::from_millis(2);
-        while answer.write.is_some() || answer.uncommitted.is_some() || !answer.parts.is_empty() {
-            let is_keyed = answer.tables.iter().any(|it| it.spec.primary_key.is_some());
-            let has_read =
-                answer.write.as_ref().is_some_and(|it| is_keyed || it.verb != Verb::Insert);
-            let may_read_again = has_read && open.is_none() && request.pinned.is_none();
-            match Box::pin(self.carry_out(&mut answer, open.as_deref_mut(), request, deadline))
-                .await
-            {
-                Err(Error { code: Code::SerializationFailure, .. })
-                    if may_read_again && Instant::now() + backoff < deadline =>
-                {
-                    self.pause_within(backoff).await;
-                    backoff = LONGEST_BACKOFF.min(2 * backoff);
-                    let timeout = deadline.saturating_duration_since(Instant::now());
-                    answer =
-                        Box::pin(self.gateway.ask(QueryRequest { timeout, ..request.clone() }))
-                            .await?;
-                }
-                outcome => outcome?,
-            }
-        }
-        Ok(answer)
-    }
-
-    /// Waits for a random part of some time, so that rivals do not meet again.
-    async fn pause_within(&self, longest: Duration) {
-        sleep(Duration::from_micros(self.host.random() % longest.as_micros() as u64)).await;
-    }
-
-    /// Adds what a statement changes to its transaction. Without one, it commits by itself.
+    /// Adds what a statement changes to its transaction.
     async fn carry_out(
         &self,
         answer: &mut Answer,
-        open: Option<&mut Writes>,
+        writes: &mut Writes,
         request: &QueryRequest,
         deadline: Instant,
     ) -> Result<()> {
-        let mut own = Writes::default();
-        let commits = open.is_none();
-        let writes = open.unwrap_or(&mut own);
         self.add_change(writes, answer, request, deadline).await?;
         for sql in std::mem::take(&mut answer.parts) {
             let part = self.within(writes, QueryRequest { sql, ..request.clone() });
             *answer = before(deadline, Box::pin(self.gateway.ask(part.clone()))).await?;
             self.add_change(writes, answer, &part, deadline).await?;
-        }
-        if commits && !own.is_empty() {
-            let timeout = deadline.saturating_duration_since(Instant::now());
-            answer.snapshot =
-                self.commit(own, &QueryRequest { timeout, ..request.clone() }).await?;
         }
         Ok(())
     }

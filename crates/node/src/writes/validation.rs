@@ -8,11 +8,11 @@
 //! Neither takes a query unless the ledger shows a change at the same times. If others are writing to the
 //! table, the last check is made under a short [lock](tallyfold_ledger::Lock), so they cannot starve it.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tallyfold_host::aside;
-use tallyfold_ledger::{CheckedWrites, CountedRows, Lock, Step, Transaction, WriteSet, conflict};
+use tallyfold_ledger::{CheckedWrites, CountedRows, Lock, Step, Transaction, conflict};
 use tallyfold_model::{Code, Error, Predicate, Result, Snapshot, Span, Table, TimeSpan};
 use tallyfold_query::{Overlay, QueryRequest};
 
@@ -23,8 +23,6 @@ use super::{
 use crate::Front;
 
 const QUERIES_AT_ONCE: usize = 4;
-/// A lock that was refused is asked for again within this time.
-const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
 /// How far the check of one transaction has come.
 pub(super) struct Validation<'a> {
@@ -36,8 +34,8 @@ pub(super) struct Validation<'a> {
 }
 
 impl<'a> Validation<'a> {
-    pub fn new(front: &'a Front, request: &'a QueryRequest) -> Self {
-        Self { front, request, through: Snapshot::EMPTY, needs_lock: false, lock: None }
+    pub fn new(front: &'a Front, request: &'a QueryRequest, lock: Option<Lock>) -> Self {
+        Self { front, request, through: Snapshot::EMPTY, needs_lock: false, lock }
     }
 
     /// The transaction's steps, after those that tell the ledger what has been checked.
@@ -75,10 +73,9 @@ impl<'a> Validation<'a> {
                 steps.put_first(checks);
                 break;
             }
-            let sets: Vec<WriteSet> = written.iter().map(|(_, (set, _))| set.clone()).collect();
-            self.lock = self.front.locker.try_lock(sets).await?;
+            self.lock = self.front.locker.try_lock(writes.write_sets()).await?;
             if self.lock.is_none() {
-                self.front.pause_within(LONGEST_PAUSE).await;
+                self.front.pause().await;
             }
         }
         Ok(steps)

@@ -37,6 +37,7 @@
 mod catalog;
 mod caveats;
 mod cluster;
+mod corrections;
 mod crowds;
 mod darkness;
 mod dead_nodes;
@@ -102,6 +103,7 @@ fn main() {
         ("joins", joins::STORIES),
         ("transactions", transactions::STORIES),
         ("erased_keys", erased_keys::STORIES),
+        ("corrections", corrections::STORIES),
         ("removals", removals::STORIES),
         ("subtraction", subtraction::STORIES),
         ("catalog", catalog::STORIES),

@@ -47,10 +47,10 @@ const SMALL: Setup = Setup {
 const WIDE: Setup = Setup { name: "wide", nodes: 12, sites: 3, tune: |_| {} };
 
 /// An open transaction at the first gateway.
-struct Open<'a>(&'a Cluster, Writes);
+pub struct Open<'a>(&'a Cluster, Writes);
 
 impl<'a> Open<'a> {
-    async fn with(cluster: &'a Cluster, statements: &[&str]) -> Result<Self> {
+    pub async fn with(cluster: &'a Cluster, statements: &[&str]) -> Result<Self> {
         let mut open = Self(cluster, Writes::default());
         for sql in statements {
             open.run(sql).await?;
@@ -58,17 +58,17 @@ impl<'a> Open<'a> {
         Ok(open)
     }
 
-    async fn run(&mut self, sql: &str) -> tallyfold_model::Result<Option<u64>> {
+    pub async fn run(&mut self, sql: &str) -> tallyfold_model::Result<Option<u64>> {
         let querying =
             self.0.nth_front(0).ask_in(&mut self.1, QueryRequest::new(sql), Caller::plain("test"));
         Ok(querying.await?.0.rows_affected)
     }
 
-    async fn commit(self) -> tallyfold_model::Result<Snapshot> {
+    pub async fn commit(self) -> tallyfold_model::Result<Snapshot> {
         self.0.nth_front(0).commit(self.1, &QueryRequest::new("COMMIT")).await
     }
 
-    async fn meets_a_rival(self) -> bool {
+    pub async fn meets_a_rival(self) -> bool {
         self.commit().await.is_err_and(|error| error.code == Code::SerializationFailure)
     }
 }

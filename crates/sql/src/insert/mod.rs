@@ -1,6 +1,7 @@
 //! The values that a statement gives to columns: where they come from, and how they take those columns' types.
 
 mod constants;
+mod repeated;
 mod uncommitted;
 
 use std::collections::BTreeSet;
@@ -17,8 +18,11 @@ use datafusion::{
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Catalog, Code, Column, ColumnType, Error, Table, time::SessionZone};
 
-pub use self::uncommitted::encode_rows;
 pub(crate) use self::uncommitted::with_uncommitted;
+pub use self::{
+    repeated::{InsertTokens, RepeatedInsert},
+    uncommitted::encode_rows,
+};
 use crate::{
     Clock, OutputColumn, Planner,
     ddl::column_position,
@@ -46,6 +50,9 @@ enum Source {
     Constants(Bytes),
     /// Its text, and the types that its columns had when it was checked.
     Query(String, Vec<String>),
+    /// The same as `Constants`, made outside a sandbox.
+    #[serde(skip)]
+    Rows(RecordBatch),
 }
 
 /// Where some [`Values`] come from.
@@ -87,6 +94,7 @@ impl Values {
     pub fn source(&self) -> tallyfold_model::Result<InsertSource<'_>> {
         Ok(match &self.source {
             Source::Constants(rows) => InsertSource::Constants(read_batch(rows.clone())?),
+            Source::Rows(rows) => InsertSource::Constants(rows.clone()),
             Source::Query(select, _) => InsertSource::Query(select),
         })
     }

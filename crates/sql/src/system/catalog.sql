@@ -1,4 +1,4 @@
--- As much of PostgreSQL 14's catalog as tools read, over the three tables of tables.rs.
+-- As much of PostgreSQL 14's catalog as tools read, over the tables of tables.rs and keys.rs.
 -- In a function, $n stands for its nth argument, and listed(list, key) is a look-up in a list of lists.rs.
 
 CREATE VIEW pg_namespace AS
@@ -10,7 +10,7 @@ CREATE VIEW pg_class AS
 SELECT id AS oid, name AS relname, namespace AS relnamespace, kind AS relkind, 10 AS relowner,
   0 AS reltype, 0 AS reloftype, 0 AS relam, 0 AS reltablespace, 0 AS reltoastrelid, 0 AS relchecks,
   0 AS relpages, -1::FLOAT8 AS reltuples, 'p' AS relpersistence, 'd' AS relreplident,
-  false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
+  has_key AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
   false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
   false AS relisshared, true AS relispopulated
 FROM pg_catalog.relations;
@@ -22,6 +22,28 @@ SELECT relation AS attrelid, number AS attnum, name AS attname, type_id AS attty
   '' AS attidentity, '' AS attgenerated, false AS atthasdef, false AS attisdropped,
   true AS attislocal
 FROM pg_catalog.attributes;
+
+CREATE VIEW pg_constraint AS
+SELECT id AS oid, name AS conname, 2200 AS connamespace, 'p' AS contype, false AS condeferrable,
+  false AS condeferred, true AS convalidated, relation AS conrelid, 0 AS contypid, id AS conindid,
+  0 AS conparentid, 0 AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype,
+  true AS conislocal, 0 AS coninhcount, true AS connoinherit, attributes AS conkey,
+  NULL::INT[] AS confkey, NULL::TEXT AS conbin
+FROM pg_catalog.keys;
+
+CREATE VIEW pg_index AS
+SELECT id AS indexrelid, relation AS indrelid, cardinality(attributes) AS indnatts,
+  cardinality(attributes) AS indnkeyatts, true AS indisunique, true AS indisprimary,
+  false AS indisexclusion, true AS indimmediate, false AS indisclustered, true AS indisvalid,
+  false AS indcheckxmin, true AS indisready, true AS indislive, false AS indisreplident,
+  attributes AS indkey, zeros AS indcollation, zeros AS indclass, zeros AS indoption,
+  NULL::TEXT AS indexprs, NULL::TEXT AS indpred, expanded AS indkey_expanded
+FROM pg_catalog.keys;
+
+CREATE VIEW pg_indexes AS
+SELECT 'public' AS schemaname, table_name AS tablename, name AS indexname,
+  NULL::TEXT AS tablespace, pg_get_indexdef(id) AS indexdef
+FROM pg_catalog.keys;
 
 CREATE VIEW pg_type AS
 WITH plain (oid, name, size, category, array_oid) AS (VALUES
@@ -97,7 +119,7 @@ CREATE VIEW information_schema.tables AS
 SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, name AS table_name,
   CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
   CASE kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
-FROM pg_catalog.relations JOIN pg_namespace ON oid = namespace;
+FROM pg_catalog.relations JOIN pg_namespace ON oid = namespace WHERE kind <> 'i';
 
 CREATE VIEW information_schema.columns AS
 SELECT 'tallyfold' AS table_catalog, nspname AS table_schema, r.name AS table_name,
@@ -110,17 +132,38 @@ FROM pg_catalog.attributes a JOIN pg_catalog.relations r ON id = relation
   JOIN pg_namespace n ON n.oid = namespace JOIN pg_type t ON t.oid = type_id
 ORDER BY relation, number;
 
+CREATE VIEW information_schema.table_constraints AS
+SELECT 'tallyfold' AS constraint_catalog, 'public' AS constraint_schema, name AS constraint_name,
+  'tallyfold' AS table_catalog, 'public' AS table_schema, table_name,
+  'PRIMARY KEY' AS constraint_type, 'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
+FROM pg_catalog.keys;
+
+CREATE VIEW information_schema.key_column_usage AS
+SELECT 'tallyfold' AS constraint_catalog, 'public' AS constraint_schema, name AS constraint_name,
+  'tallyfold' AS table_catalog, 'public' AS table_schema, table_name, column_name,
+  ordinal AS ordinal_position, NULL::INT AS position_in_unique_constraint
+FROM pg_catalog.key_columns;
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema,
+  constraint_name
+FROM information_schema.key_column_usage;
+
 CREATE FUNCTION format_type AS CASE
   WHEN $1 = 1700 AND $2 > 0 THEN concat('numeric(', ($2 - 4) / 65536, ',', ($2 - 4) % 65536, ')')
   WHEN $1 = 1043 AND $2 > 4 THEN concat('character varying(', $2 - 4, ')')
   WHEN $1 = 0 THEN '-'
   WHEN $1 IS NOT NULL THEN coalesce(listed('type names', $1::TEXT), '???') END;
+CREATE FUNCTION pg_get_constraintdef AS listed('constraints', $1::TEXT);
+CREATE FUNCTION pg_get_indexdef AS listed('indexes', $1::TEXT || ' ' || $2::TEXT);
+CREATE FUNCTION pg_get_expr AS NULL::TEXT;
+CREATE FUNCTION generate_subscripts AS generate_series(1, cardinality($1));
 CREATE FUNCTION array_upper AS array_length($1, $2);
 CREATE FUNCTION to_regtype AS listed('type ids',
   regexp_replace(lower(btrim($1)), '^"?pg_catalog"?\.|"| *\([0-9, ]*\)', '', 'g'))::INT;
 CREATE FUNCTION to_regclass AS listed('relation ids', "catalog name"($1))::INT;
 CREATE FUNCTION pg_get_viewdef AS
-  (SELECT max(definition) FROM pg_catalog.relations WHERE id = $1::REGCLASS::INT AND kind <> 'r');
+  (SELECT max(definition) FROM pg_catalog.relations WHERE id = $1::REGCLASS::INT AND kind IN ('m', 'v'));
 CREATE FUNCTION pg_table_is_visible AS listed('relation names', $1::TEXT) !~ '^[a-z_]+\.';
 
 CREATE FUNCTION current_database AS 'tallyfold';

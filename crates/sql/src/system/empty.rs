@@ -1,6 +1,6 @@
 //! Takes out of a query whatever reads a catalog table that is always empty.
 //!
-//! Most of what tools ask is about things that do not exist here: indexes, defaults, triggers,
+//! Most of what tools ask is about things that do not exist here: defaults, triggers,
 //! policies. That is also where their SQL is at its most exotic. But a `SELECT` from no rows gives
 //! none, whatever it would have computed, so only the names of its columns need to be understood.
 
@@ -17,15 +17,19 @@ use crate::{
 };
 
 const EMPTY: &str = "pg_aggregate pg_am pg_attrdef pg_auth_members pg_cast pg_collation \
-    pg_constraint pg_db_role_setting pg_depend pg_description pg_enum pg_event_trigger pg_extension \
-    pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_get_keywords pg_index pg_indexes \
+    pg_db_role_setting pg_depend pg_description pg_enum pg_event_trigger pg_extension \
+    pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_get_keywords \
     pg_inherits pg_language pg_locks pg_opclass pg_operator pg_partitioned_table pg_policy pg_proc \
     pg_publication pg_publication_namespace pg_publication_rel pg_range pg_rewrite pg_sequence \
     pg_sequences pg_shdescription pg_statistic_ext pg_trigger \
-    information_schema.check_constraints information_schema.constraint_column_usage \
-    information_schema.key_column_usage information_schema.referential_constraints \
-    information_schema.routines information_schema.sequences information_schema.table_constraints \
+    information_schema.check_constraints \
+    information_schema.referential_constraints \
+    information_schema.routines information_schema.sequences \
     information_schema.triggers";
+
+/// These have a row for each primary key, or for each of its columns.
+const OF_KEYS: &str =
+    "pg_constraint pg_index pg_indexes constraint_column_usage key_column_usage table_constraints";
 
 /// Columns that list options or privileges, of which there are none either.
 const NULL_COLUMNS: &str = "attacl attfdwoptions attoptions datacl nspacl relacl reloptions relpartbound spcacl spcoptions";
@@ -42,6 +46,32 @@ pub(super) fn is_listed(name: &str) -> bool {
 
 pub(super) fn prune(query: &mut Query) {
     let _ = query.walk_mut(&mut Pruner);
+}
+
+/// Has a query read no primary key.
+pub(crate) fn hide_keys(query: &mut Query) {
+    let _ = query.walk_mut(&mut ReadAsEmpty(OF_KEYS.split(' ').map(String::from).collect(), true));
+}
+
+/// Whether a condition asks for a constraint or an index that is no primary key, of which there is none.
+fn rules_out_keys(condition: &Expr) -> bool {
+    let is_column =
+        |expr: &Expr, name: &str| expr.to_string().to_lowercase().rsplit('.').next() == Some(name);
+    let is_other_kind = |kind: &Expr| super::respell::text_of(kind).is_some_and(|it| it != "p");
+    match condition {
+        Expr::Nested(inner) => rules_out_keys(inner),
+        Expr::BinaryOp { left, op: ast::BinaryOperator::And, right } => {
+            rules_out_keys(left) || rules_out_keys(right)
+        }
+        Expr::BinaryOp { left, op: ast::BinaryOperator::Eq, right } => {
+            is_column(left, "contype") && is_other_kind(right)
+        }
+        Expr::InList { expr, list, negated: false } => {
+            is_column(expr, "contype") && list.iter().all(is_other_kind)
+        }
+        Expr::UnaryOp { op: ast::UnaryOperator::Not, expr } => is_column(expr, "indisprimary"),
+        _ => false,
+    }
 }
 
 fn null() -> Expr {
@@ -174,7 +204,10 @@ fn name_every_column(items: &mut [SelectItem]) {
 
 fn prune_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) {
     match body {
-        SetExpr::Select(select) if select.from.iter().any(has_no_rows) => {
+        SetExpr::Select(select)
+            if select.from.iter().any(has_no_rows)
+                || select.selection.as_ref().is_some_and(rules_out_keys) =>
+        {
             select_from_nothing(select);
             *order = None;
         }
@@ -218,7 +251,7 @@ fn simplify(expr: &mut Expr) {
 /// Takes out the queries of a `WITH` that give no rows, so that whatever reads them can be pruned too.
 fn drop_empty_with_queries(query: &mut Query) {
     let Some(mut with) = query.with.take_if(|with| !with.recursive) else { return };
-    let mut dropped = ReadAsEmpty(BTreeSet::new());
+    let mut dropped = ReadAsEmpty(BTreeSet::new(), false);
     with.cte_tables.retain_mut(|named| {
         let _ = named.query.walk_mut(&mut dropped);
         prune(&mut named.query);
@@ -230,15 +263,17 @@ fn drop_empty_with_queries(query: &mut Query) {
     query.with = Some(with).filter(|with| !with.cte_tables.is_empty());
 }
 
-/// Has each reader of one of these names read an empty table instead, under that name.
-struct ReadAsEmpty(BTreeSet<String>);
+/// Has each reader of one of these names read an empty table instead, under that name. The flag says that
+/// they are the catalog's, and so may be written with their schemas.
+struct ReadAsEmpty(BTreeSet<String>, bool);
 
 impl VisitorMut for ReadAsEmpty {
     type Break = ();
 
     fn pre_visit_table_factor(&mut self, from: &mut TableFactor) -> ControlFlow<()> {
         if let TableFactor::Table { name, alias, args: None, .. } = from
-            && let [only] = &parts_of(name)[..]
+            && let [schema @ .., only] = &parts_of(name)[..]
+            && (self.1 || schema.is_empty())
             && self.0.contains(only)
         {
             let own_name = Ident::with_quote('"', only);
@@ -248,7 +283,7 @@ impl VisitorMut for ReadAsEmpty {
                 columns: Vec::new(),
                 at: None,
             });
-            *name = vec![Ident::new("pg_constraint")].into();
+            *name = vec![Ident::new("pg_trigger")].into();
         }
         ControlFlow::Continue(())
     }

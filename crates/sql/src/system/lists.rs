@@ -5,7 +5,7 @@
 use datafusion::sql::sqlparser::ast::{Expr, Value};
 use tallyfold_model::{Catalog, Right};
 
-use super::{System, tables};
+use super::{System, keys::keys, tables};
 use crate::{
     scalar::catalog::{LOOK_UP, SEPARATOR},
     syntax,
@@ -46,7 +46,7 @@ const PRIVILEGES: [(&str, Option<Right>); 12] = [
     ("insert", Some(Right::Write)),
     ("delete", Some(Right::Remove)),
     ("truncate", Some(Right::Remove)),
-    ("update", Some(Right::Admin)),
+    ("update", Some(Right::Remove)),
     ("references", Some(Right::Admin)),
     ("trigger", Some(Right::Admin)),
     ("create", Some(Right::Admin)),
@@ -69,6 +69,13 @@ pub(super) fn look_up(list: &str, key: Expr, catalog: &Catalog, system: &System)
             let bytes: u64 = system.table_bytes.values().sum();
             ["1", "tallyfold", "1663", "pg_default"].map(|it| [it.into(), bytes.to_string()]).into()
         }
+        "constraints" => keys(catalog).map(|it| [it.oid.to_string(), it.as_constraint()]).collect(),
+        "indexes" => (keys(catalog))
+            .flat_map(|it| {
+                let parts = [it.as_index()].into_iter().chain(it.column_names()).enumerate();
+                parts.map(move |(nth, text)| [format!("{} {nth}", it.oid), text])
+            })
+            .collect(),
         "type ids" => named_types().map(|(name, id)| [name, id.to_string()]).collect(),
         "type names" => named_types().rev().map(|(name, id)| [id.to_string(), name]).collect(),
         "encodings" => {

@@ -4,11 +4,12 @@
 //! We rewrite it into ours and give it to the planner that takes every other query, so it has the
 //! same sandbox, and no function with which to reach a file:
 //!
-//! 1. `empty` takes out whatever reads a list of things that we never have, such as indexes.
+//! 1. `empty` takes out whatever reads a list of things that we never have, such as triggers.
 //! 2. `respell` writes out the catalog's own functions, casts and operators.
-//! 3. `tables` gives the rest their rows, through the views of `catalog.sql`.
+//! 3. `tables` and `keys` give the rest their rows, through the views of `catalog.sql`.
 
 mod empty;
+mod keys;
 mod lists;
 mod respell;
 mod signals;
@@ -19,6 +20,7 @@ use std::{
     ops::ControlFlow,
 };
 
+pub(crate) use self::{empty::hide_keys, tables::source};
 use arrow::array::RecordBatch;
 use datafusion::{
     error::Result,
@@ -26,7 +28,6 @@ use datafusion::{
 };
 use serde::{Deserialize, Serialize};
 pub use signals::Signal;
-pub(crate) use tables::source;
 use tallyfold_model::{Right, TableId};
 
 use crate::{
@@ -230,12 +231,20 @@ fn take_facts(query: &mut ast::Query) -> Result<Vec<(String, Fact)>> {
     Ok(facts)
 }
 
+/// Whether the catalog's lists of constraints and indexes have any rows.
+fn has_keys(catalog: &tallyfold_model::Catalog) -> bool {
+    keys::keys(catalog).next().is_some()
+}
+
 /// A query about the system, in the SQL that the rest of this crate takes.
 pub(crate) fn rewrite(
     query: &mut ast::Query,
     catalog: &tallyfold_model::Catalog,
     system: &System,
 ) -> Result<()> {
+    if !has_keys(catalog) {
+        empty::hide_keys(query);
+    }
     empty::prune(query);
     respell::respell(query, catalog, system)?;
     syntax::check_tree(query)

@@ -101,7 +101,7 @@ impl VisitorMut for Respeller<'_> {
     }
 }
 
-fn text_of(expr: &Expr) -> Option<&str> {
+pub(super) fn text_of(expr: &Expr) -> Option<&str> {
     match expr {
         Expr::Value(ast::ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
             Some(text)
@@ -132,6 +132,14 @@ fn may_round(list: &Expr, items: &ast::ArrayElemTypeDef) -> bool {
     let item = item.to_string().to_lowercase();
     ["int2", "int4", "int8", "smallint"].contains(&item.trim_start_matches("pg_catalog."))
         && list.elem.iter().any(|it| it.to_string().parse::<i16>().is_err())
+}
+
+/// The texts of the list and the subscript in `i.indkey[0]`.
+fn element_of_index(element: &Expr) -> Option<(String, String)> {
+    let text = sql_of(element);
+    let (list, index) = text.strip_suffix(']')?.split_once('[')?;
+    let is_of_index = ["indkey", "indoption"].iter().any(|it| list.to_lowercase().ends_with(it));
+    (is_of_index && !index.contains(':')).then(|| (list.into(), format!("({index})")))
 }
 
 fn names_function(expr: &Expr) -> bool {
@@ -172,6 +180,12 @@ impl Respeller<'_> {
             }
             Expr::Identifier(ref name) if name_of(name).starts_with("current_") => {
                 self.call(&name_of(name), &[])?.unwrap_or(expr)
+            }
+            // The columns of an index are counted from 0.
+            Expr::CompoundFieldAccess { .. }
+                if let Some((list, index)) = element_of_index(&expr) =>
+            {
+                self.written("($1)[$2 + 1]", &[list, index])?
             }
             Expr::Subquery(mut lookup) => {
                 aggregate_lookup(&mut lookup);
@@ -236,6 +250,14 @@ impl Respeller<'_> {
             // There is only one role, so it need not be named.
             arguments.drain(..arguments.len().saturating_sub(2));
             arguments.push(quoted(&lists::held_privileges(self.system)));
+        }
+        if name == "pg_get_indexdef" && arguments.len() == 1 {
+            arguments.push("0".into());
+        }
+        if let ("_pg_expandarray", [list]) = (name, &arguments[..]) {
+            return self
+                .written(&format!("unnest{}", list.replace("indkey", "indkey_expanded")), &[])
+                .map(Some);
         }
         if name == "current_schemas" && arguments == ["(true)"] {
             return self.written("ARRAY['pg_catalog', 'public']", &[]).map(Some);

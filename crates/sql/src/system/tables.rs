@@ -1,6 +1,6 @@
-//! The rows behind the catalog: three plain tables, and the views of `catalog.sql` over them.
+//! The rows behind the catalog: a few plain tables, and the views of `catalog.sql` over them.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, BooleanArray, Int32Array, RecordBatch, StringArray},
@@ -9,7 +9,7 @@ use arrow::{
 use datafusion::{common::TableReference, error::Result, logical_expr::TableSource};
 use tallyfold_model::{Catalog, Code, Error, TableId, ViewId};
 
-use super::{System, empty, qualified};
+use super::{System, empty, keys, qualified};
 use crate::{
     error::carry,
     names::{Names, in_memory},
@@ -84,6 +84,8 @@ pub(crate) fn source(
         (_, _, Some((_, rows))) => rows.clone(),
         ("pg_catalog.relations", ..) => relations(names.catalog, system)?,
         ("pg_catalog.attributes", ..) => attributes(names, system)?,
+        ("pg_catalog.keys", ..) => keys::key_rows(names.catalog)?,
+        ("pg_catalog.key_columns", ..) => keys::column_rows(names.catalog)?,
         ("pg_catalog.settings", ..) => RecordBatch::try_from_iter([
             ("name", texts(system.settings.iter().map(|(name, _)| name))),
             ("setting", texts(system.settings.iter().map(|(_, value)| value))),
@@ -93,11 +95,11 @@ pub(crate) fn source(
     in_memory(rows).map(Some)
 }
 
-fn texts(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
+pub(super) fn texts(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
     Arc::new(values.map(Some).collect::<StringArray>())
 }
 
-fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
+pub(super) fn numbers(values: impl Iterator<Item = i32>) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(values))
 }
 
@@ -116,17 +118,21 @@ fn listed<'a>(
         .map(|(name, it)| (view_oid(it.id), PUBLIC, &**name, "v", &*it.select));
     let ours =
         (SYSTEM + 1..).zip(&system.tables).map(|(id, (name, _))| (id, SYSTEM, &**name, "v", ""));
-    tables.chain(views).chain(plain_views).chain(ours).collect()
+    let indexes = keys::keys(catalog).map(|it| (it.oid, PUBLIC, &*it.key.name, "i", ""));
+    indexes.chain(tables).chain(views).chain(plain_views).chain(ours).collect()
 }
 
 fn relations(catalog: &Catalog, system: &System) -> Result<RecordBatch> {
     let all = listed(catalog, system);
+    let keyed = BTreeSet::from_iter(keys::keys(catalog).map(|it| table_oid(it.table.id)));
+    let has_key: BooleanArray = all.iter().map(|it| Some(keyed.contains(&it.0))).collect();
     Ok(RecordBatch::try_from_iter([
         ("id", numbers(all.iter().map(|it| it.0))),
         ("namespace", numbers(all.iter().map(|it| it.1))),
         ("name", texts(all.iter().map(|it| it.2))),
         ("kind", texts(all.iter().map(|it| it.3))),
         ("definition", texts(all.iter().map(|it| it.4))),
+        ("has_key", Arc::new(has_key)),
     ])?)
 }
 

@@ -3,6 +3,7 @@ import datetime
 import random
 import time
 
+from _pg import succeeds
 from lab import Cluster, case, demand
 
 METERS, TICKS, KEYS = 4000, 96, 100_000
@@ -37,6 +38,12 @@ def body():
             run(f"DELETE FROM {table} WHERE (meter, ts) IN (SELECT meter, ts FROM fixes)", KEYS)
             run(f"UPDATE {table} SET kwh = kwh * 5", METERS * TICKS - 2 * KEYS)
             run(f"SELECT sum(kwh) FROM {table}", 5 * (METERS * TICKS - 2 * KEYS))
+
+            # So many rows are only counted, and must still not be deleted from under an UPDATE.
+            connection.execute("BEGIN")
+            run(f"DELETE FROM {table} WHERE meter > 0", METERS * TICKS - 2 * KEYS)
+            cluster.sql(f"UPDATE {table} SET kwh = 0 WHERE meter = {FIRST_METER}")
+            demand(not succeeds(connection, "COMMIT"), f"{table}: a DELETE has counted rows that were updated before it committed")
 
 
 case(body)

@@ -3,6 +3,7 @@ import collections
 import concurrent.futures
 import itertools
 import threading
+import time
 
 import psycopg
 
@@ -17,8 +18,11 @@ def race(cluster, client):
     def run(nth):
         with cluster.pg(f"n{nth % 3}") as connection:
             return client(connection, nth)
+    began = time.monotonic()
     with concurrent.futures.ThreadPoolExecutor(CLIENTS) as pool:
-        return list(pool.map(run, range(CLIENTS)))
+        results = list(pool.map(run, range(CLIENTS)))
+    print(f"{time.monotonic() - began:6.2f} s  {client.__qualname__.split('.')[0]}")
+    return results
 
 
 def count_up(cluster, table):

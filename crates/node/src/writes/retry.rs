@@ -1,0 +1,109 @@
+//! A statement's way from the gateway's answer to its commit, as often as it takes.
+//!
+//! Outside a transaction, a write that has lost to a rival reads its rows again. A quick one does so under
+//! the lock that its commit needs, so it cannot lose twice to those who want the same rows.
+
+use std::time::Duration;
+
+use tallyfold_ledger::{Lock, WriteSet};
+use tallyfold_model::{Code, Error, Result};
+use tallyfold_query::{Answer, QueryRequest};
+use tallyfold_sql::Verb;
+use tokio::time::{Instant, sleep};
+
+use super::Writes;
+use crate::{Front, ask::before};
+
+/// A slower statement would keep batches waiting for too long.
+const LONGEST_UNDER_LOCK: Duration = Duration::from_millis(500);
+/// After a refusal, the next try comes within this time.
+const LONGEST_PAUSE: Duration = Duration::from_millis(20);
+
+impl Front {
+    /// Runs a statement about data, within a transaction or as one of its own.
+    pub(crate) async fn run(
+        &self,
+        open: Option<&mut Writes>,
+        request: &QueryRequest,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        let Some(writes) = open else {
+            let answer = self.gateway.ask(request.clone()).await?;
+            return match has_changes(&answer) {
+                true => Box::pin(self.run_alone(answer, request, deadline)).await,
+                false => Ok(answer),
+            };
+        };
+        let mut answer = match self.answer_by_kept_plan(writes, request)? {
+            Some(answer) => answer,
+            None => self
+                .gateway
+                .ask(request.clone())
+                .await
+                .inspect(|it| writes.keep_plan(it, request))?,
+        };
+        if has_changes(&answer) {
+            Box::pin(self.carry_out(&mut answer, writes, request, deadline)).await?;
+        }
+        Ok(answer)
+    }
+
+    async fn run_alone(
+        &self,
+        mut answer: Answer,
+        request: &QueryRequest,
+        deadline: Instant,
+    ) -> Result<Answer> {
+        let in_time_left = || QueryRequest {
+            timeout: deadline.saturating_duration_since(Instant::now()),
+            is_looping: true,
+            ..request.clone()
+        };
+        let mut lock = None;
+        while has_changes(&answer) {
+            let is_keyed = answer.tables.iter().any(|it| it.is_keyed());
+            let reads = answer.write.as_ref().is_some_and(|it| is_keyed || it.verb != Verb::Insert);
+            let (began, mut writes) = (Instant::now(), Writes::default());
+            let mut outcome = self.carry_out(&mut answer, &mut writes, request, deadline).await;
+            let (sets, is_quick) = (writes.write_sets(), began.elapsed() < LONGEST_UNDER_LOCK);
+            if outcome.is_ok() && !writes.is_empty() {
+                let committed = self.commit_under(lock.take(), writes, &in_time_left()).await;
+                outcome = committed.map(|snapshot| answer.snapshot = snapshot);
+            }
+            match outcome {
+                Err(Error { code: Code::SerializationFailure, .. })
+                    if reads && request.pinned.is_none() && Instant::now() < deadline => {}
+                outcome => return outcome.map(|()| answer),
+            }
+            drop(lock);
+            self.pause().await;
+            // Without a key, a row that has been updated is in another bucket, and may have another time.
+            let widened =
+                |it: WriteSet| if is_keyed { it } else { WriteSet::during(it.table, None) };
+            let sets = Vec::from_iter(sets.into_iter().map(widened).filter(|_| is_quick));
+            lock = before(deadline, self.wait_for_lock(sets)).await?;
+            answer = self.gateway.ask(in_time_left()).await?;
+        }
+        Ok(answer)
+    }
+
+    async fn wait_for_lock(&self, sets: Vec<WriteSet>) -> Result<Option<Lock>> {
+        while !sets.is_empty() {
+            match self.locker.try_lock(sets.clone()).await? {
+                None => self.pause().await,
+                lock => return Ok(lock),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Waits for a random time, so that rivals do not meet again.
+    pub(super) async fn pause(&self) {
+        sleep(Duration::from_micros(self.host.random() % LONGEST_PAUSE.as_micros() as u64)).await;
+    }
+}
+
+/// Whether the gateway has left anything for its caller to do.
+fn has_changes(answer: &Answer) -> bool {
+    answer.write.is_some() || answer.uncommitted.is_some() || !answer.parts.is_empty()
+}

@@ -1,0 +1,187 @@
+//! No `UPDATE`, `MERGE` or upsert overwrites what was confirmed after it read.
+
+use std::cell::Cell;
+
+use anyhow::{Result, ensure};
+use futures::{FutureExt, future::join_all};
+use serde_json::{Value, json};
+use tallyfold_model::{BatchId, Code, NodeId, Right, Rights};
+use tallyfold_query::QueryRequest;
+use tokio::time::{Duration, Instant, sleep, timeout};
+
+use crate::{
+    Story,
+    cluster::{Cluster, Setup},
+    removals::Open,
+};
+
+pub const STORIES: &[(&str, Story)] = &[
+    ("only_writes_to_the_same_rows_conflict", || same_rows().boxed_local()),
+    ("a_row_that_comes_back_the_same_is_updated_once", || same_again().boxed_local()),
+    ("an_update_brings_no_retracted_row_back", || retracted().boxed_local()),
+    ("a_transaction_hides_no_later_batch_from_itself", || later_match().boxed_local()),
+    ("counters_and_live_batches_all_get_through", || busy().boxed_local()),
+    ("a_gateway_that_dies_with_a_lock_holds_batches_up_briefly", || dead_holder().boxed_local()),
+    ("each_write_needs_the_rights_of_what_it_does", || rights().boxed_local()),
+];
+
+const SMALL: Setup = Setup { name: "corrections", nodes: 6, sites: 3, tune: |_| {} };
+const KEYED: &str = "k INT PRIMARY KEY, n INT";
+const PLAIN: &str = "k INT, n INT";
+
+async fn with_rows(columns: &str) -> Result<Cluster> {
+    let cluster = Cluster::start(&SMALL).await;
+    cluster.ask(&format!("CREATE TABLE t ({columns})"), None).await?;
+    cluster.save("t", "p", 0, "k,n\n1,10\n2,20").await?;
+    Ok(cluster)
+}
+
+async fn expect(cluster: &Cluster, wanted: Value) -> Result<()> {
+    let rows = cluster.ask("SELECT k, n FROM t WHERE k < 100 ORDER BY 1, 2", None).await?.rows;
+    ensure!(json!(rows) == wanted, "{rows:?} is not {wanted}");
+    Ok(())
+}
+
+async fn same_rows() -> Result<()> {
+    for columns in [KEYED, PLAIN] {
+        let cluster = with_rows(columns).await?;
+        let first = Open::with(&cluster, &["UPDATE t SET n = n + 1 WHERE k = 1"]).await?;
+        let other_row =
+            Open::with(&cluster, &["DELETE FROM t WHERE k = 2", "INSERT INTO t VALUES (2, 0)"])
+                .await?;
+        let updating = Open::with(&cluster, &["UPDATE t SET n = 0 WHERE n < 15"]).await?;
+        let deleting = Open::with(&cluster, &["DELETE FROM t WHERE k = 1"]).await?;
+        first.commit().await?;
+        cluster.save("t", "p", 1, "k,n\n3,30").await?;
+        other_row.commit().await?;
+        ensure!(updating.meets_a_rival().await && deleting.meets_a_rival().await);
+        expect(&cluster, json!([[1, 11], [2, 0], [3, 30]])).await?;
+    }
+    Ok(())
+}
+
+/// The rival's row has the values that were read, but lies in a batch that a removal would not reach.
+async fn same_again() -> Result<()> {
+    let cluster = with_rows(PLAIN).await?;
+    let open = Open::with(&cluster, &["UPDATE t SET n = n + 1 WHERE k = 1"]).await?;
+    cluster.ask("UPDATE t SET n = n WHERE k = 1", None).await?;
+    ensure!(open.meets_a_rival().await);
+    expect(&cluster, json!([[1, 10], [2, 20]])).await
+}
+
+async fn retracted() -> Result<()> {
+    for columns in [KEYED, PLAIN] {
+        let cluster = with_rows(columns).await?;
+        let open = Open::with(&cluster, &["UPDATE t SET n = n + 1 WHERE k = 1"]).await?;
+        cluster.intake(1).retract("t", &BatchId { producer: "p".into(), seq: 0 }).await?;
+        ensure!(open.meets_a_rival().await);
+        expect(&cluster, json!([])).await?;
+    }
+    Ok(())
+}
+
+async fn later_match() -> Result<()> {
+    let cluster = with_rows(PLAIN).await?;
+    let mut open = Open::with(&cluster, &["DELETE FROM t WHERE k = 1"]).await?;
+    cluster.save("t", "p", 1, "k,n\n3,30").await?;
+    ensure!(open.run("UPDATE t SET n = 0").await? == Some(2));
+    cluster.save("t", "p", 2, "k,n\n1,11").await?;
+    let reading = open.run("SELECT * FROM t").await;
+    ensure!(reading.is_err_and(|error| error.code == Code::SerializationFailure));
+    Ok(())
+}
+
+/// Sends other keys, with no pause, until it is told to stop. Gives the longest wait.
+async fn feed(cluster: &Cluster, nth: u64, is_done: &Cell<bool>) -> Result<Duration> {
+    let (mut longest, mut seq) = (Duration::ZERO, 0);
+    while !is_done.get() {
+        let (began, csv) = (Instant::now(), format!("k,n\n{},{seq}", 100 + nth));
+        cluster.save("t", &format!("live{nth}"), seq, &csv).await?;
+        (longest, seq) = (longest.max(began.elapsed()), seq + 1);
+    }
+    Ok(longest)
+}
+
+async fn busy() -> Result<()> {
+    let (cluster, is_done) = (with_rows(KEYED).await?, Cell::new(false));
+    let count_up = async |gateway: usize| {
+        for _ in 0..4 {
+            let upsert = format!(
+                "INSERT INTO t VALUES ({}, 0) ON CONFLICT (k) DO UPDATE SET n = t.n + 1",
+                1 + gateway % 2
+            );
+            cluster.put_at(gateway, QueryRequest::new(upsert)).await?;
+        }
+        anyhow::Ok(())
+    };
+    let counting = join_all((0..4).map(count_up)).inspect(|_| is_done.set(true));
+    let (counted, fed) =
+        tokio::join!(counting, join_all((0..2).map(|nth| feed(&cluster, nth, &is_done))));
+    counted.into_iter().collect::<Result<()>>()?;
+    for longest in fed {
+        ensure!(longest? < Duration::from_secs(1));
+    }
+    expect(&cluster, json!([[1, 18], [2, 28]])).await
+}
+
+/// The gateway is killed at each of several moments of a commit that needs a lock.
+async fn dead_holder() -> Result<()> {
+    let mut was_held_up = false;
+    for millis in (0..24).step_by(4) {
+        let cluster = with_rows(KEYED).await?;
+        let open = Open::with(&cluster, &["UPDATE t SET n = n + 1 WHERE k = 1"]).await?;
+        cluster.save("t", "p", 1, "k,n\n3,30").await?;
+        let mut committing = Box::pin(open.commit());
+        let _ = timeout(Duration::from_millis(millis), &mut committing).await;
+        cluster.kill(NodeId(0));
+        sleep(Duration::from_secs(1)).await;
+        let began = Instant::now();
+        cluster.put_at(1, QueryRequest::new("UPDATE t SET n = 77 WHERE k = 1")).await?;
+        ensure!(began.elapsed() < Duration::from_secs(6));
+        was_held_up |= began.elapsed() > Duration::from_secs(1);
+        let rows = cluster.put_at(1, QueryRequest::new("SELECT n FROM t WHERE k = 1")).await?.rows;
+        ensure!(json!(rows) == json!([[77]]));
+    }
+    ensure!(was_held_up, "the gateway never died with its lock");
+    Ok(())
+}
+
+async fn rights() -> Result<()> {
+    use Right::{Read, Remove, Write};
+    let upsert = "INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET k = excluded.k, n = 1";
+    let cases: [(&str, &[(&str, &[Right])]); 2] = [
+        (
+            KEYED,
+            &[
+                ("INSERT INTO t VALUES (3, 0) ON CONFLICT DO NOTHING", &[Write]),
+                ("INSERT INTO t VALUES (4, 0) RETURNING n", &[Write, Read]),
+                (upsert, &[Write, Read]),
+                ("UPDATE t SET n = 2", &[Write, Read]),
+                ("UPDATE t SET k = 9 WHERE k = 1", &[Write, Read, Remove]),
+                ("DELETE FROM t WHERE n = 2", &[Read, Remove]),
+            ],
+        ),
+        (PLAIN, &[("UPDATE t SET n = 2", &[Write, Read, Remove])]),
+    ];
+    for (columns, statements) in cases {
+        let cluster = with_rows(columns).await?;
+        for &(sql, needed) in statements {
+            let run = |without: Option<&Right>| {
+                let rights = needed.iter().filter(|it| Some(*it) != without).copied();
+                cluster.put(QueryRequest {
+                    rights: Rights::new(&Vec::from_iter(rights), None).unwrap_or(Rights::none()),
+                    ..QueryRequest::new(sql)
+                })
+            };
+            for right in needed {
+                let outcome = run(Some(right)).await;
+                ensure!(
+                    outcome.is_err_and(|it| it.code == Code::Forbidden),
+                    "{sql} without {right:?}"
+                );
+            }
+            run(None).await?;
+        }
+    }
+    Ok(())
+}
