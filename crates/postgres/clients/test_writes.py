@@ -254,13 +254,15 @@ class Transactions(Writing):
             self.assertEqual((self.count(db=self.db), self.count()), (2, 3))
         self.db.execute(f"DELETE FROM {self.t} WHERE n = 7; INSERT INTO {self.t} (n) VALUES (7)")
         self.assertEqual([row[0] for row in self.rows()], [7, 8])
-        for first, second in [("DELETE FROM {} WHERE n = 7", "SELECT * FROM {}"), ("INSERT INTO {} VALUES (1)", "TRUNCATE {}"),
-                              ("ALTER TABLE {} ADD x INT", "DELETE FROM {} WHERE x = 1")]:
-            self.assertRaises(errors.FeatureNotSupported, self.db.execute, f"{first}; {second}".replace("{}", self.t))
+        for first, second, left in [("DELETE FROM {} WHERE n = 7", "SELECT * FROM {}", 1), ("INSERT INTO {} VALUES (1)", "TRUNCATE {}", 0),
+                                    ("ALTER TABLE {} ADD x INT", "DELETE FROM {} WHERE x = 1", 2)]:
+            with self.db.transaction(force_rollback=True):
+                self.db.execute(f"{first}; {second}".replace("{}", self.t))
+                self.assertEqual(self.count(db=self.db), left)
         self.db.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM {self.t} WHERE n > 0")
         self.other.execute(f"INSERT INTO {self.t} (n) VALUES (9)")
-        self.assertRaises(errors.SerializationFailure, self.db.execute, "COMMIT")
-        self.assertEqual(self.count(), 3)
+        self.db.execute("COMMIT")
+        self.assertEqual([row[0] for row in self.rows()], [9])
 
     def test_serializable_prevents_write_skew(self):
         for db in self.db, self.other:
