@@ -149,7 +149,8 @@ async fn dead_holder() -> Result<()> {
 async fn rights() -> Result<()> {
     use Right::{Read, Remove, Write};
     let upsert = "INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET k = excluded.k, n = 1";
-    let cases: [(&str, &[(&str, &[Right])]); 2] = [
+    type Needs<'a> = (&'a str, &'a [Right]);
+    let cases: [(&str, &[Needs]); 2] = [
         (
             KEYED,
             &[
