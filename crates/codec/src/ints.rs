@@ -59,6 +59,9 @@ impl Writer {
     pub fn ints(&mut self, values: &[i64]) {
         let start = self.len();
         self.plain_ints(values, DEEPEST);
+        if self.is_unsent {
+            return;
+        }
         if self.for_tiles {
             self.try_dictionary(values, start);
             if !is_worth_modelling(values, self.len() - start) {

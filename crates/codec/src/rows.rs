@@ -41,7 +41,7 @@ impl Writer {
         self.u8(VERSION);
         self.varint(rows as u64);
         self.varint(columns.len() as u64);
-        let mut part = Writer::for_scans();
+        let mut part = if self.is_unsent { Self::unsent() } else { Self::for_scans() };
         for column in columns {
             part.out.clear();
             write(&mut part, column)?;

@@ -12,6 +12,8 @@ pub struct Writer {
     pub(crate) for_scans: bool,
     /// Whether it is worth several bits a value.
     pub(crate) for_tiles: bool,
+    /// Whether their size hardly matters, so that nothing is modelled or compressed.
+    pub(crate) is_unsent: bool,
 }
 
 impl Writer {
@@ -23,6 +25,11 @@ impl Writer {
     /// An empty buffer for bytes that stay on their node, where speed is worth a few of them.
     pub fn for_scans() -> Self {
         Self { for_scans: true, ..Self::default() }
+    }
+
+    /// An empty buffer for bytes that are read once, by their own node. They are only bit-packed.
+    pub fn unsent() -> Self {
+        Self { is_unsent: true, ..Self::for_scans() }
     }
 
     /// An empty buffer for a column of a tile, which every scan of it decodes whole.

@@ -61,6 +61,7 @@ impl Writer {
         self.raw(bytes);
         let enough = if self.for_scans { ZSTD_FROM_BYTES_FOR_SCANS } else { ZSTD_FROM_BYTES };
         if bytes.len() >= enough
+            && !self.is_unsent
             && let Ok(compressed) = COMPRESSOR.with_borrow_mut(|it| it.compress(bytes))
         {
             self.keep_shorter(start, |writer| writer.bytes(&compressed));

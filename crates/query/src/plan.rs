@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{ArrayRef, Int32Array, Int64Array, RecordBatch, UInt32Array, new_null_array},
-    compute::{
-        SortColumn, concat_batches, lexsort_to_indices, partition, take_arrays, take_record_batch,
+    array::{
+        ArrayRef, Int32Array, Int64Array, RecordBatch, UInt32Array, UInt64Array, new_null_array,
     },
+    compute::{SortOptions, concat_batches, partition, take_arrays, take_record_batch},
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
@@ -18,8 +18,8 @@ use tallyfold_summary::{Kind, States};
 use crate::{
     error::OrModelError,
     fold::{
-        CellTypes, Cells, Grouping, GroupingSets, Pass, RowLimit, Selection, batch_of, condition,
-        expression,
+        CellTypes, Cells, Grouping, GroupingSets, Order, Pass, RowLimit, Selection, batch_of,
+        condition, expression,
     },
     pushdown::GroupPushdown,
     region::{Region, window},
@@ -230,12 +230,13 @@ impl Plan {
         let rows = groups.pruned(rows)?;
         if self.has_group_by() {
             let keys = rows.columns()[..groups.types.keys.len()].iter();
-            let by: Vec<_> =
-                keys.map(|key| SortColumn { values: key.clone(), options: None }).collect();
-            let order = lexsort_to_indices(&by, None).or_model()?;
-            let sorted = match order.values().is_sorted() {
-                true => rows,
-                false => take_record_batch(&rows, &order).or_model()?,
+            let mut order = Order::new(rows.num_rows());
+            order.refine_by(keys.map(|key| (key, SortOptions::default())))?;
+            let sorted = match order.into_positions() {
+                Some(positions) => {
+                    take_record_batch(&rows, &UInt64Array::from(positions)).or_model()?
+                }
+                None => rows,
             };
             return if self.counts_last_key { self.count_runs(&sorted) } else { Ok(sorted) };
         }

@@ -83,7 +83,7 @@ impl StreamPlan {
         &self,
         tree: &Tree,
         mut sorted: Rows,
-        note_progress: impl Fn() + Clone + Send + 'static,
+        note_progress: impl Fn() + Clone + Send + Sync + 'static,
     ) -> Result<SortedRows> {
         let mut passes = self.passes.iter().zip(&self.formats[1..]).peekable();
         loop {

@@ -257,6 +257,12 @@ pub mod sort {
     pub const SLICES_PER_RUN: usize = 2;
     /// A merge has one page of each run in memory.
     pub const RUN_PAGE_BYTES: usize = 32 << 10;
+    /// Rows up to this size are sorted as columns.
+    pub const NARROW_ROW_BYTES: usize = 1 << 10;
+    /// A page of such rows, which is large enough for its columns' set-up not to count.
+    pub const COLUMN_PAGE_BYTES: usize = 64 << 10;
+    /// A merge of such pages sorts so many together, or more if more runs overlap.
+    pub const FEWEST_PAGES_AT_ONCE: usize = 8;
     /// A larger row waits on disk, so that a merge can have any number of them in hand.
     pub const LARGE_ROW_BYTES: usize = 1 << 20;
     /// More runs than this are first merged into longer ones, so an idle cursor on disk takes 1 MiB.

@@ -11,7 +11,8 @@ use datafusion::{
     common::ScalarValue,
     error::Result,
     logical_expr::{
-        Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, WindowFunctionDefinition,
+        Accumulator, AggregateUDF, AggregateUDFImpl, Expr, GroupsAccumulator, Signature,
+        WindowFunctionDefinition,
         expr::{AggregateFunction, AggregateFunctionParams},
         function::{AccumulatorArgs, StateFieldsArgs},
         lit, when,
@@ -20,7 +21,7 @@ use datafusion::{
 use tallyfold_summary::{Fraction, Kind, Moment, Regression, Statistic};
 
 use crate::{
-    accumulator::Summarised,
+    accumulator::{Grouped, Summarised},
     error::{bad_sql, carry, unsupported},
     names::FUNCTIONS,
     scalar,
@@ -357,6 +358,17 @@ impl AggregateUDFImpl for Summarise {
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         Ok(Box::new(Summarised::new(&self.statistic, args.expr_fields[0].data_type())?))
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(
+        &self,
+        args: AccumulatorArgs,
+    ) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Box::new(Grouped::new(&self.statistic, args.expr_fields[0].data_type())?))
     }
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {

@@ -85,9 +85,9 @@ impl States {
         self.column.heap_bytes()
     }
 
-    /// The memory that one group takes.
-    pub fn bytes_of(&self, group: usize) -> usize {
-        self.column.bytes_of(group)
+    /// Adds to each of `sizes` the memory that its group takes.
+    pub fn add_sizes(&self, sizes: &mut [usize]) {
+        self.column.add_sizes(sizes);
     }
 
     /// Gives row i to group `groups[i]`, unless it is NULL. Fastest where groups come in runs.
@@ -350,7 +350,7 @@ trait AnyColumn: Any + Send + Sync {
     fn len(&self) -> usize;
     fn resize(&mut self, groups: usize);
     fn heap_bytes(&self) -> usize;
-    fn bytes_of(&self, group: usize) -> usize;
+    fn add_sizes(&self, sizes: &mut [usize]);
     fn add(&mut self, groups: &[usize], values: &dyn Array, one_zero: bool) -> Result<()>;
     fn add_by_code(
         &mut self,
@@ -513,8 +513,10 @@ impl<S: Summary> AnyColumn for Column<S> {
         self.states.capacity() * size_of::<S>() + self.owned_bytes
     }
 
-    fn bytes_of(&self, group: usize) -> usize {
-        size_of::<S>() + if self.owned_bytes == 0 { 0 } else { self.states[group].heap_bytes() }
+    fn add_sizes(&self, sizes: &mut [usize]) {
+        for (size, state) in sizes.iter_mut().zip(&self.states) {
+            *size += size_of::<S>() + if self.owned_bytes == 0 { 0 } else { state.heap_bytes() };
+        }
     }
 
     fn add(&mut self, groups: &[usize], column: &dyn Array, one_zero: bool) -> Result<()> {

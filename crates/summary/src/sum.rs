@@ -16,7 +16,7 @@ use tallyfold_model::{Code, Error, Result};
 use crate::{
     Kind, Remainder, Statistic,
     count::Count,
-    exact::{Dyadic, Specials, Total},
+    exact::{Dyadic, Specials, Total, read_each, rounded_quotient, write_each},
     numeric::{self, Totals},
     subtraction::subtract_total,
     summary::Summary,
@@ -35,13 +35,17 @@ pub struct Sum<T> {
 }
 
 impl<T: Total> Sum<T> {
-    /// The double nearest to Σx / `divisor`; NULL if there are no values.
-    fn rounded_over(&self, divisor: &UBig) -> Result<Option<f64>> {
+    /// The double nearest to Σx / (`unit` · `count`); NULL if there are no values.
+    fn rounded_over(&self, unit: &UBig, count: u64) -> Result<Option<f64>> {
         if self.count.0 == 0 {
             return Ok(None);
         }
-        let finite = || self.total.to_dyadic().rounded_over(divisor);
-        self.specials.sum().map_or_else(finite, Ok).map(Some)
+        let in_words = || {
+            let (mantissa, exponent) = self.total.to_short()?;
+            rounded_quotient(mantissa, exponent, u64::try_from(unit).ok()?.checked_mul(count)?)
+        };
+        let in_full = || self.total.to_dyadic().rounded_over(&(unit * count));
+        self.specials.sum().or_else(in_words).map_or_else(in_full, Ok).map(Some)
     }
 
     /// Its totals, with this Σx².
@@ -58,13 +62,20 @@ impl<T: Total> Sum<T> {
     ) -> Result<Vec<Option<V>>> {
         let overflow = || Error::new(Code::Overflow, format!("too large for {type_name}"));
         let sum = |state: &Self| state.total.to_i128().and_then(&fit);
-        let sum = |state: &Self| sum(state).ok_or_else(overflow);
-        states.iter().map(|state| (state.count.0 > 0).then(|| sum(state)).transpose()).collect()
+        let mut sums = Vec::with_capacity(states.len());
+        for state in states {
+            sums.push(if state.count.0 > 0 {
+                Some(sum(state).ok_or_else(overflow)?)
+            } else {
+                None
+            });
+        }
+        Ok(sums)
     }
 
     fn sums(states: &[&Self], output: &DataType) -> Result<ArrayRef> {
         match output {
-            DataType::Float64 => doubles(states, |state| state.rounded_over(&UBig::ONE)),
+            DataType::Float64 => doubles(states, |state| state.rounded_over(&UBig::ONE, 1)),
             DataType::Int64 => {
                 i64::to_array(Self::integers(states, "BIGINT", |sum| sum.try_into().ok())?, output)
             }
@@ -138,20 +149,20 @@ impl<T: Total> Summary for Sum<T> {
 
     fn encode(states: &[&Self], writer: &mut Writer) {
         wire::write_counts(states.iter().map(|state| state.count.0), writer);
-        let totals: Vec<_> = states.iter().map(|state| state.total.to_dyadic()).collect();
-        Dyadic::write(&totals, writer);
+        let totals = states.iter().map(|state| &state.total);
+        write_each(totals, |it| it.to_short(), |it| it.to_dyadic(), writer);
         if T::HAS_SPECIALS {
             wire::write_counts(states.iter().map(|state| state.specials.0.into()), writer);
         }
     }
 
     fn decode(groups: usize, reader: &mut Reader) -> Result<Vec<Self>> {
-        let (counts, totals) = (Count::decode(groups, reader)?, Dyadic::read(groups, reader)?);
+        let counts = Count::decode(groups, reader)?;
+        let totals = read_each(groups, reader, T::from_short, |it| T::from_dyadic(&it))?;
         let specials = if T::HAS_SPECIALS { reader.ints(groups)? } else { vec![0; groups] };
-        let state = |((count, total), specials)| {
-            Ok(Self { count, total: decoded_total(total)?, specials: Specials(specials as u8) })
-        };
-        counts.into_iter().zip(&totals).zip(specials).map(state).collect()
+        let state =
+            |((count, total), specials)| Self { count, total, specials: Specials(specials as u8) };
+        Ok(counts.into_iter().zip(totals).zip(specials).map(state).collect())
     }
 
     fn finish(states: &[&Self], statistic: &Statistic, input: &DataType) -> Result<ArrayRef> {
@@ -168,7 +179,7 @@ impl<T: Total> Summary for Sum<T> {
             ),
             _ => {
                 let unit = unit(input);
-                doubles(states, |state| state.rounded_over(&(&unit * state.count.0)))
+                doubles(states, |state| state.rounded_over(&unit, state.count.0))
             }
         }
     }

@@ -15,10 +15,13 @@ static ALLOCATOR: Metered<Jemalloc> = Metered(Jemalloc);
 
 /// Pages freed in one arena are of no use to another, and the steps of a query hop among threads.
 /// With the usual four arenas a core, a node held five times the memory that it was using.
+///
+/// A block above the threshold goes back to the system at once. At the usual 8 MiB that was every column of
+/// a large `GROUP BY`, and faulting those pages in again took a sixth of its time.
 #[allow(unsafe_code)]
 // SAFETY: jemalloc declares this symbol for programs to define, as a pointer to text with a NUL.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &[u8; 10] = b"narenas:2\0";
+static OPTIONS: &[u8; 38] = b"narenas:2,oversize_threshold:33554432\0";
 
 const EVERY: Duration = Duration::from_secs(4);
 /// About the fastest that a node's memory grows.

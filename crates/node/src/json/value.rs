@@ -10,16 +10,19 @@ use std::{
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, Decimal128Array, Int32Array, Int64Array, RecordBatch, StringArray,
+        Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, Int32Array,
+        Int64Array, RecordBatch, StringArray,
     },
     compute::cast,
-    datatypes::{DataType, Float64Type, Int64Type, UInt64Type},
+    datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, TimeUnit, UInt64Type},
     error::ArrowError,
     util::display::{ArrayFormatter, FormatOptions},
 };
 use serde_json::{Value, to_writer};
-use tallyfold_model::{ClusterKey, Code, ColumnType, Error, Result};
+use tallyfold_model::{ClusterKey, Code, ColumnType, Error, Result, TimeSpan};
 use tallyfold_query::EncodedRows;
+
+use super::text;
 
 const TEXT: FormatOptions = FormatOptions::new()
     .with_display_error(false)
@@ -29,25 +32,87 @@ const TEXT: FormatOptions = FormatOptions::new()
 pub enum Column {
     Texts(StringArray),
     Integers(Int64Array),
+    /// All of them are finite.
+    Doubles(Float64Array),
+    Truths(BooleanArray),
+    /// Integers that stand for a text which needs no escapes.
+    Spelled(Int64Array, Spelling),
     Others(Vec<Value>),
+}
+
+#[derive(Clone, Copy)]
+pub enum Spelling {
+    /// With so many digits after the point.
+    Decimal(u32),
+    Date,
+    Time,
 }
 
 impl Column {
     pub fn all_of(batch: &RecordBatch) -> Result<Vec<Self>> {
-        let column = |column: &ArrayRef| match column.data_type() {
-            DataType::Utf8 => Ok(Self::Texts(column.as_string().clone())),
-            DataType::Int32 | DataType::Int64 => {
-                Ok(Self::Integers(cast(column, &DataType::Int64)?.as_primitive().clone()))
-            }
-            _ => values(column).map(Self::Others),
-        };
+        let column =
+            |column| Self::direct(column).map_or_else(|| values(column).map(Self::Others), Ok);
         batch.columns().iter().map(column).collect::<Result<_, _>>().map_err(unwritable)
+    }
+
+    /// `None` unless all its values can be written without a [`Value`].
+    fn direct(column: &ArrayRef) -> Option<Self> {
+        let integers =
+            || Some(cast(column, &DataType::Int64).ok()?.as_primitive::<Int64Type>().clone());
+        let in_plain_years = |all: Int64Array, per_day: i64| {
+            let is_plain = |it: &i64| text::PLAIN_DAYS.contains(&it.div_euclid(per_day));
+            all.values().iter().all(is_plain).then_some(all)
+        };
+        Some(match *column.data_type() {
+            DataType::Utf8 => Self::Texts(column.as_string().clone()),
+            DataType::Boolean => Self::Truths(column.as_boolean().clone()),
+            DataType::Int32 | DataType::Int64 => Self::Integers(integers()?),
+            DataType::Float64 => {
+                let doubles = column.as_primitive::<Float64Type>();
+                doubles
+                    .values()
+                    .iter()
+                    .all(|it| it.is_finite())
+                    .then(|| Self::Doubles(doubles.clone()))?
+            }
+            DataType::Decimal128(digits, scale @ 0..=18) => {
+                let most = 10u128.checked_pow(digits.into())?.min(i64::MAX as u128);
+                let decimals = column.as_primitive::<Decimal128Type>();
+                decimals.values().iter().all(|it| it.unsigned_abs() < most).then_some(())?;
+                Self::Spelled(decimals.unary(|it| it as i64), Spelling::Decimal(scale as u32))
+            }
+            DataType::Date32 => Self::Spelled(in_plain_years(integers()?, 1)?, Spelling::Date),
+            DataType::Timestamp(TimeUnit::Microsecond, _) => Self::Spelled(
+                in_plain_years(integers()?, TimeSpan::MICROS_PER_DAY)?,
+                Spelling::Time,
+            ),
+            _ => return None,
+        })
+    }
+
+    fn is_null(&self, row: usize) -> bool {
+        match self {
+            Self::Texts(all) => all.is_null(row),
+            Self::Integers(all) | Self::Spelled(all, _) => all.is_null(row),
+            Self::Doubles(all) => all.is_null(row),
+            Self::Truths(all) => all.is_null(row),
+            Self::Others(values) => values[row].is_null(),
+        }
     }
 
     fn write_json(&self, row: usize, out: &mut Vec<u8>) -> Result<()> {
         let written = match self {
-            Self::Texts(texts) => to_writer(out, &texts.is_valid(row).then(|| texts.value(row))),
-            Self::Integers(all) => to_writer(out, &all.is_valid(row).then(|| all.value(row))),
+            _ if self.is_null(row) => to_writer(out, &()),
+            Self::Texts(all) => to_writer(out, all.value(row)),
+            Self::Integers(all) => to_writer(out, &all.value(row)),
+            Self::Doubles(all) => to_writer(out, &all.value(row)),
+            Self::Truths(all) => to_writer(out, &all.value(row)),
+            Self::Spelled(all, spelling) => {
+                out.push(b'"');
+                spelling.write(all.value(row), out);
+                out.push(b'"');
+                Ok(())
+            }
             Self::Others(values) => to_writer(out, &values[row]),
         };
         written.map_err(unwritable)
@@ -55,25 +120,38 @@ impl Column {
 
     /// Writes a value as JSON has it, but with CSV's quotes, and nothing for NULL.
     pub fn write_csv(&self, row: usize, out: &mut Vec<u8>) -> Result<()> {
-        let text = match self {
-            Self::Texts(texts) if texts.is_valid(row) => texts.value(row),
-            Self::Integers(integers) if integers.is_valid(row) => return self.write_json(row, out),
-            Self::Texts(_) | Self::Integers(_) => return Ok(()),
-            Self::Others(values) => match &values[row] {
-                Value::Null => return Ok(()),
-                Value::Bool(_) | Value::Number(_) => return self.write_json(row, out),
-                Value::String(text) => text,
-                nested => &nested.to_string(),
-            },
-        };
-        out.extend_from_slice(csv_field(text).as_bytes());
+        match self {
+            _ if self.is_null(row) => {}
+            Self::Texts(all) => out.extend_from_slice(csv_field(all.value(row)).as_bytes()),
+            Self::Spelled(all, spelling) => spelling.write(all.value(row), out),
+            Self::Others(values) if let Value::String(text) = &values[row] => {
+                out.extend_from_slice(csv_field(text).as_bytes());
+            }
+            Self::Others(values)
+                if let nested @ (Value::Array(_) | Value::Object(_)) = &values[row] =>
+            {
+                out.extend_from_slice(csv_field(&nested.to_string()).as_bytes());
+            }
+            _ => self.write_json(row, out)?,
+        }
         Ok(())
+    }
+}
+
+impl Spelling {
+    fn write(self, value: i64, out: &mut Vec<u8>) {
+        match self {
+            Self::Decimal(scale) => text::decimal(value, scale, out),
+            Self::Date => text::date(value, out),
+            Self::Time => text::time(value, out),
+        }
     }
 }
 
 /// Empty text is quoted, which is all that tells it from NULL.
 pub fn csv_field(text: &str) -> Cow<'_, str> {
-    let needs_quotes = text.is_empty() || text.contains([',', '"', '\n', '\r']);
+    let needs_quotes =
+        text.is_empty() || text.bytes().any(|it| matches!(it, b',' | b'"' | b'\n' | b'\r'));
     if needs_quotes { format!("\"{}\"", text.replace('"', "\"\"")).into() } else { text.into() }
 }
 
@@ -180,6 +258,40 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_value_is_written_directly_as_it_is_by_way_of_arrows_formatter() {
+        let numbers = (0..62).flat_map(|bits| [1, -1, 3].map(|it| it * ((1i64 << bits) / 3)));
+        let numbers = numbers.flat_map(|it| [it, it / 1000 * 1000, it / 1_000_000 * 1_000_000]);
+        let mut direct = 0;
+        for number in numbers.chain([-719_528, -719_529, 2_932_896, 2_932_897]) {
+            let decimal = |scale| {
+                let one = Decimal128Array::from(vec![Some(number.into()), None]);
+                std::sync::Arc::new(one.with_precision_and_scale(20, scale).unwrap()) as ArrayRef
+            };
+            let time = DataType::Timestamp(TimeUnit::Microsecond, None);
+            let others = [
+                cast(&Int64Array::from(vec![Some(number), None]), &time),
+                cast(&Int32Array::from(vec![Some(number as i32), None]), &DataType::Date32),
+                cast(&Int64Array::from(vec![Some(number), None]), &DataType::Float64),
+            ];
+            for column in others.map(Result::unwrap).into_iter().chain([0, 3, 18].map(decimal)) {
+                let Some(quick) = Column::direct(&column) else { continue };
+                let written = |it: &Column| {
+                    let mut out = Vec::new();
+                    (0..2)
+                        .try_for_each(|row| {
+                            it.write_json(row, &mut out).and(it.write_csv(row, &mut out))
+                        })
+                        .unwrap();
+                    String::from_utf8(out).unwrap()
+                };
+                assert_eq!(written(&quick), written(&Column::Others(values(&column).unwrap())));
+                direct += 1;
+            }
+        }
+        assert!(direct > 2500);
+    }
 
     #[test]
     fn a_key_is_written_as_its_column_is() {

@@ -118,14 +118,24 @@ impl Cells {
         self.keys.heap_bytes() + states.sum::<usize>() + self.tail().map_or(0, Tail::heap_bytes)
     }
 
-    /// About the memory that one group takes.
-    pub fn bytes_of(&self, group: usize) -> usize {
-        let states = self.states.iter().map(|column| match column {
-            StateColumn::Summaries(states) => states.bytes_of(group),
-            StateColumn::Members(members) => members.bytes_of(group),
-        });
-        let rows = self.tail().map_or(0, |tail| tail.bytes_of(group));
-        self.keys.bytes_of(group) + states.sum::<usize>() + rows
+    /// About the memory that each group takes.
+    pub fn sizes(&self) -> Vec<usize> {
+        let mut sizes = match self.keys.even_bytes() {
+            Some(bytes) => vec![bytes; self.keys.len()],
+            None => (0..self.keys.len()).map(|group| self.keys.bytes_of(group)).collect(),
+        };
+        for column in &self.states {
+            match column {
+                StateColumn::Summaries(states) => states.add_sizes(&mut sizes),
+                StateColumn::Members(it) => {
+                    (0..sizes.len()).for_each(|at| sizes[at] += it.bytes_of(at))
+                }
+            }
+        }
+        if let Some(tail) = self.tail() {
+            (0..sizes.len()).for_each(|group| sizes[group] += tail.bytes_of(group));
+        }
+        sizes
     }
 
     /// Writes some groups just as they are, for this node's own disk.

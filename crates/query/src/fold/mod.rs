@@ -24,7 +24,7 @@ pub use condition::{condition, expression};
 pub use first_rows::{FirstRows, RowLimit};
 pub use grouping::{Grouping, Need, identifying_column};
 pub use grouping_sets::{GroupingSets, Pass};
-pub use keys::Keys;
+pub use keys::{Keys, Order};
 pub use members::Members;
 pub use selection::{Selected, Selection};
 pub use subtraction::Doubts;

@@ -38,10 +38,10 @@ pub fn write(
     groups: &[usize],
     most_rows: u32,
     by: PartitionId,
+    mut out: Writer,
 ) -> Result<Bytes> {
     let (small, groups) =
         &groups.iter().partition::<Vec<_>, _>(|&&it| cells.is_small(it, most_rows));
-    let mut out = Writer::new();
     if plan.pushdown.is_some() {
         out.varint(by.0.into());
     }

@@ -8,9 +8,12 @@
 //! [`Merger`], which a gateway also uses to merge the streams of partitions. Where only the first rows
 //! of each key are wanted, `cutoffs` keeps most others out of the sort, and a [`Ranker`] drops the rest.
 //!
+//! Narrow rows, as nearly all are, reach the same order far sooner as columns: see `columnar`.
+//!
 //! A merge needs a row of each source, and any of them may be as large as a batch. So a large row is
 //! spilled by itself, and only its beginning goes through merges. It is read back when it is decoded.
 
+mod columnar;
 mod cutoffs;
 mod merger;
 mod page;

@@ -28,7 +28,7 @@ pub struct SpilledRow {
 }
 
 /// Some bytes, compressed.
-struct Block {
+pub struct Block {
     offset: u64,
     bytes: usize,
     checksum: u64,
@@ -66,7 +66,7 @@ impl RunWriter {
         Ok(SpilledRow { file: self.file()?.clone(), chunks, bytes: row.len() })
     }
 
-    fn write_block(&mut self, plain: &[u8]) -> Result<Block> {
+    pub fn write_block(&mut self, plain: &[u8]) -> Result<Block> {
         let stored = lz4_flex::compress_prepend_size(plain);
         let offset = self.file_bytes;
         self.file()?.write_at(offset, &stored)?;
@@ -79,7 +79,7 @@ impl RunWriter {
         Ok(SortedRun::Spilled(self.file()?.clone(), std::mem::take(&mut self.pages)))
     }
 
-    fn file(&mut self) -> Result<&Arc<dyn File>> {
+    pub fn file(&mut self) -> Result<&Arc<dyn File>> {
         let file = self.file.take().map_or_else(|| spill::create(&self.host), Ok)?;
         Ok(self.file.insert(file))
     }
@@ -123,7 +123,7 @@ impl SpilledRow {
 }
 
 impl Block {
-    fn read(&self, file: &dyn File) -> Result<Vec<u8>> {
+    pub fn read(&self, file: &dyn File) -> Result<Vec<u8>> {
         // The rows themselves are sound, so another replica can do better.
         let damaged = || Error::unavailable("rows that were spilled have been damaged");
         let stored = file.read_at(self.offset, self.bytes)?;

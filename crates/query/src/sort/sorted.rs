@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
 use tallyfold_host::Host;
 use tallyfold_model::Result;
 
-use super::{Merger, Page, RowFormat, run::SortedRun};
+use super::{Merger, Page, RowFormat, columnar::ColumnMerge, run::SortedRun};
 use crate::{
     Memory,
     memory::Grant,
@@ -17,6 +18,8 @@ use crate::{
 pub struct SortedRows {
     runs: Vec<SortedRun>,
     merger: Merger,
+    /// If the rows were sorted as columns, they are here and not in the runs.
+    columns: Option<ColumnMerge>,
     memory: Arc<Memory>,
     /// For a run that is in memory.
     _grant: Grant,
@@ -24,15 +27,29 @@ pub struct SortedRows {
 
 impl SortedRows {
     pub(super) fn new(runs: Vec<SortedRun>, memory: &Arc<Memory>, grant: Grant) -> Self {
-        Self { merger: Merger::new(runs.len()), runs, memory: memory.clone(), _grant: grant }
+        let merger = Merger::new(runs.len());
+        Self { merger, runs, columns: None, memory: memory.clone(), _grant: grant }
+    }
+
+    pub(super) fn of_columns(columns: ColumnMerge, memory: &Arc<Memory>, grant: Grant) -> Self {
+        Self { columns: Some(columns), ..Self::new(Vec::new(), memory, grant) }
     }
 
     pub fn is_finished(&self) -> bool {
-        self.merger.is_finished()
+        self.columns.as_ref().map_or_else(|| self.merger.is_finished(), ColumnMerge::is_finished)
+    }
+
+    /// As [`Self::next_page`], if the rows are at hand as columns. Then none of them is large.
+    pub fn next_columns(&mut self, most_bytes: usize) -> Result<Option<RecordBatch>> {
+        self.columns.as_mut().map(|columns| columns.next_rows(most_bytes)).transpose()
     }
 
     /// The next rows, of about so many bytes unless they are the last. It blocks.
     pub fn next_page(&mut self, most_bytes: usize) -> Result<Page> {
+        if let Some(columns) = &mut self.columns {
+            let rows = columns.next_rows(most_bytes)?;
+            return columns.format.encode(&rows);
+        }
         let mut page = Page::default();
         loop {
             while let Some(run) = self.merger.wanted() {
@@ -47,27 +64,30 @@ impl SortedRows {
     }
 
     pub fn into_pages(self, host: &Host) -> Pages {
-        self.into_stream(host, Ok)
+        self.into_stream(host, |rows| rows.next_page(PAGE_BYTES))
     }
 
     pub fn into_rows(self, host: &Host, format: Arc<RowFormat>) -> Rows {
-        self.into_stream(host, move |page| format.decode(&page))
+        self.into_stream(host, move |rows| match rows.next_columns(PAGE_BYTES)? {
+            Some(columns) => Ok(columns),
+            None => format.decode(&rows.next_page(PAGE_BYTES)?),
+        })
     }
 
     fn into_stream<T: Send + 'static>(
         self,
         host: &Host,
-        convert: impl Fn(Page) -> Result<T> + Clone + Send + 'static,
+        read: impl Fn(&mut Self) -> Result<T> + Clone + Send + 'static,
     ) -> stream::BoxStream<'static, Result<T>> {
         let host = host.clone();
         let next = move |mut rows: Self| {
             let host = host.clone();
-            let convert = convert.clone();
+            let read = read.clone();
             async move {
                 if rows.is_finished() {
                     return Ok(None);
                 }
-                host.compute(move || Ok(Some((convert(rows.next_page(PAGE_BYTES)?)?, rows)))).await
+                host.compute(move || Ok(Some((read(&mut rows)?, rows)))).await
             }
         };
         stream::try_unfold(self, next).boxed()

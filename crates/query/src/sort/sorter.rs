@@ -8,6 +8,7 @@ use tallyfold_model::Result;
 
 use super::{
     Page, RowFormat, SortedRows,
+    columnar::{ColumnMerge, ColumnPage, ColumnSorter},
     cutoffs::Cutoffs,
     run::{RunWriter, SortedRun},
 };
@@ -20,6 +21,8 @@ use crate::{
 pub struct Sorter {
     format: Arc<RowFormat>,
     cutoffs: Option<Cutoffs>,
+    /// Narrow rows go to the first of these, and others to the second.
+    columns: ColumnSorter,
     buffer: Page,
     /// The buffer is spilled at this size.
     run_bytes: usize,
@@ -44,6 +47,7 @@ impl Sorter {
     ) -> Result<Self> {
         Ok(Self {
             cutoffs: Cutoffs::new(&format)?,
+            columns: ColumnSorter::new(format.clone(), run_bytes),
             format,
             buffer: Page::default(),
             run_bytes,
@@ -59,7 +63,7 @@ impl Sorter {
     pub fn add(&mut self, rows: &RecordBatch) -> Result<()> {
         match &mut self.cutoffs {
             Some(cutoffs) => cutoffs.offer(rows)?,
-            None => self.buffer.extend(&self.format.convert(rows)?),
+            None => self.keep(rows)?,
         }
         if self.cutoffs.as_ref().is_some_and(|it| it.held_bytes() > self.run_bytes / 2) {
             self.take_candidates()?;
@@ -69,30 +73,50 @@ impl Sorter {
             self.take_candidates()?;
             self.cutoffs = Cutoffs::new(&self.format)?;
         }
-        if !is_granted || self.buffer.size_bytes() >= self.run_bytes {
-            self.spill()?;
+        self.spill_if_due(is_granted)
+    }
+
+    fn keep(&mut self, rows: &RecordBatch) -> Result<()> {
+        match ColumnSorter::takes(rows) {
+            true => self.columns.add(rows),
+            false => self.buffer.extend(&self.format.convert(rows)?),
         }
         Ok(())
     }
 
-    /// Moves to the buffer those rows that the cutoffs hold and still want.
+    /// Moves to the buffers those rows that the cutoffs hold and still want.
     fn take_candidates(&mut self) -> Result<()> {
         let Some(cutoffs) = &mut self.cutoffs else { return Ok(()) };
         cutoffs.recheck()?;
-        for rows in cutoffs.take_held() {
-            self.buffer.extend(&self.format.convert(&rows)?);
-        }
-        Ok(())
+        cutoffs.take_held().try_for_each(|rows| self.keep(&rows))
     }
 
-    /// Sorting the buffer takes as much memory again, as does the spare capacity of a growing one.
+    fn buffer_bytes(&self) -> usize {
+        self.columns.buffer_bytes() + self.buffer.size_bytes()
+    }
+
+    /// Sorting a buffer takes as much memory again, as does the spare capacity of a growing one.
     pub fn heap_bytes(&self) -> usize {
-        2 * self.buffer.size_bytes() + self.cutoffs.as_ref().map_or(0, Cutoffs::heap_bytes)
+        2 * self.buffer_bytes() + self.cutoffs.as_ref().map_or(0, Cutoffs::heap_bytes)
     }
 
     /// Sorts what is left. `note_progress` is called after each step of that.
-    pub async fn finish(mut self, note_progress: impl Fn()) -> Result<SortedRows> {
+    pub async fn finish(mut self, note_progress: impl Fn() + Sync) -> Result<SortedRows> {
         let host = self.host.clone();
+        let in_memory;
+        (in_memory, self) = host.compute(move || self.end_columns().map(|it| (it, self))).await?;
+        note_progress();
+        while self.columns.runs.len() > MERGE_FAN_IN {
+            let merged = self.columns.merge(MERGE_FAN_IN);
+            self.columns.runs.push(Vec::new());
+            self = self.drain(merged, Self::extend_last_run, &note_progress).await?;
+        }
+        let columns = in_memory.unwrap_or_else(|| self.columns.merge(MERGE_FAN_IN));
+        if self.buffer.is_empty() && self.runs.is_empty() {
+            return Ok(SortedRows::of_columns(columns, &self.memory, self.grant));
+        }
+
+        self = self.drain(columns, Self::keep_as_rows, &note_progress).await?;
         self = host.compute(move || self.end_last_run().map(|()| self)).await?;
         note_progress();
         while self.runs.len() > MERGE_FAN_IN {
@@ -108,20 +132,72 @@ impl Sorter {
         Ok(SortedRows::new(self.runs, &self.memory, self.grant))
     }
 
-    fn end_last_run(&mut self) -> Result<()> {
+    /// Gives the narrow rows if they can stay in memory, and otherwise spills the last of them.
+    fn end_columns(&mut self) -> Result<Option<ColumnMerge>> {
         self.take_candidates()?;
         self.cutoffs = None;
+        if self.columns.runs.is_empty() && self.grant.resize_modestly(self.buffer_bytes()) {
+            return self.columns.sort_in_memory().map(Some);
+        }
+        self.columns.spill(&mut self.writer)?;
+        self.grant.resize_modestly(self.heap_bytes());
+        Ok(None)
+    }
+
+    /// Hands all the rows of a merge to `take`, in steps.
+    async fn drain(
+        mut self,
+        mut merged: ColumnMerge,
+        take: fn(&mut Self, &RecordBatch) -> Result<()>,
+        note_progress: &impl Fn(),
+    ) -> Result<Self> {
+        let host = self.host.clone();
+        while !merged.is_finished() {
+            let step = move || -> Result<_> {
+                for _ in 0..MERGE_FAN_IN {
+                    let rows = merged.next_rows(self.columns.page_bytes())?;
+                    if rows.num_rows() > 0 {
+                        take(&mut self, &rows)?;
+                    }
+                }
+                Ok((self, merged))
+            };
+            (self, merged) = host.background(step).await?;
+            note_progress();
+        }
+        Ok(self)
+    }
+
+    fn extend_last_run(&mut self, rows: &RecordBatch) -> Result<()> {
+        let page = ColumnPage::write(rows, &self.format, &mut self.writer)?;
+        self.columns.runs.last_mut().expect("a run has been begun").push(page);
+        Ok(())
+    }
+
+    fn keep_as_rows(&mut self, rows: &RecordBatch) -> Result<()> {
+        self.buffer.extend(&self.format.convert(rows)?);
+        self.spill_if_due(self.grant.resize_modestly(self.heap_bytes()))
+    }
+
+    fn end_last_run(&mut self) -> Result<()> {
         if self.runs.is_empty() && self.grant.resize_modestly(self.buffer.size_bytes()) {
             self.runs
                 .push(SortedRun::InMemory(sorted_pages(mem::take(&mut self.buffer)).collect()));
             return Ok(());
         }
-        self.spill()
+        self.spill_if_due(false)
     }
 
-    fn spill(&mut self) -> Result<()> {
-        sorted_pages(mem::take(&mut self.buffer)).try_for_each(|page| self.writer.write(&page))?;
-        self.runs.push(self.writer.end_run()?);
+    fn spill_if_due(&mut self, may_hold_rows: bool) -> Result<()> {
+        if may_hold_rows && self.buffer_bytes() < self.run_bytes {
+            return Ok(());
+        }
+        self.columns.spill(&mut self.writer)?;
+        if !self.buffer.is_empty() {
+            sorted_pages(mem::take(&mut self.buffer))
+                .try_for_each(|page| self.writer.write(&page))?;
+            self.runs.push(self.writer.end_run()?);
+        }
         // If even the cutoffs are too much, the next rows will find that out.
         self.grant.resize_modestly(self.heap_bytes());
         Ok(())

@@ -11,20 +11,21 @@ use tallyfold_sql::{RankFunction, Top};
 use super::{Merger, Page, Ranker, RowFormat, Sorter};
 use crate::{
     Memory, QueryConfig,
-    tuning::sort::{LARGE_ROW_BYTES, RUN_PAGE_BYTES},
+    tuning::sort::{LARGE_ROW_BYTES, NARROW_ROW_BYTES, RUN_PAGE_BYTES},
 };
 
 /// A key, a value that ranks the rows of a key, and a text whose beginning is the same in all rows.
 type Row = (i64, i64, String);
 
-fn rows() -> Vec<Row> {
-    let row = |n: i64| (n * 7919 % 37, n * 104_729 % 11 - 5, format!("{:>120}", n * 31 % 50));
+fn rows(has_wide: bool) -> Vec<Row> {
+    let width = |n: i64| if has_wide && n % 70 == 0 { 2 * NARROW_ROW_BYTES } else { 120 };
+    let row =
+        |n: i64| (n * 7919 % 37, n * 104_729 % 11 - 5, format!("{:>1$}", n * 31 % 50, width(n)));
     (0..3000).map(row).collect()
 }
 
 /// The rows that come out, each with its rank or else 0.
-async fn sorted(top: Option<Top>, run_bytes: usize) -> Vec<(Row, u64)> {
-    let all = rows();
+async fn sorted(all: &[Row], top: Option<Top>, run_bytes: usize) -> Vec<(Row, u64)> {
     let batch = RecordBatch::try_from_iter([
         ("key", Arc::new(Int64Array::from_iter_values(all.iter().map(|it| it.0))) as _),
         ("value", Arc::new(Int64Array::from_iter_values(all.iter().map(|it| it.1))) as _),
@@ -56,8 +57,7 @@ async fn sorted(top: Option<Top>, run_bytes: usize) -> Vec<(Row, u64)> {
     out
 }
 
-fn expected(top: Option<Top>) -> Vec<(Row, u64)> {
-    let mut all = rows();
+fn expected(mut all: Vec<Row>, top: Option<Top>) -> Vec<(Row, u64)> {
     all.sort();
     let rank = |at: usize, ranking| {
         let ahead = all[..at].iter().filter(|other| other.0 == all[at].0);
@@ -82,8 +82,11 @@ async fn rows_come_out_the_same_in_memory_spilled_and_merged_twice() {
         .into_iter()
         .flat_map(|ranking| [1, 3, 70].map(|limit| Some(Top { keys: 1, limit, ranking })));
     for top in tops.chain([None]) {
-        for run_bytes in [usize::MAX, 50_000, 1] {
-            assert!(sorted(top, run_bytes).await == expected(top), "{top:?}, {run_bytes}");
+        for all in [rows(false), rows(true)] {
+            let expected = expected(all.clone(), top);
+            for run_bytes in [usize::MAX, 50_000, 1] {
+                assert!(sorted(&all, top, run_bytes).await == expected, "{top:?}, {run_bytes}");
+            }
         }
     }
 }

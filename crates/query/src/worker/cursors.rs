@@ -55,6 +55,8 @@ struct Cursor {
     /// A page with a large row, which waits for an empty one to go before it.
     large: Option<Page>,
     was_last_empty: bool,
+    /// Whether its pages stay on this node.
+    is_at_gateway: bool,
     /// What limits the size of its rows, unless they are as they were stored.
     limit: Option<Arc<Memory>>,
 }
@@ -121,6 +123,7 @@ impl Worker {
             page_bytes: (request.page_bytes as usize).clamp(1, PAGE_BYTES),
             large: None,
             was_last_empty: false,
+            is_at_gateway: task.origin.gateway == self.net.me(),
             limit: (!stream.is_as_stored).then(|| self.tree.memory.clone()),
         };
         let page = self.read_page(request.ticket, cursor, request.offset).await?;
@@ -202,14 +205,7 @@ impl Cursor {
         let mut batches = Vec::new();
         let mut bytes = 0;
         for _ in 0..MOST_PAGES_READ {
-            let page =
-                self.large.take().map_or_else(|| self.rows.next_page(self.page_bytes), Ok)?;
-            self.limit.iter().try_for_each(|memory| memory.check_rows(page.size_bytes()))?;
-            if page.has_large_row() && !self.was_last_empty {
-                self.large = Some(page);
-                break;
-            }
-            let mut rows = self.format.decode(&page)?;
+            let Some((mut rows, has_large_row)) = self.next_rows()? else { break };
             if let Some(ranker) = &mut self.ranker {
                 (rows, _) = ranker.keep_first(&rows)?;
             }
@@ -218,16 +214,30 @@ impl Cursor {
             bytes += batch_bytes(batches.push_mut(rows.slice(skipped, rows.num_rows() - skipped)));
             // Rows take less as columns, and one full page should be enough. A large row is in hand
             // even if it is skipped.
-            if 4 * bytes >= self.page_bytes || page.has_large_row() || self.is_finished() {
+            if 4 * bytes >= self.page_bytes || has_large_row || self.is_finished() {
                 break;
             }
         }
         let rows = concat_batches(&self.format.schema, &batches).or_model()?;
         drop(batches);
         self.was_last_empty = rows.num_rows() == 0;
-        let mut out = Writer::new();
+        let mut out = if self.is_at_gateway { Writer::unsent() } else { Writer::new() };
         out.rows(&rows)?;
         Ok(RowPage { rows: out.into_bytes().into(), is_last: self.is_finished(), rows_scanned: 0 })
+    }
+
+    /// Some rows, and whether one is large. It is `None` if an empty page must go before them.
+    fn next_rows(&mut self) -> Result<Option<(RecordBatch, bool)>> {
+        if let Some(rows) = self.rows.next_columns(self.page_bytes)? {
+            return Ok(Some((rows, false)));
+        }
+        let page = self.large.take().map_or_else(|| self.rows.next_page(self.page_bytes), Ok)?;
+        self.limit.iter().try_for_each(|memory| memory.check_rows(page.size_bytes()))?;
+        if page.has_large_row() && !self.was_last_empty {
+            self.large = Some(page);
+            return Ok(None);
+        }
+        Ok(Some((self.format.decode(&page)?, page.has_large_row())))
     }
 
     fn is_finished(&self) -> bool {
@@ -349,6 +359,7 @@ mod tests {
             page_bytes: PAGE_BYTES,
             large: None,
             was_last_empty: false,
+            is_at_gateway: false,
             limit: None,
         };
         let mut sent = Vec::new();

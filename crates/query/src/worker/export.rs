@@ -14,6 +14,7 @@ use std::{cmp::min_by_key, sync::Arc};
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use roaring::RoaringBitmap;
+use tallyfold_codec::Writer;
 use tallyfold_model::{PartitionId, Result};
 use tallyfold_summary::{Kind, States};
 
@@ -33,6 +34,8 @@ use crate::{
 #[derive(Default)]
 pub struct Known {
     pub is_alone: bool,
+    /// Whether it is alone and on the gateway's own node, so that nothing travels.
+    pub is_at_gateway: bool,
     /// Positions among the group's keys, each with the values that others hold too.
     pub keys: Vec<(usize, Arc<StraySet>)>,
     /// Positions among the states, each with its strays and the version that the caller has used.
@@ -52,7 +55,10 @@ impl Known {
             let are_own = keys.test_column(*column, |values| {
                 // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
                 let is_own = |(at, it)| !strays.fingerprints.contains(it) && values.is_valid(at);
-                fingerprint::of_column(values).enumerate().map(is_own).collect()
+                match strays.fingerprints.is_empty() {
+                    true if values.null_count() == 0 => vec![true; values.len()],
+                    _ => fingerprint::of_column(values).enumerate().map(is_own).collect(),
+                }
             })?;
             are_private
                 .iter_mut()
@@ -305,8 +311,10 @@ impl Export {
             outgoing.tallies.push(tallies);
         }
         revise.map_or(Ok(()), |revise| revise(&mut outgoing))?;
-        let done = done
-            .map(|done| finished::write(&self.folder.plan, whole, done, most_rows, self.partition));
+        let out = if self.known.is_at_gateway { Writer::unsent() } else { Writer::new() };
+        let done = done.map(|done| {
+            finished::write(&self.folder.plan, whole, done, most_rows, self.partition, out)
+        });
         encode_groups(&outgoing, done.transpose()?.as_slice())
     }
 

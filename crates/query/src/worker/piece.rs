@@ -179,6 +179,7 @@ impl Folding<'_> {
         if self.piece.span.after == Snapshot::EMPTY
             && task.extensions.is_empty()
             && self.sides.is_empty()
+            && !known.is_at_gateway
         {
             folder.aggregation_bypass = self.worker.tree.config.aggregation_bypass;
         }
@@ -200,7 +201,8 @@ impl Folding<'_> {
     /// Finds what the strays bear on, and checks that the directories have seen all that is here.
     async fn learn(&mut self, task: &Task, groups: &GroupPlan) -> Result<Known> {
         let Privacy::Proven(proofs) = &task.privacy else {
-            return Ok(Known { is_alone: true, ..Known::default() });
+            let is_at_gateway = task.origin.gateway == self.worker.net.me();
+            return Ok(Known { is_alone: true, is_at_gateway, ..Known::default() });
         };
         let (plan, mut known) = (self.plan.clone(), Known::default());
         let (spec, grouping) = (&plan.table.spec, &groups.grouping);

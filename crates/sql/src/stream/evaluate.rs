@@ -29,7 +29,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 
-use super::{SortKey, WindowPass, column_name, frames::FrameAggregate};
+use super::{SortKey, WindowPass, column_name, frames::FrameAggregate, shifts::Positional};
 use crate::{
     aggregate, batch_bytes,
     error::carry,
@@ -56,6 +56,7 @@ pub(crate) async fn run(
     let functions = Functions {
         calls: pass.calls.iter().map(compile).collect::<Result<_>>()?,
         aggregates: pass.calls.iter().map(|call| FrameAggregate::of(call, &columns)).collect(),
+        positional: pass.calls.iter().map(|call| Positional::of(call, &columns)).collect(),
         order: pass.order.clone(),
         input,
         windowed: windowed.clone(),
@@ -88,6 +89,7 @@ struct Functions {
     calls: Vec<Arc<dyn WindowExpr>>,
     /// For each call, a quicker way to evaluate it on whole partitions, if there is one.
     aggregates: Vec<Option<FrameAggregate>>,
+    positional: Vec<Option<Positional>>,
     order: Vec<SortKey>,
     input: SchemaRef,
     windowed: SchemaRef,
@@ -163,7 +165,13 @@ impl Functions {
         let key_count = self.calls[0].partition_by().len() + self.calls[0].order_by().len();
         let sort_keys = self.first_sort_keys(&rows, key_count);
         let mut columns = rows.columns().to_vec();
-        for (call, aggregate) in self.calls.iter().zip(&self.aggregates) {
+        for ((call, aggregate), positional) in
+            self.calls.iter().zip(&self.aggregates).zip(&self.positional)
+        {
+            if let Some(positional) = positional {
+                columns.push(positional.evaluate(&rows, &partitions)?);
+                continue;
+            }
             if let Some(aggregate) = aggregate {
                 columns.push(aggregate.evaluate(&rows, &partitions, &sort_keys)?);
                 continue;

@@ -3,11 +3,12 @@
 //!
 //! This file has the description that workers are sent. `windows` builds its window passes while a
 //! plan is cut, `cut` gives a stream its slot, `wire` encodes it, and `evaluate` runs one pass,
-//! with the help of `frames`.
+//! with the help of `frames` and `shifts`.
 
 pub(crate) mod cut;
 pub(crate) mod evaluate;
 mod frames;
+mod shifts;
 pub(crate) mod windows;
 pub(crate) mod wire;
 

@@ -156,12 +156,37 @@ impl Total for Doubles {
     }
 
     fn to_dyadic(&self) -> Dyadic {
+        if let Some((mantissa, exponent)) = self.to_short() {
+            return Dyadic::new(mantissa, exponent);
+        }
         let mantissa = (IBig::from(self.near[1]) << 64) + self.near[0];
         let near = Dyadic::new(mantissa, self.base.into()).shortest();
         match &self.far {
             Some(far) => (near + far.to_dyadic()).shortest(),
             None => near,
         }
+    }
+
+    #[inline]
+    fn to_short(&self) -> Option<(i128, i64)> {
+        let high = self.near[1].checked_mul(1 << 64).filter(|_| self.far.is_none())?;
+        Some(match high.checked_add(self.near[0])? {
+            0 => (0, 0),
+            sum => (
+                sum >> sum.trailing_zeros(),
+                i64::from(self.base) + i64::from(sum.trailing_zeros()),
+            ),
+        })
+    }
+
+    #[inline]
+    fn from_short(mantissa: i64, exponent: i64) -> Option<Self> {
+        if !(LOWEST_BIT..=HIGHEST_BIT - 64).contains(&exponent) {
+            return Self::from_dyadic(&Dyadic::new(mantissa, exponent));
+        }
+        let mut total = Self::default();
+        total.add_scaled(mantissa < 0, mantissa.unsigned_abs(), exponent as i32);
+        Some(total)
     }
 
     fn from_dyadic(value: &Dyadic) -> Option<Self> {

@@ -105,6 +105,12 @@ impl Dyadic {
         if self.mantissa.is_zero() {
             return Ok(0.0);
         }
+        if let (Ok(mantissa), Ok(divisor)) =
+            (i128::try_from(&self.mantissa), u64::try_from(divisor))
+            && let Some(quotient) = rounded_quotient(mantissa, self.exponent, divisor)
+        {
+            return Ok(quotient);
+        }
         // Scaled so that the whole quotient has 62 or 63 bits.
         let scale = 62 + divisor.bit_len() as i64 - self.bits();
         let dividend = self.magnitude() << scale.max(0) as usize;
@@ -117,47 +123,99 @@ impl Dyadic {
         Ok(if self.is_negative() { -magnitude } else { magnitude })
     }
 
-    /// Four columns: exponents, lengths, the mantissas that fit 64 bits (their length is 0), and
-    /// the bytes of the others. For ordinary integers one byte says that only the third is there.
+    /// See [`write_each`].
     pub fn write(numbers: &[Self], writer: &mut Writer) {
-        let (mut lengths, mut short, mut long) = (Vec::new(), Vec::new(), Vec::new());
-        for number in numbers {
-            let before = long.len();
-            match i64::try_from(&number.mantissa) {
-                Ok(mantissa) => short.push(mantissa),
-                Err(_) => long.extend_from_slice(&number.mantissa.to_le_bytes()),
-            }
-            lengths.push((long.len() - before) as i64);
-        }
-        let ordinary = long.is_empty() && numbers.iter().all(|number| number.exponent == 0);
-        writer.u8(ordinary.into());
-        if !ordinary {
-            writer.ints(&numbers.iter().map(|number| number.exponent).collect::<Vec<_>>());
-            writer.ints(&lengths);
-        }
-        writer.ints(&short);
-        writer.raw(&long);
+        write_each(numbers.iter(), |_| None, |&number| number.clone(), writer);
     }
 
     /// The inverse of [`Self::write`].
     pub fn read(count: usize, reader: &mut Reader) -> Result<Vec<Self>> {
-        if reader.u8()? != 0 {
-            return Ok(reader.ints(count)?.into_iter().map(|short| Self::new(short, 0)).collect());
-        }
-        let (exponents, lengths) = (reader.ints(count)?, wire::read_counts(count, reader)?);
-        let mut short =
-            reader.ints(lengths.iter().filter(|&&bytes| bytes == 0).count())?.into_iter();
-        let number = |(exponent, length): (i64, u64)| {
-            if exponent.unsigned_abs() > MOST_BITS || length > MOST_BITS / 8 {
-                return Err(Error::corrupt("a total is out of range"));
-            }
-            Ok(match reader.raw(length as usize)? {
-                [] => Self::new(short.next().expect("one was read for each"), exponent),
-                long => Self::new(IBig::from_le_bytes(long), exponent),
-            })
-        };
-        exponents.into_iter().zip(lengths).map(number).collect()
+        read_each(count, reader, |mantissa, exponent| Some(Self::new(mantissa, exponent)), Some)
     }
+}
+
+/// Four columns: exponents, lengths, the mantissas that fit 64 bits (their length is 0), and the bytes of
+/// the others. For ordinary integers one byte says that only the third is there. `to_dyadic` is asked only
+/// for the numbers that `to_short` cannot give.
+pub fn write_each<T>(
+    numbers: impl ExactSizeIterator<Item = T>,
+    to_short: impl Fn(&T) -> Option<(i128, i64)>,
+    to_dyadic: impl Fn(&T) -> Dyadic,
+    writer: &mut Writer,
+) {
+    let [mut exponents, mut lengths, mut short] =
+        [(); 3].map(|()| Vec::with_capacity(numbers.len()));
+    let mut long = Vec::new();
+    for number in numbers {
+        let before = long.len();
+        if let Some((mantissa, exponent)) = to_short(&number)
+            && let Ok(mantissa) = i64::try_from(mantissa)
+        {
+            short.push(mantissa);
+            exponents.push(exponent);
+        } else {
+            let Dyadic { mantissa, exponent } = to_dyadic(&number);
+            match i64::try_from(&mantissa) {
+                Ok(mantissa) => short.push(mantissa),
+                Err(_) => long.extend_from_slice(&mantissa.to_le_bytes()),
+            }
+            exponents.push(exponent);
+        }
+        lengths.push((long.len() - before) as i64);
+    }
+    let ordinary = long.is_empty() && exponents.iter().all(|&exponent| exponent == 0);
+    writer.u8(ordinary.into());
+    if !ordinary {
+        writer.ints(&exponents);
+        writer.ints(&lengths);
+    }
+    writer.ints(&short);
+    writer.raw(&long);
+}
+
+/// The inverse of [`write_each`]. It fails if a number is none that the two functions can make.
+pub fn read_each<T>(
+    count: usize,
+    reader: &mut Reader,
+    from_short: impl Fn(i64, i64) -> Option<T>,
+    from_dyadic: impl Fn(Dyadic) -> Option<T>,
+) -> Result<Vec<T>> {
+    let misfit = || Error::corrupt("a total does not fit its type");
+    if reader.u8()? != 0 {
+        let short = reader.ints(count)?;
+        let mut numbers = Vec::with_capacity(count);
+        numbers.extend(short.into_iter().map_while(|mantissa| from_short(mantissa, 0)));
+        return (numbers.len() == count).then_some(numbers).ok_or_else(misfit);
+    }
+    let (exponents, lengths) = (reader.ints(count)?, wire::read_counts(count, reader)?);
+    let mut short = reader.ints(lengths.iter().filter(|&&bytes| bytes == 0).count())?.into_iter();
+    let mut numbers = Vec::with_capacity(count);
+    for (exponent, length) in exponents.into_iter().zip(lengths) {
+        if exponent.unsigned_abs() > MOST_BITS || length > MOST_BITS / 8 {
+            return Err(Error::corrupt("a total is out of range"));
+        }
+        let number = match length as usize {
+            0 => from_short(short.next().expect("one was read for each"), exponent),
+            bytes => from_dyadic(Dyadic::new(IBig::from_le_bytes(reader.raw(bytes)?), exponent)),
+        };
+        numbers.push(number.ok_or_else(misfit)?);
+    }
+    Ok(numbers)
+}
+
+/// [`Dyadic::rounded_over`] for numbers that fit the machine's words. It is `None` if that is infinite.
+#[inline]
+pub fn rounded_quotient(mantissa: i128, exponent: i64, divisor: u64) -> Option<f64> {
+    if mantissa == 0 {
+        return Some(0.0);
+    }
+    let (dividend, divisor) = (mantissa.unsigned_abs(), u128::from(divisor));
+    let scale = 62 + i64::from(divisor.ilog2()) - i64::from(dividend.ilog2());
+    let (dividend, divisor) = (dividend << scale.max(0), divisor << (-scale).max(0));
+    let quotient = dividend / divisor;
+    let quotient = quotient as u64 | u64::from(quotient * divisor != dividend);
+    let magnitude = nearest_double(quotient, exponent - scale)?;
+    Some(if mantissa < 0 { -magnitude } else { magnitude })
 }
 
 /// The double nearest to `integer` · 2^`exponent`, unless that is infinite. The integer has more

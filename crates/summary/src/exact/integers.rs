@@ -82,6 +82,18 @@ where
         Dyadic::new(self.to_i128().map_or_else(wide, IBig::from), 0)
     }
 
+    #[inline]
+    fn to_short(&self) -> Option<(i128, i64)> {
+        Some((self.to_i128()?, 0))
+    }
+
+    #[inline]
+    fn from_short(mantissa: i64, exponent: i64) -> Option<Self> {
+        let mut total = Self::default();
+        total.add_signed(mantissa.into());
+        (exponent == 0).then_some(total)
+    }
+
     fn from_dyadic(value: &Dyadic) -> Option<Self> {
         let mut total = Self::default();
         if value.exponent != 0 || value.bits() >= 64 * LIMBS as i64 {

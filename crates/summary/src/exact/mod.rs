@@ -12,7 +12,7 @@ mod integers;
 mod products;
 
 pub use doubles::Doubles;
-pub use dyadic::Dyadic;
+pub use dyadic::{Dyadic, read_each, rounded_quotient, write_each};
 pub use fixed_point::FixedPointSums;
 pub use integers::{NarrowIntegers, WideIntegers};
 pub use products::Products;
@@ -56,6 +56,12 @@ pub trait Total: Default + Clone + Send + Sync + 'static {
 
     /// The total with that value, if there can be one.
     fn from_dyadic(value: &Dyadic) -> Option<Self>;
+
+    /// The mantissa and the exponent of [`Self::to_dyadic`], if they are quickly seen to be small.
+    fn to_short(&self) -> Option<(i128, i64)>;
+
+    /// [`Self::from_dyadic`] for a mantissa of one word.
+    fn from_short(mantissa: i64, exponent: i64) -> Option<Self>;
 }
 
 /// Which infinities were seen. A NaN counts as both, since it has the same effect on a sum.

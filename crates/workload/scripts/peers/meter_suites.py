@@ -110,6 +110,10 @@ def dense(size: float) -> Suite:
 
 def many(size: float) -> Suite:
     """Two days of a great many meters, with twelve readings each, on up to eight partitions."""
+    partitions = max(2, round(8 * size))
+    meters = int(4_000_000 * size)
+    # At any size, each partition has ten meters of each of these groups.
+    groups = meters // partitions // 10
     queries = {
         "top 100": Query("SELECT meter_id, sum(kwh) AS kwh_sum FROM readings GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 100"),
         "sums": Query("SELECT meter_id, sum(kwh) FROM readings GROUP BY 1"),
@@ -117,11 +121,10 @@ def many(size: float) -> Suite:
         "last readings": LAST,
         "bill": BILL,
         "sketches": Query(
-            f"SELECT meter_id % {int(50_000 * size)}, {{stats}} FROM readings GROUP BY 1", agreed_columns=5
+            f"SELECT meter_id % {groups}, {{stats}} FROM readings GROUP BY 1", agreed_columns=5
         ),
     }
-    nodes = 3 * max(2, round(8 * size))
-    return Suite(int(4_000_000 * size), 4, 12, 4 * 3600, 0, nodes, 3 << 29, queries)
+    return Suite(meters, 4, 12, 4 * 3600, 0, 3 * partitions, 3 << 29, queries)
 
 
 SUITES = {"dense": dense, "many": many}

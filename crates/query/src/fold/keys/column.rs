@@ -52,6 +52,14 @@ impl ColumnValues {
         }
     }
 
+    pub fn has_even_sizes(&self) -> bool {
+        match self {
+            Self::Integers(_) => true,
+            Self::Texts(values) => values.are_all_short(),
+            Self::Others(_) => false,
+        }
+    }
+
     /// The number of each row's value, adding those that are new.
     pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
         once_if_uniform(column, |column| in_any_form!(self, values => values.number(column)))

@@ -11,9 +11,13 @@ use arrow::{
     compute::cast,
     datatypes::{DataType, Int64Type},
 };
+use tallyfold_codec::PREFETCH_ROWS;
 use tallyfold_model::Result;
 
-use super::index::{ABSENT, Index, mix};
+use super::{
+    index::{ABSENT, Index, mix},
+    order::{Digits, Order},
+};
 use crate::error::OrModelError;
 
 /// An array is made once the values fill one in so many places of their range.
@@ -73,14 +77,15 @@ impl Integers {
         let column = widened(column)?;
         let mut numbers = self.find_each(&column);
         for (row, number) in numbers.iter_mut().enumerate().filter(|(_, it)| **it == ABSENT) {
-            let value = column.is_valid(row).then(|| column.value(row));
-            *number = match value.map_or(self.null, |value| self.find(value)) {
-                ABSENT => self.push(value),
-                added_by_an_earlier_row => added_by_an_earlier_row,
-            };
+            if let Lookup::Hashed(index) = &self.lookup
+                && let Some(&ahead) = column.values().get(row + PREFETCH_ROWS)
+            {
+                index.prefetch(mix(ahead as u64));
+            }
+            *number = self.find_or_add(column.is_valid(row).then(|| column.value(row)));
         }
         if matches!(self.lookup, Lookup::Hashed(_)) && self.fill_one_in(PLACES_PER_VALUE) {
-            self.lookup = self.dense();
+            self.lookup = self.dense(None);
         }
         Ok(numbers)
     }
@@ -150,32 +155,50 @@ impl Integers {
         }
     }
 
-    fn push(&mut self, value: Option<i64>) -> u32 {
-        let number = self.len() as u32;
-        self.values.push(value.unwrap_or(0));
-        match value {
-            Some(value) => {
-                self.least = self.least.min(value);
-                self.greatest = self.greatest.max(value);
+    #[inline(always)]
+    fn find_or_add(&mut self, value: Option<i64>) -> u32 {
+        let (next, null, values) = (self.len() as u32, self.null, &self.values);
+        let mut is_outside = false;
+        let number = match (&mut self.lookup, value) {
+            (_, None) if null != ABSENT => null,
+            (Lookup::Hashed(index), _) => {
+                let is_same = |it: usize| Some(values[it]) == value && it != null as usize;
+                index.find_or_add(mix(value.unwrap_or(0) as u64), is_same, |it| {
+                    mix(values[it] as u64)
+                })
             }
-            None => self.null = number,
-        }
-        let hash_of = |known: usize| mix(self.values[known] as u64);
-        match (&mut self.lookup, value) {
-            (Lookup::Hashed(index), _) => _ = index.push(hash_of(number as usize), hash_of),
-            (Lookup::Dense { .. }, None) => {}
+            (Lookup::Dense { .. }, None) => next,
             (Lookup::Dense { base, numbers }, Some(value)) => {
-                if let Some(place) = numbers.get_mut(value.wrapping_sub(*base) as usize) {
-                    *place = number;
-                } else if self.fill_one_in(2 * PLACES_PER_VALUE) {
-                    // The bar is lower than for making an array, so that the forms do not take turns.
-                    self.lookup = self.dense();
-                } else {
-                    self.lookup = Lookup::Hashed(Index::of(self.len(), self.len(), &hash_of));
-                }
+                let place = numbers.get_mut(value.wrapping_sub(*base) as usize);
+                is_outside = place.is_none();
+                place.map_or(next, |place| {
+                    *place = next.min(*place);
+                    *place
+                })
             }
+        };
+        if number == next {
+            self.push(value, is_outside);
         }
         number
+    }
+
+    #[inline(always)]
+    fn push(&mut self, value: Option<i64>, is_outside_array: bool) {
+        match value {
+            Some(value) => {
+                (self.least, self.greatest) = (self.least.min(value), self.greatest.max(value))
+            }
+            None => self.null = self.len() as u32,
+        }
+        self.values.push(value.unwrap_or(0));
+        if is_outside_array {
+            // The bar is lower than for making an array, so that the forms do not take turns.
+            self.lookup = match self.fill_one_in(2 * PLACES_PER_VALUE) {
+                true => self.dense(value),
+                false => Lookup::Hashed(Index::of(self.len(), |it| mix(self.values[it] as u64))),
+            };
+        }
     }
 
     /// Whether the values fill one in so many places of their range.
@@ -183,13 +206,14 @@ impl Integers {
         self.greatest.abs_diff(self.least) < places * self.len() as u64
     }
 
-    /// An array with some space at either end. It may wrap around from the greatest integer to the
-    /// least.
-    fn dense(&self) -> Lookup {
+    /// An array with some space at either end, and more where it has been `outgrown`. It may wrap around
+    /// from the greatest integer to the least.
+    fn dense(&self, outgrown: Option<i64>) -> Lookup {
         let range = self.greatest.abs_diff(self.least) as usize + 1;
-        let space = range / 8;
-        let base = self.least.wrapping_sub(space as i64);
-        let mut numbers = vec![ABSENT; range + 2 * space];
+        let [below, above] = [self.least, self.greatest]
+            .map(|end| range / if outgrown == Some(end) { 2 } else { 8 });
+        let base = self.least.wrapping_sub(below as i64);
+        let mut numbers = vec![ABSENT; below + range + above];
         for (number, value) in (0..).zip(&self.values).filter(|(number, _)| *number != self.null) {
             numbers[value.wrapping_sub(base) as usize] = number;
         }
@@ -211,13 +235,13 @@ impl Integers {
     }
 
     pub fn sort(&self, numbers: &mut [usize]) {
-        let word = |&number: &usize| {
-            let order = self.value(number).map_or(0, |it| u128::from(it.abs_diff(i64::MIN)) + 1);
-            order << u32::BITS | number as u128
-        };
-        let mut words = Vec::from_iter(numbers.iter().map(word));
-        words.sort_unstable();
-        numbers.iter_mut().zip(words).for_each(|(number, word)| *number = word as u32 as usize);
+        let nulls = (self.null != ABSENT).then(|| {
+            Digits::new(numbers.iter().map(|&it| u64::from(it != self.null as usize)).collect())
+        });
+        let values = Digits::of_integers(numbers.iter().map(|&number| self.values[number]));
+        let mut order = Order::new(numbers.len());
+        order.refine(nulls.into_iter().chain([values]));
+        order.apply(numbers);
     }
 }
 

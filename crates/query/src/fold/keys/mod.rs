@@ -8,6 +8,7 @@
 mod column;
 mod index;
 mod integers;
+mod order;
 mod others;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use arrow::{array::ArrayRef, datatypes::DataType};
 use tallyfold_codec::{Codes, Evaluated};
 use tallyfold_model::{Code, Error, Result};
 
+pub use self::order::Order;
 use self::{column::ColumnValues, index::ABSENT, tuples::Tuples};
 
 /// The keys seen so far, numbered in order of arrival. A key has one or more columns.
@@ -48,6 +50,12 @@ impl Keys {
         let value_bytes =
             |(at, column): (usize, &ColumnValues)| column.bytes_of(self.value(number, at));
         PLACE_BYTES + self.columns.iter().enumerate().map(value_bytes).sum::<usize>()
+    }
+
+    /// [`Self::bytes_of`] any key, if that is the same for all.
+    pub fn even_bytes(&self) -> Option<usize> {
+        (self.len() > 0 && self.columns.iter().all(ColumnValues::has_even_sizes))
+            .then(|| self.bytes_of(0))
     }
 
     /// The number of a key's value in one of its columns.
@@ -81,7 +89,7 @@ impl Keys {
 
     fn number_tuples(&mut self, mut values: Vec<Vec<u32>>) -> Vec<usize> {
         let numbers = match &mut self.tuples {
-            Some(tuples) => tuples.number(&values),
+            Some(tuples) => tuples.number(&values, &self.columns),
             None => values.remove(0),
         };
         numbers.into_iter().map(|number| number as usize).collect()

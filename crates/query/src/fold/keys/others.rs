@@ -10,7 +10,7 @@ use arrow::{
 use tallyfold_model::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::index::{ABSENT, Index};
+use super::index::Index;
 use crate::error::OrModelError;
 
 pub struct Others {
@@ -39,12 +39,14 @@ impl Others {
 
     pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
         let rows = self.converter.convert_columns(slice::from_ref(column)).or_model()?;
-        let number = |row| match self.find(row) {
-            ABSENT => {
+        let number = |row| {
+            let known = |number| self.values.row(number);
+            let number =
+                self.index.find_or_add(hash(row), |it| known(it) == row, |it| hash(known(it)));
+            if number as usize == self.len() {
                 self.values.push(row);
-                self.index.push(hash(row), |known| hash(self.values.row(known)))
             }
-            number => number,
+            number
         };
         Ok(rows.iter().map(number).collect())
     }

@@ -10,7 +10,7 @@ use arrow::{
 use tallyfold_model::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::index::{ABSENT, Index, mix};
+use super::index::{ABSENT, Index, fold, mix};
 use crate::error::OrModelError;
 
 const WORD_BYTES: usize = size_of::<u128>();
@@ -71,7 +71,7 @@ impl Word {
     #[inline(always)]
     fn hash(self) -> u64 {
         let low = if self.is_long() { 0 } else { self.0 as u64 };
-        mix(mix(low) ^ (self.0 >> 64) as u64)
+        mix(fold(low) ^ (self.0 >> 64) as u64)
     }
 }
 
@@ -99,47 +99,12 @@ impl<'a> Wanted<'a> {
 }
 
 #[derive(Default)]
-pub struct Texts {
+struct Stored {
     words: Vec<Word>,
     arena: Vec<u8>,
-    index: Index,
 }
 
-impl Texts {
-    pub fn len(&self) -> usize {
-        self.words.len()
-    }
-
-    pub fn heap_bytes(&self) -> usize {
-        self.words.capacity() * WORD_BYTES + self.arena.capacity() + self.index.heap_bytes()
-    }
-
-    pub fn bytes_of(&self, number: usize) -> usize {
-        let word = self.words[number];
-        WORD_BYTES + if word.is_long() { word.length() } else { 0 }
-    }
-
-    pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
-        let wanted = Wanted::of(column)?;
-        let mut numbers = self.find_each(&wanted);
-        for (row, number) in numbers.iter_mut().enumerate().filter(|(_, it)| **it == ABSENT) {
-            *number = match self.index.find(wanted.hashes[row], |it| self.is_same(&wanted, row, it))
-            {
-                ABSENT => self.push(&wanted, row),
-                added_by_an_earlier_row => added_by_an_earlier_row,
-            };
-        }
-        Ok(numbers)
-    }
-
-    pub fn search(&self, column: &ArrayRef) -> Result<Vec<u32>> {
-        Ok(self.find_each(&Wanted::of(column)?))
-    }
-
-    fn find_each(&self, wanted: &Wanted) -> Vec<u32> {
-        self.index.find_each(&wanted.hashes, |row, number| self.is_same(wanted, row, number))
-    }
-
+impl Stored {
     #[inline(always)]
     fn is_same(&self, wanted: &Wanted, row: usize, number: usize) -> bool {
         match wanted.words[row] {
@@ -155,22 +120,71 @@ impl Texts {
             && self.long_text(ours) == wanted.texts.value(row).as_bytes()
     }
 
-    fn push(&mut self, wanted: &Wanted, row: usize) -> u32 {
+    fn push(&mut self, wanted: &Wanted, row: usize) {
         let mut word = wanted.words[row];
         if word.is_long() {
             word.0 |= self.arena.len() as u128;
             self.arena.extend_from_slice(wanted.texts.value(row).as_bytes());
         }
         self.words.push(word);
-        self.index.push(wanted.hashes[row], |known| self.words[known].hash())
     }
 
     fn long_text(&self, word: Word) -> &[u8] {
         &self.arena[word.offset()..][..word.length()]
     }
+}
+
+#[derive(Default)]
+pub struct Texts {
+    texts: Stored,
+    index: Index,
+}
+
+impl Texts {
+    pub fn len(&self) -> usize {
+        self.texts.words.len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.texts.words.capacity() * WORD_BYTES
+            + self.texts.arena.capacity()
+            + self.index.heap_bytes()
+    }
+
+    pub fn are_all_short(&self) -> bool {
+        self.texts.arena.is_empty()
+    }
+
+    pub fn bytes_of(&self, number: usize) -> usize {
+        let word = self.texts.words[number];
+        WORD_BYTES + if word.is_long() { word.length() } else { 0 }
+    }
+
+    pub fn number(&mut self, column: &ArrayRef) -> Result<Vec<u32>> {
+        let wanted = Wanted::of(column)?;
+        let mut numbers = self.find_each(&wanted);
+        for (row, number) in numbers.iter_mut().enumerate().filter(|(_, it)| **it == ABSENT) {
+            self.index.look_ahead(&wanted.hashes, row);
+            let Self { texts: known, index } = self;
+            let is_same = |number| known.is_same(&wanted, row, number);
+            *number = index.find_or_add(wanted.hashes[row], is_same, |it| known.words[it].hash());
+            if *number as usize == known.words.len() {
+                known.push(&wanted, row);
+            }
+        }
+        Ok(numbers)
+    }
+
+    pub fn search(&self, column: &ArrayRef) -> Result<Vec<u32>> {
+        Ok(self.find_each(&Wanted::of(column)?))
+    }
+
+    fn find_each(&self, wanted: &Wanted) -> Vec<u32> {
+        self.index.find_each(&wanted.hashes, |row, number| self.texts.is_same(wanted, row, number))
+    }
 
     pub fn array(&self, numbers: &[usize]) -> Result<ArrayRef> {
-        let words = Vec::from_iter(numbers.iter().map(|&number| self.words[number]));
+        let words = Vec::from_iter(numbers.iter().map(|&number| self.texts.words[number]));
         let total_bytes: usize = words.iter().map(|word| word.length()).sum();
         if i32::try_from(total_bytes).is_err() {
             return Err(Error::new(Code::TooLarge, "a column of keys has over 2 GiB of text"));
@@ -178,7 +192,7 @@ impl Texts {
         let mut bytes = Vec::with_capacity(total_bytes + WORD_BYTES);
         for &word in &words {
             if word.is_long() {
-                bytes.extend_from_slice(self.long_text(word));
+                bytes.extend_from_slice(self.texts.long_text(word));
             } else {
                 bytes.extend_from_slice(&word.0.to_le_bytes());
                 bytes.truncate(bytes.len() - WORD_BYTES + word.length());
@@ -194,15 +208,18 @@ impl Texts {
         // With its bytes reversed a word sorts as its text does. Long texts tie if they begin alike.
         let prefix = |word: Word| match word.is_long() {
             true => {
-                Word::of(self.long_text(word), WORD_BYTES - 1).0.swap_bytes()
+                Word::of(self.texts.long_text(word), WORD_BYTES - 1).0.swap_bytes()
                     | u128::from(Word::LONG)
             }
             false => word.0.swap_bytes(),
         };
-        let mut sorted = Vec::from_iter(numbers.iter().map(|&it| (prefix(self.words[it]), it)));
+        let mut sorted =
+            Vec::from_iter(numbers.iter().map(|&it| (prefix(self.texts.words[it]), it)));
         sorted.sort_unstable_by_key(|&(prefix, _)| prefix);
         for tied in sorted.chunk_by_mut(|a, b| a.0 == b.0 && a.0 as u8 == Word::LONG) {
-            tied.sort_unstable_by_key(|&(_, number)| self.long_text(self.words[number]));
+            tied.sort_unstable_by_key(|&(_, number)| {
+                self.texts.long_text(self.texts.words[number])
+            });
         }
         numbers.iter_mut().zip(sorted).for_each(|(place, (_, number))| *place = number);
     }

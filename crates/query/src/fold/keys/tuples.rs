@@ -1,31 +1,53 @@
 //! Keys of several columns, each as the numbers that its values have in their columns.
+//!
+//! Where most combinations occur, as each meter does with each day, a tuple is a place in an array.
+//! Meters come in the order in which they were numbered, so that array is walked from end to end.
 
 use super::{
     column::ColumnValues,
     index::{ABSENT, Index, mix},
+    order::{Digits, Order},
 };
 
-/// A word that is sorted has a key's number in this many of its lowest bits, and ranks above them.
-const NUMBER_BITS: u32 = u32::BITS;
+/// An array may have so many places for each tuple, or so many in all.
+const PLACES_PER_TUPLE: usize = 8;
+const FEW_PLACES: usize = 256;
 
 pub struct Tuples {
     width: usize,
     /// One tuple after another.
     values: Vec<u32>,
-    index: Index,
+    len: usize,
+    lookup: Lookup,
+    /// The lookup is chosen again when there are so many tuples, or a column has outgrown its bits.
+    review_at: usize,
+}
+
+enum Lookup {
+    /// A tuple's place is its values side by side, each in so many bits.
+    Dense {
+        bits: Vec<u32>,
+        numbers: Vec<u32>,
+    },
+    Hashed(Index),
 }
 
 impl Tuples {
     pub fn new(width: usize) -> Self {
-        Self { width, values: Vec::new(), index: Index::default() }
+        let lookup = Lookup::Hashed(Index::default());
+        Self { width, values: Vec::new(), len: 0, lookup, review_at: 0 }
     }
 
     pub fn len(&self) -> usize {
-        self.values.len() / self.width
+        self.len
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.values.capacity() * size_of::<u32>() + self.index.heap_bytes()
+        self.values.capacity() * size_of::<u32>()
+            + match &self.lookup {
+                Lookup::Dense { numbers, .. } => size_of_val(&numbers[..]),
+                Lookup::Hashed(index) => index.heap_bytes(),
+            }
     }
 
     #[inline(always)]
@@ -33,86 +55,119 @@ impl Tuples {
         &self.values[number * self.width..][..self.width]
     }
 
-    /// The number of each row's tuple, adding those that are new.
-    pub fn number(&mut self, columns: &[Vec<u32>]) -> Vec<u32> {
-        let hashes = hashes(columns);
-        let mut numbers = self.index.find_each(&hashes, |row, it| self.is_same(columns, row, it));
-        for (row, number) in numbers.iter_mut().enumerate().filter(|(_, it)| **it == ABSENT) {
-            *number = self.index.find(hashes[row], |it| self.is_same(columns, row, it));
-            if *number == ABSENT {
-                self.values.extend(columns.iter().map(|column| column[row]));
-                let hash_of = |known: usize| {
-                    self.values[known * self.width..][..self.width].iter().fold(0, extend_hash)
-                };
-                *number = self.index.push(hashes[row], hash_of);
+    /// The number of each row's tuple, adding those that are new. `columns` has numbered their values.
+    pub fn number(&mut self, rows: &[Vec<u32>], columns: &[ColumnValues]) -> Vec<u32> {
+        self.review(columns, rows[0].len());
+        let Self { width, values, len, lookup, .. } = self;
+        let mut push = |values: &mut Vec<u32>, row: usize| {
+            values.extend(rows.iter().map(|column| column[row]));
+            *len += 1;
+            *len as u32 - 1
+        };
+        match lookup {
+            Lookup::Dense { bits, numbers } => {
+                let places = places(rows, bits).into_iter().enumerate();
+                Vec::from_iter(places.map(|(row, place)| {
+                    if numbers[place] == ABSENT {
+                        numbers[place] = push(values, row);
+                    }
+                    numbers[place]
+                }))
+            }
+            Lookup::Hashed(index) => {
+                let hashes = hashes(rows);
+                Vec::from_iter(hashes.iter().enumerate().map(|(row, &hash)| {
+                    index.look_ahead(&hashes, row);
+                    let tuple = |number: usize| &values[number * *width..][..*width];
+                    let is_same = |number| is_same(tuple(number), rows, row);
+                    let number = index.find_or_add(hash, is_same, |it| hash_of(tuple(it)));
+                    if number as usize * *width == values.len() {
+                        push(values, row);
+                    }
+                    number
+                }))
             }
         }
-        numbers
     }
 
-    /// The number of each row's tuple, or else [`ABSENT`].
-    pub fn search(&self, columns: &[Vec<u32>]) -> Vec<u32> {
-        self.index.find_each(&hashes(columns), |row, number| self.is_same(columns, row, number))
+    /// Chooses the lookup before so many more rows. Each change comes after something has doubled.
+    fn review(&mut self, columns: &[ColumnValues], rows: usize) {
+        let bits = Vec::from_iter(columns.iter().map(|it| it.len().next_power_of_two().ilog2()));
+        match &self.lookup {
+            Lookup::Dense { bits: present, .. } if *present == bits => return,
+            Lookup::Hashed(_) if self.len < self.review_at => return,
+            _ => self.review_at = 2 * self.len,
+        }
+        let most_places = FEW_PLACES.max(PLACES_PER_TUPLE * self.len).max(2 * rows);
+        match 1usize.checked_shl(bits.iter().sum()).filter(|&places| places <= most_places) {
+            Some(places) => {
+                let mut numbers = vec![ABSENT; places];
+                for (number, tuple) in (0..).zip(self.values.chunks_exact(self.width)) {
+                    let digits = tuple.iter().zip(&bits);
+                    numbers[digits.fold(0, |place, (&it, bits)| place << bits | it as usize)] =
+                        number;
+                }
+                self.lookup = Lookup::Dense { bits, numbers };
+            }
+            None if matches!(self.lookup, Lookup::Hashed(_)) => {}
+            None => self.lookup = Lookup::Hashed(Index::of(self.len, |it| hash_of(self.get(it)))),
+        }
     }
 
-    #[inline(always)]
-    fn is_same(&self, columns: &[Vec<u32>], row: usize, number: usize) -> bool {
-        self.get(number).iter().zip(columns).all(|(&value, column)| value == column[row])
+    /// The number of each row's tuple, or else [`ABSENT`]. Its values may be that too.
+    pub fn search(&self, rows: &[Vec<u32>]) -> Vec<u32> {
+        match &self.lookup {
+            Lookup::Dense { bits, numbers } => {
+                let is_known = |row: usize| rows.iter().all(|column| column[row] != ABSENT);
+                let places = places(rows, bits).into_iter().enumerate();
+                places.map(|(row, at)| if is_known(row) { numbers[at] } else { ABSENT }).collect()
+            }
+            Lookup::Hashed(index) => {
+                index.find_each(&hashes(rows), |row, number| is_same(self.get(number), rows, row))
+            }
+        }
     }
 
-    /// Puts numbers in the order of their keys.
-    ///
-    /// Each value is replaced by its rank in its column, and a key's ranks are packed into one word.
-    /// When the word is full, the words are sorted and give way to their own ranks.
+    /// Puts numbers in the order of their keys. Each value is replaced by its rank in its column.
     pub fn sort(&self, numbers: &mut [usize], columns: &[ColumnValues]) {
-        let mut words = Vec::from_iter(numbers.iter().map(|&number| number as u128));
-        let mut used_bits = NUMBER_BITS;
-        for (at, column) in columns.iter().enumerate() {
-            let value_of = |word: u128| self.get(word as u32 as usize)[at] as usize;
-            let (ranks, rank_bits) = ranks(column, words.iter().map(|&word| value_of(word)));
-            if used_bits + rank_bits > u128::BITS {
-                replace_by_ranks(&mut words);
-                used_bits = 2 * NUMBER_BITS;
-            }
-            for word in &mut words {
-                let order = *word >> NUMBER_BITS << rank_bits | u128::from(ranks[value_of(*word)]);
-                *word = order << NUMBER_BITS | u128::from(*word as u32);
-            }
-            used_bits += rank_bits;
-        }
-        // Partials arrive sorted, and a stable sort only merges them.
-        words.sort();
-        numbers.iter_mut().zip(words).for_each(|(number, word)| *number = word as u32 as usize);
+        let mut order = Order::new(numbers.len());
+        order.refine(columns.iter().enumerate().map(|(at, column)| {
+            Digits::ranks(column, numbers.iter().map(|&number| self.get(number)[at]).collect())
+        }));
+        order.apply(numbers);
     }
 }
 
-fn hashes(columns: &[Vec<u32>]) -> Vec<u64> {
-    let mut hashes = vec![0; columns[0].len()];
-    for column in columns {
-        hashes.iter_mut().zip(column).for_each(|(hash, value)| *hash = extend_hash(*hash, value));
+fn places(rows: &[Vec<u32>], bits: &[u32]) -> Vec<usize> {
+    let mut places = vec![0; rows[0].len()];
+    for (column, bits) in rows.iter().zip(bits) {
+        places
+            .iter_mut()
+            .zip(column)
+            .for_each(|(place, &it)| *place = *place << bits | it as usize);
     }
-    hashes
+    places
 }
 
 #[inline(always)]
-fn extend_hash(hash: u64, value: &u32) -> u64 {
-    mix(hash ^ u64::from(*value))
+fn is_same(tuple: &[u32], rows: &[Vec<u32>], row: usize) -> bool {
+    tuple.iter().zip(rows).all(|(&value, column)| value == column[row])
 }
 
-/// By their numbers, the ranks of some values among themselves; and the bits that a rank takes.
-fn ranks(column: &ColumnValues, values: impl Iterator<Item = usize>) -> (Vec<u32>, u32) {
-    let mut ranks = vec![0; column.len()];
-    let mut distinct =
-        Vec::from_iter(values.filter(|&it| std::mem::replace(&mut ranks[it], 1) == 0));
-    column.sort(&mut distinct);
-    distinct.iter().zip(0..).for_each(|(&value, rank)| ranks[value] = rank);
-    (ranks, distinct.len().next_power_of_two().ilog2())
-}
-
-/// Leaves in each word, above its number, only its rank among all the words.
-fn replace_by_ranks(words: &mut [u128]) {
-    words.sort_unstable();
-    for (tied, rank) in words.chunk_by_mut(|a, b| (a ^ b) >> NUMBER_BITS == 0).zip(0u128..) {
-        tied.iter_mut().for_each(|word| *word = rank << NUMBER_BITS | u128::from(*word as u32));
+fn hashes(rows: &[Vec<u32>]) -> Vec<u64> {
+    let mut hashes = vec![0; rows[0].len()];
+    for column in rows {
+        hashes.iter_mut().zip(column).for_each(|(hash, value)| *hash = extended(*hash, value));
     }
+    hashes.into_iter().map(mix).collect()
+}
+
+#[inline(always)]
+fn hash_of(tuple: &[u32]) -> u64 {
+    mix(tuple.iter().fold(0, extended))
+}
+
+#[inline(always)]
+fn extended(hash: u64, value: &u32) -> u64 {
+    hash.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(26) ^ u64::from(*value)
 }

@@ -20,7 +20,7 @@ use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard};
 pub use self::lease::Lease;
 use super::{OnUnreachable, Shared, Stats, gathering::Scope, run::Run};
 use crate::{
-    messages::{Health, Piece, Probe, SpillGroups, SpillMetadata, Task, Wording},
+    messages::{Health, Piece, Privacy, Probe, SpillGroups, SpillMetadata, Task, Wording},
     plan::Plan,
     slice::{Sample, Slice},
     stream::Rows,
@@ -151,7 +151,8 @@ impl Shuffle {
         mergers.extend(near.map(|member| member.id));
         mergers.retain(|&node| tree.hedger.health(node, Probe(None)) == Health::Fit);
         mergers.sort_by_cached_key(|_| tree.host.random());
-        mergers.truncate(MOST_MERGERS);
+        // A lone partition finishes its groups itself.
+        mergers.truncate(if self.task.privacy == Privacy::Alone { 0 } else { MOST_MERGERS });
 
         let fitting = Sample::total_bytes(samples).div_ceil(tree.config.slice_bytes as u64);
         let count = (fitting as u32 as usize).max(FEWEST_SLICES);

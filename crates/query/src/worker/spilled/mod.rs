@@ -13,7 +13,7 @@ use tallyfold_host::Host;
 use tallyfold_model::{Code, Coverage, Error, PartitionId, Result};
 use tokio::time::{Instant, timeout};
 
-use self::runs::{Run, Runs};
+use self::runs::Runs;
 use super::{Worker, export::Export, folder::Folder};
 use crate::{
     fold::Cells,
@@ -50,8 +50,7 @@ impl GroupMemory {
     /// Moves the groups to the disk now, if that is where they go.
     pub fn spill(&self, cells: &mut Cells, folder: &Folder) -> Result<()> {
         let Self::OnDisk { runs, host, .. } = self else { return Ok(()) };
-        let run = Run::of(&std::mem::replace(cells, folder.empty()?), host.random())?;
-        runs.write().append(run)
+        Runs::add(runs, &std::mem::replace(cells, folder.empty()?), host.random())
     }
 
     /// Whether any groups have gone to the disk.
@@ -137,11 +136,7 @@ impl Worker {
         }
         let (last, salt) = (folding.whole(&export).await?, host.random());
         let (bytes, spilled) = (last.heap_bytes(), runs.clone());
-        self.tree
-            .shuffle_step(bytes, move || {
-                Run::of(&last, salt).and_then(|run| spilled.write().append(run))
-            })
-            .await?;
+        self.tree.shuffle_step(bytes, move || Runs::add(&spilled, &last, salt)).await?;
         let runs = self.condensed(&runs, &export).await?.unwrap_or(runs);
         let spilled = Arc::new(SpilledGroups { coverage, runs, export });
         self.lot.0.lock().insert((ticket, partition), (spilled.clone(), Instant::now()));
@@ -172,8 +167,7 @@ impl Worker {
             let step = move || {
                 let mut cells = from.read().read(&export.folder, &slice, &memory)?;
                 export.trim_tail(&mut cells)?;
-                let run = Run::of(&cells, salt)?;
-                into.write().append(run)
+                Runs::add(&into, &cells, salt)
             };
             match self.tree.shuffle_step(share_bytes, step).await {
                 Err(error) if error.code == Code::TooLarge => return Ok(None),

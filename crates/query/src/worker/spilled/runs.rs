@@ -3,10 +3,11 @@
 //! Each time a fold fills its share of memory, its groups become a run and it starts afresh. A key
 //! may so be in several runs. They are merged only a slice at a time.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
+use parking_lot::RwLock;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
 use tallyfold_model::{Error, Result};
@@ -21,8 +22,10 @@ use crate::{
     worker::folder::Folder,
 };
 
-/// A slice reads a page too many from each run, so pages are small.
-const PAGE_GROUPS: usize = 512;
+/// A slice reads a page too many from each run, so pages get smaller as the runs get more. They are halved
+/// each time so many runs have been written.
+const PAGE_GROUPS: RangeInclusive<usize> = 512..=4096;
+const RUNS_PER_PAGE_SIZE: usize = 8;
 const PAGE_BYTES: usize = 256 << 10;
 
 pub struct Runs {
@@ -45,17 +48,19 @@ struct Page {
 }
 
 /// A run that has yet to be written. Several cores can each make one, and then take turns at the file.
-pub struct Run {
+struct Run {
     bytes: Vec<u8>,
     pages: Vec<Page>,
     sample: Sample,
 }
 
 impl Run {
-    pub fn of(cells: &Cells, salt: u64) -> Result<Self> {
+    fn of(cells: &Cells, salt: u64, earlier_runs: usize) -> Result<Self> {
+        let halvings = (earlier_runs / RUNS_PER_PAGE_SIZE) as u32;
+        let page_groups = PAGE_GROUPS.end().unbounded_shr(halvings).max(*PAGE_GROUPS.start());
         let groups = cells.keys().sorted();
         // The groups are measured in the order in which they lie in memory.
-        let by_number = Vec::from_iter((0..groups.len()).map(|group| cells.bytes_of(group)));
+        let by_number = cells.sizes();
         let sizes = Vec::from_iter(groups.iter().map(|&group| by_number[group]));
         let sample = Sample::draw(&sizes, salt, |places| {
             cells.keys().columns(&places.iter().map(|&at| groups[at]).collect::<Vec<_>>())
@@ -70,14 +75,14 @@ impl Run {
         let mut first_row = 0;
         for end in 1..=groups.len() {
             page_bytes += sizes[end - 1];
-            if end - start < PAGE_GROUPS && page_bytes < PAGE_BYTES && end < groups.len() {
+            if end - start < page_groups && page_bytes < PAGE_BYTES && end < groups.len() {
                 continue;
             }
             let (small, hot): (Vec<_>, Vec<_>) =
                 groups[start..end].iter().copied().partition(is_small);
             let count: u32 = small.iter().filter_map(|&group| cells.tail()?.rows_in(group)).sum();
             let rows: Vec<_> = rows.iter().map(|it| it.slice(first_row, count as usize)).collect();
-            let mut out = Writer::for_scans();
+            let mut out = Writer::unsent();
             cells.write(&hot, &mut out)?;
             Selection::write_input(&rows, &mut out)?;
             run.push(&cells.keys().columns(&[groups[start], groups[end - 1]])?, &out.into_bytes())?;
@@ -110,7 +115,14 @@ impl Runs {
         Sample::total_bytes(&self.samples) as usize
     }
 
-    pub fn append(&mut self, Run { bytes, pages, sample }: Run) -> Result<()> {
+    /// Writes some groups as one more run.
+    pub fn add(runs: &RwLock<Self>, cells: &Cells, salt: u64) -> Result<()> {
+        let earlier_runs = runs.read().runs.len();
+        let run = Run::of(cells, salt, earlier_runs)?;
+        runs.write().append(run)
+    }
+
+    fn append(&mut self, Run { bytes, pages, sample }: Run) -> Result<()> {
         self.file.write_at(self.file_bytes, &bytes)?;
         self.runs.push((self.file_bytes, pages));
         self.samples.push(sample);
