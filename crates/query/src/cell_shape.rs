@@ -22,6 +22,7 @@ use crate::{
     error::OrModelError,
     fold::{GroupingSets, Selected, Selection, batch_of},
     grain::Grain,
+    local_clock::LocalClock,
     region::{times_passing, window, within},
 };
 
@@ -49,6 +50,8 @@ pub struct Bucket {
 pub struct Fit {
     /// From a page of keys to the query's keys, and then the cell's number.
     selection: Selection,
+    /// The zones in which the query takes the cells for whole buckets.
+    clocks: Vec<LocalClock>,
     /// Times that the query wants and that no chosen cell covers.
     pub edges: Vec<TimeSpan>,
     /// The query's grouping sets. Each chosen cell counts in all of them.
@@ -58,6 +61,7 @@ pub struct Fit {
 impl Fit {
     /// The cells of a page that the query wants, and the query's key for each.
     pub fn choose(&self, page: &RecordBatch) -> Result<(Vec<usize>, Vec<ArrayRef>)> {
+        self.clocks.iter().try_for_each(|clock| clock.check(page.column(0)))?;
         let page = page.project(&self.selection.reads).or_model()?;
         let Selected { mut columns, .. } = self.selection.apply(&page)?;
         let cells = columns.pop().expect("the cell's number is selected");
@@ -115,21 +119,29 @@ impl CellShape {
         if !dropped.is_empty() {
             return None;
         }
-        let over_cells = |expr| over_cells(expr, &self.keys, self.bucket.as_ref());
+        let mut local_times = Vec::new();
+        let mut over_cells =
+            |expr| over_cells(expr, &self.keys, self.bucket.as_ref(), &mut local_times);
         for test in &asked {
             tests.push(over_cells(test)?);
         }
         let outputs = keys.iter().map(over_cells).chain([Some(ident(CELL))]);
         let outputs = outputs.collect::<Option<Vec<_>>>()?;
         let selection = Selection::compile(planner, &self.page_schema, &tests, &outputs).ok()?;
-        Some(Fit { selection, edges, sets: GroupingSets::default() })
+        let clock = |local| {
+            let Bucket { column, grain } = self.bucket.as_ref()?;
+            LocalClock::new(planner, local, column, *grain)
+        };
+        let clocks = local_times.iter().map(clock).collect::<Option<_>>()?;
+        Some(Fit { selection, clocks, edges, sets: GroupingSets::default() })
     }
 }
 
 impl Bucket {
     /// Whether the bucket alone decides the value of `expr`.
     pub fn decides(&self, expr: &Expr) -> bool {
-        over_cells(expr, &[], Some(self)).is_some()
+        let mut local_times = Vec::new();
+        over_cells(expr, &[], Some(self), &mut local_times).is_some() && local_times.is_empty()
     }
 
     /// Whether `expr` has the same value for every time in a bucket as for the bucket's start.
@@ -172,8 +184,14 @@ fn key_name(at: usize) -> String {
     format!("\0{at}")
 }
 
-/// An expression over rows as one over a page of keys, if all rows of a cell agree on it.
-fn over_cells(expr: &Expr, keys: &[Expr], bucket: Option<&Bucket>) -> Option<Expr> {
+/// An expression over rows as one over a page of keys, if all rows of a cell agree on it. That may rest
+/// on the clocks of some zones, which are added to `local_times`.
+fn over_cells(
+    expr: &Expr,
+    keys: &[Expr],
+    bucket: Option<&Bucket>,
+    local_times: &mut Vec<Expr>,
+) -> Option<Expr> {
     let mut sees_rows = expr.is_volatile();
     let rewritten = expr.clone().transform_down(|part| {
         let whole = |part| Ok(Transformed::new(part, true, TreeNodeRecursion::Jump));
@@ -183,6 +201,11 @@ fn over_cells(expr: &Expr, keys: &[Expr], bucket: Option<&Bucket>) -> Option<Exp
         let mut plain_keys = keys.iter().enumerate().skip(bucket.is_some().into());
         if let Some((at, _)) = plain_keys.find(|(_, key)| **key == part) {
             return whole(ident(key_name(at)));
+        }
+        if let Some(local) = bucket.and_then(|it| LocalClock::settling(&part, &it.column, it.grain))
+        {
+            local_times.extend((!local_times.contains(&local)).then_some(local));
+            return whole(part);
         }
         sees_rows |= matches!(part, Expr::Column(_));
         Ok(Transformed::no(part))

@@ -21,6 +21,7 @@ mod gateway;
 mod grain;
 mod group_filter;
 mod hedge;
+mod local_clock;
 mod log;
 mod memory;
 mod merger;

@@ -224,6 +224,21 @@ pub struct SidePage {
     pub next: Option<(u64, u64)>,
 }
 
+/// From a worker to a gateway: where are the rows of a side that stays on the workers?
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LocateSide(pub Origin, pub SideVersion);
+
+/// The rows that a streamed fragment gives for these pieces.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StoredSide {
+    pub task: Task,
+    pub pieces: Vec<Piece>,
+}
+
+/// From a worker to a gateway: the calls by which it has fetched some of such a side.
+#[derive(Serialize, Deserialize)]
+pub struct FetchedSide(pub SideVersion, pub Vec<Edge>);
+
 /// Names one shuffle, or one cursor.
 pub type Ticket = [u8; 8];
 
@@ -296,6 +311,16 @@ pub struct OpenRows {
     /// How many of these rows the caller has had already, perhaps from another replica.
     pub offset: u64,
     pub page_bytes: u32,
+    pub consumer: Consumer,
+}
+
+/// Who reads a cursor.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Consumer {
+    Gateway,
+    /// A worker that joins its own rows to these. It wants those whose first column has one of these
+    /// fingerprints, or else all.
+    Join(Option<Bytes>),
 }
 
 /// Which of a partition's rows a cursor has.
@@ -345,6 +370,8 @@ requests! {
     68: Strays => Bytes,
     69: Recall => Bytes,
     80: FetchSide => SidePage,
+    220: LocateSide => StoredSide,
+    221: FetchedSide => (),
 }
 
 scheduled! {

@@ -18,7 +18,7 @@ use tallyfold_summary::{Kind, States};
 use crate::{
     error::OrModelError,
     fold::{
-        CellTypes, Cells, Grouping, GroupingSets, Order, Pass, RowLimit, Selection, batch_of,
+        CellTypes, Cells, Grouping, GroupingSets, Order, Pass, RowLimit, Selection, batch_of, best,
         condition, expression,
     },
     pushdown::GroupPushdown,
@@ -146,8 +146,10 @@ impl Plan {
                 (selection, Target::Groups(Arc::new(groups)))
             }
             Shape::Rows { columns, order, limit } => {
+                let best =
+                    order.first().and_then(|&(at, by)| best(&schema, &columns[at], by, *limit));
                 let wanted =
-                    RowLimit { schema: output.clone(), order: order.clone(), limit: *limit };
+                    RowLimit { schema: output.clone(), order: order.clone(), limit: *limit, best };
                 (select(columns)?, Target::Rows(wanted))
             }
             Shape::Stream(stream) => {

@@ -9,7 +9,7 @@ use tallyfold_model::{Result, TableSpec};
 use tallyfold_sql::{Planner, RankFunction, RowStream, SandboxedPass};
 
 use crate::{
-    fold::{expression, identifying_column},
+    fold::{best, expression, identifying_column},
     sort::{Page, RowFormat, SortedRows, Sorter},
     tree::Tree,
 };
@@ -117,10 +117,7 @@ fn best_rows(
         return Ok(None);
     };
     let (keys, order) = stream.order.split_at(top.keys);
-    let best = order.first().and_then(|&(at, options)| {
-        let column = rows.index_of(&stream.columns[at].try_as_col()?.name).ok()?;
-        Some(Best { column, is_descending: options.descending, rows: top.limit })
-    });
+    let best = order.first().and_then(|&(at, by)| best(rows, &stream.columns[at], by, top.limit));
     let Some(best) = best else { return Ok(None) };
     let keys = keys.iter().map(|&(at, _)| expression(planner, rows, &stream.columns[at]));
     Ok(Some((keys.collect::<Result<_>>()?, best)))

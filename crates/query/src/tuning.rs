@@ -105,6 +105,8 @@ pub mod joins {
     pub const PAGE_BYTES: usize = 8 << 20;
     /// A side is looked through, and copied, so many rows at a time.
     pub const SLICE_ROWS: usize = 8192;
+    /// A worker fetches its share of a stored side from so many partitions at a time.
+    pub const PARTITIONS_AT_ONCE: usize = 8;
     /// A gateway may have to look through a whole side for one page.
     pub const PAGE_TIMEOUT: Duration = Duration::from_secs(20);
 }

@@ -31,7 +31,7 @@ use crate::{
     error::{carry, unsupported},
     expand::call_of,
     joins::combine,
-    lookup::stages::Unstaged,
+    lookup::{SideRole, stages::Unstaged},
     pushdown::Trail,
     session,
     shared_scans::share_scans,
@@ -56,8 +56,8 @@ const NO_LIMIT: usize = i64::MAX as usize;
 pub(crate) struct Stage {
     pub(crate) plan: LogicalPlan,
     pub(crate) fragments: Vec<Fragment>,
-    /// If its rows are the small side of a join: how many of their columns are keys.
-    pub(crate) side_keys: Option<usize>,
+    /// If its rows are the small side of a join.
+    pub(crate) side: Option<SideRole>,
 }
 
 /// The query's own stage, and before it the subqueries whose results its fragments wait for. The
@@ -159,7 +159,7 @@ impl Cutter {
         let mut fragments = std::mem::replace(&mut self.fragments, outer);
         while let Some(side) = Unstaged::first_in(&fragments) {
             let stage = self.stage(side.plan()?)?;
-            self.earlier.push(Stage { side_keys: Some(side.keys), ..stage });
+            self.earlier.push(Stage { side: Some(side.role()), ..stage });
             side.stage(&mut fragments, self.earlier.len())?;
         }
         share_scans(plan, fragments)

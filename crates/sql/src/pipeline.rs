@@ -189,7 +189,7 @@ fn sorted(
 /// For each column of a step, the column of a fragment's stream that it passes on whole, if any. And
 /// which of the stream's rows it gives.
 #[recursive::recursive]
-fn picks_of(
+pub(crate) fn picks_of(
     step: &LogicalPlan,
     fragments: &[Fragment],
 ) -> Option<(Vec<Option<usize>>, Range<usize>)> {

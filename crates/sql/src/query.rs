@@ -34,9 +34,11 @@ use crate::{
     expand::expand,
     joins::{JoinPlan, guard_subqueries, place_joins},
     lists,
+    lookup::SideRole,
     lookup::stages::{self, SideFacts},
     parameterized::Parameter,
     pipeline::Pipeline,
+    pipeline::picks_of,
     planner::guarded,
     pruning::pruned,
     scalar,
@@ -106,8 +108,8 @@ pub struct Query {
     unplaced: Option<Arc<LogicalPlan>>,
     /// The constants of its text that may be exchanged.
     pub(crate) parameters: Vec<Parameter>,
-    /// As [`Stage::side_keys`].
-    pub(crate) side_keys: Option<usize>,
+    /// As [`Stage::side`].
+    pub(crate) side: Option<SideRole>,
     plan: LogicalPlan,
     prerequisites: VecDeque<Stage>,
     supplied: usize,
@@ -163,7 +165,7 @@ impl Query {
         })
     }
 
-    fn of(Stage { plan, fragments, side_keys }: Stage, session: Arc<Session>) -> Self {
+    fn of(Stage { plan, fragments, side }: Stage, session: Arc<Session>) -> Self {
         let column = |field: &Arc<Field>| {
             let data_type = match field.data_type() {
                 DataType::Null => DataType::Utf8,
@@ -184,7 +186,7 @@ impl Query {
             joins: JoinPlan::default(),
             unplaced: None,
             parameters: Vec::new(),
-            side_keys,
+            side,
             plan,
             prerequisites,
             supplied: 0,
@@ -237,6 +239,14 @@ impl Query {
             })
         });
         matches!(visited, Ok(TreeNodeRecursion::Continue)).then(|| hasher.digest128())
+    }
+
+    /// If it is a side that is to stay on the workers, and is just some columns of its one fragment's rows:
+    /// their positions.
+    pub(crate) fn stored_columns(&self) -> Option<Vec<usize>> {
+        self.side.filter(|side| side.stays_on_workers)?;
+        let (columns, rows) = picks_of(&self.plan, &self.fragments)?;
+        (rows == (0..usize::MAX)).then(|| columns.into_iter().collect())?
     }
 
     /// Puts the filter of another query's only fragment wherever a template has this placeholder.

@@ -45,7 +45,7 @@ pub(crate) fn share_scans(plan: LogicalPlan, mut fragments: Vec<Fragment>) -> Re
     });
     let plan = shared.data()?;
     if fragments.len() == count {
-        Ok(Stage { plan, fragments, side_keys: None })
+        Ok(Stage { plan, fragments, side: None })
     } else {
         renumbered(plan, fragments)
     }
@@ -176,5 +176,5 @@ fn renumbered(plan: LogicalPlan, all: Vec<Fragment>) -> Result<Stage> {
         }
         Ok(Transformed::yes(step))
     });
-    Ok(Stage { plan: renumbered.data()?, fragments, side_keys: None })
+    Ok(Stage { plan: renumbered.data()?, fragments, side: None })
 }

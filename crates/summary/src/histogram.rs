@@ -24,6 +24,9 @@ use crate::{
 const COUNTERS_PER_VALUE: i64 = 8;
 /// A shorter list is not worth settling.
 const SETTLE_FROM_ENTRIES: usize = 32;
+/// Fewer rows stay a plain list. Most groups of a fine `GROUP BY` never have more, and would only be sorted
+/// and given a window again and again.
+const WINDOW_FROM_ROWS: u64 = 160;
 /// A list that settling did not shorten is left alone until it is this many times as long.
 const DEFERRAL: usize = 16;
 
@@ -51,7 +54,11 @@ impl<V: Value> Histogram<V> {
     pub fn of(mut entries: Vec<Entry<V>>) -> Self {
         let rows = entries.iter().fold(0, |rows, entry| add_counts(rows, entry.1));
         let integer = |entry: &Entry<V>| V::to_integer(entry.0.raw()).expect("it is in a window");
-        let crowd = if rows <= u32::MAX.into() { most_crowded(&entries) } else { 0..0 };
+        let crowd = if (WINDOW_FROM_ROWS..=u32::MAX.into()).contains(&rows) {
+            most_crowded(&entries)
+        } else {
+            0..0
+        };
         let (mut window, mut base) = (Box::default(), 0);
         if let [first, .., last] = &entries[crowd.clone()] {
             base = integer(first);
@@ -98,6 +105,9 @@ impl<V: Value> Histogram<V> {
     #[inline]
     pub fn push(&mut self, values: &[Raw<'_, V>]) {
         self.expect_rows(values.len() as u64);
+        if self.rows < WINDOW_FROM_ROWS && self.window.is_empty() {
+            self.outside.reserve(values.len());
+        }
         // With the window in a local, the compiler keeps its place and length in registers.
         let mut window = mem::take(&mut self.window);
         let base = self.base;
@@ -180,7 +190,7 @@ impl<V: Value> Histogram<V> {
     pub fn settle_if_due(&mut self, most_values: usize, reduce: impl FnOnce(&mut Vec<Entry<V>>)) {
         // Settling reads the whole window, so a large one must wait for more strays.
         let due = 2 * self.settled + self.window.len() / 8 + SETTLE_FROM_ENTRIES;
-        if self.outside.len() >= due.max(self.deferred_until) {
+        if self.outside.len() >= due.max(self.deferred_until) && self.rows >= WINDOW_FROM_ROWS {
             self.settle(most_values, reduce);
         }
     }

@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 use arrow::{
     array::{Array, AsArray, BooleanArray},
     compute::cast,
-    datatypes::{DataType, Int64Type},
+    datatypes::{DataType, Decimal128Type, Int64Type},
 };
 use tallyfold_model::TimeSpan;
 
@@ -36,6 +36,10 @@ impl Condition {
     pub fn within(column: usize, range: RangeInclusive<i64>) -> Self {
         let wanted = range.clone();
         let test = Expression::new(vec![column], move |columns, _| {
+            if let Some(units) = columns[0].as_primitive_opt::<Decimal128Type>() {
+                let is_within = |it: i128| i64::try_from(it).is_ok_and(|it| wanted.contains(&it));
+                return Ok(Arc::new(BooleanArray::from_unary(units, is_within)));
+            }
             let values = cast(&columns[0], &DataType::Int64).map_err(corrupt)?;
             let values = values.as_primitive::<Int64Type>();
             Ok(Arc::new(BooleanArray::from_unary(values, |value| wanted.contains(&value))))

@@ -15,7 +15,7 @@ use super::{
     passing::unless_all,
 };
 use crate::{
-    block::{Level, TileReader},
+    block::{Axis, Level, TileReader, Total},
     lazy::Rows,
     unpacked::Unpacked,
 };
@@ -154,6 +154,26 @@ impl Stretch {
         };
         let has_rows = |it: &Self| it.series.as_ref().is_none_or(|series| !series.is_empty());
         Some(members.into_iter().map(stretch).filter(has_rows).collect())
+    }
+
+    /// Its series, less those whose stored minimum or maximum shows that no row passes some condition.
+    pub fn series_within_bounds(&self, tile: &TileReader) -> Option<Arc<[u32]>> {
+        let mut series = self.series.clone();
+        for condition in &self.conditions {
+            if let (Some(range), &[column]) = (&condition.range, condition.test.columns())
+                && let Some(bounds) = tile.totals(column, Axis::Series, Total::Bounds)
+            {
+                let may_pass = |&at: &u32| {
+                    bounds.least[at as usize] <= *range.end()
+                        && *range.start() <= bounds.greatest[at as usize]
+                };
+                series = Some(match series {
+                    Some(some) => some.iter().copied().filter(may_pass).collect(),
+                    None => (0..bounds.least.len() as u32).filter(may_pass).collect(),
+                });
+            }
+        }
+        series
     }
 
     fn pays(&self, tile: &TileReader, classes: &Classes) -> bool {

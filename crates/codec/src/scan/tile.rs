@@ -1,6 +1,9 @@
 //! The rows of one tile that a scan has yet to take.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use arrow::array::ArrayRef;
 use tallyfold_model::Result;
@@ -125,8 +128,7 @@ impl Tile {
         let head = reader.head();
         let mut left = Vec::new();
         for condition in conditions {
-            let column = condition.test.columns().first().map(|&column| &head.columns[column]);
-            match column.and_then(|column| condition.decide(column.zone.as_ref()?)) {
+            match decided(&reader, condition) {
                 Some(false) => return Ok(None),
                 Some(true) => {}
                 None => left.push(condition.clone()),
@@ -230,6 +232,22 @@ impl Tile {
             self.cut = Some((self.stretch.clone(), stretches));
             self.runs = Some(Runs::default());
             self.begin_next_stretch();
+        }
+    }
+
+    /// The least and the greatest integer of a column, if they are known and it has no NULLs.
+    pub fn range_of(&self, column: usize) -> Option<RangeInclusive<i64>> {
+        let zone = self.reader.head().columns[column].zone.as_ref()?;
+        (!zone.has_nulls).then(|| zone.values.clone())
+    }
+
+    /// Adds a last condition to a tile that is [untouched](Self::is_untouched).
+    pub fn require(&mut self, condition: Condition) {
+        assert!(self.is_untouched(), "some rows have been taken without the condition");
+        match decided(&self.reader, &condition) {
+            Some(true) => {}
+            Some(false) => self.finish(),
+            None => Arc::make_mut(&mut self.stretch).conditions.push(condition),
         }
     }
 
@@ -343,8 +361,8 @@ impl Tile {
         let left = match self.runs.take() {
             Some(runs) => runs,
             None => {
-                let Stretch { series, ticks, .. } = &*self.stretch;
-                let (series, ticks) = (series.as_deref(), ticks.as_deref());
+                let series = self.stretch.series_within_bounds(&self.reader);
+                let (series, ticks) = (series.as_deref(), self.stretch.ticks.as_deref());
                 match self.mask.as_ref().filter(|mask| !mask.is_sparse) {
                     Some(dense) => dense.runs_left(&self.reader, series, ticks)?,
                     None => Runs::of(&self.reader, series, ticks)?,
@@ -375,6 +393,11 @@ impl Tile {
             if is_coarse { slice.entries().evaluate(&column) } else { slice.evaluate(&column) };
         Ok(values?.without_unused()?.values)
     }
+}
+
+/// A condition's outcome for all rows of a tile, if the zone map tells.
+fn decided(reader: &TileReader, condition: &Condition) -> Option<bool> {
+    condition.decide(reader.head().columns[*condition.test.columns().first()?].zone.as_ref()?)
 }
 
 /// Clears `passes` for each series or tick that fails a condition, and says whether it could tell.

@@ -1,12 +1,13 @@
 //! What joins move, what they refuse, and what they do when nodes are lost.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt, future::join};
 use tallyfold_model::{Code, NodeId};
 use tallyfold_net::Purpose;
-use tallyfold_query::{OnUnreachable, QueryRequest};
+use tallyfold_query::{JoinLimits, OnUnreachable, QueryRequest};
+use tokio::time::sleep;
 
 use crate::{
     Story,
@@ -16,6 +17,9 @@ use crate::{
 pub const STORIES: &[(&str, Story)] = &[
     ("a_side_travels_once_for_each_version", || once_for_each_version().boxed_local()),
     ("a_partition_gets_only_its_own_keys", || own_keys().boxed_local()),
+    ("a_large_side_goes_from_worker_to_worker", || worker_to_worker().boxed_local()),
+    ("a_worker_fetches_its_share_though_replicas_die", || a_share_and_deaths().boxed_local()),
+    ("conditions_are_carried_across_and_out_of_an_or", || implied_conditions().boxed_local()),
     ("two_large_tables_are_refused_with_their_sizes", || two_large_tables().boxed_local()),
     ("a_large_table_is_aggregated_before_it_moves", || aggregated_first().boxed_local()),
     ("a_partial_answer_says_what_both_sides_lack", || a_partial_answer().boxed_local()),
@@ -32,6 +36,18 @@ const OWN_KEYS: Setup = Setup {
     tune: |it| {
         (WHOLE.tune)(it);
         it.query.joins.own_keys_from_rows = 1000;
+    },
+};
+
+/// The customers are too many for any one node, and each partition's own are not.
+const PARTITIONED: Setup = Setup {
+    name: "partitioned",
+    nodes: 8,
+    sites: 1,
+    tune: |it| {
+        it.query.joins =
+            JoinLimits { small_bytes: 4000, budget_bytes: 40_000, own_keys_from_rows: 1000 };
+        it.query.slice_bytes = 2000;
     },
 };
 
@@ -150,6 +166,87 @@ async fn own_keys() -> Result<()> {
     }
     let (again, _) = utility.compare().await?;
     ensure!(again < own / 4, "{again} bytes for a few more keys, and {own} at first");
+    Ok(())
+}
+
+async fn worker_to_worker() -> Result<()> {
+    let utility = Utility::start(&PARTITIONED).await?;
+    let (plan, _) = utility.ask(&format!("EXPLAIN {BY_SEGMENT}")).await?;
+    ensure!(plan[0][0].starts_with("PartitionedJoin: each partition of \"readings\""), "{plan:?}");
+    let (first, _) = utility.compare().await?;
+    utility.read_all(HOURS).await?;
+    let (again, plain) = utility.compare().await?;
+    ensure!(
+        again <= 2 * plain && again < first / 4,
+        "{again} bytes, {plain} without a join, {first} at first"
+    );
+
+    // Meters come before their customers do, and some customers leave.
+    let unknown = "SELECT count(*) FROM readings LEFT JOIN customers USING (meter) WHERE coalesce(segment, 9) = 9";
+    utility.read(0, 20, METERS..METERS + 10).await?;
+    ensure!(utility.ask(unknown).await?.0 == [["10"]]);
+    utility.sign_up(METERS..METERS + 10).await?;
+    utility.compare().await?;
+    let before = utility.0.ask(unknown, None).await?.snapshot;
+    utility.0.ask("DELETE FROM customers WHERE meter >= 4003", None).await?;
+    ensure!(utility.ask(unknown).await?.0 == [["7"]]);
+    ensure!(text(&utility.0.ask(unknown, Some(before)).await?.rows[0][0]) == "0");
+
+    let rows = "SELECT meter, segment FROM readings JOIN customers USING (meter) WHERE wh = 103 ORDER BY 1, 2";
+    let plain = "SELECT meter, tariff FROM readings WHERE wh = 103 ORDER BY 1, 2";
+    ensure!(utility.ask(rows).await?.0 == utility.ask(plain).await?.0);
+
+    // A lookup cannot give a reading two rows, and must not drop one of them.
+    utility.0.ask("INSERT INTO customers VALUES (5, 4)", None).await?;
+    let refusal = utility.0.ask(BY_SEGMENT, None).await.err().context("it is not refused")?;
+    ensure!(refusal.code == Code::Unsupported, "{refusal}");
+    Ok(())
+}
+
+async fn a_share_and_deaths() -> Result<()> {
+    const COPIED: Setup = Setup { nodes: 24, sites: 3, ..PARTITIONED };
+    let utility = Utility::start(&COPIED).await?;
+    let (expected, _) = utility.ask(BY_TARIFF).await?;
+    for (round, victim) in (0..).zip([3, 6, 9, 12, 15]) {
+        // Each new customer makes a new version, of which every share is fetched.
+        utility.sign_up(METERS + round..METERS + round + 1).await?;
+        utility.0.machines[victim as usize].slow_cores(Duration::from_millis(20));
+        let death = async {
+            sleep(Duration::from_millis(10 + 25 * round)).await;
+            utility.0.wires.isolate(NodeId(victim));
+        };
+        let (answer, ()) = join(utility.ask(BY_SEGMENT), death).await;
+        ensure!(answer?.0 == expected, "round {round}");
+        utility.0.wires.heal();
+        catch_up().await;
+    }
+    Ok(())
+}
+
+async fn implied_conditions() -> Result<()> {
+    let utility = Utility::start(&OWN_KEYS).await?;
+    let plan = async |sql: &str| {
+        anyhow::Ok(utility.ask(&format!("EXPLAIN {sql}")).await?.0.concat().join("\n"))
+    };
+    let one = "SELECT segment, count(*) FROM readings r JOIN customers c ON c.meter = r.meter WHERE r.meter = 7 GROUP BY 1";
+    for sql in [one, &one.replace("JOIN", "LEFT JOIN")] {
+        let plan = plan(sql).await?;
+        ensure!(
+            plan.contains("fold customers: rows of [meter, segment] where meter = 7"),
+            "{plan}"
+        );
+        ensure!(utility.ask(sql).await?.0 == [[tariff(7).to_string(), HOURS.to_string()]]);
+    }
+    let kept = "SELECT count(*) FROM readings r LEFT JOIN customers c ON c.meter = r.meter AND c.meter = 7";
+    ensure!(utility.ask(kept).await?.0 == [[(METERS * HOURS).to_string()]]);
+
+    let arms = "SELECT count(*) FROM readings r, customers c \
+        WHERE r.meter = c.meter AND segment = 1 AND wh > 50 OR c.meter = r.meter AND 4 / (segment + 1) = 1";
+    let plain =
+        "SELECT count(*) FROM readings WHERE tariff = 1 AND wh > 50 OR 4 / (tariff + 1) = 1";
+    let plan = plan(arms).await?;
+    ensure!(plan.contains("where matches(meter,"), "{plan}");
+    ensure!(utility.ask(arms).await?.0 == utility.ask(plain).await?.0);
     Ok(())
 }
 

@@ -29,6 +29,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("first_rows", || Box::pin(the_first_rows_of_each_key_are_found(METERS))),
     ("first_rows_of_a_log", || Box::pin(the_first_rows_of_each_key_are_found(LOG))),
     ("failures", || Box::pin(an_expression_fails_only_for_a_row_that_reaches_it())),
+    ("local_days", || Box::pin(an_hourly_view_serves_the_local_days_that_are_whole_hours())),
     ("little_is_read", || Box::pin(stored_totals_and_one_meter_read_little_of_the_disk())),
 ];
 
@@ -292,6 +293,43 @@ async fn an_expression_fails_only_for_a_row_that_reaches_it() -> anyhow::Result<
     Ok(())
 }
 
+async fn an_hourly_view_serves_the_local_days_that_are_whole_hours() -> anyhow::Result<()> {
+    let cluster = Cluster::start(&SETUPS[0]).await;
+    let every_ten_minutes = |from: &str| {
+        format!(
+            "SELECT TIMESTAMP '{from}' + n * interval '10 minutes' AS ts, n AS wh FROM generate_series(1, 500) n"
+        )
+    };
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP, wh BIGINT) WITH (time_column = 'ts')", None).await?;
+    let mut rows = every_ten_minutes("2018-10-26");
+    cluster.ask(&format!("INSERT INTO t {rows}"), None).await?;
+    let view = "CREATE MATERIALIZED VIEW hourly AS SELECT date_trunc('hour', ts), sum(wh) FROM t GROUP BY 1";
+    cluster.ask(view, None).await?;
+    // Zurich was then half an hour from UTC.
+    for (earlier, is_served) in [(None, true), (Some("1880-01-30"), false)] {
+        if let Some(earlier) = earlier.map(every_ten_minutes) {
+            cluster.ask(&format!("INSERT INTO t {earlier}"), None).await?;
+            rows = format!("{rows} UNION ALL {earlier}");
+        }
+        sleep(Duration::from_secs(30)).await;
+        for (key, is_served) in [
+            ("(ts AT TIME ZONE 'Europe/Zurich')::date", is_served),
+            ("date_trunc('month', ts AT TIME ZONE 'Europe/Zurich')", is_served),
+            ("extract(hour FROM ts AT TIME ZONE 'Europe/Zurich') BETWEEN 6 AND 21", is_served),
+            ("extract(minute FROM ts AT TIME ZONE 'Europe/Zurich')", false),
+            ("(ts AT TIME ZONE 'Asia/Kolkata')::date", false),
+        ] {
+            let sql = format!("SELECT {key}, sum(wh) FROM t GROUP BY 1 ORDER BY 1");
+            let request = || QueryRequest { cache: false, ..QueryRequest::new(&sql) };
+            let expected = cluster.ask(&format!("WITH t AS ({rows}) {sql}"), None).await?.rows;
+            assert!(cluster.put(request()).await?.rows == expected, "{sql}");
+            let scanned = cluster.gateway(0).ask(request()).await?.stats.rows_scanned();
+            assert_eq!(scanned == 0, is_served, "{sql}");
+        }
+    }
+    Ok(())
+}
+
 async fn stored_totals_and_one_meter_read_little_of_the_disk() -> anyhow::Result<()> {
     let cluster = filled(&SETUPS[0], METERS).await;
     let read_bytes = async |sql: &str| {
@@ -306,6 +344,7 @@ async fn stored_totals_and_one_meter_read_little_of_the_disk() -> anyhow::Result
             "SELECT meter, sum(kwh * feeder) FILTER (WHERE extract(hour FROM ts) = 22) FROM readings GROUP BY 1",
             2,
         ),
+        ("SELECT count(*) FROM readings WHERE kwh > 9", 30),
         ("SELECT ts, var_samp(kwh) FROM readings GROUP BY 1", 8),
         ("SELECT sum(kwh) FROM readings WHERE meter = 5", 30),
     ] {

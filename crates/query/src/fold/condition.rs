@@ -4,14 +4,16 @@ use std::{ops::RangeInclusive, slice};
 
 use arrow::{
     array::ArrayRef,
-    compute::cast,
+    compute::{SortOptions, cast},
     datatypes::{DataType, Schema},
 };
 use datafusion::{
     logical_expr::{BinaryExpr, Expr, Operator},
     scalar::ScalarValue,
 };
-use tallyfold_codec::{Codes, Condition, Evaluated, Expression, hash_of_integer, hash_of_text};
+use tallyfold_codec::{
+    Best, Codes, Condition, Evaluated, Expression, hash_of_integer, hash_of_text,
+};
 use tallyfold_model::Result;
 use tallyfold_sql::{ExpressionParts, Planner, affine_columns, looked_up_bytes};
 
@@ -80,6 +82,12 @@ fn applying(
     }
 }
 
+/// The first so many rows by a sort key, if that is a column.
+pub fn best(table: &Schema, key: &Expr, options: SortOptions, rows: usize) -> Option<Best> {
+    let column = table.index_of(&key.try_as_col()?.name).ok()?;
+    Some(Best { column, is_descending: options.descending, rows })
+}
+
 /// The position of the column that `expr` is, if a literal has that column's type.
 fn column_like(table: &Schema, expr: &Expr, literal: &ScalarValue) -> Option<usize> {
     let (at, field) = table.column_with_name(&expr.try_as_col()?.name)?;
@@ -87,7 +95,7 @@ fn column_like(table: &Schema, expr: &Expr, literal: &ScalarValue) -> Option<usi
 }
 
 /// The integer that a value is stored as.
-fn integer(literal: &ScalarValue) -> Option<i64> {
+pub(super) fn integer(literal: &ScalarValue) -> Option<i64> {
     match *literal {
         ScalarValue::Int32(value) | ScalarValue::Date32(value) => value.map(i64::from),
         ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => value,

@@ -5,10 +5,12 @@ use arrow::{
     compute::{SortColumn, SortOptions, concat_batches, lexsort_to_indices, take_record_batch},
     datatypes::SchemaRef,
 };
+use datafusion::scalar::ScalarValue;
+use tallyfold_codec::{Best, Condition, Slice, Tile};
 use tallyfold_model::Result;
 use tallyfold_sql::batch_bytes;
 
-use super::batch_of;
+use super::{batch_of, condition::integer};
 use crate::error::OrModelError;
 
 /// An `ORDER BY … LIMIT`. With no order, any rows will do.
@@ -17,6 +19,8 @@ pub struct RowLimit {
     pub schema: SchemaRef,
     pub order: Vec<(usize, SortOptions)>,
     pub limit: usize,
+    /// The same, as far as its first key goes, if that is a column of the table.
+    pub best: Option<Best>,
 }
 
 /// The best rows so far, and some candidates that have not been sorted out yet.
@@ -24,11 +28,13 @@ pub struct FirstRows {
     wanted: RowLimit,
     batches: Vec<RecordBatch>,
     rows: usize,
+    /// The first key of the last row that is wanted so far, once it is known and if it is an integer.
+    cutoff: Option<i64>,
 }
 
 impl FirstRows {
     pub fn new(wanted: &RowLimit) -> Self {
-        Self { wanted: wanted.clone(), batches: Vec::new(), rows: 0 }
+        Self { wanted: wanted.clone(), batches: Vec::new(), rows: 0, cutoff: None }
     }
 
     pub fn schema(&self) -> SchemaRef {
@@ -43,6 +49,21 @@ impl FirstRows {
     /// Whether no further row could be better than those it has.
     pub fn is_full(&self) -> bool {
         self.wanted.order.is_empty() && self.rows >= self.wanted.limit
+    }
+
+    /// Takes some of a tile's rows, and leaves out those that are seen to come too late.
+    pub fn candidates(&self, tile: &mut Tile, most_rows: usize) -> Result<Slice> {
+        // Without NULLs, a range says which rows come before the cutoff.
+        let best = self.wanted.best.filter(|best| tile.range_of(best.column).is_some());
+        let Some(best) = best.filter(|best| best.rows > 0) else {
+            return tile.next_slice(most_rows);
+        };
+        if let Some(cutoff) = self.cutoff.filter(|_| tile.is_untouched()) {
+            let range = if best.is_descending { cutoff..=i64::MAX } else { i64::MIN..=cutoff };
+            tile.require(Condition::within(best.column, range));
+        }
+        let slice = tile.next_slice(most_rows)?;
+        Ok(slice.best(best)?.unwrap_or(slice))
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -60,6 +81,10 @@ impl FirstRows {
         if self.rows > self.wanted.limit.saturating_mul(2) {
             let best = self.best()?;
             self.rows = best.num_rows();
+            let last = self.wanted.order.first().zip(self.rows.checked_sub(1));
+            let last =
+                last.map(|(&(key, _), row)| ScalarValue::try_from_array(best.column(key), row));
+            self.cutoff = last.transpose().or_model()?.as_ref().and_then(integer);
             self.batches = vec![best];
         }
         Ok(())
@@ -67,7 +92,7 @@ impl FirstRows {
 
     /// At most `limit` rows. The other columns break ties, so every tree picks the same ones.
     pub fn best(&self) -> Result<RecordBatch> {
-        let RowLimit { schema, order, limit } = &self.wanted;
+        let RowLimit { schema, order, limit, .. } = &self.wanted;
         let all = concat_batches(schema, &self.batches).or_model()?;
         if order.is_empty() {
             return Ok(all.slice(0, all.num_rows().min(*limit)));

@@ -20,7 +20,7 @@ use arrow::{
 use tallyfold_model::Result;
 
 pub use cells::{CellTypes, Cells, StateColumn};
-pub use condition::{condition, expression};
+pub use condition::{best, condition, expression};
 pub use first_rows::{FirstRows, RowLimit};
 pub use grouping::{Grouping, Need, identifying_column};
 pub use grouping_sets::{GroupingSets, Pass};

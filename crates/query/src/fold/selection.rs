@@ -8,7 +8,7 @@ use arrow::{
     datatypes::{DataType, Schema, SchemaRef},
 };
 use datafusion::logical_expr::Expr;
-use tallyfold_codec::{Reader, Slice, Tile, Writer};
+use tallyfold_codec::{Reader, Slice, Writer};
 use tallyfold_model::Result;
 use tallyfold_sql::{Planner, Program};
 
@@ -68,11 +68,7 @@ impl Selection {
         self.outputs.evaluate_coded(batch)
     }
 
-    /// Applies it to at most so many of a tile's rows, which are taken from the tile.
-    pub fn take_from(&self, tile: &mut Tile, most_rows: usize) -> Result<Selected> {
-        self.of_slice(&tile.next_slice(most_rows)?)
-    }
-
+    /// Applies it to some of a tile's rows.
     pub fn of_slice(&self, slice: &Slice) -> Result<Selected> {
         let columns = self.reads.iter().map(|&column| slice.column(column, None));
         self.apply(&self.input(columns.collect::<Result<_>>()?, slice.rows())?)

@@ -118,6 +118,9 @@ impl Gateway {
         });
         let server = shared.clone();
         net.serve(move |worker, request| joins::serve_page(server.clone(), worker, request));
+        let [locator, accountant] = [(); 2].map(|()| shared.clone());
+        net.serve(move |worker, request| joins::locate(locator.clone(), worker, request));
+        net.serve(move |_, request| joins::note_fetched(accountant.clone(), request));
         Self(shared)
     }
 

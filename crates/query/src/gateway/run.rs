@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     Answer, Missing, OnUnreachable, Overlay, QueryRequest, Shared, Stats,
     admitter::Admitter,
-    joins::{holding, join_statistics, small_side},
+    joins::{holding, join_statistics, small_side, stored_side},
     session::Session,
     stream::PageReservation,
     validity::Footprint,
@@ -155,9 +155,13 @@ impl<'a> Run<'a> {
         loop {
             self.counted.clear();
             let mut query = query.clone();
-            let mut sides = Vec::new();
+            let (mut sides, mut stored) = (Vec::new(), Vec::new());
             while !query.is_at_last_stage() {
-                if let Some(stage) = query.small_side() {
+                if let Some((metadata, schema)) = query.small_side()
+                    && let Some(version) = stored_side(self, &query, metadata, schema)?
+                {
+                    query.supply_stored_side(*stored.push_mut(version)).await?;
+                } else if let Some(stage) = query.small_side() {
                     let side = Box::pin(small_side(self, &query, stage)).await?;
                     query.supply_side(sides.push_mut(side)).await?;
                 } else {
@@ -167,7 +171,7 @@ impl<'a> Run<'a> {
             }
             let rows = self.finish(&query).await?;
             if self.left_out.is_disjoint(&self.counted) {
-                return Ok(holding(self, sides, rows));
+                return Ok(holding(self, sides, stored, rows));
             }
         }
     }

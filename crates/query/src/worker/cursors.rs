@@ -15,7 +15,7 @@ use arrow::{
 use parking_lot::Mutex;
 use tallyfold_codec::{Level, Slice, Tile, Writer};
 use tallyfold_model::{Code, Error, Result, Shard, Span};
-use tallyfold_sql::batch_bytes;
+use tallyfold_sql::{Shape, batch_bytes};
 use tallyfold_store::ShardReader;
 use tokio::time::Instant;
 
@@ -24,14 +24,15 @@ use super::{
     folder::rows_for,
     scan::{Appetite, Fold},
     sides::{ShardScan, sides_for},
+    stored_sides::WantedKeys,
     strays::StraySet,
 };
 use crate::{
     Memory,
     error::OrModelError,
     fingerprint,
-    fold::batch_of,
-    messages::{Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket},
+    fold::{batch_of, expression},
+    messages::{Consumer, Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket},
     plan::Plan,
     sort::{Cutoffs, Page, Ranker, RowFormat, SortedRows, Sorter},
     stream::StreamPlan,
@@ -70,6 +71,7 @@ struct SortFold {
     /// Columns of the input, each with its strays. A row is private if one of its values is not listed.
     /// `None` if all rows are private.
     strays: Option<Vec<(usize, Arc<StraySet>)>>,
+    wanted: Option<WantedKeys>,
 }
 
 /// Where a [`SortFold`] puts its rows.
@@ -123,7 +125,8 @@ impl Worker {
             page_bytes: (request.page_bytes as usize).clamp(1, PAGE_BYTES),
             large: None,
             was_last_empty: false,
-            is_at_gateway: task.origin.gateway == self.net.me(),
+            is_at_gateway: request.consumer == Consumer::Gateway
+                && task.origin.gateway == self.net.me(),
             limit: (!stream.is_as_stored).then(|| self.tree.memory.clone()),
         };
         let page = self.read_page(request.ticket, cursor, request.offset).await?;
@@ -146,7 +149,7 @@ impl Worker {
         plan: &Arc<Plan>,
         stream: &StreamPlan,
         reader: ShardReader,
-        OpenRows { task, piece, span, share, .. }: &OpenRows,
+        OpenRows { task, piece, span, share, consumer, .. }: &OpenRows,
     ) -> Result<(SortedRows, u64)> {
         let shard = Shard { table: task.table, partition: piece.partition };
         if piece.listings.iter().any(|listing| listing.registered < piece.span.through) {
@@ -170,8 +173,19 @@ impl Worker {
         let _sides = sides_for(&scan).await?;
         let _admitted = self.admit_scan(false)?;
         let input = stream.input().clone();
+        let wanted = match (consumer, &plan.fragment.shape) {
+            (Consumer::Join(Some(keys)), Shape::Stream(rows))
+                if let [key, ..] = &rows.columns[..] =>
+            {
+                let key = expression(&self.planner, &plan.table.spec.arrow_schema(), key)?;
+                let (is_integer, keys) =
+                    (input.schema.field(0).data_type().is_integer(), keys.clone());
+                Some(self.tree.host.compute(move || WantedKeys::new(key, is_integer, &keys)).await?)
+            }
+            _ => None,
+        };
         let sink = Sink::Sorter(Sorter::new(&self.tree, input.clone())?.into());
-        let fold = SortFold { plan: plan.clone(), input, sink, share: *share, strays };
+        let fold = SortFold { plan: plan.clone(), input, sink, share: *share, strays, wanted };
         let morsels = rows_for(plan, &reader, *span, None);
         let scheduled_as = Span::through(span.through);
         let (sink, rows_scanned) =
@@ -289,6 +303,9 @@ fn are_listed(keys: &ArrayRef, strays: &StraySet) -> Result<BooleanBuffer> {
 
 impl Fold for SortFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
+        if let Some(wanted) = self.wanted.as_ref().filter(|_| tile.is_untouched()) {
+            wanted.narrow(tile);
+        }
         let selected = self.plan.selection.of_slice(&self.candidates(tile, most_rows)?)?;
         let rows = batch_of(&self.input.schema, selected.columns, selected.rows)?;
         let rows = self.own_share(rows)?;
@@ -307,6 +324,7 @@ impl Fold for SortFold {
             sink: Sink::Cutoffs(cutoffs.into()),
             share: self.share,
             strays: self.strays.clone(),
+            wanted: self.wanted.clone(),
         }))
     }
 

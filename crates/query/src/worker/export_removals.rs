@@ -70,7 +70,7 @@ impl Export {
             if self.open_groups(whole)?.len() == whole.keys().len() {
                 let mut out = Writer::new();
                 out.raw(&groups);
-                out.bytes(&finished::write(plan, whole, &[], 0, self.partition)?);
+                out.bytes(&finished::write(plan, whole, &[], 0, self.partition, Writer::new())?);
                 groups = out.into_bytes().into();
             }
         }

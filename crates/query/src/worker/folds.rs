@@ -51,15 +51,16 @@ impl Fold for GroupsFold {
     fn fork(&self, full_bytes: usize) -> Result<Option<Self>> {
         let group_memory = match self.group_memory.as_deref() {
             Some(GroupMemory::InMemory { .. }) => None,
-            // Groups that spill are many, and a fork pays only if it can write runs of its own.
-            Some(GroupMemory::OnDisk { run_bytes, .. }) if *run_bytes <= full_bytes => {
-                self.group_memory.clone()
-            }
+            Some(on_disk) if let Some(own) = on_disk.for_fork(full_bytes) => Some(Arc::new(own)),
             _ => return Ok(None),
         };
         let mut cells = self.export.folder.empty()?;
         cells.limit_tail(self.cells.tail().map_or(0, Tail::most_rows))?;
         Ok(Some(Self { export: self.export.clone(), cells, group_memory, ..*self }))
+    }
+
+    fn spills(&self) -> bool {
+        self.group_memory.as_ref().is_some_and(|it| it.has_spilled())
     }
 
     fn close(&mut self) -> Result<()> {
@@ -100,7 +101,10 @@ impl RowsFold {
 
 impl Fold for RowsFold {
     fn add(&mut self, tile: &mut Tile, most_rows: usize) -> Result<Appetite> {
-        self.keep(self.plan.selection.take_from(tile, most_rows.min(ROWS_AT_ONCE))?)?;
+        let slice = self.first.candidates(tile, most_rows.min(ROWS_AT_ONCE))?;
+        if slice.rows() > 0 {
+            self.keep(self.plan.selection.of_slice(&slice)?)?;
+        }
         Ok(if self.first.is_full() { Appetite::Enough } else { Appetite::More })
     }
 

@@ -22,6 +22,7 @@ mod rollup;
 mod scan;
 mod sides;
 mod spilled;
+mod stored_sides;
 mod strays;
 mod summaries;
 mod venn;

@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
     array::ArrayRef,
-    datatypes::{Field, Schema},
+    datatypes::{Field, Schema, SchemaRef},
 };
 use bytes::Bytes;
+use futures::TryStreamExt;
 use roaring::RoaringBitmap;
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, Result, Shard, Snapshot};
@@ -18,7 +19,7 @@ use tallyfold_sql::{SideBuilder, SideUse, SideVersion, SmallSide, sides_of};
 use tallyfold_store::ShardReader;
 use tokio::{sync::Mutex, time::timeout};
 
-use super::Worker;
+use super::{Worker, stored_sides::Fetch};
 use crate::{
     fingerprint,
     fold::identifying_column,
@@ -168,28 +169,49 @@ async fn fetch(scan: &ShardScan<'_>, used: &SideUse, keys: Option<Bytes>) -> Res
     let fields = used.types.iter().map(|data_type| Field::new("", data_type.clone(), true));
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
     let mut side = SideBuilder::new(&used.types, used.keys, Some(used.version))?;
+    if used.version.is_stored {
+        let fetch = Fetch::begin(worker, origin, used.version).await?;
+        let mut pages = fetch.pages(keys);
+        while let Some(rows) = pages.try_next().await? {
+            side = extended(worker, side, &schema, rows).await?;
+        }
+        fetch.report().await;
+        return Ok(side);
+    }
     let mut request = FetchSide { origin, version: used.version, keys, from: None };
     loop {
         let SidePage { rows, next } =
             worker.net.call(origin.gateway, &request, PAGE_TIMEOUT).await?;
-        let schema = schema.clone();
-        let decode = move || -> Result<_> {
-            let mut page = Reader::new(&rows);
-            while page.remaining() > 0 {
-                side.push(page.rows(&schema, None)?.columns())?;
-            }
-            Ok(side)
-        };
-        side = worker.tree.host.compute(decode).await?;
-        if side.heap_bytes() as u64 > worker.tree.config.joins.budget_bytes {
-            let message = "the small side of a join does not fit a worker's memory";
-            return Err(Error::new(Code::TooLarge, message));
-        }
+        side = extended(worker, side, &schema, rows).await?;
         if next.is_none() {
             return Ok(side);
         }
         request.from = next;
     }
+}
+
+/// The side with some more batches of rows.
+async fn extended(
+    worker: &Worker,
+    mut side: SideBuilder,
+    schema: &SchemaRef,
+    rows: Bytes,
+) -> Result<SideBuilder> {
+    let schema = schema.clone();
+    let decode = move || -> Result<_> {
+        let mut page = Reader::new(&rows);
+        while page.remaining() > 0 {
+            side.push(page.rows(&schema, None)?.columns())?;
+        }
+        Ok(side)
+    };
+    let side = worker.tree.host.compute(decode).await?;
+    if side.heap_bytes() as u64 > worker.tree.config.joins.budget_bytes {
+        let message =
+            "the rows of a join's side that one partition needs do not fit a worker's memory";
+        return Err(Error::new(Code::TooLarge, message));
+    }
+    Ok(side)
 }
 
 fn batches_of(side: &SmallSide) -> impl Iterator<Item = Result<Vec<ArrayRef>>> {

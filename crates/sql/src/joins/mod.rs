@@ -7,6 +7,9 @@
 //! | *broadcast* | is answered first, and sent to the workers | reads each joined column through a [lookup](crate::lookup), as if it were its own |
 //! | *at the gateway* | is read whole | is first aggregated by all that the join needs of it, or else streams |
 //!
+//! A side that is a large table's own rows does not pass through the gateway. Each worker fetches the rows
+//! for its own keys from the workers that store them, so no node holds it whole.
+//!
 //! A lookup gives one value for a row, so it cannot join a row to several. A query that meets such
 //! a row is planned again, with its joins at the gateway.
 //!
@@ -19,6 +22,7 @@ mod expressions;
 mod first_matches;
 mod guards;
 mod hidden;
+mod implied;
 mod laterals;
 mod matching;
 mod placement;

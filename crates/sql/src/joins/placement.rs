@@ -28,15 +28,14 @@ use super::{
 use crate::{
     cut::position,
     error::unsupported,
-    lookup::{Output, Side},
+    lookup::{Output, Side, SideRole},
     typing::renamed,
 };
 
 pub(super) struct Placer<'a> {
     statistics: &'a JoinStatistics,
     names_made: usize,
-    /// The plan of each side, and its number of keys.
-    sides: Vec<(LogicalPlan, usize)>,
+    sides: Vec<(LogicalPlan, SideRole)>,
     pub(super) steps: Vec<String>,
 }
 
@@ -90,8 +89,12 @@ impl<'a> Placer<'a> {
 
     /// A side to be broadcast, from a plan whose joins have been placed. Equal plans share one.
     pub(super) fn new_side(&mut self, plan: LogicalPlan, keys: usize) -> Result<Side> {
+        self.side_as(plan, SideRole { keys, stays_on_workers: false })
+    }
+
+    fn side_as(&mut self, plan: LogicalPlan, role: SideRole) -> Result<Side> {
         let plan = gather(plan)?;
-        Ok(Side::planned(position(&mut self.sides, (plan.clone(), keys)), plan))
+        Ok(Side::planned(position(&mut self.sides, (plan.clone(), role)), plan, role))
     }
 
     /// Brings a table's rows to the gateway for a step that has no way to leave them, unless they are many.
@@ -155,6 +158,18 @@ impl<'a> Placer<'a> {
     ) -> Result<LogicalPlan> {
         let rows = self.estimate(&first);
         let side = self.estimate(&second);
+        if is_rows(&first)
+            && is_rows(&second)
+            && !is_padded[0]
+            && self.statistics.site != Some(JoinSite::Gateway)
+            && side.is_best_fetched_by(&rows, &self.statistics.limits)
+            && matching(&first, &second, on.clone())?.keys > 0
+        {
+            self.steps.push(format!(
+                "PartitionedJoin: each partition of {rows} fetches its keys of {side}; if a row has several matches: GatewayJoin"
+            ));
+            return self.broadcast(first, second, on, is_padded[1], true);
+        }
         check_movable(&rows, &side, &self.statistics.limits)?;
         if is_rows(&first)
             && !is_padded[0]
@@ -163,7 +178,7 @@ impl<'a> Placer<'a> {
             self.steps.push(format!(
                 "BroadcastJoin: send {side} to the partitions of {rows}; if a row has several matches: GatewayJoin"
             ));
-            return self.broadcast(first, second, on, is_padded[1]);
+            return self.broadcast(first, second, on, is_padded[1], false);
         }
         self.steps.push(format!("GatewayJoin of {rows} and {side}"));
         let (first, second) = match is_padded {
@@ -199,9 +214,7 @@ impl<'a> Placer<'a> {
         {
             return Ok(rows);
         }
-        let on = on.iter().map(|condition| as_correlated(condition.clone(), rows.schema()));
-        let matching =
-            Matching::new(on.collect::<Result<_>>()?, side.schema().clone())?.by_keys_alone();
+        let matching = matching(&rows, side, on.to_vec())?.by_keys_alone();
         if matching.keys == 0 {
             return Ok(rows);
         }
@@ -217,16 +230,17 @@ impl<'a> Placer<'a> {
         side: LogicalPlan,
         on: Vec<Expr>,
         keeps_unmatched: bool,
+        stays_on_workers: bool,
     ) -> Result<LogicalPlan> {
         let names = rows.schema().join(side.schema())?;
-        let on = on.into_iter().map(|condition| as_correlated(condition, rows.schema()));
-        let mut matching = Matching::new(on.collect::<Result<_>>()?, side.schema().clone())?;
+        let mut matching = matching(&rows, &side, on)?;
         let outputs = side.schema().iter().map(|field| {
             let has_values = !field.1.data_type().is_null();
             has_values.then(|| Output::Column(matching.add_column(Expr::from(field))))
         });
         let outputs = Vec::from_iter(outputs);
-        let side = self.new_side(matching.each_row(side)?, matching.keys)?;
+        let role = SideRole { keys: matching.keys, stays_on_workers };
+        let side = self.side_as(matching.each_row(side)?, role)?;
 
         let mut columns = columns_of(rows.schema());
         for output in outputs {
@@ -254,6 +268,11 @@ impl<'a> Placer<'a> {
         }
         LogicalPlan::Join(join).map_children(|it| gather(it).map(Transformed::yes)).data()
     }
+}
+
+fn matching(rows: &LogicalPlan, side: &LogicalPlan, on: Vec<Expr>) -> Result<Matching> {
+    let on = on.into_iter().map(|condition| as_correlated(condition, rows.schema()));
+    Matching::new(on.collect::<Result<_>>()?, side.schema().clone())
 }
 
 /// Whether a join can be taken apart. The pushdown has put all of its condition into its filter.

@@ -16,7 +16,7 @@ use datafusion::{
     error::Result,
     logical_expr::{
         BinaryExpr, Expr, Join, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder,
-        Operator, TableScan, ident, lit,
+        Operator, TableScan, ident, lit, utils::merge_schema,
     },
 };
 use tallyfold_model::{Table, TableId};
@@ -28,6 +28,8 @@ use super::{
         reads_only, substitute, when_padded, without_copies,
     },
     has_rows,
+    implied::{carried_to, keys_in_every_arm},
+    is_rows,
 };
 use crate::{Fragment, names::with_size, table_of, typing::renamed, wire};
 
@@ -129,11 +131,20 @@ impl<'a> Pushdown<'a> {
             (on, conditions) = [on, conditions].concat().into_iter().partition(is_plain);
         }
 
+        let both = merge_schema(&[&sides[0], &sides[1]]);
+        let keys = keys_in_every_arm(&on, [sides[0].schema(), sides[1].schema()], &both);
+        on.splice(..0, keys);
+        let carried = [0, 1].map(|at| match is_padded[1 - at] {
+            true => Vec::new(),
+            false => carried_to(sides[at].schema(), &on, on.iter().chain(&conditions), &both),
+        });
+
         let mut pushed = Vec::new();
-        for (at, side) in sides.into_iter().enumerate() {
+        for (at, (side, carried)) in sides.into_iter().zip(carried).enumerate() {
             let schema = side.schema().clone();
             let is_own = |it: &mut Expr| reads_only(it, &schema);
-            let mut own = Vec::new();
+            let mut own =
+                if is_rows(&side) && self.may_next_scan_be_long() { carried } else { Vec::new() };
             if !is_padded[1 - at] {
                 own.extend(on.extract_if(.., is_own));
             }
@@ -150,6 +161,12 @@ impl<'a> Pushdown<'a> {
         let right = pushed.remove(1);
         let join = join_of(pushed.remove(0), right, on, is_padded)?;
         filtered(join, conditions)
+    }
+
+    /// A short table is better left whole, since queries with other constants then share it as a side.
+    fn may_next_scan_be_long(&self) -> bool {
+        let size = self.statistics.inputs.get(self.inputs.len());
+        size.is_none_or(|size| size.table_rows >= self.statistics.limits.own_keys_from_rows)
     }
 
     /// Notes a scan among the inputs, and gives it its size.

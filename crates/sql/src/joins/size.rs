@@ -19,6 +19,10 @@ const VERSIONS_OF_A_GROWING_TABLE: u64 = 8;
 /// A table is taken to describe another's keys if it has so many times fewer rows, or if only the other
 /// has a time column.
 const ROWS_PER_DESCRIBED_KEY: u64 = 4;
+/// About the most that a key takes in a list of those that a worker wants.
+const LISTED_KEY_BYTES: u64 = 3;
+/// With its texts and its index, a side may well take so many times its estimate.
+const MOST_UNDERESTIMATE: u64 = 3;
 
 /// One scan of a table in a query that has joins.
 #[derive(Clone, Debug)]
@@ -150,11 +154,25 @@ impl Estimate {
         self.size.bytes <= limits.small_bytes
     }
 
+    fn describes_keys_of(&self, other: &Self) -> bool {
+        self.size.table_rows.saturating_mul(ROWS_PER_DESCRIBED_KEY) <= other.size.table_rows
+            || other.is_growing && !self.is_growing
+    }
+
     fn is_small_beside(&self, other: &Self, limits: &JoinLimits) -> bool {
-        let describes_keys = self.size.table_rows.saturating_mul(ROWS_PER_DESCRIBED_KEY)
-            <= other.size.table_rows
-            || other.is_growing && !self.is_growing;
-        self.is_small(limits) || describes_keys && self.size.bytes <= limits.budget_bytes
+        self.is_small(limits)
+            || self.describes_keys_of(other) && self.size.bytes <= limits.budget_bytes
+    }
+
+    /// Whether the workers of some rows had best fetch their shares of this table from its own workers.
+    /// Each must name its keys to every partition, so that is only done if it is cheap, or the only way.
+    pub(super) fn is_best_fetched_by(&self, rows: &Self, limits: &JoinLimits) -> bool {
+        let InputSize { rows: count, bytes, partitions, .. } = self.size;
+        let is_cheap = partitions.saturating_mul(LISTED_KEY_BYTES).saturating_mul(count) <= bytes;
+        !self.is_small(limits)
+            && count >= limits.own_keys_from_rows
+            && self.describes_keys_of(rows)
+            && (is_cheap || bytes.saturating_mul(MOST_UNDERESTIMATE) > limits.budget_bytes)
     }
 }
 

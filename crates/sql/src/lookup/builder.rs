@@ -60,9 +60,11 @@ impl SideBuilder {
     pub fn finish(mut self) -> Result<SmallSide> {
         let version = match self.naming {
             Naming::Known(version) => version,
-            Naming::Hashing { digest, .. } => {
-                SideVersion { digest: digest.to_le_bytes(), rows: self.rows as u64 }
-            }
+            Naming::Hashing { digest, .. } => SideVersion {
+                digest: digest.to_le_bytes(),
+                rows: self.rows as u64,
+                is_stored: false,
+            },
         };
         let keys = self
             .columns

@@ -108,6 +108,16 @@ pub(crate) enum SideName {
 pub(crate) struct PlannedSide {
     number: usize,
     plan: Arc<LogicalPlan>,
+    role: SideRole,
+}
+
+/// What a stage's rows are for, if they are a side.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct SideRole {
+    /// How many of their columns are keys.
+    pub(crate) keys: usize,
+    /// Whether they are too many to be read by the gateway, if that can be helped.
+    pub(crate) stays_on_workers: bool,
 }
 
 impl PartialEq for PlannedSide {
@@ -125,10 +135,10 @@ impl Hash for PlannedSide {
 }
 
 impl Side {
-    pub(crate) fn planned(number: usize, plan: LogicalPlan) -> Self {
+    pub(crate) fn planned(number: usize, plan: LogicalPlan, role: SideRole) -> Self {
         let types =
             plan.schema().fields().iter().map(|field| canonical(field.data_type())).collect();
-        Self { name: SideName::Planned(PlannedSide { number, plan: Arc::new(plan) }), types }
+        Self { name: SideName::Planned(PlannedSide { number, plan: Arc::new(plan), role }), types }
     }
 }
 

@@ -6,6 +6,8 @@ use arrow::{
 };
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Code, Error, Result};
+use tallyfold_summary::hash_seed;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{
     column::SideColumn,
@@ -19,6 +21,16 @@ pub struct SideVersion {
     pub(super) digest: [u8; 16],
     /// How many rows the whole side has.
     pub rows: u64,
+    /// Whether its rows are fetched from the workers that store them, and no gateway has them.
+    pub is_stored: bool,
+}
+
+impl SideVersion {
+    /// The name of some stored rows, from all that decides which they are. There are at most so many.
+    pub fn of_stored(description: &[u8], rows: u64) -> Self {
+        let digest = xxh3_128_with_seed(description, hash_seed()).to_le_bytes();
+        Self { digest, rows, is_stored: true }
+    }
 }
 
 /// Says whether the rows with all of these first keys are present.

@@ -15,7 +15,7 @@ use datafusion::{
 };
 
 use super::{
-    Lookup, Output, PlannedSide, Side, SideName, SideVersion, column_name, lookups_in,
+    Lookup, Output, PlannedSide, Side, SideName, SideRole, SideVersion, column_name, lookups_in,
     several_matches,
 };
 use crate::{Fragment, error::carry, pruning::pruned, typing::fold};
@@ -23,7 +23,6 @@ use crate::{Fragment, error::carry, pruning::pruned, typing::fold};
 /// A side whose plan has yet to become a stage, with only the columns that some fragments read.
 pub(crate) struct Unstaged {
     side: PlannedSide,
-    pub(crate) keys: usize,
     kept: Vec<usize>,
 }
 
@@ -44,7 +43,11 @@ impl Unstaged {
             let is_read = |at: &usize| read.iter().any(|column| column.name == column_name(*at));
             kept.extend((0..first.side.types.len()).filter(is_read));
         }
-        Some(Self { side: side.clone(), keys: first.keys, kept: kept.into_iter().collect() })
+        Some(Self { side: side.clone(), kept: kept.into_iter().collect() })
+    }
+
+    pub(crate) fn role(&self) -> SideRole {
+        self.side.role
     }
 
     pub(crate) fn plan(&self) -> Result<LogicalPlan> {
@@ -96,8 +99,8 @@ fn replace_lookups(
 /// What a planner needs to know of a side's rows.
 pub(crate) struct SideFacts {
     pub(crate) version: SideVersion,
-    /// Whether two rows have the same keys.
-    pub(crate) has_duplicates: bool,
+    /// Whether two rows have the same keys, if that is known.
+    pub(crate) has_duplicates: Option<bool>,
     /// Whether some row's first key is NULL.
     pub(crate) has_null_key: bool,
     /// The values of the first key, if they are few.
@@ -109,6 +112,7 @@ pub(crate) struct SideFacts {
 pub(crate) fn supply(fragment: &mut Fragment, stage: usize, facts: &SideFacts) -> Result<()> {
     let name = SideName::Staged(stage);
     let listed = facts.few_keys.as_ref().map(sorted_constants).transpose()?;
+    let is_unique = facts.has_duplicates == Some(false);
     let is_listed = |key: &Expr| {
         let listed = listed.clone()?;
         Some(if listed.is_empty() { lit(false) } else { key.clone().in_list(listed, false) })
@@ -125,8 +129,7 @@ pub(crate) fn supply(fragment: &mut Fragment, stage: usize, facts: &SideFacts) -
         let drops_unmatched =
             matches!(lookup.output, Output::Exists | Output::ExactlyOne | Output::In);
         let list = arguments[..lookup.keys].first().filter(|_| drops_unmatched).and_then(is_listed);
-        let is_certain =
-            !facts.has_duplicates || matches!(lookup.output, Output::Exists | Output::In);
+        let is_certain = is_unique || matches!(lookup.output, Output::Exists | Output::In);
         let list_decides =
             list.is_some() && lookup.keys == 1 && lookup.residual.is_none() && is_certain;
         filter.extend(list);
@@ -142,12 +145,12 @@ pub(crate) fn supply(fragment: &mut Fragment, stage: usize, facts: &SideFacts) -
             let unknown = || lit(ScalarValue::Boolean(None));
             Ok(match lookup.output {
                 Output::ExactlyOne | Output::AtMostOne
-                    if facts.has_duplicates && lookup.residual.is_none() =>
+                    if facts.has_duplicates == Some(true) && lookup.residual.is_none() =>
                 {
                     return Err(carry(several_matches()));
                 }
-                Output::AtMostOne if !facts.has_duplicates => lit(true),
-                Output::ExactlyOne if !facts.has_duplicates => {
+                Output::AtMostOne if is_unique => lit(true),
+                Output::ExactlyOne if is_unique => {
                     Lookup { output: Output::Exists, ..lookup }.call(arguments)
                 }
                 Output::In if facts.version.rows == 0 => lit(false),

@@ -108,15 +108,17 @@ pub(super) enum Supplied {
     /// See [`crate::lookup::stages::SideFacts`].
     Side {
         version: SideVersion,
-        has_duplicates: bool,
+        has_duplicates: Option<bool>,
         has_null_key: bool,
         few_keys: Option<Bytes>,
     },
 }
 
 /// A stage whose rows are the small side of a join.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SideMetadata {
+    /// If workers had best fetch it from each other: the columns of its one fragment that it consists of.
+    pub stored_columns: Option<Vec<usize>>,
     /// How many of its columns are keys.
     pub keys: usize,
     /// Two stages with equal fragments and an equal digest have the same rows. Of one without a

@@ -28,8 +28,8 @@ use super::{
     },
 };
 use crate::{
-    Absence, Caveat, FormerColumns, Fragment, JoinInput, JoinStatistics, OutputColumn, SmallSide,
-    Weight,
+    Absence, Caveat, FormerColumns, Fragment, JoinInput, JoinStatistics, OutputColumn, SideVersion,
+    SmallSide, Weight,
     clock::{Readings, Validity},
     error_of,
     parameterized::{Parameter, bind},
@@ -271,9 +271,20 @@ impl PlannedQuery {
         });
         self.advance(Supplied::Side {
             version: side.version(),
-            has_duplicates: side.has_duplicates(),
+            has_duplicates: Some(side.has_duplicates()),
             has_null_key: key.is_some_and(|key| key.logical_null_count() > 0),
             few_keys: few_keys.transpose()?.map(Bytes::from),
+        })
+        .await
+    }
+
+    /// The same for a side that stays on the workers. Its lookups find out whether a key has several rows.
+    pub async fn supply_stored_side(&mut self, version: SideVersion) -> Result<()> {
+        self.advance(Supplied::Side {
+            version,
+            has_duplicates: None,
+            has_null_key: true,
+            few_keys: None,
         })
         .await
     }

@@ -179,8 +179,12 @@ impl SqlService {
     /// The metadata of a plan, which is kept if the node will come back for it.
     fn describe(&mut self, plan: Arc<Plan>, analyze: Option<bool>) -> Result<Answer> {
         let side = |stage: &Query| -> Result<_> {
-            let Some(keys) = stage.side_keys else { return Ok(None) };
-            let metadata = SideMetadata { keys, digest_of_steps: stage.digest_of_steps() };
+            let Some(role) = stage.side else { return Ok(None) };
+            let metadata = SideMetadata {
+                keys: role.keys,
+                stored_columns: stage.stored_columns(),
+                digest_of_steps: stage.digest_of_steps(),
+            };
             Ok(Some((metadata, write_rows(&stage.schema(), &[])?.into())))
         };
         let input = |JoinInput { count, row_bytes }: &JoinInput| {

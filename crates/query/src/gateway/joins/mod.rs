@@ -7,9 +7,11 @@
 mod pages;
 mod sides;
 mod statistics;
+mod stored;
 
 pub use self::{
     pages::serve_page,
     sides::{SideVersions, holding, small_side},
     statistics::join_statistics,
+    stored::{locate, note_fetched, stored_side},
 };

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     gateway::{run::Run, validity::Footprint},
-    messages::Edge,
+    messages::{Edge, StoredSide},
     recent::Recent,
     stream::Rows,
     tuning::{
@@ -29,6 +29,8 @@ pub struct SideVersions {
     by_stage: Recent<StageKey, Arc<tokio::sync::Mutex<Option<Reading>>>>,
     /// The calls by which workers have fetched each side, until a query takes them for its own.
     unbilled: Recent<SideVersion, Vec<Edge>>,
+    /// Where the sides are that stay on the workers.
+    pub(super) stored: Recent<SideVersion, StoredSide>,
 }
 
 #[derive(Clone)]
@@ -40,14 +42,19 @@ struct Reading {
 
 impl Default for SideVersions {
     fn default() -> Self {
-        Self { by_stage: Recent::new(MOST_SIDES), unbilled: Recent::new(MOST_SIDES) }
+        Self {
+            by_stage: Recent::new(MOST_SIDES),
+            unbilled: Recent::new(MOST_SIDES),
+            stored: Recent::new(MOST_SIDES),
+        }
     }
 }
 
 impl SideVersions {
     pub(super) fn note_fetch(&self, version: SideVersion, fetch: Edge) {
         let mut edges = self.unbilled.take(&version).unwrap_or_default();
-        match edges.iter_mut().find(|edge| edge.child == fetch.child) {
+        match edges.iter_mut().find(|edge| (edge.parent, edge.child) == (fetch.parent, fetch.child))
+        {
             Some(edge) => edge.bytes += fetch.bytes,
             None => edges.push(fetch),
         }
@@ -65,14 +72,20 @@ impl SideVersions {
 
 /// A query's rows, which keep its sides in the gateway's store for as long as workers may fetch them.
 /// The query is charged with those fetches.
-pub fn holding(run: &Run, sides: Vec<Arc<SmallSide>>, rows: Rows) -> Rows {
-    if sides.is_empty() {
+pub fn holding(
+    run: &Run,
+    sides: Vec<Arc<SmallSide>>,
+    stored: Vec<SideVersion>,
+    rows: Rows,
+) -> Rows {
+    if sides.is_empty() && stored.is_empty() {
         return rows;
     }
     let gateway = run.gateway.clone();
     let stats = run.stats.clone();
     let charge = move || {
-        let fetches = sides.iter().filter_map(|side| gateway.sides.unbilled.take(&side.version()));
+        let versions = sides.iter().map(|side| side.version()).chain(stored.iter().copied());
+        let fetches = versions.filter_map(|version| gateway.sides.unbilled.take(&version));
         stats.costs().edges.extend(fetches.flatten());
     };
     charge();
@@ -115,7 +128,7 @@ pub async fn small_side(
             side
         }
         None => {
-            let side = read(run, query, *metadata, schema.clone()).await?;
+            let side = read(run, query, metadata, schema.clone()).await?;
             let is_newer =
                 |last: &Option<Reading>| last.as_ref().is_none_or(|it| it.snapshot <= run.snapshot);
             if let Some(last) =
@@ -146,7 +159,7 @@ fn unchanged(run: &Run, known: &Reading) -> Option<Arc<SmallSide>> {
 async fn read(
     run: &mut Run<'_>,
     query: &PlannedQuery,
-    metadata: SideMetadata,
+    metadata: &SideMetadata,
     schema: SchemaRef,
 ) -> Result<Arc<SmallSide>> {
     let gateway = run.gateway;

@@ -11,7 +11,8 @@ use crate::{
 };
 
 /// The sizes come from the ledger, which knows only times and `cluster_by` values. If the join would
-/// be refused by those, other filters may yet make an input small, so its rows are counted.
+/// be refused by those, other filters may yet make an input small, so its rows are counted. So are those of
+/// any large table without time, which is likely to be the side that moves.
 pub async fn join_statistics(run: &mut Run<'_>, query: &PlannedQuery) -> Result<JoinStatistics> {
     let config = &run.gateway.tree.config;
     let inputs = query.join_inputs().iter().map(|input| estimate(run, input));
@@ -20,19 +21,15 @@ pub async fn join_statistics(run: &mut Run<'_>, query: &PlannedQuery) -> Result<
         limits: config.joins,
         site: config.join_site,
     };
-    if !query
-        .with_statistics(statistics.clone())
-        .await
-        .is_err_and(|it| it.code == Code::Unsupported)
-    {
-        return Ok(statistics);
-    }
+    let placed = query.with_statistics(statistics.clone()).await;
+    let is_refused = placed.is_err_and(|it| it.code == Code::Unsupported);
     for (JoinInput { count, row_bytes }, size) in
         query.join_inputs().iter().zip(&mut statistics.inputs)
     {
         let time_column = run.catalog.tables[&count.table].spec.time_column_name();
         let (_, other_tests) = window(&count.filter, time_column.unwrap_or_default());
-        if size.bytes > statistics.limits.small_bytes && !other_tests.is_empty() {
+        let is_large = size.bytes > statistics.limits.small_bytes;
+        if is_large && !other_tests.is_empty() && (is_refused || time_column.is_none()) {
             let counted = run.fragment(count).await?.try_next().await?;
             let rows = counted.map_or(0, |it| it.column(0).as_primitive::<Int64Type>().value(0));
             size.rows = rounded(rows as u64);

@@ -20,7 +20,7 @@ use super::prefetch::prefetched;
 use crate::{
     gateway::{OnUnreachable, Shared, Stats, shuffle::Lease},
     memory::Grant,
-    messages::{NextRows, OpenRows, Piece, Probe, RowPage, Share, Task},
+    messages::{Consumer, NextRows, OpenRows, Piece, Probe, RowPage, Share, Task},
     plan::Plan,
     sort::{Page, RowFormat},
     stream::{Pages, StreamPlan},
@@ -287,6 +287,7 @@ impl Source {
             share: self.share,
             offset,
             page_bytes: *page_bytes as u32,
+            consumer: Consumer::Gateway,
         };
         let layout = gateway.ledger.layout();
         let through = self.piece.span.through;

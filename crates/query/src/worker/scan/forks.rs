@@ -8,6 +8,7 @@
 //! Each fork builds its own table of the same groups, and absorbing a group costs about what folding a
 //! row does. So a fork pays only if it reads several rows for each group. It is started only if its
 //! share of the rows that are left promises that, and after one that has not paid the scan goes on alone.
+//! A fold that spills has no such limit: each fork writes runs of its own, and is never absorbed.
 
 use std::{mem, pin::pin, sync::atomic::Ordering::Relaxed};
 
@@ -72,7 +73,9 @@ impl<'a, F: Fold> Forks<'a, F> {
     /// Starts as many more as there are cores, memory and morsels for.
     pub fn spread(&mut self, first: &F) -> Result<()> {
         let share = self.work_left() / self.scanner.host.background_width() as u64;
-        if first.heap_bytes() > SMALL_FOLD_BYTES.max((share / WORK_PER_FORKED_BYTE) as usize) {
+        if !first.spills()
+            && first.heap_bytes() > SMALL_FOLD_BYTES.max((share / WORK_PER_FORKED_BYTE) as usize)
+        {
             return Ok(());
         }
         if !mem::replace(&mut self.has_claim, true) {
@@ -130,7 +133,7 @@ impl<'a, F: Fold> Forks<'a, F> {
         self.note_step(done);
         fork.work += done.work;
         let paid_bytes = self.full_bytes().max(fork.work as usize * BYTES_PER_WORK);
-        self.are_groups_many |= fork.fold.heap_bytes() > paid_bytes;
+        self.are_groups_many |= !fork.fold.spills() && fork.fold.heap_bytes() > paid_bytes;
         match appetite {
             Appetite::More if self.running.len() < self.most() => self.start(fork),
             _ => self.stopped.push(fork.fold),

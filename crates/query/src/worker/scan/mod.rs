@@ -85,6 +85,11 @@ pub trait Fold: Sized + Send + 'static {
     /// One like it that has seen no rows, unless it may have enough before the end. It will be stopped
     /// once it takes more than `full_bytes`.
     fn fork(&self, full_bytes: usize) -> Result<Option<Self>>;
+    /// Whether it hands on its rows by itself whenever it is full. Its forks then pay however many its groups
+    /// are, since none of those is absorbed.
+    fn spills(&self) -> bool {
+        false
+    }
     /// Tells a fork, on its own core, that it has had its last row. What it hands on by itself now
     /// need not be absorbed.
     fn close(&mut self) -> Result<()> {

@@ -25,6 +25,8 @@ use crate::{
 
 /// Larger runs are fewer, and each slice must look into all of them.
 const SLICES_PER_RUN: usize = 3;
+/// So a fork's runs are at least this part of the usual size.
+const SHORTEST_RUN_ONE_IN: usize = 4;
 /// To find out that fewer runs have no keys in common would cost too large a part of reading them all.
 const FEWEST_CONDENSED: usize = 4;
 /// A slice that takes this long lies on a disk that has hung, and is better folded elsewhere.
@@ -51,6 +53,17 @@ impl GroupMemory {
     pub fn spill(&self, cells: &mut Cells, folder: &Folder) -> Result<()> {
         let Self::OnDisk { runs, host, .. } = self else { return Ok(()) };
         Runs::add(runs, &std::mem::replace(cells, folder.empty()?), host.random())
+    }
+
+    /// The same runs for a fork with so much memory, unless its own would be too short.
+    pub fn for_fork(&self, full_bytes: usize) -> Option<Self> {
+        let Self::OnDisk { runs, run_bytes, host } = self else { return None };
+        let own = Self::OnDisk {
+            runs: runs.clone(),
+            run_bytes: full_bytes.min(*run_bytes),
+            host: host.clone(),
+        };
+        (full_bytes >= run_bytes / SHORTEST_RUN_ONE_IN).then_some(own)
     }
 
     /// Whether any groups have gone to the disk.

@@ -1,0 +1,91 @@
+//! A side that stays where it is stored. The gateway only names its rows, and says where they are.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use tallyfold_model::{Error, NodeId, Result};
+use tallyfold_sql::{
+    Fragment, PlannedQuery, RowStream, Shape, SideMetadata, SideVersion, sides_of,
+};
+
+use crate::{
+    gateway::{Shared, gathering::Scope, run::Run, validity::Footprint},
+    messages::{Edge, FetchedSide, LocateSide, Privacy, StoredSide, Task, Wording},
+    plan::Plan,
+    tree::wire_bytes,
+};
+
+/// The version of a query's current stage, if that is a side which workers are to fetch from each other.
+pub fn stored_side(
+    run: &mut Run<'_>,
+    query: &PlannedQuery,
+    metadata: &SideMetadata,
+    schema: &Schema,
+) -> Result<Option<SideVersion>> {
+    let (Some(picks), [fragment]) = (&metadata.stored_columns, &query.fragments[..]) else {
+        return Ok(None);
+    };
+    let (gateway, table) = (run.gateway, run.table_of(fragment)?);
+    let Shape::Stream(stream) = &fragment.shape else { return Ok(None) };
+    // Rows expire without a change of their shard's snapshot, which is what names them here.
+    let is_plain =
+        stream.passes.is_empty() && stream.top.is_none() && table.spec.retention.is_none();
+    if !is_plain || !sides_of(fragment).is_empty() {
+        return Ok(None);
+    }
+    let columns = picks.iter().map(|&at| stream.columns[at].clone()).collect();
+    let picked = RowStream { columns, order: Vec::new(), ..(**stream).clone() };
+    let picked = Fragment::new(table.id, fragment.filter.clone(), Shape::Stream(picked.into()));
+    let plan = Plan::compile(&gateway.planner, table.clone(), picked)?;
+    let mut fields = plan.output.fields().iter().zip(schema.fields());
+    if !fields.all(|(stored, wanted)| stored.data_type() == wanted.data_type()) {
+        return Ok(None);
+    }
+
+    gateway.check_readable(&table, run.snapshot)?;
+    let mut scope = Scope::of(gateway, &plan, run.snapshot, &run.left_out)?;
+    scope.directories.clear();
+    let pieces = scope.pieces(&Default::default());
+    let description = postcard::to_stdvec(&(metadata.keys, &plan.encoded, &pieces));
+    let rows = scope.asked.iter().map(|shard| shard.rows).sum();
+    let version = SideVersion::of_stored(&description.expect("it is plain data"), rows);
+    let task = Task {
+        origin: gateway.origin,
+        serial: run.stats.query().serial,
+        may_cache: run.may_cache,
+        table: table.id,
+        fragment: Wording::Spelled(plan.encoded.clone()),
+        privacy: Privacy::Alone,
+        extensions: Vec::new(),
+    };
+    gateway.sides.stored.put(version, StoredSide { task, pieces }, 1);
+    run.note_reused(fragment)?;
+    run.assumed_unchanged.push(Footprint::of(&table, fragment));
+    Ok(Some(version))
+}
+
+pub async fn locate(
+    gateway: Arc<Shared>,
+    worker: NodeId,
+    request: LocateSide,
+) -> Result<StoredSide> {
+    let LocateSide(origin, version) = request;
+    gateway.check(origin)?;
+    let side = gateway.sides.stored.get(&version);
+    let side =
+        side.ok_or_else(|| Error::unavailable("the gateway no longer knows that side of a join"))?;
+    let bytes = if worker == origin.gateway { 0 } else { wire_bytes(&request) + wire_bytes(&side) };
+    gateway
+        .sides
+        .note_fetch(version, Edge { level: 1, parent: origin.gateway, child: worker, bytes });
+    Ok(side)
+}
+
+/// Hears of the calls by which a worker has fetched its share, for the statistics of the query.
+pub async fn note_fetched(
+    gateway: Arc<Shared>,
+    FetchedSide(version, edges): FetchedSide,
+) -> Result<()> {
+    edges.into_iter().for_each(|edge| gateway.sides.note_fetch(version, Edge { level: 2, ..edge }));
+    Ok(())
+}
