@@ -238,6 +238,8 @@ pub mod shuffle {
     pub const AHEAD_SPREAD: usize = 32;
     /// The same if the gateway merges them. It holds them all in memory, so a small node takes fewer.
     pub const AHEAD_HERE: usize = 8;
+    /// Each slice that the client has read earns it so many of those, so one that wants few rows costs few.
+    pub const AHEAD_FOR_EACH_READ: usize = 7;
     /// A slice is handed on in batches of the size that DataFusion works in.
     pub const ROWS_PER_BATCH: usize = 8192;
     /// With more groups than this, sets are not counted by value but left to a plain shuffle.

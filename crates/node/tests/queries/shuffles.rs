@@ -231,7 +231,9 @@ async fn abandoned() -> Result<()> {
     let (early, scanned) = (stats.bytes_moved(), stats.rows_scanned());
     ensure!(cluster.spills() == 6, "each partition is spilled once");
     check_sums(answer, got, skewed).await?;
-    ensure!(early < stats.bytes_moved() / 2 && scanned == stats.rows_scanned());
+    let all = stats.bytes_moved();
+    ensure!(early < all / 2, "{early} of {all} bytes moved before they were wanted");
+    ensure!(scanned == stats.rows_scanned(), "some rows were read twice");
 
     drop(begun(&cluster, query()).await?);
     sleep(Duration::from_millis(100)).await;

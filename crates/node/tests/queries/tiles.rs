@@ -297,7 +297,7 @@ async fn an_hourly_view_serves_the_local_days_that_are_whole_hours() -> anyhow::
     let cluster = Cluster::start(&SETUPS[0]).await;
     let every_ten_minutes = |from: &str| {
         format!(
-            "SELECT TIMESTAMP '{from}' + n * interval '10 minutes' AS ts, n AS wh FROM generate_series(1, 500) n"
+            "SELECT TIMESTAMPTZ '{from}' + n * interval '10 minutes' AS ts, n AS wh FROM generate_series(1, 500) n"
         )
     };
     cluster.ask("CREATE TABLE t (ts TIMESTAMP, wh BIGINT) WITH (time_column = 'ts')", None).await?;
@@ -322,7 +322,7 @@ async fn an_hourly_view_serves_the_local_days_that_are_whole_hours() -> anyhow::
             let sql = format!("SELECT {key}, sum(wh) FROM t GROUP BY 1 ORDER BY 1");
             let request = || QueryRequest { cache: false, ..QueryRequest::new(&sql) };
             let expected = cluster.ask(&format!("WITH t AS ({rows}) {sql}"), None).await?.rows;
-            assert!(cluster.put(request()).await?.rows == expected, "{sql}");
+            assert_eq!(cluster.put(request()).await?.rows, expected, "{sql}");
             let scanned = cluster.gateway(0).ask(request()).await?.stats.rows_scanned();
             assert_eq!(scanned == 0, is_served, "{sql}");
         }

@@ -26,7 +26,7 @@ use crate::{
     stream::Rows,
     tree::Tree,
     tuning::gateway::RETRY,
-    tuning::shuffle::{AHEAD_HERE, AHEAD_SPREAD, ROWS_PER_BATCH},
+    tuning::shuffle::{AHEAD_FOR_EACH_READ, AHEAD_HERE, AHEAD_SPREAD, ROWS_PER_BATCH},
 };
 
 struct Outflow {
@@ -34,7 +34,8 @@ struct Outflow {
     deadline: Instant,
     waiting: std::iter::Enumerate<std::vec::IntoIter<Slice>>,
     under_way: VecDeque<oneshot::Receiver<Result<Finished>>>,
-    /// Of the slices so far.
+    slices_read: usize,
+    /// Of those slices.
     pulled_bytes: usize,
     rows: usize,
     /// Of those that came encoded. They show what a row costs on the wire.
@@ -59,6 +60,7 @@ pub(super) fn rows(shuffle: Shuffle, slices: Vec<Slice>, deadline: Instant) -> R
         deadline,
         waiting: slices.into_iter().enumerate(),
         under_way: VecDeque::new(),
+        slices_read: 0,
         pulled_bytes: 0,
         rows: 0,
         encoded_bytes: 0,
@@ -83,6 +85,7 @@ impl Outflow {
             _ if self.pulled_bytes as f64 > 2.0 * row_bytes => (AHEAD_SPREAD, true),
             _ => (AHEAD_HERE.min(tree.memory.merging.width()), false),
         };
+        let ahead = ahead.min(1 + AHEAD_FOR_EACH_READ * self.slices_read);
         while self.under_way.len() < ahead
             && let Some((nth, slice)) = self.waiting.next()
         {
@@ -91,6 +94,7 @@ impl Outflow {
         let Some(first) = self.under_way.pop_front() else { return Ok(None) };
         let stopping = |_| Error::unavailable("this node is stopping");
         let Finished { rows, pulled_bytes } = first.await.map_err(stopping)??;
+        self.slices_read += 1;
         self.pulled_bytes += pulled_bytes;
         let rows = match rows {
             SliceRows::Plain(rows) => rows,
