@@ -59,6 +59,11 @@ pub struct Fit {
 }
 
 impl Fit {
+    /// Whether some cell may yet turn out not to serve.
+    pub fn rests_on_clocks(&self) -> bool {
+        !self.clocks.is_empty()
+    }
+
     /// The cells of a page that the query wants, and the query's key for each.
     pub fn choose(&self, page: &RecordBatch) -> Result<(Vec<usize>, Vec<ArrayRef>)> {
         self.clocks.iter().try_for_each(|clock| clock.check(page.column(0)))?;

@@ -14,10 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::Result;
 
-use crate::{
-    error::OrModelError,
-    tuning::shuffle::{KEYS_PER_SAMPLE, LONGEST_CUT_BYTES},
-};
+use crate::{error::OrModelError, tuning::shuffle::LONGEST_CUT_BYTES};
 
 /// Keys as bytes that compare as the keys do.
 pub fn sort_keys(keys: &[ArrayRef]) -> Result<Rows> {
@@ -82,14 +79,15 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// Draws from groups in key order, given the size of each. Partitions that hold the same keys
+    /// Draws `count` keys from groups in key order, given the size of each. Partitions that hold the same keys
     /// must not all draw the same ones, so each starts at a random offset.
     pub fn draw(
         sizes: &[usize],
+        count: usize,
         salt: u64,
         keys_at: impl FnOnce(&[usize]) -> Result<Vec<ArrayRef>>,
     ) -> Result<Self> {
-        let step = sizes.iter().sum::<usize>().div_ceil(KEYS_PER_SAMPLE).max(1);
+        let step = sizes.iter().sum::<usize>().div_ceil(count).max(1);
         let (mut drawn, mut next, mut passed) = (Vec::new(), salt as usize % step, 0);
         for (at, size) in sizes.iter().enumerate() {
             passed += size;
@@ -128,7 +126,8 @@ mod tests {
         let column = |places: &[usize]| -> Result<Vec<ArrayRef>> {
             Ok(vec![Arc::new(Int64Array::from_iter_values(places.iter().map(|&at| keys[at])))])
         };
-        let samples = [3, 500, 777, 1200].map(|salt| Sample::draw(&sizes, salt, column).unwrap());
+        let samples =
+            [3, 500, 777, 1200].map(|salt| Sample::draw(&sizes, 64, salt, column).unwrap());
         let all: Vec<usize> = (0..keys.len()).collect();
         let pick = |slice: &Slice| slice.pick(&column(&all).unwrap()).unwrap();
         let picked: Vec<_> = Slice::tile(&samples, 20).iter().map(pick).collect();

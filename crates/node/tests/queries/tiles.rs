@@ -297,10 +297,10 @@ async fn an_hourly_view_serves_the_local_days_that_are_whole_hours() -> anyhow::
     let cluster = Cluster::start(&SETUPS[0]).await;
     let every_ten_minutes = |from: &str| {
         format!(
-            "SELECT TIMESTAMPTZ '{from}' + n * interval '10 minutes' AS ts, n AS wh FROM generate_series(1, 500) n"
+            "SELECT TIMESTAMPTZ '{from}' + n * interval '10 minutes' AS ts, n::int AS wh FROM generate_series(1, 500) n"
         )
     };
-    cluster.ask("CREATE TABLE t (ts TIMESTAMP, wh BIGINT) WITH (time_column = 'ts')", None).await?;
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP, wh INT) WITH (time_column = 'ts')", None).await?;
     let mut rows = every_ten_minutes("2018-10-26");
     cluster.ask(&format!("INSERT INTO t {rows}"), None).await?;
     let view = "CREATE MATERIALIZED VIEW hourly AS SELECT date_trunc('hour', ts), sum(wh) FROM t GROUP BY 1";

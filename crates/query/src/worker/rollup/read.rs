@@ -115,7 +115,7 @@ impl Request {
         let mappings = rollups.into_iter().filter_map(|rollup| self.map(rollup));
         let costed = mappings.filter_map(|mapping| {
             let cost = self.cover(&mapping, &mapping.rollup.table.read())?.cost();
-            Some((cost, mapping))
+            Some(((cost, mapping.fit.rests_on_clocks()), mapping))
         });
         let Some((_, mapping)) = costed.min_by_key(|(cost, _)| *cost) else { return Ok(None) };
         let Mapping { rollup, fit, states } = &mapping;

@@ -21,6 +21,7 @@ use crate::{
     messages::{Keep, LEASE, Pull, Pulled, SpillGroups, SpillMetadata, Ticket},
     slice::{Sample, Slice},
     spill,
+    tuning::shuffle::KEYS_PER_SAMPLE,
 };
 
 /// Larger runs are fewer, and each slice must look into all of them.
@@ -136,7 +137,7 @@ impl Worker {
             return Err(Error::new(Code::Overloaded, message));
         }
         let _permit = self.tree.memory.spilling.enter().await;
-        let runs = self.no_runs().await?;
+        let runs = self.no_runs(KEYS_PER_SAMPLE).await?;
         let (coverage, run_bytes) = (piece.coverage(), config.slice_bytes * SLICES_PER_RUN);
         let group_memory =
             GroupMemory::OnDisk { runs: runs.clone(), run_bytes, host: host.clone() };
@@ -156,9 +157,11 @@ impl Worker {
         Ok(SpillMetadata { samples: spilled.samples(), rows_scanned: folding.rows_scanned })
     }
 
-    async fn no_runs(&self) -> Result<Arc<RwLock<Runs>>> {
+    async fn no_runs(&self, sampled_keys: usize) -> Result<Arc<RwLock<Runs>>> {
         let disk = self.tree.host.clone();
-        Ok(Arc::new(RwLock::new(self.tree.host.io(move || Runs::create(&disk)).await?)))
+        Ok(Arc::new(RwLock::new(
+            self.tree.host.io(move || Runs::create(&disk, sampled_keys)).await?,
+        )))
     }
 
     /// The same groups with each key once, unless that is seen not to halve them. Keys that recur in
@@ -173,7 +176,9 @@ impl Worker {
             return Ok(None);
         }
         let slices = Slice::tile(&runs.read().samples, count * SLICES_PER_RUN);
-        let (condensed, share_bytes) = (self.no_runs().await?, all_bytes / slices.len());
+        // Each new run is at most half a slice, and needs that much less of a sample.
+        let condensed = self.no_runs(KEYS_PER_SAMPLE / (2 * SLICES_PER_RUN)).await?;
+        let share_bytes = all_bytes / slices.len();
         for (done, slice) in (1..).zip(slices) {
             let (from, into, export) = (runs.clone(), condensed.clone(), export.clone());
             let (memory, salt) = (self.tree.memory.clone(), self.tree.host.random());

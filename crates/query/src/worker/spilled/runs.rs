@@ -35,6 +35,7 @@ pub struct Runs {
     runs: Vec<(u64, Vec<Page>)>,
     /// One for each run.
     pub samples: Vec<Sample>,
+    sampled_keys: usize,
 }
 
 struct Page {
@@ -55,14 +56,14 @@ struct Run {
 }
 
 impl Run {
-    fn of(cells: &Cells, salt: u64, earlier_runs: usize) -> Result<Self> {
+    fn of(cells: &Cells, salt: u64, earlier_runs: usize, sampled_keys: usize) -> Result<Self> {
         let halvings = (earlier_runs / RUNS_PER_PAGE_SIZE) as u32;
         let page_groups = PAGE_GROUPS.end().unbounded_shr(halvings).max(*PAGE_GROUPS.start());
         let groups = cells.keys().sorted();
         // The groups are measured in the order in which they lie in memory.
         let by_number = cells.sizes();
         let sizes = Vec::from_iter(groups.iter().map(|&group| by_number[group]));
-        let sample = Sample::draw(&sizes, salt, |places| {
+        let sample = Sample::draw(&sizes, sampled_keys, salt, |places| {
             cells.keys().columns(&places.iter().map(|&at| groups[at]).collect::<Vec<_>>())
         })?;
         let mut run = Self { bytes: Vec::new(), pages: Vec::new(), sample };
@@ -105,9 +106,10 @@ impl Run {
 }
 
 impl Runs {
-    pub fn create(host: &Host) -> Result<Self> {
+    /// So many keys will be sampled from each run.
+    pub fn create(host: &Host, sampled_keys: usize) -> Result<Self> {
         let file = spill::create(host)?;
-        Ok(Self { file, file_bytes: 0, runs: Vec::new(), samples: Vec::new() })
+        Ok(Self { file, file_bytes: 0, runs: Vec::new(), samples: Vec::new(), sampled_keys })
     }
 
     /// About the memory that the groups of all runs took.
@@ -117,8 +119,8 @@ impl Runs {
 
     /// Writes some groups as one more run.
     pub fn add(runs: &RwLock<Self>, cells: &Cells, salt: u64) -> Result<()> {
-        let earlier_runs = runs.read().runs.len();
-        let run = Run::of(cells, salt, earlier_runs)?;
+        let (earlier_runs, sampled_keys) = (runs.read().runs.len(), runs.read().sampled_keys);
+        let run = Run::of(cells, salt, earlier_runs, sampled_keys)?;
         runs.write().append(run)
     }
 
