@@ -1,0 +1,47 @@
+# One meter's history
+
+## The problem
+
+A lookup such as `WHERE meter = 17` asked every partition, since pruning knew only times and `cluster_by`. Even on one partition it was dear.
+`tests/promises/benchmarks/one-meter-lookups.py` asks for random ids of 14 digits through the PostgreSQL port, checks each answer, and takes the idle cluster's share off.
+A profile of one partition, where an average lookup took 4.1 ms, gave:
+
+| share | where |
+| --- | --- |
+| 28% | the gateway's planner, comparing the fragment with up to 1,024 cached partials, one for each earlier id |
+| 17% | the sandbox, planning the condition anew; a prepared statement is text with its values written in |
+| 16% | the kernel |
+| 11% | the scan |
+| 5% | compiling the fragment, at the gateway and again at the worker |
+
+## What was built
+
+**Routing.** A keyed table's owners come from the ledger, by the whole series key and the window. For any other column the key directory vouches for a partition
+that has not changed since it last registered. An uncached lookup first refreshes the others, and lookups of one tick share that refresh. A partition that does not register within 250 ms is simply asked.
+A removed row stays in a directory until it is erased, so a look back is routed as safely as the present.
+
+After 16 new keys a directory is made in the background, if a sample says that it fits the cache's budget. At 17 B a long key, 40 million need a budget of 680 MB.
+Such a table stays unrouted until a view or a `GROUP BY` makes the directory, or until directories are paged like the claims.
+
+**Telling lookups from dashboards.** Both name one key. Dashboards repeat theirs, and are served best from one partial that is grouped by the column. So a gateway keeps, for each column,
+a moving share of the queries whose key is new. From a quarter on, they pass over both caches.
+
+| rule | why it was left |
+| --- | --- |
+| every query for one key is a lookup | 200 stores' dashboards would lose their shared partial, and ten busy sensors their delta refresh. |
+| cache a text the second time that it comes | With Zipf ids, the keys that come twice still fill the cache. |
+| go by the column's number of values | That takes a scan, and says nothing of a few popular keys among millions. |
+| a direct-mapped table of recent keys | Two hot districts in one slot would look new for ever. |
+
+**One plan for all keys.** The sandbox says which constants of a text decide one literal of the filter and nothing else. The gateway then compares a new text with the old one, piece by piece.
+Finding those constants by experiment, planning twice with other values, would be unsound: `least(5, 100)` passes. A column that is named in any other conjunct has no parameters,
+since the planner weighs conjuncts against each other. A constant that is not plain, such as `'today'` or one with an offset under `TIMESTAMP`, is planned as before.
+
+## Figures
+
+FIGURES
+
+## A wrong guess
+
+The three hops to a compute thread on the gateway's side looked like the next gain. The profile has no futex calls at all, so they cost nothing.
+What is left is flat: the kernel 26%, opening and scanning the segments 19%, compiling twice 5%, and writing times as text 3%.
