@@ -5,9 +5,11 @@ use std::cell::Cell;
 use anyhow::{Result, ensure};
 use futures::{FutureExt, future::join_all};
 use serde_json::{Value, json};
+use tallyfold_ingest::Format;
+use tallyfold_ledger::{Locker, WriteSet};
 use tallyfold_model::{BatchId, Code, NodeId, Right, Rights};
 use tallyfold_query::QueryRequest;
-use tokio::time::{Duration, Instant, sleep, timeout};
+use tokio::time::{Duration, Instant};
 
 use crate::{
     Story,
@@ -124,25 +126,26 @@ async fn busy() -> Result<()> {
     expect(&cluster, json!([[1, 18], [2, 28]])).await
 }
 
-/// The gateway is killed at each of several moments of a commit that needs a lock.
+/// A commit holds its lock too briefly to be caught with it, so the lock is taken here.
 async fn dead_holder() -> Result<()> {
-    let mut was_held_up = false;
-    for millis in (0..24).step_by(4) {
-        let cluster = with_rows(KEYED).await?;
-        let open = Open::with(&cluster, &["UPDATE t SET n = n + 1 WHERE k = 1"]).await?;
-        cluster.save("t", "p", 1, "k,n\n3,30").await?;
-        let mut committing = Box::pin(open.commit());
-        let _ = timeout(Duration::from_millis(millis), &mut committing).await;
-        cluster.kill(NodeId(0));
-        sleep(Duration::from_secs(1)).await;
-        let began = Instant::now();
-        cluster.put_at(1, QueryRequest::new("UPDATE t SET n = 77 WHERE k = 1")).await?;
-        ensure!(began.elapsed() < Duration::from_secs(6));
-        was_held_up |= began.elapsed() > Duration::from_secs(1);
-        let rows = cluster.put_at(1, QueryRequest::new("SELECT n FROM t WHERE k = 1")).await?.rows;
-        ensure!(json!(rows) == json!([[77]]));
+    let cluster = with_rows(KEYED).await?;
+    let writes = vec![WriteSet::during(cluster.ledger.catalog().table("t")?.id, None)];
+    let lock = Locker::start(cluster.ledger.clone()).try_lock(writes).await?;
+    ensure!(lock.is_some());
+    let began = Instant::now();
+    cluster.kill(NodeId(0));
+    let update = cluster.put_at(1, QueryRequest::new("UPDATE t SET n = 77 WHERE k = 1"));
+    let batch = BatchId { producer: "p".into(), seq: 1 };
+    let save = cluster.intake(2).save("t", batch, Format::Csv, "k,n\n2,88".into());
+    let (updated, saved) = tokio::join!(
+        update.map(|it| it.map(|_| began.elapsed())),
+        save.map(|it| it.map(|_| began.elapsed()))
+    );
+    for waited in [updated?, saved?] {
+        ensure!((2..6).contains(&waited.as_secs()), "it has waited for {waited:?}");
     }
-    ensure!(was_held_up, "the gateway never died with its lock");
+    let rows = cluster.put_at(1, QueryRequest::new("SELECT n FROM t ORDER BY k")).await?.rows;
+    ensure!(json!(rows) == json!([[77], [88]]));
     Ok(())
 }
 
