@@ -21,6 +21,7 @@ mod measure;
 mod numbers;
 mod plan;
 mod rans;
+mod round;
 mod table;
 mod values;
 mod walk;

@@ -5,7 +5,7 @@
 //! links follow a producer's order when it changes, and a series that stays away is unlinked.
 //!
 //! A batch in no such order, as a topic's is, is *scattered*. It names the pages that it has rows of,
-//! and then each row's place among their series.
+//! and then each row's place among their series, or among those that are due in this `round`.
 
 use tallyfold_model::Result;
 
@@ -13,6 +13,7 @@ use super::{
     grades::{DOUBLING, log},
     numbers::Naturals,
     rans::Coder,
+    round::Round,
     table::Table,
 };
 use crate::{
@@ -53,6 +54,7 @@ pub struct Walk {
     page_counts: Naturals,
     page_gaps: Naturals,
     drifts: Naturals,
+    round: Round,
 }
 
 /// Where a walk along the links has got to.
@@ -66,7 +68,7 @@ struct Position {
 
 impl Walk {
     pub fn heap_bytes(&self) -> usize {
-        self.links.capacity() * size_of::<u32>()
+        self.links.capacity() * size_of::<u32>() + self.round.heap_bytes()
     }
 
     /// Adds slots until there are so many. Each is expected after the one before it.
@@ -217,22 +219,31 @@ impl Walk {
             next = *page + 1;
         }
         let count = Some(places.end()).filter(|&count| count > 0).ok_or_else(astray)?;
+        let mut among_used = slots.to_vec();
         if C::IS_ENCODER {
-            pages.translate(slots, |page| places.start(used.partition_point(|&it| it < page)));
+            pages.translate(&mut among_used, |page| {
+                places.start(used.partition_point(|&it| it < page))
+            });
         }
-        let is_drifting = C::IS_ENCODER && is_drifting(slots, count);
+        let is_drifting = C::IS_ENCODER && is_drifting(&among_used, count);
         let is_drifting = self.drifting.code_any(coder, is_drifting.into()) != 0;
-        let mut centre = 0;
-        for place in &mut *slots {
-            if !is_drifting {
-                *place = coder.below(*place, count);
-                continue;
+        if is_drifting || !self.round.code(coder, pages, &used, slots) {
+            let mut before = 0;
+            for (slot, &place) in slots.iter_mut().zip(&among_used) {
+                *slot = match is_drifting {
+                    true => {
+                        let drift = self.drifts.signed(coder, i64::from(place) - before);
+                        before.wrapping_add(drift).clamp(0, i64::from(count) - 1) as u32
+                    }
+                    false => coder.below(place, count),
+                };
+                before = (*slot).into();
             }
-            let drift = self.drifts.signed(coder, i64::from(*place) - centre);
-            *place = centre.wrapping_add(drift).clamp(0, i64::from(count) - 1) as u32;
-            centre = (*place).into();
+            places.translate(slots, |nth| pages.start(used[nth]));
         }
-        places.translate(slots, |nth| pages.start(used[nth]));
+        if !is_drifting {
+            self.round.note(slots);
+        }
         for &[from, to] in slots.array_windows() {
             self.links[from as usize] = to;
         }

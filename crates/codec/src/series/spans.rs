@@ -36,7 +36,7 @@ impl Spans {
 
     /// The span that has a number, which must be below the end.
     #[inline(always)]
-    fn find(&self, number: u32) -> usize {
+    pub fn find(&self, number: u32) -> usize {
         self.starts.partition_point(|&start| start <= number) - 1
     }
 

@@ -60,7 +60,7 @@ fn meter_readings_keep_to_their_byte_budgets() {
         ("wide", Shape { is_wide: true, ..plain }, 2.8),
         ("in steps", Shape { homes: &homes(), ..plain }, 0.7),
         ("topic", Shape { order: Order::Phased, clock_micros: 1000, ..topic }, 3.1),
-        ("random topic", Shape { order: Order::Random, clock_micros: 1000, ..topic }, 3.8),
+        ("random topic", Shape { order: Order::Random, clock_micros: 1000, ..topic }, 3.62),
     ] {
         let bytes = bytes_a_row(&in_turn(&shape.batches()));
         assert!(bytes <= budget, "{name}: {bytes}");
@@ -225,6 +225,10 @@ fn damaged_deltas_and_pages_and_the_wrong_state_do_no_harm() {
     let kinds = [
         (0..8).map(|_| oddities(&mut random)).collect(),
         in_turn(&small.batches()),
+        in_turn(
+            &Shape { order: Order::Random, producers: 1, meters: 5000, rounds: 2, ..Shape::PLAIN }
+                .batches(),
+        ),
         in_turn(&Shape { order: Order::Phased, clock_micros: 1000, ..small }.batches()),
     ];
     tallyfold_mutate::for_cases(1000, 64 << 20, |mut mutator| {
