@@ -39,7 +39,7 @@ pub enum Share {
     Masks,
     /// What repeated queries leave behind.
     Cache,
-    /// What is remembered of earlier batches, so that the next travel in fewer bytes.
+    /// The dictionaries of series and their predictions, by which batches travel in fewer bytes.
     DeltaContexts,
     /// Tables and views, with their history.
     Catalog,
@@ -58,15 +58,14 @@ impl Share {
         let own =
             [Forks, JoinSides, Compaction, Rollups, Dictionaries, Masks, Cache, Cache, Catalog];
         let own_bytes: usize = own.iter().map(|share| share.of(memory_bytes)).sum();
-        let halves_bytes = (5 * DeltaContexts.of(memory_bytes) + Groups.of(memory_bytes)) / 2;
-        memory_bytes - own_bytes - halves_bytes
+        memory_bytes - own_bytes - DeltaContexts.of(memory_bytes) - Groups.of(memory_bytes) / 2
     }
 
     /// Its bytes on a node with so much memory.
     pub fn of(self, memory_bytes: usize) -> usize {
         let part = memory_bytes / 64;
         match self {
-            Self::DeltaContexts => part / 2,
+            Self::DeltaContexts => part + part / 4,
             Self::Forks | Self::Cache | Self::Masks => part,
             Self::Queries => (2 * part).min(64 << 20),
             Self::LongTexts => (2 * part).min(32 << 20),

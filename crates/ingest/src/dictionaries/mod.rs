@@ -14,6 +14,7 @@
 
 mod file;
 mod shard;
+mod turns;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -36,7 +37,10 @@ use tokio::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::DictionaryFile;
-pub use self::shard::{Context, ShardDictionary, Turn};
+pub use self::{
+    shard::{Context, ShardDictionary},
+    turns::Turn,
+};
 use crate::Config;
 
 /// New pages gather for this long, so as to share a write.

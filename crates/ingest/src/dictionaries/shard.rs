@@ -13,23 +13,24 @@ use arrow::datatypes::{Field, Schema};
 use parking_lot::Mutex;
 use tallyfold_codec::{DeltaStream, Labels, PagedDictionary};
 use tallyfold_model::{ColumnType, NodeId, Result, Shard, TableSpec};
-use tokio::{sync::watch, time::Instant};
+use tokio::time::Instant;
 
-use super::{DictionaryGeneration, ProducerHash, StreamId, file::Record};
+use super::{
+    DictionaryGeneration, ProducerHash, StreamId,
+    file::Record,
+    turns::{Turn, Turns},
+};
 
 /// What has not been used for this long is dropped, so a producer that sends once a week is remembered.
 const UNUSED: Duration = Duration::from_secs(8 * 24 * 3600);
 /// While memory is short, this long is enough for a stream, and for labels that are not in use.
 const UNUSED_IN_A_CROWD: Duration = Duration::from_secs(60);
-/// So many streams are remembered to have ended.
-const MOST_ENDED_STREAMS: usize = 64;
 
 pub struct ShardDictionary {
     pub generation: DictionaryGeneration,
     /// Senders may differ for a while on which columns are labels. It is held while a batch is coded.
     contexts: Mutex<BTreeMap<Labels, Context>>,
-    /// How far each stream has got.
-    pub turns: watch::Sender<BTreeMap<StreamId, Turn>>,
+    pub turns: Turns,
     /// Those that have brought pages, and those of them that are not yet stored.
     producers: Mutex<(BTreeSet<ProducerHash>, Vec<ProducerHash>)>,
     /// Whether any of its labels are proven, whether it has pages to store, and whether any may be stored.
@@ -39,17 +40,6 @@ pub struct ShardDictionary {
     bytes: AtomicUsize,
     /// Those of all the node's dictionaries.
     all_bytes: Arc<AtomicUsize>,
-}
-
-#[derive(Clone, Copy)]
-pub enum Turn {
-    /// Its first delta has arrived, and is yet to be decoded.
-    Opening,
-    Next {
-        labels: Labels,
-        seq: u64,
-    },
-    Ended,
 }
 
 /// The series under one choice of labels, and the streams that use them.
@@ -128,7 +118,7 @@ impl ShardDictionary {
         Self {
             generation,
             contexts: Mutex::default(),
-            turns: watch::Sender::default(),
+            turns: Turns::default(),
             producers: Mutex::default(),
             is_proven: false.into(),
             has_news: false.into(),
@@ -154,7 +144,7 @@ impl ShardDictionary {
     pub fn end(&self, id: StreamId) {
         self.change(|contexts| {
             contexts.values_mut().for_each(|context| drop(context.streams.remove(&id)));
-            self.turns.send_modify(|turns| _ = turns.insert(id, Turn::Ended));
+            self.turns.end(id);
         });
     }
 
@@ -166,22 +156,9 @@ impl ShardDictionary {
         self.all_bytes.fetch_add(bytes.wrapping_sub(self.bytes.swap(bytes, Relaxed)), Relaxed);
         self.is_proven.store(contexts.values().any(|it| it.is_proven), Relaxed);
         self.has_news.store(contexts.values().any(Context::has_news), Relaxed);
-        self.turns.send_modify(|turns| {
-            let begun = turns.values_mut().filter(|turn| matches!(turn, Turn::Next { .. }));
-            begun.for_each(|turn| *turn = Turn::Ended);
-            let live = contexts.values().map(|it| it.streams.len()).sum::<usize>();
-            if turns.len() > live + MOST_ENDED_STREAMS {
-                turns.clear();
-            }
-            for (&labels, context) in contexts.iter() {
-                turns.extend(
-                    context
-                        .streams
-                        .iter()
-                        .map(|(&id, it)| (id, Turn::Next { labels, seq: it.seq })),
-                );
-            }
-        });
+        self.turns.update(contexts.iter().flat_map(|(&labels, context)| {
+            context.streams.iter().map(move |(&id, it)| (id, Turn::Next { labels, seq: it.seq }))
+        }));
         outcome
     }
 

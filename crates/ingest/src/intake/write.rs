@@ -249,11 +249,9 @@ impl<'a> Copier<'a> {
         let keep =
             Keep { shard, attempt, since, form: self.whole_form(parcel), leaves: self.leaves };
         let mut delta = None;
-        // A replica stores a delta under the hash of its rows, which the digest of remains is not. A
-        // small part has other keys each time, and so nothing to lean on.
+        // A replica stores a delta under the hash of its rows, which the digest of remains is not.
         if self.transfer == Transfer::Produced
             && !parcel.digest.is_of_remains()
-            && self.parcel.rows / 2 <= parcel.rows
             && self.failures.is_empty()
             && partition.replicas != [intake.net.me()]
         {

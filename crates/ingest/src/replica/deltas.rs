@@ -1,30 +1,19 @@
 //! Turns a delta back into its copy, when its turn in its stream has come.
-//!
-//! A sender does not wait for the reply to one delta before it sends the next. So the delta before
-//! may still be being decoded, or have been overtaken on the way, and is worth a short wait.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::btree_map::Entry, sync::Arc};
 
 use bytes::Bytes;
 use tallyfold_codec::{Decoded, DeltaStream, Labels, Reader};
 use tallyfold_model::{Attempt, Digest, Error, NodeId, Result, Shard, Table};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Replica;
 use crate::{
     Dictionaries, budget,
     copies::{self, DeltaMessage, DigestPrefix, Kept, TakePages},
-    dictionaries::{Context, ShardDictionary, StreamId, Turn},
+    dictionaries::{Context, ShardDictionary, Turn},
 };
 
-/// How long a delta waits for any sign of its stream, which a restart has mostly made this node forget.
-const ARRIVAL_WAIT: Duration = Duration::from_millis(10);
-/// How long it then waits while its stream does not move.
-const LONGEST_WAIT: Duration = Duration::from_millis(300);
 /// A dictionary whose deltas give wrong rows so often is taken to be wrong itself.
 const MOST_MISMATCHES: u32 = 3;
 /// A delta's rows take about so many times its bytes once they are unpacked.
@@ -55,20 +44,19 @@ impl Replica {
         let (dictionaries, id) = (self.dictionaries.clone(), delta.stream);
         dictionaries.hold(shard);
         let extras = delta.extras.clone().unwrap_or_default();
-        let dictionary = match extras.opening {
-            Some((generation, _)) => dictionaries.join(shard, generation),
-            None => self.dictionary_with(shard, id).await,
-        };
-        if extras.opening.is_some() && !extras.is_alone {
-            dictionary.turns.send_modify(|turns| _ = turns.entry(id).or_insert(Turn::Opening));
-        }
-        let mut is_its_turn = match extras.opening {
-            Some((generation, _)) => generation == dictionary.generation && dictionaries.has_room(),
-            None => await_turn(&dictionary, id, delta.seq).await,
+        let (dictionary, mut is_its_turn) = match extras.opening {
+            Some((generation, _)) => {
+                let dictionary = dictionaries.join(shard, generation);
+                if !extras.is_alone {
+                    dictionary.turns.announce(id);
+                }
+                let may_open = generation == dictionary.generation && dictionaries.has_room();
+                (dictionary, may_open)
+            }
+            None => self.await_turn(shard, &delta).await,
         };
         if let Some((donor, seq)) = extras.donor {
-            self.dictionary_with(shard, donor).await;
-            is_its_turn = is_its_turn && await_turn(&dictionary, donor, seq).await;
+            is_its_turn = is_its_turn && dictionary.turns.reach(donor, seq).await;
         }
         if extras.page.is_some() {
             dictionaries.note_page(shard, attempt);
@@ -89,17 +77,16 @@ impl Replica {
         Ok(if self.dictionaries.is_crowded() { Kept::Crowded } else { Kept::Durable })
     }
 
-    /// A shard's dictionary, after a wait if it knows nothing of a stream. The stream's first delta
-    /// may have been overtaken, and be about to begin another generation.
-    async fn dictionary_with(&self, shard: Shard, id: StreamId) -> Arc<ShardDictionary> {
-        let dictionary = self.dictionaries.of(shard);
-        if dictionary.turns.borrow().contains_key(&id) {
-            return dictionary;
+    /// A shard's dictionary, and whether a delta's turn has come in it. The stream's first delta may
+    /// have been overtaken, and begin another generation meanwhile.
+    async fn await_turn(&self, shard: Shard, delta: &DeltaMessage) -> (Arc<ShardDictionary>, bool) {
+        loop {
+            let dictionary = self.dictionaries.of(shard);
+            let has_come = dictionary.turns.reach(delta.stream, delta.seq).await;
+            if has_come || Arc::ptr_eq(&dictionary, &self.dictionaries.of(shard)) {
+                return (dictionary, has_come);
+            }
         }
-        let mut turns = dictionary.turns.subscribe();
-        drop(dictionary);
-        let _ = timeout(ARRIVAL_WAIT, turns.wait_for(|turns| turns.contains_key(&id))).await;
-        self.dictionaries.of(shard)
     }
 
     pub(super) async fn take_pages(self: Arc<Self>, request: TakePages) -> Result<()> {
@@ -121,29 +108,10 @@ impl Replica {
     }
 }
 
-/// Waits until a stream has had so many deltas, for as long as it moves, and says whether it has.
-async fn await_turn(dictionary: &ShardDictionary, id: StreamId, wanted: u64) -> bool {
-    let seq_in = |turns: &BTreeMap<StreamId, Turn>| match turns.get(&id)? {
-        Turn::Opening => Some(0),
-        Turn::Next { seq, .. } => Some(*seq),
-        Turn::Ended => None,
-    };
-    let mut turns = dictionary.turns.subscribe();
-    loop {
-        let seq = seq_in(&turns.borrow());
-        if seq.is_none_or(|seq| seq >= wanted) {
-            return seq.is_some();
-        }
-        if timeout(LONGEST_WAIT, turns.wait_for(|turns| seq_in(turns) != seq)).await.is_err() {
-            return false;
-        }
-    }
-}
-
 impl Decoding {
     fn run(&self, shard: Shard, is_its_turn: bool) -> Expanded {
         let id = self.delta.stream;
-        let turn = self.dictionary.turns.borrow().get(&id).copied();
+        let turn = self.dictionary.turns.of(id);
         let out_of_stream = || Kept::OutOfStream(self.dictionaries.of(shard).generation);
         let extras = self.delta.extras.clone().unwrap_or_default();
         let labels = match (turn, extras.opening) {
@@ -235,6 +203,7 @@ mod tests {
     use crate::{
         Config,
         copies::{DeltaExtras, table_of_integers},
+        dictionaries::StreamId,
     };
 
     #[tokio::test(start_paused = true)]
