@@ -22,3 +22,16 @@ Any answer counts, also from a voter that is catching up, since no other gateway
 
 The first version sent all queries away too, and dashboards then succeeded elsewhere within 1.5 s. Seed 210000 objected: `on_unreachable = wait`, the default, promises a 503 only at the timeout, and the checker holds a gateway that is itself cut off to that.
 So queries that ask to wait are still held, and only the others are sent away. Changing that is one condition in `Statement::begin`, but it is a change of the interface.
+
+### Default queries too
+
+Holding the default queries left all 100 dashboards of the cut site waiting for 30 s. They are now sent away after two seconds of silence, if the gateway's own site still answers, and succeed elsewhere within 0.9 s, retries included.
+A gateway that hears nobody at all cannot presume that anyone serves, and that is the case of seed 210000, so it holds them as before. The checker is unchanged.
+
+A refused connection had counted as silence, so a restart of the other voters sent writes away with nowhere to go. It now counts as an answer.
+A grace of 100 ms was too short: the first request after a cut had healed was refused before the next probe. Probes now come every 100 ms in a cut, and requests wait 200.
+
+## The slow relay
+
+Workers sent their commits to their site's gateway even while it ran a tenth of the time. After a call of 150 ms a worker now asks three gateways for their lag, and goes round one that is slow until it no longer is.
+In `slow-gateway-holds-its-site.py` the median of that site's writes was 66 ms, against 73 in the calm. SLOWOLD

@@ -110,9 +110,9 @@ impl Host {
         }
     }
 
-    /// The same for a node that has only so much memory.
-    pub fn with_memory(self, memory_bytes: usize) -> Self {
-        Self { memory: Budget::new(Share::pool_bytes(memory_bytes)), ..self }
+    /// The same for a node that has only so much memory for its requests.
+    pub fn with_pool(self, pool_bytes: usize) -> Self {
+        Self { memory: Budget::new(pool_bytes), ..self }
     }
 
     /// The pool from which all requests have their memory.

@@ -67,7 +67,7 @@ async fn serve(settings: &Settings) -> Result<()> {
     let (keys, peer_tls) = settings.certs.as_deref().map(load).transpose()?.unzip();
     let machine = LocalMachine::new(folder, settings.cores, STACK_BYTES);
     let machine = machine.with_context(|| format!("opening {}", folder.display()))?;
-    let host = Host::new(machine).with_memory(settings.memory_bytes);
+    let host = Host::new(machine).with_pool(settings.pool_bytes());
     lock(folder).await?;
     claim(&host, me.id).with_context(|| format!("cannot use {}", folder.display()))?;
     delete_sorts(&host).await.context("deleting the sorts of an earlier process")?;

@@ -245,6 +245,15 @@ impl Settings {
         self.max_batch_bytes().max(Share::Unpacking.of(self.memory_bytes))
     }
 
+    /// The memory for all requests. What batches are given beyond their shares comes on top, or it would
+    /// leave nothing to borrow. Bodies, copies and staged rows each have the upload budget or a part of it.
+    pub fn pool_bytes(&self) -> usize {
+        let beyond = |bytes: usize, share: Share| bytes.saturating_sub(share.of(self.memory_bytes));
+        let of_uploads = beyond(self.upload_budget_bytes(), Share::Uploads).saturating_mul(4);
+        let of_batches = of_uploads.saturating_add(beyond(self.unpacked_bytes(), Share::Unpacking));
+        Share::pool_bytes(self.memory_bytes).saturating_add(of_batches)
+    }
+
     /// The largest body of a restored batch, which a node with the usual limit may have confirmed.
     pub fn restored_body_bytes(&self) -> usize {
         2 * self.unpacked_bytes().max(IngestConfig::USUAL_BATCH_BYTES)

@@ -113,7 +113,7 @@ impl Run<'_> {
             self.tables.insert(fragment.table);
 
             let admitting = self.admitter.admit(&planned, &statistics, &self.stats, self.deadline);
-            let admission = admitting.await?;
+            let (admission, stats) = (admitting.await?, self.stats.clone());
             let actuals = self.stats.costs().profile.as_ref().map(|_| Vec::new());
             let mut execution = Execution {
                 run: self,
@@ -123,7 +123,7 @@ impl Run<'_> {
                 actuals,
             };
             let outcome = match admission {
-                Some(admission) => admission.run(execution.step(&planned.root)).await,
+                Some(admission) => admission.run(&stats, execution.step(&planned.root)).await,
                 None => execution.step(&planned.root).await,
             };
             let Execution { actuals, .. } = execution;

@@ -20,6 +20,8 @@ use tallyfold_host::{Class, Demand, Host, Place, Queue, Turn, Work};
 use tallyfold_model::{Code, Error, Result};
 use tokio::time::{Instant, timeout};
 
+use super::Stats;
+
 /// A fragment that is expected to take less CPU than this, on all nodes together, is a lookup.
 const LOOKUP_CPU: Duration = Duration::from_millis(20);
 /// What a row is taken to cost until a statement of the same shape has run.
@@ -163,8 +165,12 @@ impl Scans {
 
 impl Admission<'_> {
     /// Awaits the fragment, and learns what it has cost. One that turns out long makes room for short ones.
-    pub async fn run<T, E>(&self, fragment: impl Future<Output = Result<T, E>>) -> Result<T, E> {
-        let mut fragment = pin!(fragment);
+    pub async fn run<T, E>(
+        &self,
+        stats: &Stats,
+        fragment: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let (mut fragment, calls_before) = (pin!(fragment), stats.costs().edges.len());
         let outcome = loop {
             if let Ok(outcome) = timeout(LONG, &mut fragment).await {
                 break outcome;
@@ -176,7 +182,8 @@ impl Admission<'_> {
                 *place = long;
             }
         };
-        if outcome.is_ok() && self.end() {
+        // One that has made no call was served by what another had gathered meanwhile.
+        if outcome.is_ok() && self.end() && stats.costs().edges.len() > calls_before {
             self.scans.learn(&self.reading, self.cpu_time());
         }
         outcome
@@ -214,7 +221,10 @@ mod tests {
     use tallyfold_host::MemoryMachine;
     use tokio::time::sleep;
 
+    use tallyfold_model::NodeId;
+
     use super::*;
+    use crate::Edge;
 
     const MS: Duration = Duration::from_millis(1);
 
@@ -224,13 +234,19 @@ mod tests {
         let (work, asked) = (&Work::default(), Instant::now());
         let asker = Asker { work, token: Some(token), weight: 1, deadline: asked + 30_000 * MS };
         let admission = scans.admit(reading, asker).await?;
-        let waited = asked.elapsed();
+        let (waited, stats) = (asked.elapsed(), &Stats::default());
         let fragment = async {
             sleep(cost).await;
             work.charge(cost);
+            stats.costs().edges.push(Edge {
+                level: 1,
+                parent: NodeId(0),
+                child: NodeId(1),
+                bytes: 1,
+            });
             Ok(waited)
         };
-        admission.run(fragment).await
+        admission.run(stats, fragment).await
     }
 
     fn scans() -> Scans {
