@@ -42,7 +42,7 @@ The benchmark's client keeps 512 writes and 512 queries out, and drops what has 
 | only coding at a low priority | 1.53M | 212 | mostly 429 | the backlog fell steadily, and was gone in about 20 s |
 
 - **Batches.** A gateway took all that fitted its memory, until a thousand threads were runnable, copies timed out and were sent again, and the ledger's
-  heartbeats missed their lease: 8 elections, against 2 now. A fixed limit would suit one cluster only. [The window](../crates/ingest/src/intake/window.rs)
+  heartbeats missed their lease: 8 elections, against 2 now. A fixed limit would suit one cluster only. [The window](../crates/ingest/src/intake/window/mod.rs)
   narrows while even the quickest batch is slow, which a frozen worker or a large batch cannot bring about. The price: if every disk slows at once, a
   gateway takes only 16 batches at a time until it has forgotten how quick they were.
 - **Waves.** A wave whose asker had gone was dropped with all that the standing question knew, and two questions at a time went round it. So a cluster that

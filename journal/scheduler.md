@@ -34,7 +34,8 @@ Admission alone mended the goodput, but not the dashboards. These are short runs
 We had guessed that the scans' own threads were in the way. It was their merges at the gateway. The last row carries a third fewer scans. Probably that is because quick dashboards share fewer refreshes, and so take more of the cores; we did not take it apart.
 Low priority has a [known trap](overload.md#what-starts-a-stall), so a node whose short step has [starved](../crates/host/src/starvation.rs) keeps them at full priority for five seconds.
 
-SCANS
+By the time of the full run, the ledger's longer beat had raised the calm p99 to 125 ms. Eight clients were answered 19.6 times a second.
+Twice that rate gave 85% of it and a p99 of 230 ms, and five times gave 77% and 152 ms. No dashboard or write was retried. An admitted scan then waits 10 to 16 s, which is half of its timeout.
 
 ## Backlogs
 
@@ -54,7 +55,14 @@ A refusal at once was a wrong guess here, by arithmetic: 4,000 producers that co
 The same producers send live batches and backlogs, so a producer's name cannot tell them apart. The times of the rows can. What is left is a *late* live batch of a producer that has a backlog: it waits with that, for seconds.
 The benchmark has 5% of those, so its p99 for all writes is worse than before, and it shows new readings on a line of their own.
 
-BACKLOGS
+Those runs were with a tick of 35 ms. With the beat of 100 ms, batches that fill the window commit by the express lane, and two full runs, at a load of 120 to 150, were worse:
+
+| calm p99, ms | the storm's, of dashboards | of new readings | backlog batches a second, and beside 100 producers | elections |
+| --- | --- | --- | --- | --- |
+| 134 | 678 | 310 | 1,204, or 78% | 0 |
+| 123 | 907 | 304 | 938, or 55% | 0 |
+
+That is within the benchmark's marks, and short of three times the calm and 80%. The cores were full at half the former rate, so a batch now costs more: by a guess, in small rounds of consensus and in 7,000 to 14,000 refusals. That is the next thing to profile.
 
 ## Memory
 
@@ -69,7 +77,7 @@ The price is that a gateway that is down takes its log with it, and that one whi
 ## Restarts
 
 A worker read its whole disk before the cluster was healthy. A note from a clean stop now vouches for the files whose change time is older than it, so a folder that was copied or edited is still read.
-With 800 MB, the cluster was healthy 0.7 s after the start, three times of three. KILLED
+With 800 MB, the cluster was healthy 0.7 s after the start, three times of three. After a kill it took 3.2 s. A file that was damaged during the stop was mended first.
 
 ## `bench --greedy`
 
@@ -79,4 +87,5 @@ We ran the old binary under `perf`, and 3 of 259 statements failed.
   Flushes and compactions now have threads of their own, named `upkeep`, and the check leaves those out. Limits, workload and timing are as they were, and a query's threads all count.
 - Two had a batch wait over 250 ms. In one, no process of the cluster, sandboxes included, got a sample for 200 ms, so the machine had taken the cores. The other was not traced.
 
-GREEDY
+The mended check has not yet passed a whole run. Ours was stopped after 88 statements, of which 10 or more failed for another reason: since the ledger's beat was changed, the bystanders alone take 0.6 to 0.9 cores.
+Three writers that pause 20 ms now get 105 to 111 batches a second for 0.54 to 0.66 cores, where they got 44 to 86 for 0.29 to 0.38. We first blamed the express lane for prompt producers, but producers with ever new names cost as much.

@@ -34,4 +34,4 @@ A grace of 100 ms was too short: the first request after a cut had healed was re
 ## The slow relay
 
 Workers sent their commits to their site's gateway even while it ran a tenth of the time. After a call of 150 ms a worker now asks three gateways for their lag, and goes round one that is slow until it no longer is.
-In `slow-gateway-holds-its-site.py` the median of that site's writes was 66 ms, against 73 in the calm. SLOWOLD
+In `slow-gateway-holds-its-site.py` the median of that site's writes was 66 ms, against 73 in the calm. Before, it was nine times the calm.
