@@ -132,6 +132,11 @@ impl Batch {
         Self { times: found.times, keys: found.keys.into(), ..self }
     }
 
+    /// The span of its snapshot alone.
+    pub fn span(&self) -> Span {
+        Span { after: self.id.snapshot.previous(), through: self.id.snapshot }
+    }
+
     /// Whether an erasure has taken some of its rows, and left some.
     pub fn is_partial(&self) -> bool {
         (1..self.saved_rows).contains(&self.rows)

@@ -5,9 +5,12 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use arrow::datatypes::SchemaRef;
+use arrow::{
+    array::{RecordBatch, RecordBatchOptions},
+    datatypes::SchemaRef,
+};
 use bytes::Bytes;
-use tallyfold_codec::{BlockReader, Condition, Reader};
+use tallyfold_codec::{BlockReader, Condition, Reader, Slice};
 use tallyfold_model::{Error, KeySet, Result, Span, TimeSpan};
 
 use crate::{
@@ -114,7 +117,7 @@ impl Request {
         let mut wanted: Vec<usize> = (0..units.len()).collect();
         wanted.retain(|&at| selection.touches_unit(&units[at].unit));
         if let Some(delta) = &selection.delta
-            && let Some(changed) = delta.changed.within(segment.span(), selection.times)
+            && let Some(changed) = delta.changed.within(segment.span())
         {
             let changed = stored.units_with(changed)?;
             let is_affected =
@@ -195,8 +198,7 @@ impl Request {
         let rows = Reader::new(&copy).row_count()?.min(batch.rows as usize);
         let filters =
             Vec::from_iter(self.selection.filters().filter(|it| it.touches_batch(batch)).cloned());
-        let span = Span { after: batch.id.snapshot.previous(), through: batch.id.snapshot };
-        let is_plain = self.reads_every_row(span, &filters);
+        let is_plain = self.reads_every_row(batch.span(), &filters);
         Ok(OpenBlock {
             reader: BlockReader::of_copy(copy, rows, &self.schema, &self.columns_with(&filters)?)?,
             id: BlockId::Copy(batch.id.position(), rows),
@@ -226,4 +228,16 @@ impl Request {
         filters.iter().try_for_each(|filter| filter.conjuncts().map(|all| add(all)))?;
         Ok(columns.into_iter().collect())
     }
+}
+
+/// Some columns of a slice, which make this schema.
+pub fn rows_of(
+    slice: &Slice,
+    columns: impl Iterator<Item = usize>,
+    schema: &SchemaRef,
+) -> Result<RecordBatch> {
+    let arrays = columns.map(|column| slice.column(column, None)).collect::<Result<_>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(slice.rows()));
+    RecordBatch::try_new_with_options(schema.clone(), arrays, &options)
+        .map_err(|error| Error::corrupt(format!("stored rows do not fit their table: {error}")))
 }

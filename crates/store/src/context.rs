@@ -34,20 +34,22 @@ pub struct StoreContext {
     pub flushed_bytes: AtomicU64,
     pub rewritten_bytes: AtomicU64,
     pub cache: Cache,
-    /// What the resolvers may keep: the newest time of each series, an index of the newest batches, and marks
-    /// that are in no page yet.
+    /// What the resolvers may keep: the newest time of each series, an index of the newest batches, marks that
+    /// are in no page yet, and the rows that were superseded last.
     pub newest_times: Allowance,
     pub recent_keys: Allowance,
     pub recent_marks: Allowance,
+    pub kept_rows: Allowance,
 }
 
 impl StoreContext {
     pub fn new(host: Host, config: StoreConfig) -> Self {
         let budget_bytes = config.masks_budget_bytes;
         Self {
-            cache: Cache::new(budget_bytes / 8 * 3),
+            cache: Cache::new(budget_bytes / 16 * 5),
             newest_times: Allowance::new(budget_bytes / 8 * 3),
             recent_keys: Allowance::new(budget_bytes / 8),
+            kept_rows: Allowance::new(budget_bytes / 16),
             recent_marks: Allowance::new(budget_bytes / 8),
             host,
             config,

@@ -33,6 +33,15 @@ impl Fingerprint {
     }
 }
 
+/// An odd number by which a product's high bits depend on all the bits of the other factor.
+pub const SCRAMBLER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// A fingerprint in 64 bits, for where a collision costs only time. An integer of that size is itself.
+pub fn hash_of(series: Fingerprint) -> u64 {
+    let high = series.high.wrapping_sub(series.low as i64 >> 63);
+    series.low ^ (high as u64).wrapping_mul(SCRAMBLER)
+}
+
 /// A row's primary key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key {

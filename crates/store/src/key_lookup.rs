@@ -1,18 +1,25 @@
 //! Finds the rows of a tile that have certain keys.
 //!
 //! Where the key is a series and a tick, that costs a probe for each wanted key. Elsewhere, as in a
-//! copy, the key of each row is computed.
+//! copy, the rows are first sifted by their series.
 
-use std::{hash::BuildHasher, sync::OnceLock};
+use std::{
+    hash::BuildHasher,
+    sync::{Arc, OnceLock},
+};
 
+use arrow::{array::BooleanArray, buffer::BooleanBuffer};
 use hashbrown::{DefaultHashBuilder, HashTable};
-use tallyfold_codec::Tile;
+use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::Result;
 
-use crate::key::{Fingerprint, Key, KeyColumns, series_of, times_of};
+use crate::key::{Fingerprint, Key, KeyColumns, SCRAMBLER, hash_of, series_of, times_of};
 
 /// So many keys are computed at a time.
 const SLICE_ROWS: usize = 1 << 16;
+/// The size of the table by which unwanted series are ruled out.
+const SLOTS_PER_KEY: usize = 32;
+const MOST_SLOTS: usize = 1 << 20;
 
 /// A row that has one of the wanted keys.
 #[derive(Clone, Copy)]
@@ -96,7 +103,13 @@ impl KeyLookup {
         let Some(index) = self.index(tile, columns)?.filter(|_| are_times_of_ticks) else {
             let mut is_wanted = vec![false; batches.iter().max().map_or(0, |last| last + 1)];
             batches.iter().zip(&by_tick).for_each(|(&it, keys)| is_wanted[it] |= !keys.is_empty());
-            return find_by_row(tile.reopened(Some(&is_wanted), &[])?, columns, wanted);
+            let read = (0..is_wanted.len()).filter(|&batch| is_wanted[batch]);
+            let condition = may_be_among(columns, read.flat_map(&wanted).map(|key| key.series));
+            return find_by_row(
+                tile.shared(Some(&is_wanted), condition.as_slice())?,
+                columns,
+                wanted,
+            );
         };
         let mut hits = Vec::new();
         for (tick, (keys, batch)) in by_tick.into_iter().zip(batches).enumerate() {
@@ -115,6 +128,28 @@ impl KeyLookup {
         }
         Ok(self.0.get().and_then(Option::as_ref))
     }
+}
+
+/// A condition that few rows meet other than those of some series. A scan tries it at the columns' own level.
+fn may_be_among(
+    columns: &KeyColumns,
+    series: impl Iterator<Item = Fingerprint>,
+) -> Option<Condition> {
+    let hashes = Vec::from_iter(series.map(hash_of));
+    if let (Some(column), &[only]) = (columns.integer, &hashes[..]) {
+        return Some(Condition::within(column, only as i64..=only as i64));
+    }
+    let mut is_marked =
+        vec![false; (hashes.len() * SLOTS_PER_KEY).next_power_of_two().min(MOST_SLOTS)];
+    let shift = u64::BITS - is_marked.len().ilog2();
+    let slot = move |hash: u64| (hash.wrapping_mul(SCRAMBLER) >> shift) as usize;
+    hashes.into_iter().for_each(|hash| is_marked[slot(hash)] = true);
+    let test = Expression::new(columns.series.clone(), move |values, rows| {
+        let series = series_of(&values, rows);
+        let marked = BooleanBuffer::collect_bool(rows, |row| is_marked[slot(hash_of(series[row]))]);
+        Ok(Arc::new(BooleanArray::new(marked, None)))
+    });
+    (!columns.series.is_empty()).then(|| Condition::new(test))
 }
 
 fn find_by_row<'a>(

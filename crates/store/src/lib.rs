@@ -18,7 +18,7 @@
 //! | `store`, `recovery` | all shards of one node, as others see them and as a start finds them |
 //! | `maintenance` | a shard's tasks, which drive the next row |
 //! | `reader`, `compaction`, `erasure`, `quarantine`, `shipping`, `resolver` | what is done with a shard |
-//! | `masks`, `blocks`, `key_lookup` | how its rows are read, less those that do not count |
+//! | `masks`, `blocks`, `key_lookup`, `kept_rows` | how its rows are read, less those that do not count |
 //! | `shard` | a shard, put together from the next row |
 //! | `segment_set`, `wal`, `mark`, `notice` | each kind of file in a shard's folder, with its locks |
 //! | `source`, `folder`, `summaries`, `superseded` | what all of those share, and the reporting of damage |
@@ -44,6 +44,7 @@ mod frame;
 #[doc(hidden)]
 pub mod import;
 mod index_verification;
+mod kept_rows;
 mod key;
 mod key_lookup;
 mod log;
@@ -82,10 +83,11 @@ pub use context::Tables;
 pub use erasure::{Peers, TrimCheck, TrimVerdict};
 pub use erasure_progress::Erasure;
 pub use morsels::Morsels;
-pub use reader::{Scan, ShardReader, Sign};
+pub use reader::{Scan, ShardReader};
 pub use recovery::has_shards;
 pub use remains::Hole;
 pub use removed::{CompilePredicate, RemovalNews, undeleted};
 pub use shard_state::Status;
 pub use shipping::{Arrival, Flaw, Incoming, Offer, SegmentId, Unpacker};
 pub use store::{Scrubbed, Store};
+pub use superseded::Sign;

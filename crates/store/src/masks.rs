@@ -11,12 +11,13 @@ use tallyfold_codec::{Condition, Tile};
 use tallyfold_model::{Result, Snapshot, TimeSpan};
 
 use crate::{
+    batch::Position,
     blocks::{OpenBlock, Request},
     cache::Subject,
     key::{Key, fingerprints},
     key_lookup::{Hit, KeyLookup},
     removed::{Filter, row_by_row},
-    selection::Role,
+    selection::{Delta, Role},
     superseded::BatchMarks,
 };
 
@@ -97,7 +98,7 @@ impl UnmaskedTile {
                 tile.only(&ranges(&rows))
             }
             Some((masks, _)) => {
-                let rows = masks.superseded(&tile, masks.as_of(), None)? | masks.void(&tile)?;
+                let rows = masks.superseded(&tile, masks.as_of())? | masks.void(&tile)?;
                 tile.without(ranges(&rows))
             }
         })
@@ -112,12 +113,19 @@ impl Masks {
     /// The rows that count at the selection's snapshot, and not at the other one of its delta.
     fn changed(&self, tile: &Tile) -> Result<RoaringBitmap> {
         let as_of = self.as_of();
-        let not_at = self.request.selection.delta.as_ref().map_or(as_of, |delta| delta.not_at);
+        let Some(Delta { not_at, changed, .. }) = &self.request.selection.delta else {
+            return Ok(RoaringBitmap::new());
+        };
         let mut rows = deleted(&self.request, &self.block, tile, |it| as_of < it)?;
         if !rows.is_empty() {
-            rows -= self.superseded(tile, as_of, None)?;
+            rows -= self.superseded(tile, as_of)? | self.superseded(tile, *not_at)?;
         }
-        rows |= self.superseded(tile, not_at, Some(as_of))?;
+        // The other batches have their superseded rows in memory.
+        let differing = |batch, marks: &BatchMarks| match changed.must_open(batch) {
+            true => marks.superseded(*not_at, Some(as_of)),
+            false => Vec::new(),
+        };
+        rows.extend(self.find(tile, differing)?.iter().map(|hit| hit.row));
         if !rows.is_empty() {
             rows -= self.void(tile)?;
         }
@@ -130,22 +138,23 @@ impl Masks {
             | self.outranked(tile)?)
     }
 
-    fn superseded(
-        &self,
-        tile: &Tile,
-        at: Snapshot,
-        but_not_at: Option<Snapshot>,
-    ) -> Result<RoaringBitmap> {
-        let hits = self.find(tile, |marks| marks.superseded(at, but_not_at))?;
+    fn superseded(&self, tile: &Tile, at: Snapshot) -> Result<RoaringBitmap> {
+        let hits = self.find(tile, |_, marks| marks.superseded(at, None))?;
         Ok(hits.iter().map(|hit| hit.row).collect())
     }
 
-    fn find(&self, tile: &Tile, keys: impl Fn(&BatchMarks) -> Vec<Key>) -> Result<Vec<Hit>> {
+    fn find(
+        &self,
+        tile: &Tile,
+        keys: impl Fn(Position, &BatchMarks) -> Vec<Key>,
+    ) -> Result<Vec<Hit>> {
         let Some(columns) = &self.request.selection.key else { return Ok(Vec::new()) };
+        let batches = self.block.batches.as_deref().unwrap_or_default();
         let mut wanted = vec![None; self.marks.len()];
         for &batch in tile.batches() {
             if let Some(marks) = &self.marks[batch as usize] {
-                wanted[batch as usize].get_or_insert_with(|| keys(marks));
+                wanted[batch as usize]
+                    .get_or_insert_with(|| keys(batches[batch as usize].0.position(), marks));
             }
         }
         self.lookup.find(tile, columns, |batch| wanted[batch].as_deref().unwrap_or_default())
@@ -153,7 +162,7 @@ impl Masks {
 
     /// All the rows with a key that their batch repeats, but for one winner of each.
     fn outranked(&self, tile: &Tile) -> Result<RoaringBitmap> {
-        let hits = self.find(tile, |marks| marks.repeats.iter().map(|it| it.key).collect())?;
+        let hits = self.find(tile, |_, marks| marks.repeats.iter().map(|it| it.key).collect())?;
         let mut rows = RoaringBitmap::from_iter(hits.iter().map(|hit| hit.row));
         if rows.is_empty() {
             return Ok(rows);

@@ -13,6 +13,7 @@ use tallyfold_model::{Error, Result};
 use crate::{
     batch::Batch,
     blocks::{Request, UnitToRead},
+    kept_rows,
     log::Place,
     masks::UnmaskedTile,
     segment_handle::Segment,
@@ -25,6 +26,8 @@ enum Morsel {
     Logged(Batch, Place),
     /// Batches in the log, which are read only if their entries verify to have hidden some rows.
     PassedOver(Vec<(Batch, Place)>),
+    /// The superseded rows that a delta has in memory.
+    Kept,
     Unmasked(Box<UnmaskedTile>),
     Tile(Box<Tile>),
     Failure(Error),
@@ -52,6 +55,8 @@ impl Morsels {
         let Selected { segments, logged, passed_over } = selected;
         let logged = logged.into_iter().map(|(batch, place)| Morsel::Logged(batch, place));
         let rest = (!passed_over.is_empty()).then_some(Morsel::PassedOver(passed_over));
+        let has_kept_rows = request.selection.delta.iter().any(|it| !it.changed.kept.is_empty());
+        let rest = rest.into_iter().chain(has_kept_rows.then_some(Morsel::Kept));
         let queue = segments.into_iter().map(Morsel::Segment).chain(logged).chain(rest).collect();
         Self::of(Some(Arc::new(request)), queue)
     }
@@ -61,7 +66,11 @@ impl Morsels {
             Morsel::Segment(segment) => segment.metadata.weight,
             Morsel::Logged(batch, _) => batch.rows.into(),
             Morsel::Tile(tile) => tile.rows() as u64,
-            Morsel::Unit(_) | Morsel::Unmasked(_) | Morsel::PassedOver(_) | Morsel::Failure(_) => 0,
+            Morsel::Unit(_)
+            | Morsel::Kept
+            | Morsel::Unmasked(_)
+            | Morsel::PassedOver(_)
+            | Morsel::Failure(_) => 0,
         });
         Self {
             most_rows: rows.fold(0, u64::saturating_add),
@@ -100,6 +109,11 @@ impl Morsels {
                     self.put_first(
                         request().units_of(&segment)?.into_iter().map(Morsel::Unit).collect(),
                     );
+                    continue;
+                }
+                Morsel::Kept => {
+                    let tiles = kept_rows::tiles_of(request())?.into_iter();
+                    self.put_first(tiles.map(|tile| Morsel::Tile(tile.into())).collect());
                     continue;
                 }
                 Morsel::Unmasked(tile) => match tile.masked()? {

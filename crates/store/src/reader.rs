@@ -2,13 +2,9 @@
 
 use std::{iter, sync::Arc};
 
-use arrow::{
-    array::{RecordBatch, RecordBatchOptions},
-    buffer::BooleanBuffer,
-    datatypes::SchemaRef,
-};
+use arrow::{array::RecordBatch, buffer::BooleanBuffer, datatypes::SchemaRef};
 use hashbrown::HashSet;
-use tallyfold_codec::{Condition, Tile};
+use tallyfold_codec::Condition;
 use tallyfold_model::{
     Code, Entry, Error, Generation, KeySet, Result, RetentionWatermark, ShardChange, Snapshot,
     Span, TimeSpan, ZoneMap,
@@ -16,13 +12,13 @@ use tallyfold_model::{
 
 use crate::{
     blobs::Blobs,
-    blocks::Request,
+    blocks::{Request, rows_of},
     key::fingerprints,
     morsels::Morsels,
     selection::{Delta, Selection},
     shard::LocalShard,
     shard_state::ShardState,
-    superseded::Needs,
+    superseded::{Needs, Sign},
 };
 
 /// Which rows to read. `times` and `keys` only allow rows to be skipped, so the caller still filters.
@@ -36,15 +32,6 @@ pub struct Scan {
     pub keys: KeySet,
     /// The positions of the columns that will be read, in the order wanted.
     pub columns: Vec<usize>,
-}
-
-/// Which rows of a delta to read. A row that came and went in between is among neither.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sign {
-    /// Those that count now and did not then: the winners of new batches, and revived rows.
-    Began,
-    /// Those that counted then and do not now: deleted, retracted and superseded rows.
-    Ceased,
 }
 
 /// Reads one shard, at one snapshot or before it.
@@ -256,7 +243,8 @@ impl ShardReader {
         iter::from_fn(move || {
             let left = morsels.as_ref()?;
             let rows = left.next_tile().transpose()?.and_then(|mut tile| {
-                let rows = rows_of(&mut tile, &columns, &projected)?;
+                let rows =
+                    rows_of(&tile.next_slice(usize::MAX)?, columns.iter().copied(), &projected)?;
                 // A tile with long texts comes in several slices.
                 if !tile.is_finished() {
                     left.put_back(tile);
@@ -346,12 +334,4 @@ impl ShardReader {
             Err(error) => Morsels::from_iter([Err(error)]),
         }
     }
-}
-
-fn rows_of(tile: &mut Tile, columns: &[usize], schema: &SchemaRef) -> Result<RecordBatch> {
-    let slice = tile.next_slice(usize::MAX)?;
-    let arrays = columns.iter().map(|&column| slice.column(column, None)).collect::<Result<_>>()?;
-    let options = RecordBatchOptions::new().with_row_count(Some(slice.rows()));
-    RecordBatch::try_new_with_options(schema.clone(), arrays, &options)
-        .map_err(|error| Error::corrupt(format!("stored rows do not fit their table: {error}")))
 }

@@ -210,7 +210,11 @@ impl Removed {
 
     /// Whether all of a batch is removed.
     pub fn has_whole(&self, batch: &Batch) -> bool {
-        batch.id.snapshot < self.truncated || self.retracted.contains(&batch.id.position())
+        self.has_whole_at(batch.id.position())
+    }
+
+    pub fn has_whole_at(&self, batch: Position) -> bool {
+        batch.0 < self.truncated || self.retracted.contains(&batch)
     }
 
     /// Whether that may be so of some batch in a span.

@@ -12,7 +12,7 @@ use crate::{
     removed::{Filter, Removed},
     segment::{SegmentMetadata, Unit},
     shard_state::is_given_up,
-    superseded::{Changed, Needs},
+    superseded::{Change, Changed, Needs, Sign, Superseded},
 };
 
 pub struct Selection {
@@ -45,7 +45,7 @@ pub struct Delta {
     pub not_at: Snapshot,
     /// The removals that apply there, and not to the read.
     pub removed: Removed,
-    /// The batches with rows that were superseded or revived between the two.
+    /// The wanted rows that were superseded or revived between the two.
     pub changed: Changed,
 }
 
@@ -99,6 +99,31 @@ impl Selection {
         Needs { first: as_of.min(other), last: as_of.max(other), generation }
     }
 
+    /// Takes in a delta whose removals are known, and asks the list for the rest. It fails if that cannot tell.
+    pub fn narrow_to(&mut self, delta: Delta, list: &Superseded) -> Option<()> {
+        let older = Span::through(delta.not_at);
+        let sign = if self.as_of < Some(delta.not_at) { Sign::Ceased } else { Sign::Began };
+        self.delta = Some(delta);
+        let (needs, delta) = (self.needs(), self.delta.as_ref()?);
+        let changed = match &self.key {
+            None => Changed::NONE,
+            Some(key) => {
+                let is_wanted = |change: &Change| {
+                    change.sign == sign
+                        && self.span.contains(change.batch.0)
+                        && older.contains(change.batch.0)
+                        && (key.time.is_none() || self.watermark.0 <= change.times.last)
+                        && self.touches(Some(change.times), &change.keys)
+                };
+                list.changed(needs, is_wanted, |batch| delta.removed.has_whole_at(batch))?
+            }
+        };
+        let batches = changed.within(older).filter(|_| delta.removed.is_empty());
+        self.listed = batches.map(|batches| Listed { span: older, batches: batches.collect() });
+        self.delta.as_mut()?.changed = changed;
+        Some(())
+    }
+
     /// The deletions that bear on it.
     pub fn filters(&self) -> impl Iterator<Item = &Arc<Filter>> {
         self.removed
@@ -112,7 +137,7 @@ impl Selection {
         let Some(Delta { not_at, removed, changed }) = &self.delta else { return Role::All };
         if *not_at < batch.id.snapshot || removed.has_whole(batch) {
             Role::All
-        } else if changed.may_have(batch.id.position()) || removed.may_take_from(batch) {
+        } else if changed.must_open(batch.id.position()) || removed.may_take_from(batch) {
             Role::Changed
         } else {
             Role::None
@@ -170,10 +195,7 @@ impl Selection {
             && self.delta.as_ref().is_none_or(|delta| {
                 let span = Span { through: metadata.last_snapshot, ..metadata.span };
                 delta.may_affect(span, &metadata.zone_map)
-                    || delta
-                        .changed
-                        .within(span, self.times)
-                        .is_none_or(|mut it| it.next().is_some())
+                    || delta.changed.within(span).is_none_or(|mut it| it.next().is_some())
             })
     }
 

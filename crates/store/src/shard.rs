@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tallyfold_model::{Attempt, Entry, Error, KeySet, Result, Snapshot, Span};
 
 use crate::{
-    batch::{Batch, Listed, Wanted},
+    batch::{Batch, Wanted},
     batch_copy::BatchCopy,
     folder::Folder,
     log::Place,
@@ -73,21 +73,12 @@ impl LocalShard {
         if let Some(as_of) = selection.as_of {
             selection.removed =
                 shard_state.removed_from(span, Span::through(as_of), Locations::Trusted);
-            let needs = selection.needs();
-            if let Some(delta) = &mut selection.delta {
+            if let Some(mut delta) = selection.delta.take() {
                 let later = Span { after: as_of, through: delta.not_at };
                 delta.removed = shard_state.removed_from(span, later, Locations::Trusted);
-                if selection.key.is_some() {
-                    let changed = self.folder.superseded.changed_batches(needs);
-                    delta.changed = changed.ok_or_else(|| self.folder.overtaken())?;
-                }
-                let older = Span::through(delta.not_at);
-                let changed = delta
-                    .changed
-                    .within(older, selection.times)
-                    .filter(|_| delta.removed.is_empty());
-                selection.listed =
-                    changed.map(|changed| Listed { span: older, batches: changed.collect() });
+                selection
+                    .narrow_to(delta, &self.folder.superseded)
+                    .ok_or_else(|| self.folder.overtaken())?;
             }
         }
         let mut logged = Vec::new();

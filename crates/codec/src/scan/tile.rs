@@ -50,7 +50,7 @@ impl Tile {
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Vec<Self>> {
-        let readers = (0..block.head.tiles.len()).map(|at| TileReader::new(block, at));
+        let readers = (0..block.head.tiles.len()).map(|at| Arc::new(TileReader::new(block, at)));
         Self::open_all(readers, is_wanted, conditions)
     }
 
@@ -60,12 +60,17 @@ impl Tile {
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Option<Self>> {
-        Ok(Self::open_all(
-            [TileReader::new(&self.reader.block, self.reader.index)],
-            is_wanted,
-            conditions,
-        )?
-        .pop())
+        let reader = Arc::new(TileReader::new(&self.reader.block, self.reader.index));
+        Ok(Self::open_all([reader], is_wanted, conditions)?.pop())
+    }
+
+    /// The same, but the two decode no part twice.
+    pub fn shared(
+        &self,
+        is_wanted: Option<&[bool]>,
+        conditions: &[Condition],
+    ) -> Result<Option<Self>> {
+        Ok(Self::open_all([self.reader.clone()], is_wanted, conditions)?.pop())
     }
 
     /// Leaves out the rows at some positions, which are in order and apart. No condition is tried on
@@ -91,7 +96,7 @@ impl Tile {
     }
 
     fn open_all(
-        readers: impl IntoIterator<Item = TileReader>,
+        readers: impl IntoIterator<Item = Arc<TileReader>>,
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Vec<Self>> {
@@ -121,7 +126,7 @@ impl Tile {
 
     /// Applies the zone maps and the conditions on ticks. It is `None` if no row is left.
     fn open(
-        reader: TileReader,
+        reader: Arc<TileReader>,
         is_wanted: Option<&[bool]>,
         conditions: &[Condition],
     ) -> Result<Option<Self>> {
@@ -154,7 +159,7 @@ impl Tile {
             }
         };
         Ok(Some(Self {
-            reader: Arc::new(reader),
+            reader,
             stretch: Arc::new(Stretch { ticks, conditions: left, ..Stretch::default() }),
             cut: None,
             mask: None,

@@ -4,8 +4,12 @@
 //! So a new row need only be compared with the one that counts, and a removal matters only to the marks that
 //! name it. A mark is only ever made for a true rival, so doing any of this twice does no harm.
 
-use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
+};
 
+use arrow::array::RecordBatch;
 use tallyfold_codec::Reader;
 use tallyfold_model::{Code, Error, Result, Snapshot, Span, TimeSpan};
 
@@ -16,8 +20,9 @@ use super::{
 use crate::{
     batch::{Position, Wanted},
     batch_copy::decode,
-    key::{Key, fingerprints, versions_of},
-    superseded::{BatchMarks, Change, Mark, Repeat},
+    kept_rows::gathered,
+    key::{Key, KeyColumns, fingerprints, versions_of},
+    superseded::{BatchMarks, Change, Mark, Repeat, Sign},
 };
 
 /// So many bytes of batches that repeat a key are read at a time.
@@ -27,7 +32,8 @@ const FETCH_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub struct Outcome {
     pub marks: BTreeMap<Position, BatchMarks>,
-    pub changes: Vec<Change>,
+    /// The rows that have ceased or begun to count, and at which snapshots.
+    changed: Vec<(Snapshot, Sign, Version)>,
 }
 
 impl Outcome {
@@ -35,24 +41,43 @@ impl Outcome {
         self.marks.entry(batch).or_default().marks.push(mark);
     }
 
-    fn note_change(&mut self, rows: &Rows, row: &Version, at: Snapshot) {
+    fn note_change(&mut self, at: Snapshot, sign: Sign, row: &Version) {
         // A row that is superseded as it arrives has never counted.
         if row.batch.snapshot < at {
-            let times =
-                rows.columns.times_of_rows(TimeSpan { first: row.key.time, last: row.key.time });
-            self.changes.push(Change {
-                at,
-                batch: row.batch.position(),
-                times,
-                keys: row.cluster_keys.clone(),
-            });
+            self.changed.push((at, sign, row.clone()));
         }
     }
 
-    fn supersede(&mut self, rows: &Rows, loser: &Version, winner: &Version, from: Snapshot) {
+    /// The changes, and the values that they point to.
+    pub fn changes(
+        &mut self,
+        columns: &KeyColumns,
+    ) -> Result<(Vec<Change>, Option<Arc<RecordBatch>>)> {
+        self.changed.sort_by_key(|(at, _, row)| (*at, row.batch.position()));
+        let kept =
+            Vec::from_iter(self.changed.iter().filter_map(|(_, _, row)| row.values.as_ref()));
+        let values = (!kept.is_empty())
+            .then(|| gathered(kept.iter().map(|(values, row)| (&**values, *row))));
+        let (values, mut places) = (values.transpose()?.map(Arc::new), 0..);
+        let changes = self.changed.drain(..).map(
+            |(at, sign, Version { key, batch, cluster_keys, values: own, .. })| Change {
+                at,
+                sign,
+                batch: batch.position(),
+                times: columns.times_of_rows(TimeSpan { first: key.time, last: key.time }),
+                keys: cluster_keys,
+                row: own
+                    .and(values.as_ref())
+                    .and_then(|all| Some((key, Arc::downgrade(all), places.next()?))),
+            },
+        );
+        Ok((changes.collect(), values))
+    }
+
+    fn supersede(&mut self, loser: &Version, winner: &Version, from: Snapshot) {
         let mark = Mark { key: loser.key, from, until: Mark::OPEN, by: winner.batch.snapshot };
         self.put(loser.batch.position(), mark);
-        self.note_change(rows, loser, from);
+        self.note_change(from, Sign::Ceased, loser);
     }
 }
 
@@ -83,6 +108,7 @@ pub fn elect_arrivals(
     arrivals.dedup_by(|lower, best| {
         let is_repeat = (lower.key, lower.batch) == (best.key, best.batch);
         if is_repeat {
+            best.values = None;
             let batch = repeated.entry(best.batch.position());
             batch.or_insert((best.batch, BTreeSet::new())).1.insert(best.key);
         }
@@ -114,7 +140,7 @@ pub fn elect_arrivals(
             } else {
                 arrival
             };
-            outcome.supersede(rows, loser, winner, arrival.batch.snapshot);
+            outcome.supersede(loser, winner, arrival.batch.snapshot);
         }
     }
     Ok(Some(outcome))
@@ -160,7 +186,6 @@ pub fn elect_again(
     doubtful: &[(Position, Mark)],
     at: Snapshot,
 ) -> Result<Outcome> {
-    let rows = search.rows;
     let keys = BTreeSet::from_iter(doubtful.iter().map(|(_, mark)| mark.key));
     let (mut winners, mut unmarked) = (BTreeMap::<Key, Version>::new(), Vec::new());
     let earlier = (Span::through(at.previous()), Order::OldestFirst);
@@ -183,13 +208,13 @@ pub fn elect_again(
         }
     }
     for loser in unmarked.iter().filter(|it| winners[&it.key].batch != it.batch) {
-        outcome.supersede(rows, loser, &winners[&loser.key], at);
+        outcome.supersede(loser, &winners[&loser.key], at);
     }
     for winner in winners.values() {
         let marks = winner.marks.iter().flat_map(|marks| marks.of_key(winner.key));
         for mark in marks.filter(|mark| mark.from < at && mark.until == Mark::OPEN) {
             outcome.put(winner.batch.position(), Mark { until: at, ..*mark });
-            outcome.note_change(rows, winner, at);
+            outcome.note_change(at, Sign::Began, winner);
         }
     }
     Ok(outcome)

@@ -7,7 +7,10 @@ use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 
-use crate::{allowance::Allowance, key::Fingerprint};
+use crate::{
+    allowance::Allowance,
+    key::{Fingerprint, hash_of},
+};
 
 /// What is known of a row when it is shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,10 +25,6 @@ pub enum Standing {
 
 /// Numbers series that first came together, and so probably will again.
 pub type Cohort = u32;
-
-pub fn hash_of(series: Fingerprint) -> u64 {
-    series.low ^ (series.high as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-}
 
 pub struct Newest {
     /// The hash and the newest time of each series, in the order in which they came.

@@ -3,18 +3,25 @@
 //! A batch that corrects an old reading spans all times since, so zone maps do not rule it out, and proving
 //! that a late row has no rival would read the whole log. An entry for each row would be too much. But series
 //! come in *cohorts*, such as the meters of a collector, so one entry stands for all the rows that a batch has
-//! of one cohort at one time. Only a row that is alone in that, as a correction is, has an entry of its own.
+//! of one cohort at one time. Only where those are few, as corrections are, has each an entry of its own.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use hashbrown::{HashMap, HashTable, hash_map::Entry};
+use hashbrown::{HashMap, HashTable};
 use tallyfold_model::Snapshot;
 
-use super::newest::{Cohort, hash_of};
-use crate::{allowance::Allowance, batch::Position, key::Key};
+use super::newest::Cohort;
+use crate::{
+    allowance::Allowance,
+    batch::Position,
+    key::{Key, SCRAMBLER, hash_of},
+};
 
 /// Rows are gathered into at most so many cells before those are entered.
 const MOST_OPEN_CELLS: usize = 1 << 14;
+
+/// A cell with more rows than this has one entry for all.
+const FEW_ROWS: usize = 8;
 
 /// Some rows of a batch: its place among the listed ones, and in the lowest bit whether they were suspects.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -38,17 +45,16 @@ pub struct RecentKeys {
     batches: Vec<Position>,
     /// Tags of keys and of cells. Equal ones only make a batch be read in vain.
     entries: HashTable<(u32, Source)>,
-    /// The cells that are being gathered, each with the tag of its row while it has only one.
-    open: HashMap<Cell, Option<u32>>,
-    /// The last open cell that was seen to have several rows.
+    /// The cells that are being gathered, each with how many rows it has, and the tags of the first.
+    open: HashMap<Cell, (usize, [u32; FEW_ROWS])>,
+    /// The last open cell that was seen to have many rows.
     last: Option<Cell>,
     allowance: Allowance,
 }
 
 fn tag(what: u64, time: i64) -> u32 {
-    let product =
-        u128::from(what ^ 0x243f_6a88_85a3_08d3) * u128::from(time as u64 ^ 0x9e37_79b9_7f4a_7c15);
-    ((product ^ (product >> 64)) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes() as u32
+    let product = u128::from(what ^ 0x243f_6a88_85a3_08d3) * u128::from(time as u64 ^ SCRAMBLER);
+    ((product ^ (product >> 64)) as u64).wrapping_mul(SCRAMBLER).swap_bytes() as u32
 }
 
 fn tag_of_key(key: Key) -> u32 {
@@ -92,10 +98,12 @@ impl RecentKeys {
     }
 
     fn gather(&mut self, cell: Cell, key: Key) {
-        match self.open.entry(cell) {
-            Entry::Vacant(first) => drop(first.insert(Some(tag_of_key(key)))),
-            Entry::Occupied(several) => (*several.into_mut(), self.last) = (None, Some(cell)),
+        let (rows, tags) = self.open.entry(cell).or_default();
+        match tags.get_mut(*rows) {
+            Some(free) => *free = tag_of_key(key),
+            None => self.last = Some(cell),
         }
+        *rows += 1;
         if self.open.len() > MOST_OPEN_CELLS {
             self.enter();
         }
@@ -103,8 +111,9 @@ impl RecentKeys {
 
     pub fn enter(&mut self) {
         let mut open = std::mem::take(&mut self.open);
-        for ((source, cohort, time), lone) in open.drain() {
-            self.insert(lone.unwrap_or_else(|| tag_of_cell(cohort, time)), source);
+        for ((source, cohort, time), (rows, tags)) in open.drain() {
+            let of_all = [tag_of_cell(cohort, time)];
+            tags.get(..rows).unwrap_or(&of_all).iter().for_each(|&tag| self.insert(tag, source));
         }
         (self.open, self.last) = (open, None);
     }
@@ -140,31 +149,48 @@ impl RecentKeys {
 
     /// Whether a covered batch may have a key, apart from the suspects of one.
     pub fn may_have(&self, key: Key, cohort: Option<Cohort>, but_suspects_of: Position) -> bool {
-        let tags =
-            cohort.map(|cohort| tag_of_cell(cohort, key.time)).into_iter().chain([tag_of_key(key)]);
-        let mut sources = tags.flat_map(|tag| self.sources(tag));
+        let mut sources = tags_of(key, cohort).flat_map(|tag| self.sources(tag));
         sources.any(|it| it != it.of_suspects(true) || self.batches[it.batch()] != but_suspects_of)
     }
 
     /// The covered batches that may have some keys.
-    pub fn batches_with(
-        &self,
-        keys: impl Iterator<Item = (Key, Option<Cohort>)>,
-    ) -> BTreeSet<Position> {
-        let mut tags = Vec::new();
+    pub fn candidates(&self, keys: impl Iterator<Item = (Key, Option<Cohort>)>) -> Candidates {
+        let mut tagged = Vec::new();
         for (key, cohort) in keys {
-            tags.extend(
-                cohort
-                    .map(|cohort| tag_of_cell(cohort, key.time))
-                    .into_iter()
-                    .chain([tag_of_key(key)]),
-            );
+            tagged.extend(tags_of(key, cohort).map(|tag| (tag, key)));
         }
-        tags.sort_unstable();
-        tags.dedup();
-        tags.into_iter()
-            .flat_map(|tag| self.sources(tag))
-            .map(|it| self.batches[it.batch()])
-            .collect()
+        tagged.sort_unstable();
+        let mut candidates = Candidates::default();
+        for same in tagged.chunk_by(|a, b| a.0 == b.0) {
+            for source in self.sources(same[0].0) {
+                candidates
+                    .batches
+                    .entry(self.batches[source.batch()])
+                    .or_default()
+                    .push(candidates.groups.len());
+            }
+            candidates.groups.push(same.iter().map(|(_, key)| *key).collect());
+        }
+        candidates
+    }
+}
+
+/// The tags under which a row with this key may have been entered.
+fn tags_of(key: Key, cohort: Option<Cohort>) -> impl Iterator<Item = u32> {
+    cohort.map(|cohort| tag_of_cell(cohort, key.time)).into_iter().chain([tag_of_key(key)])
+}
+
+/// Which batches may have which keys. A reading that is sent again and again has many of both.
+#[derive(Default)]
+pub struct Candidates {
+    groups: Vec<Vec<Key>>,
+    /// Each with the places of its groups.
+    pub batches: BTreeMap<Position, Vec<usize>>,
+}
+
+impl Candidates {
+    pub fn keys_of(&self, batch: Position) -> impl Iterator<Item = Key> {
+        let groups = self.batches.get(&batch).into_iter().flatten();
+        groups.flat_map(|&group| self.groups[group].iter().copied())
     }
 }

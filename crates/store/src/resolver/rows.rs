@@ -29,6 +29,15 @@ pub enum Stop {
     Logged(Batch, Place),
 }
 
+impl Stop {
+    pub fn span(&self) -> Span {
+        match self {
+            Self::Segment(segment) => segment.span(),
+            Self::Logged(batch, _) => batch.span(),
+        }
+    }
+}
+
 impl Rows<'_> {
     pub fn request(&self, span: Span, times: Option<TimeSpan>) -> Request {
         let watermark = self.shard.folder.shard_state.lock().watermark();
@@ -60,10 +69,7 @@ impl Rows<'_> {
         }
         let logged = logged.into_iter().map(|(batch, place)| Stop::Logged(batch, place));
         let mut stops = Vec::from_iter(segments.into_iter().map(Stop::Segment).chain(logged));
-        stops.sort_by_key(|stop| match stop {
-            Stop::Segment(segment) => segment.span().through,
-            Stop::Logged(batch, _) => batch.id.snapshot,
-        });
+        stops.sort_by_key(|stop| stop.span().through);
         Ok(stops)
     }
 

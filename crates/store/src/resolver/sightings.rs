@@ -6,11 +6,11 @@ use tallyfold_model::{Result, Snapshot, Span, TimeSpan};
 
 use super::{
     newest::{Newest, Standing},
-    recent_keys::RecentKeys,
+    recent_keys::{Candidates, RecentKeys},
     rows::Rows,
 };
 use crate::{
-    batch::{Listed, Position, Wanted},
+    batch::{Position, Wanted},
     context::StoreContext,
     key::{Fingerprint, Key, KeyColumns, series_of, times_of},
     selection::Role,
@@ -181,10 +181,8 @@ impl Sightings {
     }
 
     /// Those of the indexed batches that may have some keys.
-    pub fn batches_with(&self, keys: &[Key]) -> Option<Listed> {
-        let span = Span { after: self.recent.after, through: Snapshot(u64::MAX) };
-        let keys = keys.iter().map(|&key| (key, self.newest.cohort_of(key.series)));
-        (!span.is_empty()).then(|| Listed { span, batches: self.recent.batches_with(keys) })
+    pub fn candidates(&self, keys: &[Key]) -> Candidates {
+        self.recent.candidates(keys.iter().map(|&key| (key, self.newest.cohort_of(key.series))))
     }
 }
 

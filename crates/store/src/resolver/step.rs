@@ -15,6 +15,8 @@ use crate::{
 
 /// About what a row takes while it is searched for and elected.
 const ELECTION_BYTES: usize = 512;
+/// More losers than this at a time are not kept in memory. They share their blocks, which are cheap to read again.
+const MOST_KEPT_ROWS: usize = 4096;
 
 /// What the steps of one list have in common.
 pub struct Stepper {
@@ -39,7 +41,7 @@ impl Stepper {
     }
 
     pub fn search<'a>(&'a self, rows: &'a Rows) -> Search<'a> {
-        Search { rows, sightings: &self.sightings }
+        Search { rows, sightings: &self.sightings, keeps_values: false }
     }
 
     /// The span's removals all take effect at its first snapshot, or are being erased.
@@ -81,7 +83,8 @@ impl Stepper {
         self.unsaved_searches += suspects.len();
         let middle = Snapshot(span.after.0.midpoint(span.through.0));
         let most_rows = if middle > span.after { 4 * self.most_rows } else { usize::MAX };
-        match elect_arrivals(&self.search(rows), suspects, span, most_rows)? {
+        let search = Search { keeps_values: suspects.len() <= MOST_KEPT_ROWS, ..self.search(rows) };
+        match elect_arrivals(&search, suspects, span, most_rows)? {
             Some(outcome) => self.record(rows, outcome),
             None => {
                 self.elect(rows, suspects, Span { through: middle, ..span })?;
@@ -118,10 +121,10 @@ impl Stepper {
         Ok(())
     }
 
-    fn record(&mut self, rows: &Rows, Outcome { marks, mut changes }: Outcome) -> Result<()> {
+    fn record(&mut self, rows: &Rows, mut outcome: Outcome) -> Result<()> {
         let list = &rows.shard.folder.superseded;
-        changes.sort_by_key(|change| (change.at, change.batch));
-        if self.recent_marks.is_exceeded_by(list.add(marks, changes)) {
+        let (changes, values) = outcome.changes(rows.columns)?;
+        if self.recent_marks.is_exceeded_by(list.add(outcome.marks, changes, values)) {
             self.recent_marks.is_exceeded_by(list.spill()?);
         }
         Ok(())

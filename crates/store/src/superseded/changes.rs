@@ -1,45 +1,98 @@
-//! Which batches have lately had rows superseded or revived, so that a refresh looks at no others.
+//! The rows that were lately superseded or revived, so that a refresh looks at no others.
+//!
+//! Every cached result and every view that had a superseded row must subtract it. The resolver has just read
+//! that row, so it is kept here for a while, and none of them has to open its block again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, Weak},
+};
 
+use arrow::array::RecordBatch;
 use tallyfold_model::{KeySet, Snapshot, Span, TimeSpan, ZoneMap};
 
-use crate::batch::{Position, positions};
+use crate::{
+    allowance::Allowance,
+    batch::{Position, positions},
+    key::Key,
+};
 
 /// About so many changes are remembered. A reader that is further behind looks at all marks.
-const MOST_CHANGES: usize = 8192;
+const MOST_CHANGES: usize = 16_384;
 /// More zone maps than this are reported as one.
 const MOST_ZONE_MAPS: usize = 256;
 
-/// A zone map of the rows of one batch that were superseded or revived at one snapshot.
+/// Which rows of a delta to read. A row that came and went in between is among neither.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sign {
+    /// Those that count now and did not then: the winners of new batches, and revived rows.
+    Began,
+    /// Those that counted then and do not now: deleted, retracted and superseded rows.
+    Ceased,
+}
+
+/// A zone map of rows of one batch that were superseded or revived at one snapshot.
 #[derive(Clone)]
 pub struct Change {
     pub at: Snapshot,
+    pub sign: Sign,
     pub batch: Position,
     pub times: TimeSpan,
     pub keys: Arc<KeySet>,
+    /// If it is about one row, and that was kept: its key, and where its values are while they last.
+    pub row: Option<(Key, Weak<RecordBatch>, usize)>,
 }
 
-#[derive(Default)]
+/// A superseded row that is in memory.
+pub struct KeptRow {
+    pub batch: Position,
+    pub key: Key,
+    pub values: Arc<RecordBatch>,
+    pub row: usize,
+}
+
 pub struct Changes {
     by_snapshot: BTreeMap<Snapshot, Vec<Change>>,
     count: usize,
     /// The last change that is not remembered.
     forgotten: Snapshot,
+    /// The values that changes point to, oldest first, each with the snapshot of the last such change.
+    kept: VecDeque<(Snapshot, Arc<RecordBatch>)>,
+    kept_bytes: usize,
+    allowance: Allowance,
 }
 
 impl Changes {
     /// For a list whose last change was at this snapshot.
-    pub fn after(forgotten: Snapshot) -> Self {
-        Self { forgotten, ..Self::default() }
+    pub fn after(forgotten: Snapshot, allowance: Allowance) -> Self {
+        let (by_snapshot, kept) = Default::default();
+        Self { by_snapshot, count: 0, forgotten, kept, kept_bytes: 0, allowance }
     }
 
-    pub fn add(&mut self, change: Change) {
+    /// Takes in some changes, and the values that they point to.
+    pub fn add(&mut self, changes: Vec<Change>, values: Option<Arc<RecordBatch>>) {
+        let last = changes.iter().map(|change| change.at).max().unwrap_or_default();
+        self.kept_bytes += values.as_ref().map_or(0, |it| it.get_array_memory_size());
+        self.kept.extend(values.map(|values| (last, values)));
+        changes.into_iter().for_each(|change| self.add_one(change));
+        while let is_exceeded = self.allowance.is_exceeded_by(self.kept_bytes)
+            && let Some((_, oldest)) =
+                self.kept.pop_front_if(|it| is_exceeded || it.0 <= self.forgotten)
+        {
+            self.kept_bytes -= oldest.get_array_memory_size();
+        }
+    }
+
+    fn add_one(&mut self, change: Change) {
         if change.at <= self.forgotten {
             return;
         }
         let others = self.by_snapshot.entry(change.at).or_default();
-        match others.last_mut().filter(|it| it.batch == change.batch && it.keys == change.keys) {
+        let is_alike = |it: &&mut Change| {
+            (it.sign, it.batch, &it.keys) == (change.sign, change.batch, &change.keys)
+                && it.row.is_none()
+        };
+        match others.last_mut().filter(is_alike) {
             Some(same) => same.times = same.times.hull(change.times),
             None => {
                 others.push(change);
@@ -66,16 +119,29 @@ impl Changes {
         (self.forgotten <= span.after || span.is_empty()).then_some(within)
     }
 
-    pub fn batches(&self, span: Span) -> Changed {
-        let mut batches = BTreeMap::new();
-        let Some(changes) = self.within(span) else { return Changed(None) };
-        for &Change { batch, times, .. } in changes {
-            batches
-                .entry(batch)
-                .and_modify(|it: &mut TimeSpan| *it = it.hull(times))
-                .or_insert(times);
+    /// The changes of a span that a read wants. Those of a batch come from memory if all of them can, and
+    /// unless that batch is read `is_whole`.
+    pub fn wanted(
+        &self,
+        span: Span,
+        is_wanted: impl Fn(&Change) -> bool,
+        is_whole: impl Fn(Position) -> bool,
+    ) -> Changed {
+        let Some(changes) = self.within(span) else {
+            return Changed { batches: None, kept: Vec::new() };
+        };
+        let (mut batches, mut kept) = (BTreeSet::new(), Vec::new());
+        for &Change { batch, ref row, .. } in
+            changes.filter(|it| is_wanted(it) && !is_whole(it.batch))
+        {
+            match row.as_ref().and_then(|(key, values, row)| Some((*key, values.upgrade()?, *row)))
+            {
+                Some((key, values, row)) => kept.push(KeptRow { batch, key, values, row }),
+                None => drop(batches.insert(batch)),
+            }
         }
-        Changed(Some(batches))
+        kept.retain(|row| !batches.contains(&row.batch));
+        Changed { batches: Some(batches), kept }
     }
 
     /// Zone maps of all the rows that were superseded or revived in a span.
@@ -96,25 +162,23 @@ impl Changes {
     }
 }
 
-/// The batches with rows that were superseded or revived in some span, and the times of those rows.
-/// Any batch may be among them if that span is too long ago.
-pub struct Changed(Option<BTreeMap<Position, TimeSpan>>);
+/// Where a read finds the rows that were superseded, or else revived, in some span.
+pub struct Changed {
+    /// The batches that must be opened for them. It is `None` if that span is too long ago to tell.
+    batches: Option<BTreeSet<Position>>,
+    /// Those of the other batches, some of them perhaps twice, or revived since.
+    pub kept: Vec<KeptRow>,
+}
 
 impl Changed {
-    pub const NONE: Self = Self(Some(BTreeMap::new()));
+    pub const NONE: Self = Self { batches: Some(BTreeSet::new()), kept: Vec::new() };
 
-    /// Those of a span with such rows at the wanted times, unless they are not known.
-    pub fn within(
-        &self,
-        span: Span,
-        wanted: Option<TimeSpan>,
-    ) -> Option<impl Iterator<Item = Position>> {
-        let changed = self.0.as_ref()?.range(positions(span));
-        let is_wanted = move |times: TimeSpan| wanted.is_none_or(|it| it.overlaps(times));
-        Some(changed.filter(move |it| is_wanted(*it.1)).map(|it| *it.0))
+    /// The batches of a span that must be opened, if they are known.
+    pub fn within(&self, span: Span) -> Option<impl Iterator<Item = Position>> {
+        Some(self.batches.as_ref()?.range(positions(span)).copied())
     }
 
-    pub fn may_have(&self, batch: Position) -> bool {
-        self.0.as_ref().is_none_or(|batches| batches.contains_key(&batch))
+    pub fn must_open(&self, batch: Position) -> bool {
+        self.batches.as_ref().is_none_or(|batches| batches.contains(&batch))
     }
 }

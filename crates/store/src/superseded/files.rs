@@ -14,7 +14,7 @@ use tallyfold_model::{Error, Result, Shard, Snapshot, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Changes, Marks, Page, Progress, State, Superseded,
+    Marks, Page, Progress, State, Superseded,
     marks::{self, bytes_of},
 };
 use crate::{batch::positions, blobs::Blobs, cache::Subject};
@@ -44,9 +44,9 @@ impl Superseded {
     pub fn restore(&self) {
         let Some((manifest, recent)) = self.read_manifest() else { return };
         let Manifest { progress, last_change, pages, .. } = manifest;
-        let (recent_bytes, changes) = (bytes_of(&recent), Changes::after(last_change));
+        let (recent_bytes, empty) = (bytes_of(&recent), State::new(&self.context, last_change));
         *self.state.lock() =
-            State { progress: Some(progress), pages, recent, recent_bytes, changes };
+            State { progress: Some(progress), pages, recent, recent_bytes, ..empty };
     }
 
     fn read_manifest(&self) -> Option<(Manifest, Marks)> {
@@ -61,7 +61,8 @@ impl Superseded {
     /// Makes it an empty list. The files stay until the next checkpoint.
     pub fn begin_again(&self, progress: Progress) {
         let pages = [(Snapshot::EMPTY, Page::default())].into();
-        *self.state.lock() = State { progress: Some(progress), pages, ..State::default() };
+        *self.state.lock() =
+            State { progress: Some(progress), pages, ..State::new(&self.context, Snapshot::EMPTY) };
     }
 
     /// Writes a checkpoint, and deletes all other files. No step may be under way.

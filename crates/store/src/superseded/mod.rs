@@ -20,6 +20,7 @@ mod marks;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use arrow::array::RecordBatch;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{Error, Generation, Result, Shard, Snapshot, Span, TimeSpan, ZoneMap};
@@ -27,7 +28,7 @@ use tokio::sync::Notify;
 
 use self::changes::Changes;
 pub use self::{
-    changes::{Change, Changed},
+    changes::{Change, Changed, KeptRow, Sign},
     files::FOLDER,
     marks::{BatchMarks, Mark, Marks, Repeat},
 };
@@ -85,7 +86,6 @@ impl Page {
     }
 }
 
-#[derive(Default)]
 struct State {
     /// It is `None` until the files have been read, and once one is found damaged.
     progress: Option<Progress>,
@@ -97,6 +97,18 @@ struct State {
 }
 
 impl State {
+    /// One without pages, whose last change was at this snapshot.
+    fn new(context: &StoreContext, last_change: Snapshot) -> Self {
+        let changes = Changes::after(last_change, context.kept_rows.clone());
+        Self {
+            progress: None,
+            pages: BTreeMap::new(),
+            recent: Marks::new(),
+            recent_bytes: 0,
+            changes,
+        }
+    }
+
     /// The pages that overlap a span, each with its own.
     fn pages(&self, span: Span) -> impl Iterator<Item = (Span, Page)> {
         let first = self.pages.range(..=span.after).next_back().map_or(span.after, |it| *it.0);
@@ -127,7 +139,8 @@ pub struct Superseded {
 impl Superseded {
     pub fn new(context: Arc<StoreContext>, shard: Shard, shard_path: &str) -> Self {
         let blobs = Blobs::new(context.host.clone(), format!("{shard_path}/{FOLDER}"));
-        let (state, erased_on_disk, wanted) = Default::default();
+        let state = Mutex::new(State::new(&context, Snapshot::EMPTY));
+        let (erased_on_disk, wanted) = Default::default();
         Self { context, shard, blobs, state, erased_on_disk, wanted }
     }
 
@@ -149,11 +162,20 @@ impl Superseded {
         self.state.lock().changes.last_through(through)
     }
 
-    /// The batches whose rows were superseded or revived between a read's snapshots, if it serves that.
-    pub fn changed_batches(&self, needs: Needs) -> Option<Changed> {
+    /// See [`Changes::wanted`]. It is about the span between a read's snapshots, if it serves that.
+    pub fn changed(
+        &self,
+        needs: Needs,
+        is_wanted: impl Fn(&Change) -> bool,
+        is_whole: impl Fn(Position) -> bool,
+    ) -> Option<Changed> {
         let state = self.state.lock();
         state.progress.filter(|progress| progress.serves(needs))?;
-        Some(state.changes.batches(Span { after: needs.first, through: needs.last }))
+        Some(state.changes.wanted(
+            Span { after: needs.first, through: needs.last },
+            is_wanted,
+            is_whole,
+        ))
     }
 
     /// See [`Changes::zone_maps`]. It is `None` unless the list has come that far.
@@ -238,7 +260,12 @@ impl Superseded {
 
     /// Takes in marks, which are of snapshots that the list has yet to reach, and gives the size of all
     /// the recent ones.
-    pub fn add(&self, marks: BTreeMap<Position, BatchMarks>, changes: Vec<Change>) -> usize {
+    pub fn add(
+        &self,
+        marks: BTreeMap<Position, BatchMarks>,
+        changes: Vec<Change>,
+        values: Option<Arc<RecordBatch>>,
+    ) -> usize {
         let state = &mut *self.state.lock();
         for (batch, new) in marks {
             state.page_of(batch).include(&new);
@@ -247,7 +274,7 @@ impl Superseded {
             recent.update(&new);
             state.recent_bytes += recent.bytes();
         }
-        changes.into_iter().for_each(|change| state.changes.add(change));
+        state.changes.add(changes, values);
         state.recent_bytes
     }
 }

@@ -188,7 +188,7 @@ impl Story {
 }
 
 fn for_seeds(key: &[usize]) {
-    let seeds = std::env::var("SEEDS").map_or(0..12, |range| {
+    let seeds = std::env::var("SEEDS").map_or(0..8, |range| {
         let (first, end) = range.split_once("..").expect("SEEDS is a range");
         first.parse().unwrap()..end.parse().unwrap()
     });

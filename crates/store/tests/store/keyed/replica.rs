@@ -158,7 +158,7 @@ pub fn check_reports(model: &Model, reader: &ShardReader, since: Snapshot) {
         let has_row = |change: &ShardChange| {
             let (ShardChange::Retraction(zone_map) | ShardChange::Deletion(zone_map)) = change
             else {
-                return false;
+                return *change == ShardChange::AnyRemoval;
             };
             zone_map.times.is_some_and(|times| (times.first..=times.last).contains(&row.time))
                 && zone_map
