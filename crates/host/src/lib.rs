@@ -14,6 +14,7 @@ mod memory;
 pub mod note;
 mod queue;
 mod reserve;
+mod rest;
 mod share;
 mod space;
 mod starvation;
@@ -35,6 +36,7 @@ pub use local::LocalMachine;
 pub use memory::{DiskImage, MemoryMachine};
 pub use queue::{Demand, Place, Queue};
 pub use reserve::Reserve;
+pub use rest::{REST_STEP, begin_rests, end_of_rest, rest};
 pub use share::Share;
 pub use work::{Class, Turn, Work};
 

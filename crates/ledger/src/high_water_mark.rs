@@ -16,7 +16,7 @@ use tallyfold_model::{Code, Error, NodeId, Result};
 use tallyfold_net::Net;
 use tokio::{
     sync::{SetOnce, watch},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use crate::{
@@ -149,11 +149,12 @@ impl Slots {
             if std::mem::replace(&mut self.losses, log_position.losses) < log_position.losses {
                 break;
             }
-            sleep(WRITE_PAUSE).await;
-            if Instant::now() >= due
-                || !matches!(timeout_at(due, changes.changed()).await, Ok(Ok(())))
-            {
+            let rested = Instant::now() + WRITE_PAUSE;
+            if rested >= due || !matches!(timeout_at(due, changes.changed()).await, Ok(Ok(()))) {
                 break;
+            }
+            if Instant::now() < rested {
+                sleep_until(rested).await;
             }
         }
         self.host.io(move || file.sync()).await?;

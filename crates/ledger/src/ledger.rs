@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use openraft::async_runtime::WatchReceiver;
-use tallyfold_host::Host;
+use tallyfold_host::{Host, rest};
 use tallyfold_model::{
     Attempt, BatchId, Catalog, Code, Entry, Error, KeySet, Layout, Loss, Member, NodeId,
     PartitionId, RESTORING, Result, Shard, Snapshot, Span, Table, TableId, TableSpec, TimeSpan,
@@ -857,6 +857,6 @@ async fn stay_a_member(node: Arc<Node>) {
                 });
             }
         }
-        sleep(REJOIN_EVERY).await;
+        rest(REJOIN_EVERY).await;
     }
 }

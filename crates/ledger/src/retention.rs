@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tallyfold_host::rest;
 use tallyfold_model::{Result, RetentionWatermark, Snapshot, TableId};
 use tokio::time::{Instant, sleep};
 
@@ -49,7 +50,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 
 async fn expire_and_purge(node: Arc<Node>) {
     loop {
-        sleep(LOOK_EVERY).await;
+        rest(LOOK_EVERY).await;
         let due = |time| node.state(|state| due_at(state, time, is_held_for_backup(&node)));
         if *node.leader.borrow() == Some(node.config.me.id)
             && let Some(time) = time::agreed_if(&node, |time| !due(time).is_empty()).await
@@ -130,7 +131,7 @@ async fn split(node: &Arc<Node>, table: TableId, now: i64) -> Result<()> {
 /// one, which shortens a restart, and then frees records.
 async fn sweep(node: Arc<Node>) {
     loop {
-        sleep(SWEEP_PAUSE).await;
+        rest(SWEEP_PAUSE).await;
         let (Ok(incarnation), Ok(view)) = (node.incarnation(), node.view()) else { continue };
         node.reserve_space().await;
         incarnation.trim_log(node.config.kept_log_bytes.max(view.index.size_bytes())).await;

@@ -6,13 +6,11 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyfold_host::Host;
-use tokio::time::{Instant, sleep_until};
+use tallyfold_host::{Host, REST_STEP, end_of_rest};
+use tokio::time::sleep_until;
 
-/// The pauses between samples, which fall in step with no period of throttling.
-const PAUSES_MS: [u64; 5] = [151, 167, 181, 193, 211];
 /// About three seconds' worth.
-const SAMPLES: usize = 17;
+const SAMPLES: usize = 13;
 /// A shorter lag is not worth an election or an operator's attention.
 const LEAST_SLOW: Duration = Duration::from_millis(10);
 /// A slow node lags at least so many times as much as most others.
@@ -31,8 +29,8 @@ impl SchedulingLag {
     }
 
     async fn keep_sampling(self) {
-        for pause_ms in PAUSES_MS.into_iter().cycle() {
-            let due = Instant::now() + Duration::from_millis(pause_ms);
+        loop {
+            let due = end_of_rest(REST_STEP);
             sleep_until(due).await;
             let mut samples = self.0.lock();
             samples.pop_front();

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::Uptime;
+use tallyfold_host::{Uptime, rest};
 use tallyfold_model::{Error, NodeId, Result};
 use tokio::time::{sleep, timeout};
 
@@ -53,7 +53,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 async fn keep_anchored(node: Arc<Node>) {
     let me = node.config.me.id;
     loop {
-        sleep(LOOK_EVERY).await;
+        rest(LOOK_EVERY).await;
         let is_leader = *node.leader.borrow() == Some(me);
         let is_due = match (node.state(|state| state.time.clock.clone()), own_time(&node)) {
             (Some(clock), Some(now)) => is_leader && is_stale(&node, &clock, now).await,

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyfold_host::{File, Reservation};
+use tallyfold_host::{File, Reservation, rest};
 use tallyfold_model::{Result, Snapshot};
 use tokio::sync::{mpsc, oneshot};
 
@@ -75,7 +75,7 @@ async fn keep_up(shard: &Arc<LocalShard>, peers: SharedPeers) {
     let folder = &shard.folder;
     let due = || async {
         folder.may_need_maintenance.notified().await;
-        tokio::time::sleep(REST).await;
+        rest(REST).await;
     };
     let (mut was_failing, mut lull) = (false, Lull::default());
     let mut config = staggered(folder);
@@ -122,7 +122,9 @@ async fn do_chores(
     let folder = &shard.folder;
     let usual = &folder.context.config;
     // An idle shard must give notice too. Should that fail, so does whatever stores rows next.
-    let _ = shard.io(|shard| shard.notice.give()).await;
+    if shard.notice.is_due() {
+        let _ = shard.io(|shard| shard.notice.give()).await;
+    }
     let mut erased = Ok(());
     loop {
         // An erasure that fails, as it does without a peer, must not hold up the other chores.

@@ -91,15 +91,24 @@ impl Notice {
         self.raise(erasing)
     }
 
-    /// The same for an order of which the shard's state knows nothing.
-    pub fn raise(&self, erasing: Snapshot) -> Result<()> {
-        let (folder, _alone) = (&self.folder, self.writing.lock());
+    /// Whether [`Self::give`] has anything to write.
+    pub fn is_due(&self) -> bool {
+        let erasing = self.folder.shard_state.lock().erasure().erasing;
+        self.change_for(erasing).is_some()
+    }
+
+    /// What the file says and what it should say, if those differ.
+    fn change_for(&self, erasing: Snapshot) -> Option<(Order, Order)> {
         let former = self.on_disk.lock().clone();
         let mut due = former.clone();
         due.include(erasing, &self.ordered.lock());
-        if due == former {
-            return Ok(());
-        }
+        (due != former).then_some((former, due))
+    }
+
+    /// Gives notice of an order of which the shard's state knows nothing.
+    pub fn raise(&self, erasing: Snapshot) -> Result<()> {
+        let (folder, _alone) = (&self.folder, self.writing.lock());
+        let Some((former, due)) = self.change_for(erasing) else { return Ok(()) };
         let path = |order: &Order| format!("{}/{PREFIX}{}", folder.path, order.erasing);
         let list = postcard::to_stdvec(&due.timeline_ids).expect("plain data can be serialized");
         let mut file = Vec::new();

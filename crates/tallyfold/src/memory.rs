@@ -7,6 +7,7 @@
 
 use std::{ffi::CStr, ptr::null_mut, time::Duration};
 
+use tallyfold_host::rest;
 use tallyfold_sandbox::{Metered, own_resident_bytes};
 use tikv_jemallocator::Jemalloc;
 
@@ -31,7 +32,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 /// Returns the pages that have been free for long enough to the system, for as long as it runs.
 pub async fn give_back() {
     loop {
-        tokio::time::sleep(EVERY).await;
+        rest(EVERY).await;
         control(c"arena.4096.decay");
     }
 }

@@ -45,6 +45,7 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     crate::log::start(&settings.log, settings.log_format)?;
+    tallyfold_host::begin_rests();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.threads)
         .thread_stack_size(STACK_BYTES)

@@ -19,10 +19,11 @@ use std::{
 
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
+use tallyfold_host::rest;
 use tallyfold_ledger::{ErasureStep, Ledger, has_capacity_for};
 use tallyfold_model::{Layout, NodeId, Removals, Result, Roles, Snapshot, Table, TableId};
 use tallyfold_net::{Method, Net, Purpose, Request};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -94,7 +95,7 @@ pub struct ErasureStatus {
 pub async fn keep_erasing(net: Net, ledger: Ledger, within: Duration) {
     let wait_micros = i64::try_from((within / 3).as_micros()).unwrap_or(i64::MAX);
     loop {
-        sleep(LOOK_EVERY).await;
+        rest(LOOK_EVERY).await;
         if ledger.leader() != Some(net.me()) {
             continue;
         }

@@ -24,12 +24,12 @@ use std::{
 };
 
 use futures::future::join_all;
-use tallyfold_host::Host;
+use tallyfold_host::{Host, rest};
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Catalog, Layout, NodeId, Result, Shard, Snapshot, TableId};
 use tallyfold_net::Net;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 pub use self::{
     erasure::ErasureStatus,
@@ -172,7 +172,7 @@ impl PlacementController {
         let mut streaks = Streaks { replace_after, idle_pause, of: BTreeMap::new() };
         let (mut surveyed, mut version) = (Instant::now(), None);
         loop {
-            sleep(BUSY_PAUSE).await;
+            rest(BUSY_PAUSE).await;
             let layout = self.ledger.layout();
             let is_busy = version != Some(layout.version) || is_on_the_move(&layout);
             if self.ledger.leader() != me {

@@ -25,7 +25,7 @@ use std::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyfold_host::Host;
+use tallyfold_host::{Host, rest};
 use tallyfold_ledger::Ledger;
 use tallyfold_model::{Attempt, NodeId, Result, Snapshot, WriterId};
 use tallyfold_net::{Method, Net, Purpose, Request};
@@ -130,7 +130,7 @@ impl Writer {
             let end = Instant::now() + Lease::HELD_FOR;
             sleep(Lease::HELD_FOR / 2).await;
             while Instant::now() < end && self.newest_erasure().is_none() {
-                sleep(LOOK_EVERY).await;
+                rest(LOOK_EVERY).await;
             }
             self.end_lease(first);
         });
@@ -187,7 +187,7 @@ impl Writer {
         loop {
             let next_look = Instant::now() + pause;
             while Instant::now() < next_look && self.newest_erasure() <= erasure {
-                sleep(LOOK_EVERY).await;
+                rest(LOOK_EVERY).await;
             }
             let before = std::mem::replace(&mut erasure, self.newest_erasure());
             pause =

@@ -6,9 +6,9 @@
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyfold_host::Host;
+use tallyfold_host::{Host, rest};
 use tallyfold_model::{Code, Error, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// How long after its last failure a disk is tried. A repair tries more often than that.
@@ -121,7 +121,7 @@ impl DiskHealth {
                 let trial = async { Ok(host.io(move || try_out(&disk)).await?) };
                 let _ = self.watch(bytes, trial).await;
             }
-            sleep(LOOK_EVERY).await;
+            rest(LOOK_EVERY).await;
         }
     }
 }

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
+use tallyfold_host::rest;
 use tallyfold_model::{Error, NodeId};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{Ballot, Incarnation, LogId, incarnation_number::IncarnationNumbers};
 use crate::{Config, cluster::Hello, node::Node, storage::Log};
@@ -59,7 +60,7 @@ pub(super) async fn outgrown(node: &Node, incarnation: &Incarnation) -> Error {
     let least = least(&node.config);
     loop {
         let ballot = incarnation.log.ballot();
-        sleep(LOOK_EVERY).await;
+        rest(LOOK_EVERY).await;
         let is_enough = incarnation.lease == least
             && incarnation.is_in_touch()
             && incarnation.log.ballot() == ballot;

@@ -19,8 +19,9 @@ use std::{
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
+use tallyfold_host::rest;
 use tallyfold_model::{Code, Error, Member, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::{
     Incarnation,
@@ -62,7 +63,7 @@ pub(super) fn serve(node: &Arc<Node>) {
 pub(super) async fn greet_the_silent<Never>(node: &Node, incarnation: &Incarnation) -> Never {
     let me = &node.config.me;
     loop {
-        sleep(GREET_EVERY).await;
+        rest(GREET_EVERY).await;
         if *node.leader.borrow() != Some(me.id) && incarnation.is_in_touch() {
             continue;
         }

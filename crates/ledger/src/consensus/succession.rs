@@ -13,8 +13,9 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tallyfold_host::rest;
 use tallyfold_model::{NodeId, Result};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::{Incarnation, Types, unavailable};
 use crate::{
@@ -156,7 +157,7 @@ pub(super) async fn hand_over(node: &Node, incarnation: &Incarnation, to: NodeId
 pub(crate) async fn stay_within_reach(node: Arc<Node>) {
     let cluster = &node.cluster;
     loop {
-        sleep(LOOK_EVERY).await;
+        rest(LOOK_EVERY).await;
         let Ok(incarnation) = node.incarnation() else { continue };
         let leader = node.leader.borrow().filter(|_| incarnation.is_in_touch());
         if leader.is_some_and(|leader| !cluster.net.is_suspect(leader)) && !node.ticks.are_late() {

@@ -13,8 +13,9 @@ use openraft::{
     ChangeMembers, EntryPayload, Instant as _, Membership, Precondition, RaftMetrics,
     async_runtime::WatchReceiver, type_config::alias::InstantOf,
 };
+use tallyfold_host::rest;
 use tallyfold_model::{Layout, Member, NodeId, Result};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::{
     Incarnation, Types,
@@ -60,7 +61,7 @@ pub(super) async fn tend(node: &Node, incarnation: &Incarnation) {
                 let _ = hand_over(node, incarnation, better).await;
                 break;
             }
-            sleep(LOOK_EVERY).await;
+            rest(LOOK_EVERY).await;
         }
     }
 }

@@ -8,8 +8,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
+use tallyfold_host::rest;
 use tallyfold_model::{NodeId, Partition, Result, Shard, Snapshot, Span, ZoneMap};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::{
     manifest,
@@ -79,7 +80,7 @@ impl Sealer {
     async fn run(self) {
         let node = &self.node;
         loop {
-            sleep(LOOK_EVERY).await;
+            rest(LOOK_EVERY).await;
             if *node.leader.borrow() != Some(node.config.me.id) {
                 self.silent_since.lock().clear();
                 continue;

@@ -30,7 +30,7 @@ mod venn;
 use std::sync::Arc;
 
 use futures::{FutureExt, future::try_join};
-use tallyfold_host::{Admitted, Backlog, Host, aside};
+use tallyfold_host::{Admitted, Backlog, Host, aside, rest};
 use tallyfold_ledger::Follower;
 use tallyfold_model::{Catalog, Code, Error, Result, Shard, Snapshot, Table, TableId};
 use tallyfold_net::Net;
@@ -161,7 +161,7 @@ impl Worker {
     async fn keep_house(self: Arc<Self>) {
         SpillStore::sweep(&self.tree.host).await;
         loop {
-            tokio::time::sleep(HOUSEKEEPING).await;
+            rest(HOUSEKEEPING).await;
             let forgetting = async {
                 self.memos.forget_idle();
                 self.plans.forget_idle();

@@ -235,7 +235,11 @@ impl Plan {
         if node.roles == [Role::Worker] {
             let cores = (4 * crate::cores() / self.nodes.len()).max(2).min(crate::cores());
             settings.insert("cores".into(), (cores as i64).into());
-            settings.insert("threads".into(), 2.into());
+        }
+        // A second thread is woken for most messages, mostly in vain. It helps only if it finds an idle core.
+        if !node.roles.contains(&Role::Gateway) {
+            let threads = (crate::cores() / self.nodes.len()).clamp(1, 2);
+            settings.insert("threads".into(), (threads as i64).into());
         }
         settings.extend(self.settings.clone());
         Ok(settings)

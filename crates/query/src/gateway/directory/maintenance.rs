@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use tallyfold_host::rest;
 use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table, TableId, View};
 use tokio::time::{Instant, sleep, timeout};
@@ -49,7 +50,7 @@ async fn keep_counting(gateway: &Shared) {
     let mut counted = Vec::new();
     let mut quiet_until = BTreeMap::new();
     loop {
-        sleep(BUSY_PAUSE).await;
+        rest(BUSY_PAUSE).await;
         if catalog.version != gateway.ledger.catalog().version {
             catalog = gateway.ledger.catalog();
             counted = counted_columns(gateway, &catalog);

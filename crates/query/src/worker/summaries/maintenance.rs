@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use tallyfold_host::end_of_rest;
 use tallyfold_model::{Catalog, Code, Error, Shard, Table};
 use tallyfold_store::ShardReader;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -79,7 +80,7 @@ impl<'a> Maintenance<'a> {
             summaries,
             lag: Lag::default(),
             readers: Vec::new(),
-            next_tick: Instant::now() + TICK,
+            next_tick: end_of_rest(TICK),
             is_backfilling: false,
             built: BTreeSet::new(),
             activity: BTreeMap::new(),
@@ -140,7 +141,7 @@ impl<'a> Maintenance<'a> {
         self.built.retain(|shard| shards.contains(shard));
         self.activity.retain(|shard, _| shards.contains(shard));
         context.pages.forget_idle();
-        self.next_tick = Instant::now() + TICK;
+        self.next_tick = end_of_rest(TICK);
     }
 
     /// Says whether more is left to do at once. A step that runs out of time ends it, so that no
