@@ -83,6 +83,8 @@ pub struct Keep {
     /// A snapshot in which the table exists and the receiver is a replica.
     pub since: Snapshot,
     pub form: Form,
+    /// Whether the other replicas make a quorum, so that word of success can wait for a lift.
+    pub is_spare: bool,
     /// Until when it may wait at its sender, for others to share its packet and its sync.
     #[serde(skip)]
     pub leaves: Option<Instant>,
@@ -142,13 +144,22 @@ pub enum Kept {
     OutOfStream(DictionaryGeneration),
 }
 
+impl Keep {
+    /// A replica that takes batches itself will most likely send something within this time.
+    pub const SPARE_LINGER: Duration = Duration::from_secs(1);
+}
+
 impl Request for Keep {
     type Reply = Kept;
     const METHOD: Method = Method { id: 32, purpose: Purpose::Copy, cancellable: false };
 
     fn linger(&self) -> Linger {
-        let request = self.leaves.map_or(Duration::ZERO, |at| at - Instant::now());
-        Linger { request, reply: Duration::ZERO }
+        let reply = if self.is_spare { Self::SPARE_LINGER } else { Duration::ZERO };
+        Linger { reply, ..Linger::until(self.leaves) }
+    }
+
+    fn is_pressing(kept: &Kept) -> bool {
+        *kept != Kept::Durable
     }
 }
 

@@ -91,7 +91,7 @@ impl Arrival {
     }
 
     /// That of the innermost [scope](Self::scope), or else of a request that has just come.
-    pub fn current() -> Self {
+    pub(crate) fn current() -> Self {
         ARRIVAL.try_with(|it| *it).unwrap_or(Self::kept_for(Duration::ZERO))
     }
 

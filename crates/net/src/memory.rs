@@ -378,7 +378,7 @@ impl Exchange {
             }
         };
         let answer = async {
-            let Letter { body, linger } = to.handle(from.id, method.id, meddle(body)).1.await;
+            let Letter { body, linger, .. } = to.handle(from.id, method.id, meddle(body)).1.await;
             network.depart((to.id, from.id), linger, hurried).await;
             meddle(body)
         };

@@ -103,7 +103,7 @@ impl Net {
                         let reply = work.await;
                         let is_pressing = reply.as_ref().map_or(true, R::is_pressing);
                         let linger = if is_pressing { Duration::ZERO } else { linger.reply };
-                        Ok(Letter { body: encode(&reply)?, linger })
+                        Ok(Letter { linger, ..Letter::of(encode(&reply)?) })
                     };
                     if R::METHOD.purpose != Purpose::Query {
                         return reply.await.unwrap_or_else(refusal);
@@ -135,8 +135,7 @@ impl Net {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Reply>> + Send + use<R> {
-        let (net, body, linger) =
-            (self.clone(), self.losses.encode(request), request.linger().request);
+        let (net, body, linger) = (self.clone(), self.losses.encode(request), request.linger());
         async move {
             let body = body?;
             if to == net.me() {
@@ -146,7 +145,8 @@ impl Net {
             let address =
                 address.ok_or_else(|| Error::unavailable(format!("{to} has no known address")))?;
             let destination = Destination { address, node: Some(to) };
-            let call = net.transport.call(destination, R::METHOD, Letter { body, linger });
+            let letter = Letter { body, linger: linger.request, reply_linger: linger.reply };
+            let call = net.transport.call(destination, R::METHOD, letter);
             let reply = within(timeout, to, call).await;
             match reply {
                 Ok(_) => drop(net.last_failures.lock().remove(&to)),
@@ -194,7 +194,7 @@ impl Net {
             (self.clone(), self.losses.encode(request), Arc::<str>::from(address));
         async move {
             let to = Destination { address: address.clone(), node: None };
-            let request = Letter { body: body?, linger: Duration::ZERO };
+            let request = Letter::of(body?);
             decode(&within(timeout, address, net.transport.call(to, R::METHOD, request)).await?)?
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyfold_model::{Code, Error, Result};
+use tokio::time::Instant;
 
 /// The most that a request or a reply may take, once encoded.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
@@ -62,11 +63,27 @@ pub struct Linger {
     pub reply: Duration,
 }
 
+impl Linger {
+    /// The request may wait until a moment, if one is given.
+    pub fn until(moment: Option<Instant>) -> Self {
+        Self { request: moment.map_or(Duration::ZERO, |it| it - Instant::now()), ..Self::default() }
+    }
+}
+
 /// An encoded request or reply, and how long it may linger.
 #[derive(Clone, Default)]
 pub(crate) struct Letter {
     pub body: Bytes,
     pub linger: Duration,
+    /// For a request, how long its reply may.
+    pub reply_linger: Duration,
+}
+
+impl Letter {
+    /// One that leaves at once.
+    pub fn of(body: Bytes) -> Self {
+        Self { body, ..Self::default() }
+    }
 }
 
 /// A message that asks for a reply.
@@ -109,5 +126,5 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 /// An error as the reply to any request: replies are `Result`s, whose `Err`s all look alike.
 pub(crate) fn refusal(error: Error) -> Letter {
-    Letter { body: encode(&Err::<(), _>(error)).unwrap_or_default(), linger: Duration::ZERO }
+    Letter::of(encode(&Err::<(), _>(error)).unwrap_or_default())
 }

@@ -10,6 +10,7 @@ use tallyfold_model::{
 
 use super::{
     relayed::Relayed,
+    timetable::CommitTiming,
     writer::{OpenAttempt, Writer},
 };
 
@@ -99,10 +100,17 @@ impl LedgerClient {
         }
     }
 
-    pub async fn commit(&self, parts: Parts, clause: Option<Clause>) -> Result<Outcome> {
+    pub async fn commit(
+        &self,
+        parts: Parts,
+        clause: Option<Clause>,
+        timing: CommitTiming,
+    ) -> Result<Outcome> {
         match self {
-            Self::Gateway { ledger, .. } => ledger.commit_with(parts, clause).await,
-            Self::Worker(worker) => worker.commit(parts, clause).await,
+            Self::Gateway { ledger, .. } => {
+                timing.arrival.scope(ledger.commit_with(parts, clause)).await
+            }
+            Self::Worker(worker) => worker.commit(parts, clause, timing).await,
         }
     }
 

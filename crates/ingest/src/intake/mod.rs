@@ -17,6 +17,7 @@ mod owner_cache;
 mod pack;
 mod parts;
 mod place;
+mod quorum;
 mod relayed;
 mod relayed_keys;
 mod restore;

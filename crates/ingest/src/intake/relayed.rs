@@ -22,6 +22,7 @@ use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
 
 use super::{
+    timetable::CommitTiming,
     write::has_homes,
     writer::{Lease, OpenAttempt, RecallLease, Writer},
 };
@@ -36,8 +37,6 @@ const SHORTEST_LEASE: u16 = 32;
 const REMIND_EVERY: Duration = Duration::from_secs(1);
 /// How long a gateway is taken to keep the beat that it last told of.
 const BEAT_KNOWN_FOR: Duration = Duration::from_secs(5);
-/// Commits that have been kept for a beat become due together, and should leave in one packet.
-const KEPT_COMMIT_LINGER: Duration = Duration::from_millis(1);
 /// The queries that shared a commit's tick ask its worker for the new rows a moment later. A reply
 /// that leaves with them spares its own packet, and the acknowledgement that two in a row would draw.
 const COMMITTED_LINGER: Duration = Duration::from_millis(5);
@@ -89,6 +88,9 @@ struct RelayCommit {
     may_linger: bool,
     arrival: Arrival,
     token: Option<TokenHash>,
+    /// Until when it may wait at its sender, for the others of its beat.
+    #[serde(skip)]
+    leaves: Option<Instant>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,14 +136,9 @@ impl Request for RelayCommit {
     const METHOD: Method = method(54);
 
     fn linger(&self) -> Linger {
-        let mut linger = Linger::default();
-        if matches!(self.arrival, Arrival::Kept { centiseconds: 1.. }) {
-            linger.request = KEPT_COMMIT_LINGER;
-        }
-        if self.may_linger && self.arrival != Arrival::Awaited {
-            linger.reply = COMMITTED_LINGER;
-        }
-        linger
+        let may_linger = self.may_linger && self.arrival != Arrival::Awaited;
+        let reply = if may_linger { COMMITTED_LINGER } else { Duration::ZERO };
+        Linger { reply, ..Linger::until(self.leaves) }
     }
 }
 
@@ -303,12 +300,24 @@ impl Relayed {
         self.producer(table, producer)?.home
     }
 
-    pub async fn commit(&self, parts: Parts, clause: Option<Clause>) -> Result<Outcome> {
+    pub async fn commit(
+        &self,
+        parts: Parts,
+        clause: Option<Clause>,
+        timing: CommitTiming,
+    ) -> Result<Outcome> {
         let may_linger = self.relay.net.is_being_queried();
-        let (arrival, sent) = (Arrival::current(), Instant::now());
-        let request = RelayCommit { parts, clause, may_linger, arrival, token: token() };
+        let CommitTiming { arrival, leaves } = timing;
+        let request = RelayCommit {
+            parts,
+            clause,
+            may_linger,
+            arrival,
+            token: token(),
+            leaves: Some(leaves),
+        };
         let Committed { outcome, home, beat } = self.relay.change(&request).await?;
-        *self.beat.lock() = beat.map(|beat| (beat.seen_from(sent), sent));
+        *self.beat.lock() = beat.map(|beat| (beat.seen_from(leaves), leaves));
         let (table, zone_map) = (request.parts.table(), request.parts.zone_map());
         let batch = request.parts.first.batch;
         let key = (table, batch.producer);

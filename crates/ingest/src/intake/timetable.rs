@@ -4,13 +4,20 @@
 //! waiting here, and its copies leave just in time for that beat. The batches of one beat then share a
 //! packet to each replica, a sync there, the packet with the replies, and one to the gateway.
 //!
+//! Two synced copies suffice, so of two other replicas one is the *spare*. It gets and syncs its copy just
+//! as soon, but its word of success waits for a lift, unless the others are late.
+//!
 //! A producer that waits for each answer would be held to one batch a beat, and gather nothing by it.
 //! Its batches wait neither here nor at the ledger. All of this is timing, on which no promise rests.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tallyfold_ledger::{Arrival, Beat};
+use tallyfold_model::NodeId;
 use tokio::time::{Instant, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,6 +30,10 @@ const COMMIT_LEAD: Duration = Duration::from_millis(10);
 const GATHERING: Duration = Duration::from_millis(1);
 /// Copies that take longer are held up by some fault, and say nothing of the next.
 const LONGEST_COPYING: Duration = Duration::from_millis(100);
+/// Where copies take longer, so does the round trip for a spare's word, and all replicas answer at once.
+const LONGEST_COPYING_WITH_SPARE: Duration = Duration::from_millis(15);
+/// For so long after a replica has been late, it is the spare.
+const LATE_FOR: Duration = Duration::from_secs(5);
 /// A batch that follows so soon on its producer's last answer has most likely waited for that.
 const PROMPT: Duration = Duration::from_millis(35);
 
@@ -32,10 +43,26 @@ pub struct Timetable(Mutex<State>);
 #[derive(Default)]
 struct State {
     copying: Estimate,
+    /// The last slot that was planned, and whether several batches have it.
+    slot: Option<(Slot, bool)>,
+    /// When each replica last left a batch waiting for its spare.
+    late: BTreeMap<NodeId, Instant>,
     /// Those with a batch in hand or just answered, by the hashes of their names.
     producers: HashMap<u64, Producer>,
     /// How many of them were left by the last pruning.
     pruned_to: usize,
+}
+
+/// The times of one beat's batches.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Slot {
+    /// When their copies are made.
+    begins: Instant,
+    /// Until when those wait for each other, if there are several.
+    pub copies_leave: Option<Instant>,
+    commits_leave: Instant,
+    /// Counts up from slot to slot.
+    number: usize,
 }
 
 #[derive(Default)]
@@ -59,8 +86,23 @@ pub struct Departure<'a> {
     is_awaited: bool,
     is_hurried: bool,
     planned: Instant,
-    /// When the copies and the commit leave, if they are kept for a beat.
-    times: Option<(Instant, Instant)>,
+    /// None unless it is kept for a beat.
+    slot: Option<Slot>,
+}
+
+/// How one commit goes to the ledger.
+#[derive(Clone, Copy)]
+pub struct CommitTiming {
+    pub arrival: Arrival,
+    /// Until when it may wait on a worker.
+    pub leaves: Instant,
+}
+
+impl CommitTiming {
+    /// That of a commit which was not planned.
+    pub fn unplanned() -> Self {
+        Self { arrival: Arrival::kept_for(Duration::ZERO), leaves: Instant::now() }
+    }
 }
 
 impl Timetable {
@@ -75,12 +117,45 @@ impl Timetable {
         let known = state.producers.entry(producer).or_default();
         let is_awaited = known.waiting == 0 && known.is_prompt(now);
         known.waiting += u32::from(!is_awaited);
-        let copying = state.copying.bound();
-        let times = beat.filter(|_| !is_awaited && copy_bytes <= LARGEST_KEPT_BYTES).map(|beat| {
-            let copies = beat.earlier_by(COMMIT_LEAD + copying).first_after(now);
-            (copies, copies + copying)
-        });
-        Departure { timetable: self, producer, is_awaited, is_hurried: false, planned: now, times }
+        let beat = beat.filter(|_| !is_awaited && copy_bytes <= LARGEST_KEPT_BYTES);
+        let slot = beat.map(|beat| state.next_slot(beat, now));
+        Departure { timetable: self, producer, is_awaited, is_hurried: false, planned: now, slot }
+    }
+
+    /// Which of two other replicas is the spare in a slot, if any is, and when to ask for its word.
+    /// They take turns, so that either is soon missed if it fails.
+    pub fn spare(&self, slot: Slot, others: [NodeId; 2]) -> Option<(NodeId, Instant)> {
+        let state = self.0.lock();
+        let is_late = |node| state.late.get(&node).is_some_and(|at| at.elapsed() < LATE_FOR);
+        let spare = match others.map(is_late) {
+            [true, false] => others[0],
+            [false, true] => others[1],
+            _ => others[slot.number % 2],
+        };
+        // Half of the lead is enough for a near replica's word, and the commit still makes its beat.
+        let needed_by = slot.commits_leave + COMMIT_LEAD / 2;
+        (state.copying.mean <= LONGEST_COPYING_WITH_SPARE).then_some((spare, needed_by))
+    }
+
+    /// Notes that a replica has not answered in time.
+    pub fn note_late(&self, replica: NodeId) {
+        let late = &mut self.0.lock().late;
+        late.retain(|_, at| at.elapsed() < LATE_FOR);
+        late.insert(replica, Instant::now());
+    }
+}
+
+impl State {
+    fn next_slot(&mut self, beat: Beat, now: Instant) -> Slot {
+        if let Some((slot, is_shared)) = self.slot.as_mut().filter(|(it, _)| now < it.begins) {
+            *is_shared = true;
+            return *slot;
+        }
+        let copying = self.copying.bound();
+        let begins = beat.earlier_by(COMMIT_LEAD + copying).first_after(now);
+        let number = self.slot.map_or(0, |(last, _)| last.number.wrapping_add(1));
+        let slot = Slot { begins, copies_leave: None, commits_leave: begins + copying, number };
+        self.slot.insert((slot, false)).0
     }
 }
 
@@ -102,36 +177,31 @@ impl Estimate {
 }
 
 impl Departure<'_> {
-    /// Returns when the copies are to be made, and says until when they may then wait for each other.
-    pub async fn wait_to_copy(&self) -> Option<Instant> {
-        let (copies, _) = self.times?;
-        sleep_until(copies).await;
-        Some(copies + GATHERING)
+    /// Returns when the copies are to be made, with the slot that they are kept for.
+    pub async fn wait_to_copy(&self) -> Option<Slot> {
+        let slot = self.slot?;
+        sleep_until(slot.begins).await;
+        let is_alone = self.timetable.0.lock().slot == Some((slot, false));
+        Some(Slot { copies_leave: (!is_alone).then_some(slot.begins + GATHERING), ..slot })
     }
 
     /// Has the commit wait for no beat, since other batches wait for its answer.
     pub fn hurry(&mut self) {
-        (self.is_hurried, self.times) = (true, None);
+        self.is_hurried = true;
     }
 
-    /// Called once the copies are durable. Runs the commit when it is due. A further try waits no more.
-    pub async fn commit<T>(&mut self, commit: impl Future<Output = T>) -> T {
-        let (copied, mut kept) = (Instant::now(), Duration::ZERO);
-        if let Some((copies, due)) = self.times.take() {
-            if copied - copies < LONGEST_COPYING {
-                self.timetable.0.lock().copying.note(copied - copies);
-            }
-            kept = (copies - self.planned) + (due - copied);
-            if copied < due {
-                sleep_until(due).await;
-            }
+    /// Called once the copies are durable. A further try is kept no more.
+    pub fn copied(&mut self) -> CommitTiming {
+        let (now, unplanned) = (Instant::now(), CommitTiming::unplanned());
+        if self.is_awaited || self.is_hurried {
+            return CommitTiming { arrival: Arrival::Awaited, ..unplanned };
         }
-        let arrival = if self.is_awaited || self.is_hurried {
-            Arrival::Awaited
-        } else {
-            Arrival::kept_for(kept)
-        };
-        arrival.scope(commit).await
+        let Some(Slot { begins, commits_leave, .. }) = self.slot.take() else { return unplanned };
+        if now - begins < LONGEST_COPYING {
+            self.timetable.0.lock().copying.note(now - begins);
+        }
+        let kept = (begins - self.planned) + (commits_leave - now);
+        CommitTiming { arrival: Arrival::kept_for(kept), leaves: commits_leave.max(now) }
     }
 }
 
@@ -164,7 +234,7 @@ mod tests {
             let second = timetable.plan(&format!("b{round}"), 100, Some(beat));
             assert_eq!(first.wait_to_copy().await, second.wait_to_copy().await);
             sleep(ms(30)).await;
-            let early = first.commit(async { tick - Instant::now() }).await;
+            let early = tick - first.copied().leaves;
             assert!(round < 5 || (ms(6)..=COMMIT_LEAD).contains(&early), "{round}: {early:?}");
             sleep_until(beat.first_after(Instant::now())).await;
         }
@@ -172,15 +242,37 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn replicas_take_turns_as_the_spare_unless_one_is_late_or_all_are_far() {
+        let (timetable, beat) = (Timetable::default(), Beat::new(Instant::now(), ms(100)));
+        let spares = async |copying| {
+            let mut spares = Vec::new();
+            for _ in 0..4 {
+                let mut departure = timetable.plan("p", 100, Some(beat));
+                let slot = departure.wait_to_copy().await.unwrap();
+                spares.push(timetable.spare(slot, [NodeId(1), NodeId(2)]).map(|(it, _)| it.0));
+                sleep(copying).await;
+                departure.copied();
+                drop(departure);
+                sleep(2 * PROMPT).await;
+            }
+            spares
+        };
+        assert_eq!(spares(ms(2)).await, [1, 2, 1, 2].map(Some));
+        timetable.note_late(NodeId(2));
+        assert_eq!(spares(ms(2)).await, [Some(2); 4]);
+        spares(ms(40)).await;
+        assert_eq!(spares(ms(40)).await, [None; 4]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn only_a_producer_that_waits_for_each_answer_skips_the_beat() {
         let (timetable, beat) = (Timetable::default(), Some(Beat::new(Instant::now(), ms(100))));
-        let arrival =
-            async || timetable.plan("p", 100, beat).commit(async { Arrival::current() }).await;
-        assert_ne!(arrival().await, Arrival::Awaited);
-        assert_eq!(arrival().await, Arrival::Awaited);
+        let arrival = || timetable.plan("p", 100, beat).copied().arrival;
+        assert_ne!(arrival(), Arrival::Awaited);
+        assert_eq!(arrival(), Arrival::Awaited);
         sleep(2 * PROMPT).await;
         let _in_hand = timetable.plan("p", 100, beat);
-        assert_ne!(arrival().await, Arrival::Awaited);
-        assert_ne!(arrival().await, Arrival::Awaited);
+        assert_ne!(arrival(), Arrival::Awaited);
+        assert_ne!(arrival(), Arrival::Awaited);
     }
 }

@@ -7,32 +7,26 @@ use std::{borrow::Cow, collections::BTreeMap, ops::Range, sync::Arc, time::Durat
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Route};
 use tallyfold_model::{
-    Attempt, BatchId, Code, Digest, Error, Layout, NodeId, Partition, PartitionId, Placement,
-    Result, RowKeys, Shard, Snapshot, Table, WriterId, ZoneMap,
+    Attempt, BatchId, Code, Digest, Error, Partition, PartitionId, Placement, Result, RowKeys,
+    Shard, Snapshot, Table, WriterId, ZoneMap,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep;
 
 use super::{
     Receipt, Shared, conflict,
-    delta::Delta,
     parts::{Rest, Within},
     place::place,
     route::Share,
+    timetable::{CommitTiming, Slot},
     window::Permit,
     writer::OpenAttempt,
 };
-use crate::{
-    budget,
-    copies::{self, Form, Keep, Kept, until},
-};
+use crate::copies::{self, Form, Keep};
 
 const MOST_TRIES: u32 = 6;
-/// How long replicas that answer, but are slow to sync, are waited for at the first try.
-const PATIENCE: Duration = Duration::from_secs(2);
-const SLOWEST_BYTES_PER_SECOND: f64 = 2e6;
 
 /// A checked batch, or a part of one, ready to travel.
 #[derive(Clone)]
@@ -121,8 +115,8 @@ pub struct Copier<'a> {
     home: Option<PartitionId>,
     tries: Range<u32>,
     failures: BTreeMap<PartitionId, u32>,
-    /// See [`Keep::leaves`].
-    leaves: Option<Instant>,
+    /// Given if the first try is kept for a beat.
+    slot: Option<Slot>,
 }
 
 impl<'a> Copier<'a> {
@@ -148,7 +142,7 @@ impl<'a> Copier<'a> {
             home,
             tries: 0..MOST_TRIES,
             failures: BTreeMap::new(),
-            leaves: None,
+            slot: None,
         })
     }
 
@@ -184,7 +178,7 @@ impl<'a> Copier<'a> {
                 break;
             }
             *self.failures.entry(id).or_insert(0) += 1;
-            tokio::time::sleep(Duration::from_millis(20) * tries).await;
+            sleep(Duration::from_millis(20) * tries).await;
         }
         Err(last_error)
     }
@@ -246,8 +240,9 @@ impl<'a> Copier<'a> {
         let epoch = self.epoch_for_commit(partition)?;
 
         let since = epoch.max(table.created);
-        let keep =
-            Keep { shard, attempt, since, form: self.whole_form(parcel), leaves: self.leaves };
+        let slot = self.slot.filter(|_| tries == 0);
+        let (form, leaves) = (self.whole_form(parcel), slot.and_then(|it| it.copies_leave));
+        let keep = Keep { shard, attempt, since, form, is_spare: false, leaves };
         let mut delta = None;
         // A replica stores a delta under the hash of its rows, which the digest of remains is not.
         if self.transfer == Transfer::Produced
@@ -259,7 +254,7 @@ impl<'a> Copier<'a> {
             intake.deltas.forget_dropped_tables(&intake.ledger.catalog());
             delta = intake.deltas.encode(table, shard, attempt, parcel, is_replica).await;
         }
-        intake.copy(&layout, partition, &keep, delta.as_ref(), tries).await?;
+        intake.copy(&layout, partition, &keep, delta.as_ref(), tries, slot).await?;
         let Parcel { batch, digest, rows, zone_map, .. } = parcel;
         Ok(Commit {
             shard,
@@ -333,7 +328,7 @@ impl Shared {
         let Copier { table, parcel, .. } = copier;
         let (producer, beat) = (&parcel.batch.producer, self.ledger.beat());
         let mut departure = self.timetable.plan(producer, parcel.copy.len(), beat);
-        copier.leaves = departure.wait_to_copy().await;
+        copier.slot = departure.wait_to_copy().await;
         let mut copies = match &mut permit {
             Some(permit) => permit.copy(parcel, Box::pin(copier.copy())).await?,
             None => copier.copy().await?,
@@ -342,8 +337,8 @@ impl Shared {
             departure.hurry();
         }
         loop {
-            let commit = self.ledger.commit(copies.parts.clone(), clause.cloned());
-            match departure.commit(commit).await? {
+            let timing = departure.copied();
+            match self.ledger.commit(copies.parts.clone(), clause.cloned(), timing).await? {
                 Outcome::Saved(snapshot) => {
                     copies.attempts.iter().for_each(OpenAttempt::committed);
                     permit.into_iter().for_each(Permit::committed);
@@ -390,94 +385,12 @@ impl Shared {
             zone_map,
             route: None,
         };
-        match self.ledger.commit(commit.into(), clause.cloned()).await? {
+        match self.ledger.commit(commit.into(), clause.cloned(), CommitTiming::unplanned()).await? {
             Outcome::Duplicate(snapshot) => Ok(Receipt::new(snapshot, parcel, true)),
             Outcome::Conflict => Err(conflict(&batch)),
             _ => Err(Error::unavailable(format!(
                 "batch {batch} has just ceased to count; send it again"
             ))),
         }
-    }
-
-    /// Sends a copy to every replica, and returns once a quorum has made it durable.
-    async fn copy(
-        &self,
-        layout: &Layout,
-        to: &Partition,
-        keep: &Keep,
-        delta: Option<&Delta>,
-        tries: u32,
-    ) -> Result<()> {
-        let bytes = keep.form.bytes().len();
-        let travel = Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
-        let timeout = PATIENCE * (tries + 1) + travel;
-        let send = |&node| self.send(node, keep, delta, timeout).map(move |reply| (node, reply));
-        let mut replies: FuturesUnordered<_> = to.replicas.iter().map(send).collect();
-        let (mut awaited, mut needed) = (to.replicas.clone(), to.write_quorum());
-        while needed > 0 {
-            let is_better_elsewhere = || {
-                self.answering(&awaited) < needed
-                    && layout.partitions.values().any(|other| self.seems_reachable(other))
-            };
-            let (node, reply) = tokio::select! {
-                biased;
-                Some(reply) = replies.next() => reply,
-                () = until(is_better_elsewhere) => {
-                    return Err(Error::unavailable("they do not answer"));
-                }
-            };
-            awaited.retain(|&other| other != node);
-            match reply {
-                Ok(()) => needed -= 1,
-                Err(error) if awaited.len() < needed => return Err(error),
-                Err(_) => {}
-            }
-        }
-        // The last copy has a budget of its own, so that a stalled worker cannot use up the space
-        // of new batches. If it is dropped here, its replica fetches it from the others.
-        if let Ok(reservation) = budget::admit(&self.stragglers, bytes) {
-            self.host.spawn(replies.count().map(|_| drop(reservation)));
-        }
-        Ok(())
-    }
-
-    /// Has one replica make a copy durable: from the delta, or else from the whole copy.
-    fn send(
-        &self,
-        to: NodeId,
-        whole: &Keep,
-        delta: Option<&Delta>,
-        timeout: Duration,
-    ) -> impl Future<Output = Result<()>> + use<> {
-        let net = self.net.clone();
-        let whole = whole.clone();
-        let delta = delta.cloned();
-        async move {
-            // A call to oneself does not linger, but this copy should share a sync with the others.
-            if let Some(leaves) = whole.leaves.filter(|&at| to == net.me() && Instant::now() < at) {
-                sleep_until(leaves).await;
-            }
-            if let Some(delta) = delta
-                && delta.offer(&net, to, &whole, timeout).await?
-            {
-                return Ok(());
-            }
-            match net.call(to, &whole, timeout).await? {
-                Kept::Durable => Ok(()),
-                _ => Err(Error::corrupt(format!("{to} refuses a whole copy"))),
-            }
-        }
-    }
-
-    pub(super) fn seems_reachable(&self, partition: &Partition) -> bool {
-        self.answering(&partition.replicas) >= partition.write_quorum()
-    }
-
-    fn seems_to_reach(&self, partition: PartitionId) -> bool {
-        self.ledger.layout().partitions.get(&partition).is_none_or(|it| self.seems_reachable(it))
-    }
-
-    fn answering(&self, nodes: &[NodeId]) -> usize {
-        nodes.iter().filter(|&&node| !self.net.is_suspect(node)).count()
     }
 }

@@ -34,6 +34,10 @@ impl Outbox {
         self.queued_bytes
     }
 
+    pub fn small_frames(&self) -> usize {
+        self.small.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.small.is_empty() && self.large.is_empty()
     }

@@ -16,9 +16,12 @@ use super::{
     frame::{CallId, Frame, Leg, MAX_CALLS, SMALL_BYTES, violation},
     header_compression::HeaderCompressor,
     outbox::Outbox,
-    pulse::Pulse,
+    pulse::{PATIENCE, Pulse},
 };
 use crate::{MAX_MESSAGE_BYTES, Method, Purpose, request::Letter};
+
+/// So many messages are company enough, and each holds the number of a call.
+const MOST_LINGERING: usize = MAX_CALLS / 16;
 
 pub struct Session {
     pub pulse: Pulse,
@@ -39,6 +42,8 @@ pub struct Session {
 struct Call {
     method: u8,
     reply: oneshot::Sender<Result<Bytes>>,
+    /// Whether its handler may wait for news, so that it need not be answered soon even if it is hurried.
+    is_held: bool,
     urgent: bool,
 }
 
@@ -67,7 +72,7 @@ impl Session {
     pub fn call(
         &mut self,
         method: Method,
-        Letter { body, linger }: Letter,
+        Letter { body, linger, reply_linger }: Letter,
         now: Instant,
     ) -> Result<(CallId, oneshot::Receiver<Result<Bytes>>)> {
         if let Some(why) = &self.ended {
@@ -79,11 +84,12 @@ impl Session {
         }
         let (reply, receiver) = oneshot::channel();
         self.calls.resize_with(self.calls.len().max(id + 1), || None);
-        self.calls[id] = Some(Call { method: method.id, reply, urgent: false });
+        let is_held = method.purpose == Purpose::Feed;
+        self.calls[id] = Some(Call { method: method.id, reply, is_held, urgent: false });
         let id = id as CallId;
         self.outbox.push(id, Leg::Request { method: method.id }, method.purpose, body);
         self.send_within(linger);
-        if method.purpose != Purpose::Feed {
+        if !is_held && reply_linger < PATIENCE {
             self.expect_soon(id, now);
         }
         Ok((id, receiver))
@@ -121,7 +127,7 @@ impl Session {
         self.serving.entry(id).and_modify(|served| served.cancel = None);
     }
 
-    pub fn reply(&mut self, id: CallId, purpose: Purpose, Letter { body, linger }: Letter) {
+    pub fn reply(&mut self, id: CallId, purpose: Purpose, Letter { body, linger, .. }: Letter) {
         if let Some(&Served { is_hurried, .. }) = self.serving.get(&id) {
             self.outbox.push(id, Leg::Reply, purpose, body);
             self.send_within(if is_hurried { Duration::ZERO } else { linger });
@@ -132,6 +138,11 @@ impl Session {
     pub fn hurry(&mut self) {
         if self.calls.iter().any(Option::is_some) {
             self.signal(Purpose::Maintenance, Frame::Hurry);
+        }
+        for id in 0..self.calls.len() {
+            if self.calls[id].as_ref().is_some_and(|call| !call.is_held) {
+                self.expect_soon(id as CallId, Instant::now());
+            }
         }
     }
 
@@ -208,7 +219,8 @@ impl Session {
     }
 
     fn send_within(&mut self, linger: Duration) {
-        let latest = Instant::now() + linger;
+        let is_crowded = self.outbox.small_frames() >= MOST_LINGERING;
+        let latest = Instant::now() + if is_crowded { Duration::ZERO } else { linger };
         self.due =
             (!self.outbox.is_empty()).then(|| self.due.map_or(latest, |due| due.min(latest)));
     }
