@@ -116,7 +116,7 @@ async fn benchmark(args: &Args, team: &mut Team) -> Result<Report> {
     ensure!(team.share.count <= fleet.producers(), "there are more processes than producers");
     let own_seed = seed.wrapping_add(team.share.index.into());
 
-    let mut target = Target::open(args)?;
+    let mut target = Target::open(args).await?;
     if !team.is_first() {
         target.probe = Probe::new(&[], None);
     }

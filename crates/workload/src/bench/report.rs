@@ -144,6 +144,9 @@ impl Report {
         if !self.options.is_standard_load() || self.size.nodes != self.options.scale.size().nodes {
             objections.push("the load or the number of nodes is not the scale's".into());
         }
+        if self.options.fault_run.round_trip_ms > 0 {
+            objections.push("relays stood between the nodes, so only its times are true".into());
+        }
 
         let main = self.phases.iter().rfind(|measured| measured.phase == Phase::Everything);
         match main {

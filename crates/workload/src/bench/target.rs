@@ -1,15 +1,18 @@
 //! The cluster under test: one started for the run, one that runs here already, or one elsewhere.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tallyfold_client::{Client, Status};
+use tokio::task::block_in_place;
 
 use super::Args;
 use super::dashboard::{Address, Protocol};
 use super::usage::{Kernel, Probe, Spread};
 use crate::cluster::{DiskUsage, LocalCluster, Node, nodes_in};
+use crate::faults::Relays;
 
 /// The ways into the cluster.
 pub struct Target {
@@ -19,6 +22,8 @@ pub struct Target {
     /// Empty for a cluster elsewhere.
     local_nodes: Vec<Node>,
     _started: Option<LocalCluster>,
+    /// Present if the sites are to seem far apart.
+    _relays: Option<Relays>,
 }
 
 /// What the nodes hold.
@@ -33,7 +38,7 @@ pub struct Storage {
 }
 
 impl Target {
-    pub fn open(args: &Args) -> Result<Self> {
+    pub async fn open(args: &Args) -> Result<Self> {
         if !args.gateways.is_empty() {
             let clients =
                 |urls: &[String]| urls.iter().map(|url| args.credentials.client(url)).collect();
@@ -46,13 +51,20 @@ impl Target {
                 node_count,
                 local_nodes: Vec::new(),
                 _started: None,
+                _relays: None,
             });
         }
         if let Some(dir) = &args.cluster {
             return Self::local(nodes_in(dir)?, None);
         }
-        let cluster = LocalCluster::start(args.cluster_spec(args.size().nodes)?)?;
-        Self::local(cluster.nodes()?, Some(cluster))
+        let mut spec = args.cluster_spec(args.size().nodes)?;
+        let (nodes, round_trip) = (spec.nodes, Duration::from_millis(args.fault_run.round_trip_ms));
+        let relays = match round_trip.is_zero() {
+            true => None,
+            false => Some(Relays::start_for(&mut spec, nodes, round_trip).await?),
+        };
+        let cluster = block_in_place(|| LocalCluster::start(spec))?;
+        Ok(Self { _relays: relays, ..Self::local(cluster.nodes()?, Some(cluster))? })
     }
 
     pub fn local(nodes: Vec<Node>, started: Option<LocalCluster>) -> Result<Self> {
@@ -63,6 +75,7 @@ impl Target {
             node_count: nodes.len(),
             local_nodes: nodes,
             _started: started,
+            _relays: None,
         })
     }
 

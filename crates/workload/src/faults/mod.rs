@@ -21,5 +21,6 @@ mod transactions;
 pub use check::{Promise, Verdict, check};
 pub use history::{Correction, Expect, History, List, Save};
 pub use load::{Gateways, Load, Pace};
+pub(crate) use run::Relays;
 pub use run::{Args, run};
 pub use transactions::Connections;

@@ -14,6 +14,8 @@ mod report;
 pub(super) mod stage;
 mod starve;
 
+pub(crate) use relay::Relays;
+
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
@@ -48,8 +50,9 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', requires = "breaking")]
     pub(super) only: Vec<Step>,
     /// Delay what nodes of different sites send each other, by this much there and back
-    #[arg(long, value_name = "MS", default_value_t = 0, requires = "faults")]
-    round_trip_ms: u64,
+    #[arg(long, value_name = "MS", default_value_t = 0, help_heading = "The cluster")]
+    #[arg(conflicts_with_all = ["cluster", "gateways", "differential", "groups", "greedy"])]
+    pub(crate) round_trip_ms: u64,
     /// Save what the clients sent and got to this file, also if every promise is kept
     #[arg(long, value_name = "FILE", requires = "faults")]
     history: Option<PathBuf>,

@@ -24,6 +24,7 @@ use tokio::{
 };
 
 use super::stage::members_in;
+use crate::cluster::{PORTS_PER_NODE, Spec, free_ports};
 
 /// How many reads may be on their way in one direction, before the sender is held up.
 const MOST_IN_FLIGHT: usize = 256;
@@ -38,6 +39,15 @@ pub struct Relays {
 }
 
 impl Relays {
+    /// Starts the relays for up to `most` nodes of a cluster that has yet to start, and has it use them.
+    pub async fn start_for(spec: &mut Spec, most: usize, round_trip: Duration) -> Result<Self> {
+        let base_port = spec.base_port.map_or_else(|| free_ports(2 * most), Ok)?;
+        let relay_port = base_port + (most * PORTS_PER_NODE) as u16;
+        spec.base_port = Some(base_port);
+        spec.options.push(format!("--relay-base-port={relay_port}"));
+        Self::start(spec.dir.clone(), relay_port, most, round_trip / 2).await
+    }
+
     /// Relays port `base_port + i` to node `i` of the cluster that lives, or soon will, in `dir`.
     /// Bytes take `delay` from one site to another.
     pub async fn start(

@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use super::relay::Relays;
-use crate::cluster::{LocalCluster, Node, PORTS_PER_NODE, Spec, free_ports, nodes_in};
+use crate::cluster::{LocalCluster, Node, Spec, nodes_in};
 
 /// Longer than any other fault lasts, yet not long to wait for.
 const REPLACE_AFTER_MS: u64 = 12_000;
@@ -46,11 +46,7 @@ impl Stage {
     /// Starts a cluster that has ports for `spare` more nodes, and `round_trip` between its sites.
     pub async fn start(mut spec: Spec, spare: usize, round_trip: Duration) -> Result<Self> {
         let most = spec.nodes + spare;
-        let base_port = spec.base_port.map_or_else(|| free_ports(2 * most), Ok)?;
-        let relay_port = base_port + (most * PORTS_PER_NODE) as u16;
-        let relays = Relays::start(spec.dir.clone(), relay_port, most, round_trip / 2).await?;
-        spec.base_port = Some(base_port);
-        spec.options.push(format!("--relay-base-port={relay_port}"));
+        let relays = Relays::start_for(&mut spec, most, round_trip).await?;
         spec.options.push(format!("--set=replace_after_ms={REPLACE_AFTER_MS}"));
         // It comes first, so that the caller's own setting holds.
         spec.options.insert(0, format!("--set=erase_within_ms={ERASE_WITHIN_MS}"));
