@@ -1,7 +1,7 @@
 //! Arrow arrays of any compatible type, turned into a table's own types.
 //!
 //! Arrow's casts truncate and wrap where we must round or refuse. So only the conversions that are
-//! plainly exact are done on whole arrays; for the rest each value is spelled out and parsed as CSV
+//! plainly exact, and those of [`numbers`], are done on whole arrays; for the rest each value is spelled out and parsed as CSV
 //! would be, which makes the formats agree by construction.
 
 use std::{fmt::Display, ops::RangeInclusive, sync::Arc};
@@ -24,7 +24,7 @@ use tallyfold_model::{Column, ColumnType, Error, Result, TableSpec, TimeSpan, ti
 use super::{
     Budget, Matcher, bad,
     builder::{ColumnBuilder, misfit, null_refused},
-    place_of, text,
+    numbers, place_of, text,
 };
 
 /// Gathers the record batches of one body.
@@ -178,6 +178,7 @@ impl Conversion<'_> {
         match (from, to) {
             (DataType::Null, _) => Ok(new_null_array(&to.arrow(), array.len())),
             _ if is_valid_as_it_is(array, to) => Ok(array.clone()),
+            _ if let Some(converted) = numbers::converted(array, to) => Ok(converted),
             // A dictionary's long strings must not be copied before they are paid for.
             (DataType::Dictionary(_, values), _) if is_spelled(values) => {
                 let dictionary = array.as_any_dictionary();
@@ -193,6 +194,10 @@ impl Conversion<'_> {
             (DataType::Utf8, ColumnType::Text) => {
                 budget.spend(array.as_string::<i32>().values().len())?;
                 Ok(array.clone())
+            }
+            (DataType::LargeUtf8, ColumnType::Text) => {
+                budget.spend(array.as_string::<i64>().values().len())?;
+                cast(array, &DataType::Utf8)
             }
             _ if is_spelled(from) => {
                 self.parse((0..array.len()).map(|row| spelling_at(array, row)), budget)
@@ -216,6 +221,7 @@ impl Conversion<'_> {
                 match to {
                     BigInt => Ok(wide),
                     Int => self.map::<Int64Type, Int32Type>(&wide, |it| it.try_into().ok()),
+                    _ if let Some(converted) = numbers::converted(&wide, to) => Ok(converted),
                     _ => self.spell::<Int64Type>(&wide, budget, |it| it.to_string()),
                 }
             }

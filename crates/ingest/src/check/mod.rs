@@ -14,6 +14,7 @@ mod builder;
 mod csv;
 mod ipc;
 mod ndjson;
+mod numbers;
 mod parquet;
 mod parquet_claims;
 mod text;
