@@ -45,6 +45,8 @@ const PAGE_WAIT: Duration = Duration::from_millis(5);
 /// The entries of a page, which must arrive within a second even over a slow link. Each partition has
 /// an equal share, and exceeds it only to finish a snapshot.
 const PAGE_BYTES: usize = 256 << 10;
+/// More than a busy ledger makes while a poll is held.
+const RECENT_SNAPSHOTS: u64 = 64;
 /// The epochs of one shard in a page, at about 70 bytes each.
 const PAGE_EPOCHS: usize = 512;
 /// After 40 ms a packet would leave anyway, to acknowledge the page. A page's lingering is how much
@@ -219,9 +221,22 @@ pub(crate) fn serve(node: &Arc<Node>) {
             drop(view);
             let _ = timeout_at(deadline, bell.notify.notified()).await;
         }
+        let is_brief = is_nearly_level(&*node.view()?, worker, &follow);
         let reader = node.clone();
-        node.host.io(move || reader.read_view(needed, |view| page(view, worker, &follow))).await
+        let read = move || reader.read_view(needed, |view| page(view, worker, &follow));
+        if is_brief { read() } else { node.host.io(read).await }
     });
+}
+
+/// Whether a worker lacks only records that have just been written, and so are in memory. To have another
+/// thread read those would cost more than the reading.
+fn is_nearly_level(view: &View, worker: NodeId, follow: &Follow) -> bool {
+    let is_recent = |(_, after): (_, Snapshot)| {
+        view.head.snapshot().0 <= after.0.saturating_add(RECENT_SNAPSHOTS)
+    };
+    held(&view.head.state.membership.layout, worker, &follow.cursor).all(is_recent)
+        && follow.seen.is_some()
+        && unlisted(view, worker, follow).next().is_none()
 }
 
 fn has_news(view: &View, worker: NodeId, follow: &Follow) -> bool {
