@@ -21,7 +21,7 @@ pub struct Config {
     pub has_moved: bool,
     /// If given, the replica leaves its folder alone until this is set, since a migration is at work there.
     pub may_open: Option<Arc<SetOnce<()>>>,
-    /// How long requests gather before they are sent, while there are many, less the time that the
+    /// How long requests gather before they are sent, under a steady load, less the time that the
     /// voters take to agree. A longer tick means fewer bytes and later answers. The leader's counts.
     pub tick: Duration,
     /// About how often an idle leader shows that it is alive. The others ping it when a heartbeat is

@@ -4,49 +4,45 @@
 //! - While they crowd, ticks leave on a steady beat. The leader says how long each had to wait for
 //!   *its* beat, and the sender moves its own to just before that, so a request waits only once.
 //!   One that has been kept for a beat, and has missed it, does not wait for the next.
-//! - Where the voters are far apart or slow, answers are late enough already, and the beat is shorter.
+//!   The [`Period`] says how long the beat is.
 //! - Clients that ask again as soon as they have heard would be held to one answer a beat, and the
 //!   wait would gather nobody else. Their sign is that nearly all requests follow close on an
 //!   answer. The group commit then tries *bypass*, and keeps it up while requests really do come
 //!   much faster. Such clients may go from gateway to gateway, so the others *join in* for as long
 //!   as they hear of it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::Beat;
+use crate::{Beat, period::Period};
 
 /// How long requests are made to wait for the beat, after two were last seen at once.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
 /// Whether to try bypass is decided after every so many ticks.
-const WATCHED_TICKS: u32 = 4;
+const WATCHED_TICKS: u32 = 5;
 /// It is, if at most one in so many of their requests came by itself. Of a fixed load three in eight
 /// seem to. To ask for none would let a trickle of batches hold up any number of waiting clients.
 const REQUESTS_PER_UNPROMPTED: usize = 6;
 /// Bypass is judged after every so many beats, and must have doubled the requests.
 const TRIAL_BEATS: u32 = 3;
 /// It ends anyhow after this long, as other requests may have joined that would gain by waiting.
-const LONGEST_BYPASS: Duration = Duration::from_secs(6);
+const LONGEST_BYPASS: Duration = Duration::from_secs(3);
 /// After each trial that fails, the next is put off for twice as long, up to this.
 const LONGEST_REST: Duration = Duration::from_secs(8);
 /// A tick should reach the leader so long before its beat.
 const LEAD: Duration = Duration::from_millis(8);
-/// The quickest of so many rounds of consensus counts, so that a stall is not taken for distance.
-const TIMED_ROUNDS: usize = 32;
-/// The beat is shortened in such steps, and so seldom changes.
-const PERIOD_STEP_MS: u64 = 10;
 
 pub(crate) struct GroupCommit {
-    longest_period: Duration,
-    /// The leader's last rounds of consensus.
-    rounds: VecDeque<Duration>,
+    pub period: Period,
     beat: Beat,
     left: Instant,
     answered: Instant,
     crowded_until: Instant,
     /// When those of the waiting requests came that were not *prompt*: close on an answer.
     unprompted: Vec<Instant>,
+    /// How many of the waiting requests are other replicas' ticks.
+    handed_in: usize,
     /// The ticks since bypass was last considered, or judged.
     tally: Tally,
     bypass: Option<Bypass>,
@@ -80,14 +76,15 @@ struct Bypass {
 
 impl GroupCommit {
     pub fn new(tick: Duration, now: Instant) -> Self {
+        let period = Period::new(tick, now);
         Self {
-            longest_period: tick,
-            rounds: VecDeque::new(),
-            beat: Beat::new(now, tick),
+            beat: Beat::new(now, period.get(now)),
+            period,
             left: now,
             answered: now,
             crowded_until: now,
             unprompted: Vec::new(),
+            handed_in: 0,
             tally: Tally::from(now),
             bypass: None,
             joined_until: now,
@@ -139,6 +136,14 @@ impl GroupCommit {
         }
     }
 
+    /// Says that one of the requests is another replica's tick. That knows better what its load is like.
+    pub fn note_handed_in(&mut self, now: Instant, is_steady: bool) {
+        self.handed_in += 1;
+        if is_steady {
+            self.period.note_steady_elsewhere(now);
+        }
+    }
+
     pub fn note_answer(&mut self, now: Instant) {
         self.answered = now;
         // Their clients may have had the same answer a moment sooner, through another gateway.
@@ -151,14 +156,10 @@ impl GroupCommit {
         self.beat = leaders.earlier_by(LEAD.min(leaders.period() / 8));
     }
 
-    /// On the leader, an entry has taken so long to be committed.
+    /// A tick has taken so long to be agreed on, and there is no leader's beat to follow.
     pub fn note_round(&mut self, now: Instant, took: Duration) {
-        self.rounds.truncate(TIMED_ROUNDS - 1);
-        self.rounds.push_front(took);
-        let quickest_ms = self.rounds.iter().min().unwrap_or(&took).as_millis() as u64;
-        let spent = Duration::from_millis(quickest_ms - quickest_ms % PERIOD_STEP_MS);
-        let period = self.longest_period.saturating_sub(spent).max(self.longest_period / 3);
-        let period = Duration::from_millis(period.as_millis() as u64);
+        self.period.note_round(now, took);
+        let period = self.period.get(now);
         if period != self.tick() {
             self.beat = Beat::new(self.beat.first_after(now), period);
         }
@@ -173,6 +174,8 @@ impl GroupCommit {
         }
         self.tally.ticks += 1;
         self.tally.requests += requests;
+        let own = self.unprompted.len().saturating_sub(std::mem::take(&mut self.handed_in));
+        self.period.note_unprompted(now, if was_held && self.bypass.is_none() { own } else { 0 });
         self.tally.unprompted += self.unprompted.drain(..).len();
         let per_second = self.tally.per_second(now);
         match &self.bypass {
@@ -213,18 +216,5 @@ mod tests {
     fn a_few_requests_that_come_by_themselves_do_not_hide_clients_that_wait() {
         assert!(tries_bypass(2, 0) && tries_bypass(5, 1));
         assert!(!tries_bypass(3, 1) && !tries_bypass(50, 30));
-    }
-
-    #[test]
-    fn distance_shortens_the_beat_and_a_stall_does_not() {
-        let period_after = |rounds_ms: &[u64]| {
-            let now = Instant::now();
-            let mut group_commit = GroupCommit::new(Duration::from_millis(100), now);
-            for &took_ms in rounds_ms.iter().cycle().take(100) {
-                group_commit.note_round(now, Duration::from_millis(took_ms));
-            }
-            group_commit.tick().as_millis()
-        };
-        assert_eq!([&[2, 900][..], &[34, 38], &[400]].map(period_after), [100, 70, 33]);
     }
 }

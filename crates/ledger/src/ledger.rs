@@ -197,9 +197,9 @@ impl Ledger {
         self.0.linearizable_read(Lane::Express).await
     }
 
-    /// When this replica's ticks leave. While requests are few there is no beat, and each leaves at once.
+    /// When this replica's ticks leave, if a steady load has put them so far apart that it pays to aim at them.
     pub fn beat(&self) -> Option<Beat> {
-        self.0.ticks.beat()
+        self.0.ticks.beat().filter(|beat| beat.period() > crate::period::SHORT)
     }
 
     /// Returns once the workers that follow this replica have been sent what it has applied, or soon

@@ -31,6 +31,7 @@ mod lineage;
 mod locking;
 mod move_note;
 mod node;
+mod period;
 mod promotion;
 mod removals;
 mod retention;

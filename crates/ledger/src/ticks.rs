@@ -82,7 +82,10 @@ enum Urgency {
     /// The sender knows of no beat.
     Unhurried,
     /// The sender has kept its requests for the beat.
-    OnTheBeat,
+    OnTheBeat {
+        /// Whether its load is [steady](crate::period).
+        is_steady: bool,
+    },
     /// The sender is bypassing for its own clients' sake.
     Bypassing,
     Express,
@@ -194,7 +197,6 @@ impl Ticks {
         self.pace.lock().is_late
     }
 
-    /// See [`crate::Ledger::beat`].
     pub fn beat(&self) -> Option<Beat> {
         self.group_commit.lock().beat(Instant::now())
     }
@@ -377,9 +379,13 @@ pub(crate) fn serve(node: &Arc<Node>) {
             let is_missed = || node.ticks.group_commit.lock().is_missed(arrived, Duration::MAX);
             let (lane, beat) = match urgency {
                 Urgency::Express => (Lane::Express, None),
-                Urgency::OnTheBeat if is_missed() => (Lane::Express, node.ticks.beat()),
+                Urgency::OnTheBeat { .. } if is_missed() => (Lane::Express, node.ticks.beat()),
                 _ => (Lane::Regular, node.ticks.beat()),
             };
+            if lane == Lane::Regular {
+                let is_steady = matches!(urgency, Urgency::OnTheBeat { is_steady: true });
+                node.ticks.group_commit.lock().note_handed_in(arrived, is_steady);
+            }
             let reply = match nonce {
                 Some(nonce) => {
                     node.ticks.once_for((sender, nonce), lane, last_revocation, commands).await
@@ -543,7 +549,7 @@ async fn send(
     (*pace.of(commands), pace.is_late) = (took, took >= LEAST_PATIENCE);
     drop(pace);
     let (snapshot, answers) = reply?;
-    if !is_remote && !commands.is_empty() {
+    if !is_remote {
         node.ticks.group_commit.lock().note_round(Instant::now(), took);
     }
     if answers.len() != commands.len() {
@@ -579,7 +585,9 @@ async fn hand_in(
     let urgency = match lane {
         Lane::Express => Urgency::Express,
         Lane::Regular if group_commit.lock().is_bypassing(sent) => Urgency::Bypassing,
-        Lane::Regular if node.ticks.beat().is_some() => Urgency::OnTheBeat,
+        Lane::Regular if node.ticks.beat().is_some() => {
+            Urgency::OnTheBeat { is_steady: group_commit.lock().period.is_steady() }
+        }
         Lane::Regular => Urgency::Unhurried,
     };
     let submit = Submit {
@@ -594,8 +602,12 @@ async fn hand_in(
     if is_bypassing {
         node.ticks.join_in();
     }
-    if let Some(beat) = beat {
-        group_commit.lock().align(beat.seen_from(sent));
+    match beat {
+        Some(beat) => group_commit.lock().align(beat.seen_from(sent)),
+        None if lane == Lane::Regular => {
+            group_commit.lock().note_round(Instant::now(), sent.elapsed())
+        }
+        None => {}
     }
     Ok(reply)
 }

@@ -1,6 +1,6 @@
 //! When a batch's copies and its commit leave.
 //!
-//! On a busy cluster a commit waits for the ledger's next [`Beat`] in any case. So a small batch does its
+//! Under a steady load a commit waits for the ledger's next [`Beat`] in any case. So a small batch does its
 //! waiting here, and its copies leave just in time for that beat. The batches of one beat then share a
 //! packet to each replica, a sync there, the packet with the replies, and one to the gateway.
 //!
