@@ -2,24 +2,25 @@
 //!
 //! ```text
 //! packet = length:varint  frame...  crc32c:4        one write
-//! frame  = (call << 3 | kind):varint  [method:1]  [length:varint  body]
+//! frame  = (call << 3 | kind):varint  [method:1]  [length:varint  [is_list:1]  body]
 //! ```
 //!
 //! Each checksum continues the one before, so a packet that is lost or repeated is caught as surely
 //! as one that is damaged. A small call costs 8 bytes of framing there and 7 back. The length is
 //! the body's own; a small one is [compressed](super::header_compression) against earlier ones.
+//! So is a longer one that says it is a list, as the commits of a busy tick are.
 
 use std::io::{Error, ErrorKind, Result};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::header_compression::{HeaderCompressor, Kind, MAX_GROWTH_BYTES};
+use super::header_compression::{HeaderCompressor, Kind, MAX_GROWTH_BYTES, USUAL_GUESSES};
 
 /// The most that the frames of one packet may take. It fits one segment of a loopback interface.
 pub const MAX_PACKET_BYTES: usize = 59_000;
 /// The most that one frame adds to its body.
-pub const MAX_FRAME_OVERHEAD_BYTES: usize = 8 + MAX_GROWTH_BYTES;
+pub const MAX_FRAME_OVERHEAD_BYTES: usize = 9 + MAX_GROWTH_BYTES;
 /// Messages up to this size are never cut.
 pub const SMALL_BYTES: usize = 16 << 10;
 /// Calls that one side may have open on a connection.
@@ -63,9 +64,10 @@ pub enum Frame {
 }
 
 impl Frame {
-    /// `method_of` knows the other side's open calls.
+    /// `method_of` knows the other side's open calls. `is_list` if the message is made of like records.
     pub fn write(
         &self,
+        is_list: bool,
         said: &mut HeaderCompressor,
         method_of: impl FnOnce(CallId) -> Option<u8>,
         out: &mut Vec<u8>,
@@ -78,9 +80,12 @@ impl Frame {
                     out.push(method);
                 }
                 put_varint(out, body.len());
-                match body.len() {
-                    1..=SMALL_BYTES => said.write(leg.kind(|| method_of(call)), body, out),
-                    _ => out.extend_from_slice(body),
+                // Only a message's last piece counts as one, which bounds the work on a transfer.
+                let is_list = is_list && last;
+                out.extend((body.len() > USUAL_GUESSES).then_some(u8::from(is_list)));
+                match guesses(body.len(), is_list) {
+                    0 => out.extend_from_slice(body),
+                    guesses => said.write(leg.kind(|| method_of(call)), guesses, body, out),
                 }
             }
             Self::Cancel(call) => head(call, 4),
@@ -109,12 +114,23 @@ impl Frame {
             6 => return Ok(Self::Pong),
             _ => return Ok(Self::Hurry),
         };
-        let body = match take_varint(packet)? {
-            length @ 1..=SMALL_BYTES => heard.read(leg.kind(|| method_of(call)), length, packet)?,
-            length if length <= packet.len() => packet.split_to(length),
-            _ => return Err(violation("a frame is longer than its packet")),
+        let length = take_varint(packet)?;
+        let is_list = length > USUAL_GUESSES && packet.try_get_u8()? != 0;
+        let body = match guesses(length, is_list) {
+            0 if length <= packet.len() => packet.split_to(length),
+            0 => return Err(violation("a frame is longer than its packet")),
+            guesses => heard.read(leg.kind(|| method_of(call)), guesses, length, packet)?,
         };
         Ok(Self::Piece { call, leg, body, last: head & 1 == 0 })
+    }
+}
+
+/// How many of a body's first bytes may be compressed.
+fn guesses(length: usize, is_list: bool) -> usize {
+    match length {
+        ..=MAX_PACKET_BYTES if is_list => length,
+        ..=SMALL_BYTES => length.min(USUAL_GUESSES),
+        _ => 0,
     }
 }
 
@@ -204,14 +220,31 @@ mod tests {
         assert!(packets.read(&mut stream).await.is_err());
     }
 
+    #[test]
+    fn a_long_list_is_compressed_to_its_end() {
+        let record =
+            |serial: u16| [&serial.to_le_bytes()[..], b"and the usual rest of a record"].concat();
+        let body = Bytes::from_iter((0..1500).flat_map(record));
+        let frame = Frame::Piece { call: 0, leg: Leg::Reply, body, last: true };
+        let size = |is_list| {
+            let mut bytes = Vec::new();
+            frame.write(is_list, &mut HeaderCompressor::default(), |_| None, &mut bytes);
+            let (size, mut packet) = (bytes.len(), Bytes::from(bytes));
+            let read = Frame::read(&mut HeaderCompressor::default(), |_| None, &mut packet);
+            assert!(read.unwrap() == frame && packet.is_empty());
+            size
+        };
+        assert!(size(true) < 6000 && size(false) > 48_000, "{}", size(true));
+    }
+
     proptest! {
         #[test]
-        fn whatever_is_read_survives_a_round_trip(noise: Vec<u8>) {
+        fn whatever_is_read_survives_a_round_trip(noise: Vec<u8>, is_list: bool) {
             let mut packet = Bytes::from(noise);
             let [mut first, mut said, mut heard] = [(); 3].map(|()| HeaderCompressor::default());
             while let Ok(frame) = Frame::read(&mut first, |_| None, &mut packet) {
                 let mut bytes = Vec::new();
-                frame.write(&mut said, |_| None, &mut bytes);
+                frame.write(is_list, &mut said, |_| None, &mut bytes);
                 let read = Frame::read(&mut heard, |_| None, &mut bytes.into());
                 prop_assert_eq!(read.unwrap(), frame);
             }

@@ -22,8 +22,8 @@ use super::{
 /// The most that coding adds to a message: the loss that ends it, one more byte, and the ending.
 pub const MAX_GROWTH_BYTES: usize = MOST_LOST_BYTES + 48;
 const MOST_LOST_BYTES: usize = 8;
-/// Bounds the work on one message.
-const MOST_GUESSES: usize = 4096;
+/// Bounds the work on one message, unless it is a list of like records to its end.
+pub const USUAL_GUESSES: usize = 4096;
 /// So many wrong guesses in a row end the guessing. A hash and its neighbours must not.
 const MOST_WRONG_IN_A_ROW: usize = 28;
 const REMEMBERED_BYTES: usize = 1024;
@@ -79,17 +79,24 @@ impl Default for HeaderCompressor {
 }
 
 impl HeaderCompressor {
-    pub fn write(&mut self, kind: Kind, body: &[u8], out: &mut Vec<u8>) {
+    /// Guesses no more than the first `most_guesses` bytes.
+    pub fn write(&mut self, kind: Kind, most_guesses: usize, body: &[u8], out: &mut Vec<u8>) {
         let mut encoder = Encoder::new(out);
-        let guessed = self.guess(kind, body.len(), &mut encoder, |at| body[at]).len();
+        let guessed = self.guess(kind, most_guesses, body.len(), &mut encoder, |at| body[at]).len();
         encoder.finish();
         out.extend_from_slice(&body[guessed..]);
     }
 
     /// Takes a body of this length off the front of a packet.
-    pub fn read(&mut self, kind: Kind, length: usize, packet: &mut Bytes) -> Result<Bytes> {
+    pub fn read(
+        &mut self,
+        kind: Kind,
+        most_guesses: usize,
+        length: usize,
+        packet: &mut Bytes,
+    ) -> Result<Bytes> {
         let mut decoder = Decoder::new(packet);
-        let mut body = self.guess(kind, length, &mut decoder, |_| 0);
+        let mut body = self.guess(kind, most_guesses, length, &mut decoder, |_| 0);
         let start = decoder.finish();
         let end = start + length - body.len();
         let rest = packet.get(start..end);
@@ -102,6 +109,7 @@ impl HeaderCompressor {
     fn guess(
         &mut self,
         kind: Kind,
+        most_guesses: usize,
         length: usize,
         coder: &mut impl Coder,
         given: impl Fn(usize) -> u8,
@@ -109,7 +117,7 @@ impl HeaderCompressor {
         let past = self.pasts.entry(kind).or_insert_with(Past::new);
         let mut place = past.begin(length);
         let (mut bytes, mut before, mut wrong) = (Vec::with_capacity(length), Outcome::Same, 0);
-        while bytes.len() < length.min(MOST_GUESSES)
+        while bytes.len() < length.min(most_guesses)
             && wrong < MOST_WRONG_IN_A_ROW
             && coder.filled_bytes() < bytes.len() + MOST_LOST_BYTES
         {
@@ -183,13 +191,16 @@ mod tests {
             (HeaderCompressor::default(), HeaderCompressor::default(), Vec::new());
         let write = |message: &Vec<u8>| {
             let start = packet.len();
-            said.write((1, false), message, &mut packet);
+            said.write((1, false), USUAL_GUESSES, message, &mut packet);
             packet.len() - start
         };
         let sizes = messages.iter().map(write).collect();
         let mut packet = Bytes::from(packet);
         for message in messages {
-            assert_eq!(&heard.read((1, false), message.len(), &mut packet).unwrap(), message);
+            assert_eq!(
+                &heard.read((1, false), USUAL_GUESSES, message.len(), &mut packet).unwrap(),
+                message
+            );
         }
         assert!(packet.is_empty());
         sizes
@@ -232,7 +243,7 @@ mod tests {
         fn any_bytes_are_read_or_refused(packet in bytes(), lengths: [u8; 8]) {
             let (mut heard, mut packet) = (HeaderCompressor::default(), Bytes::from(packet));
             for length in lengths.map(usize::from) {
-                let body = heard.read((1, true), length, &mut packet);
+                let body = heard.read((1, true), USUAL_GUESSES, length, &mut packet);
                 prop_assert!(body.ok().is_none_or(|body| body.len() == length));
             }
         }

@@ -178,7 +178,13 @@ impl Session {
         let (mut frames, mut sizes) = (Vec::new(), Vec::new());
         while let Some((purpose, frame)) = self.outbox.pop(frames.len()) {
             let start = frames.len();
-            frame.write(&mut self.said, |id| Some(self.serving.get(&id)?.method), &mut frames);
+            let is_list = matches!(purpose, Purpose::Ledger | Purpose::Feed);
+            frame.write(
+                is_list,
+                &mut self.said,
+                |id| Some(self.serving.get(&id)?.method),
+                &mut frames,
+            );
             sizes.push((purpose, frames.len() - start));
             if let Frame::Piece { call, leg: Leg::Reply, last: true, .. } = frame {
                 self.serving.remove(&call);
