@@ -12,6 +12,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    sync::Arc,
     time::Duration,
 };
 
@@ -26,8 +27,9 @@ const LARGEST_KEPT_BYTES: usize = 16 << 10;
 /// Commits leave so long before the gateway's tick. Its answer should follow within the 40 ms after which
 /// TCP sends a bare acknowledgement.
 const COMMIT_LEAD: Duration = Duration::from_millis(10);
-/// The copies of a beat are coded one after another, and the first waits so long for the rest.
-const GATHERING: Duration = Duration::from_millis(1);
+/// The copies of a beat are coded one after another, and the first waits so long for each of the rest.
+const GATHERING: Duration = Duration::from_micros(300);
+const LONGEST_GATHERING: Duration = Duration::from_millis(8);
 /// Copies that take longer are held up by some fault, and say nothing of the next.
 const LONGEST_COPYING: Duration = Duration::from_millis(100);
 /// Where copies take longer, so does the round trip for a spare's word, and all replicas answer at once.
@@ -43,8 +45,8 @@ pub struct Timetable(Mutex<State>);
 #[derive(Default)]
 struct State {
     copying: Estimate,
-    /// The last slot that was planned, and whether several batches have it.
-    slot: Option<(Slot, bool)>,
+    /// The last slot that was planned. Each batch that has it holds a clone.
+    slot: Option<Arc<Slot>>,
     /// When each replica last left a batch waiting for its spare.
     late: BTreeMap<NodeId, Instant>,
     /// Those with a batch in hand or just answered, by the hashes of their names.
@@ -87,7 +89,7 @@ pub struct Departure<'a> {
     is_hurried: bool,
     planned: Instant,
     /// None unless it is kept for a beat.
-    slot: Option<Slot>,
+    slot: Option<Arc<Slot>>,
 }
 
 /// How one commit goes to the ledger.
@@ -146,16 +148,15 @@ impl Timetable {
 }
 
 impl State {
-    fn next_slot(&mut self, beat: Beat, now: Instant) -> Slot {
-        if let Some((slot, is_shared)) = self.slot.as_mut().filter(|(it, _)| now < it.begins) {
-            *is_shared = true;
-            return *slot;
+    fn next_slot(&mut self, beat: Beat, now: Instant) -> Arc<Slot> {
+        if let Some(slot) = self.slot.as_ref().filter(|it| now < it.begins) {
+            return slot.clone();
         }
         let copying = self.copying.bound();
         let begins = beat.earlier_by(COMMIT_LEAD + copying).first_after(now);
-        let number = self.slot.map_or(0, |(last, _)| last.number.wrapping_add(1));
+        let number = self.slot.as_ref().map_or(0, |last| last.number.wrapping_add(1));
         let slot = Slot { begins, copies_leave: None, commits_leave: begins + copying, number };
-        self.slot.insert((slot, false)).0
+        self.slot.insert(Arc::new(slot)).clone()
     }
 }
 
@@ -179,10 +180,12 @@ impl Estimate {
 impl Departure<'_> {
     /// Returns when the copies are to be made, with the slot that they are kept for.
     pub async fn wait_to_copy(&self) -> Option<Slot> {
-        let slot = self.slot?;
+        let slot = self.slot.as_ref()?;
         sleep_until(slot.begins).await;
-        let is_alone = self.timetable.0.lock().slot == Some((slot, false));
-        Some(Slot { copies_leave: (!is_alone).then_some(slot.begins + GATHERING), ..slot })
+        // The timetable has a clone too, unless it has planned the next slot already.
+        let others = Arc::strong_count(slot).saturating_sub(2) as u32;
+        let gathering = (GATHERING * others).min(LONGEST_GATHERING);
+        Some(Slot { copies_leave: (others > 0).then(|| Instant::now() + gathering), ..**slot })
     }
 
     /// Has the commit wait for no beat, since other batches wait for its answer.
@@ -196,7 +199,9 @@ impl Departure<'_> {
         if self.is_awaited || self.is_hurried {
             return CommitTiming { arrival: Arrival::Awaited, ..unplanned };
         }
-        let Some(Slot { begins, commits_leave, .. }) = self.slot.take() else { return unplanned };
+        let Some(Slot { begins, commits_leave, .. }) = self.slot.take().map(|it| *it) else {
+            return unplanned;
+        };
         if now - begins < LONGEST_COPYING {
             self.timetable.0.lock().copying.note(now - begins);
         }
