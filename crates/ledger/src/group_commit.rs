@@ -3,7 +3,7 @@
 //! - While requests come one at a time, waiting saves nothing, and each leaves at once.
 //! - While they crowd, ticks leave on a steady beat. The leader says how long each had to wait for
 //!   *its* beat, and the sender moves its own to just before that, so a request waits only once.
-//!   One that has been kept for a beat, and has missed it, does not wait for the next.
+//!   One that has been kept for a long beat, and has missed it, does not wait for the next.
 //!   The [`Period`] says how long the beat is.
 //! - Clients that ask again as soon as they have heard would be held to one answer a beat, and the
 //!   wait would gather nobody else. Their sign is that nearly all requests follow close on an
@@ -15,7 +15,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::{Beat, period::Period};
+use crate::{
+    Beat,
+    period::{Period, SHORT},
+};
 
 /// How long requests are made to wait for the beat, after two were last seen at once.
 const CROWDED_FOR: Duration = Duration::from_millis(500);
@@ -110,9 +113,12 @@ impl GroupCommit {
         Some(self.beat(now)?.first_after(now.max(self.left + self.tick() / 2)) - now)
     }
 
-    /// Whether a request has been kept elsewhere for a beat that has just passed.
+    /// Whether a request has been kept elsewhere for a long beat that has just passed. After a short one
+    /// it may as well wait for the next.
     pub fn is_missed(&self, now: Instant, kept: Duration) -> bool {
-        kept > self.tick() / 4 && self.wait(now).is_some_and(|wait| wait > self.tick() / 2)
+        self.tick() > SHORT
+            && kept > self.tick() / 4
+            && self.wait(now).is_some_and(|wait| wait > self.tick() / 2)
     }
 
     pub fn is_bypassing(&self, now: Instant) -> bool {
