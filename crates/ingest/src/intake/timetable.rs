@@ -117,7 +117,7 @@ impl Timetable {
         }
         let producer = xxh3_64(producer.as_bytes());
         let known = state.producers.entry(producer).or_default();
-        let is_awaited = known.waiting == 0 && known.is_prompt(now);
+        let is_awaited = beat.is_some() && known.waiting == 0 && known.is_prompt(now);
         known.waiting += u32::from(!is_awaited);
         let beat = beat.filter(|_| !is_awaited && copy_bytes <= LARGEST_KEPT_BYTES);
         let slot = beat.map(|beat| state.next_slot(beat, now));
