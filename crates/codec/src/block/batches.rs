@@ -218,8 +218,13 @@ impl Batches {
             self.columns.get(at).filter(|it| carrier_byte(&it.carrier) == carrier_byte(data_type));
         let (column, rows) = (column.ok_or_else(unknown)?, self.ranges[batch].clone());
         Ok(match self.index_of(at) {
+            Some(index) if index[rows.start + 1..rows.end] == index[rows.start..rows.end - 1] => (
+                column,
+                column.gather([index[rows.start] as usize].into_iter()).repeated(rows.len()),
+            ),
             Some(index) => (column, column.gather(index[rows].iter().map(|&at| at as usize))),
-            None => (column, column.gather(rows)),
+            None if column.has_nulls() => (column, column.gather(rows)),
+            None => (column, Encoded { codes: column.codes[rows].to_vec(), nulls: None }),
         })
     }
 

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use crc32c::crc32c;
 use tallyfold_model::Result;
 
-use super::MOST_BLOCK_ROWS;
+use super::{MOST_BLOCK_ROWS, runs::Packing};
 use crate::{Reader, Writer, corrupt};
 
 /// What a column's value depends on, and so how often it is stored.
@@ -78,8 +78,8 @@ pub struct ColumnHead {
     pub zone: Option<Zone>,
     /// Whether `values` is bit-packed series by series, against the bounds of each.
     pub is_packed_by_series: bool,
-    /// If so, whether each series has a unit.
-    pub has_units: bool,
+    /// If so, how.
+    pub packing: Packing,
     /// Whether `values` has each row's distance from the least value of its tick.
     pub is_offset_by_tick: bool,
     pub values: Part,
@@ -159,6 +159,7 @@ const PACKED_BY_SERIES: u8 = 4;
 const HAS_TOTALS: u8 = 8;
 const HAS_UNITS: u8 = 16;
 const OFFSET_BY_TICK: u8 = 32;
+const HAS_GROUPS: u8 = 64;
 
 impl Head {
     pub fn write(&self) -> Vec<u8> {
@@ -226,7 +227,8 @@ fn write_column(column: &ColumnHead, out: &mut Writer) {
         (HAS_ZONE, column.zone.is_some()),
         (HAS_NULLS, column.zone.as_ref().is_some_and(|zone| zone.has_nulls)),
         (PACKED_BY_SERIES, column.is_packed_by_series),
-        (HAS_UNITS, column.has_units),
+        (HAS_UNITS, column.packing.has_units),
+        (HAS_GROUPS, column.packing.has_groups),
         (OFFSET_BY_TICK, column.is_offset_by_tick),
         (HAS_TOTALS, totals.iter().any(|totals| !totals.bounds.is_absent())),
     ];
@@ -290,7 +292,8 @@ impl HeadReader<'_> {
             column.zone = Some(Zone { values, has_nulls: flags & HAS_NULLS != 0 });
         }
         column.is_packed_by_series = flags & PACKED_BY_SERIES != 0;
-        column.has_units = flags & HAS_UNITS != 0;
+        column.packing =
+            Packing { has_units: flags & HAS_UNITS != 0, has_groups: flags & HAS_GROUPS != 0 };
         column.is_offset_by_tick = flags & OFFSET_BY_TICK != 0 && level == Level::Row;
         column.values = self.part()?;
         if flags & HAS_TOTALS != 0 {

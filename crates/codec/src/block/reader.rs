@@ -391,7 +391,7 @@ impl TileReader {
             let part = self.block.read(&head.values)?;
             PackedRuns::read(
                 part,
-                (self.has_nulls(column), head.has_units),
+                (self.has_nulls(column), head.packing),
                 self.series_starts()?,
                 bounds,
             )

@@ -3,6 +3,7 @@
 //! A meter's readings stay near its own level, so a run needs fewer bits than the column as a whole.
 //! A run's base and width follow from its stored minimum and maximum, and cost nothing more. Many
 //! meters count in steps, such as 10 Wh, so each series may also have a *unit* that its run is divided by.
+//! A home draws little for hours and then much, so a run may be cut into *groups* with widths of their own.
 
 use std::{borrow::Cow, ops::Range};
 
@@ -20,9 +21,19 @@ use crate::{
 /// Differences between neighbours must save this many bits to be worth their slower decoding.
 const SMOOTH_BITS: u32 = 4;
 const GLANCES: usize = 64;
+const GROUP_ROWS: usize = 16;
+/// Groups must save one part in so many to be worth their slower decoding.
+const LEAST_GROUP_SAVING: usize = 11;
 
 /// The least and the greatest value of each series.
 pub type Bounds<'a> = (&'a [i64], &'a [i64]);
+
+/// How a column is packed, beyond what its bounds say.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Packing {
+    pub has_units: bool,
+    pub has_groups: bool,
+}
 
 fn width(least: i64, greatest: i64, unit: u32) -> u8 {
     let range = greatest.abs_diff(least);
@@ -48,8 +59,7 @@ pub fn suits(values: &[i64], starts: &[u32], (least, greatest): Bounds) -> bool 
     packed_bits <= step_bits
 }
 
-/// The part, and whether its series have units.
-pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> (Writer, bool) {
+pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> (Writer, Packing) {
     let mut out = Writer::for_scans();
     let mut values = Cow::Borrowed(&column.codes[..]);
     let runs = starts.array_windows().map(|&[start, end]| start as usize..end as usize);
@@ -76,34 +86,67 @@ pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> (Wr
         true => out.raw(&listed.out),
         false => units.fill(1),
     }
-    let mut quotients = Vec::new();
-    for (series, (rows, unit)) in runs.zip(units).enumerate() {
-        let (run, base) = (&values[rows], least[series]);
-        let width = width(base, greatest[series], unit);
-        if unit == 1 {
-            packing::pack(run, base, width, &mut out.out);
-            continue;
+    for (series, rows) in runs.clone().enumerate().filter(|(series, _)| units[*series] > 1) {
+        let (base, unit) = (least[series], u64::from(units[series]));
+        let divide =
+            |value: &mut i64| *value = base.wrapping_add_unsigned(value.abs_diff(base) / unit);
+        values.to_mut()[rows].iter_mut().for_each(divide);
+    }
+
+    let groups = runs
+        .clone()
+        .zip(least)
+        .flat_map(|(rows, &base)| values[rows].chunks(GROUP_ROWS).map(move |it| (it, base)));
+    let width_of = |(group, base): (&[i64], i64)| {
+        packing::width(group.iter().fold(0, |bits, value| bits | value.wrapping_sub(base) as u64))
+    };
+    let grouped_bytes = |every: usize| {
+        let sizes =
+            groups.clone().step_by(every).map(|it| packing::packed_bytes(it.0.len(), width_of(it)));
+        // A width takes about half a byte.
+        every * sizes.map(|bytes| 2 * bytes + 1).sum::<usize>() / 2
+    };
+    let ungrouped = if has_units { divided } else { whole };
+    let has_groups = grouped_bytes((values.len() / (GROUP_ROWS << 10)) | 1)
+        < ungrouped - ungrouped / LEAST_GROUP_SAVING;
+    if has_groups {
+        let widths = Vec::from_iter(groups.clone().map(|group| u32::from(width_of(group))));
+        out.counts(&widths);
+        groups.zip(widths).for_each(|((group, base), width)| {
+            packing::pack(group, base, width as u8, &mut out.out)
+        });
+    } else {
+        for (series, rows) in runs.enumerate() {
+            let width = width(least[series], greatest[series], units[series]);
+            packing::pack(&values[rows], least[series], width, &mut out.out);
         }
-        quotients.clear();
-        quotients.extend(run.iter().map(|value| (value.abs_diff(base) / u64::from(unit)) as i64));
-        packing::pack(&quotients, 0, width, &mut out.out);
     }
     out.raw(&[0; WINDOW_BYTES]);
-    (out, has_units)
+    (out, Packing { has_units, has_groups })
 }
 
 pub struct PackedRuns {
     pub nulls: Option<NullBuffer>,
     bytes: Bytes,
-    bases: Vec<i64>,
-    /// For each series, the offset of its run, its width and its unit.
-    frames: Vec<(u32, u8, u32)>,
+    series: Vec<Frame>,
+    /// Each group's offset and width, series by series. There are none unless the runs are cut so.
+    groups: Vec<(u32, u8)>,
+}
+
+/// How one series is packed.
+#[derive(Clone, Copy)]
+struct Frame {
+    base: i64,
+    unit: u32,
+    /// The offset of its run, or else the position of its first group.
+    start: u32,
+    width: u8,
 }
 
 impl PackedRuns {
     pub fn read(
         part: Bytes,
-        (has_nulls, has_units): (bool, bool),
+        (has_nulls, packing): (bool, Packing),
         starts: &[u32],
         (least, greatest): Bounds,
     ) -> Result<Self> {
@@ -111,22 +154,35 @@ impl PackedRuns {
         let rows = starts[starts.len() - 1] as usize;
         let are_valid = has_nulls.then(|| input.counts(rows, 1)).transpose()?;
         let nulls = are_valid.map(|each| each.iter().map(|&is_valid| is_valid == 1).collect());
-        let units = if has_units { input.counts(least.len(), usize::MAX)? } else { Vec::new() };
-        let mut units = units.into_iter();
+        let units = packing.has_units.then(|| input.counts(least.len(), usize::MAX)).transpose()?;
+        let lengths = starts.array_windows().map(|&[start, end]| (end - start) as usize);
+        let count = || lengths.clone().map(|rows| rows.div_ceil(GROUP_ROWS)).sum();
+        let widths =
+            packing.has_groups.then(|| input.counts(count(), u64::BITS as usize)).transpose()?;
         let bytes = part.slice(part.len() - input.remaining()..);
-        let mut offset = 0;
-        let frames = starts.array_windows().zip(least.iter().zip(greatest));
-        let frames = frames.map(|(&[start, end], (&least, &greatest))| {
-            let unit = units.next().unwrap_or(1).max(1);
-            let frame = (offset as u32, width(least, greatest, unit), unit);
-            offset += packing::packed_bytes((end - start) as usize, frame.1);
-            frame
-        });
-        let frames = frames.collect();
+
+        let (mut offset, mut groups) = (0, Vec::with_capacity(widths.as_ref().map_or(0, Vec::len)));
+        let frame = |(series, rows): (usize, usize)| {
+            let (base, unit) =
+                (least[series], units.as_ref().map_or(1, |units| units[series].max(1)));
+            let Some(widths) = &widths else {
+                let (start, width) = (offset as u32, width(base, greatest[series], unit));
+                offset += packing::packed_bytes(rows, width);
+                return Frame { base, unit, start, width };
+            };
+            let start = groups.len() as u32;
+            for first in (0..rows).step_by(GROUP_ROWS) {
+                let width = widths[groups.len()] as u8;
+                groups.push((offset as u32, width));
+                offset += packing::packed_bytes(GROUP_ROWS.min(rows - first), width);
+            }
+            Frame { base, unit, start, width: 0 }
+        };
+        let series = lengths.enumerate().map(frame).collect();
         if offset + WINDOW_BYTES != bytes.len() {
             return Err(corrupt("its runs do not fit it"));
         }
-        Ok(Self { nulls, bytes, bases: least.to_vec(), frames })
+        Ok(Self { nulls, bytes, series, groups })
     }
 
     /// Makes `values` those of some series, each in some rows that are counted from the start of its run.
@@ -135,11 +191,24 @@ impl PackedRuns {
         wanted: impl Iterator<Item = (usize, Range<usize>)>,
         values: &mut Vec<i64>,
     ) {
-        let stretches = wanted.map(|(series, rows)| {
-            let (offset, width, unit) = self.frames[series];
-            let bit = offset as usize * 8 + rows.start * usize::from(width);
-            Stretch { bit, count: rows.len(), width, base: self.bases[series], unit }
-        });
-        packing::unpack(&self.bytes, &Vec::from_iter(stretches), values);
+        let mut stretches = Vec::with_capacity(wanted.size_hint().0);
+        for (series, mut rows) in wanted {
+            let Frame { base, unit, start, width } = self.series[series];
+            let mut add = |(offset, width): (u32, u8), first: usize, count: usize| {
+                let bit = offset as usize * 8 + first * usize::from(width);
+                stretches.push(Stretch { bit, count, width, base, unit });
+            };
+            if self.groups.is_empty() {
+                add((start, width), rows.start, rows.len());
+                continue;
+            }
+            while !rows.is_empty() {
+                let (group, first) = (rows.start / GROUP_ROWS, rows.start % GROUP_ROWS);
+                let count = rows.len().min(GROUP_ROWS - first);
+                add(self.groups[start as usize + group], first, count);
+                rows.start += count;
+            }
+        }
+        packing::unpack(&self.bytes, &stretches, values);
     }
 }

@@ -44,7 +44,11 @@ fn has_true_totals(slice: &Slice) -> Result<bool> {
         let stored = [Axis::Series, Axis::Tick].into_iter().flat_map(|axis| {
             [Total::Sum, Total::Squares, Total::Bounds].map(|wanted| (axis, wanted))
         });
-        let stored = Vec::from_iter(stored.filter(|&(axis, it)| tile.has_totals(at, axis, it)));
+        let mut stored = Vec::from_iter(stored.filter(|&(axis, it)| tile.has_totals(at, axis, it)));
+        // The sums come along with the squares.
+        stored.retain(|&(axis, it)| {
+            it != Total::Sum || tile.totals(at, axis, Total::Squares).is_none()
+        });
         if head.zone.is_none() && stored.is_empty() {
             continue;
         }

@@ -295,15 +295,9 @@ fn write_measure(
             ..ColumnHead::default()
         },
         (None, Some(bounds)) => {
-            let (part, has_units) = runs::write(&values, &rows.series_starts, bounds);
+            let (part, packing) = runs::write(&values, &rows.series_starts, bounds);
             let (zone, values) = (zone(&values), body.add(part));
-            ColumnHead {
-                zone,
-                is_packed_by_series: true,
-                has_units,
-                values,
-                ..ColumnHead::default()
-            }
+            ColumnHead { zone, is_packed_by_series: true, packing, values, ..ColumnHead::default() }
         }
         (None, None) => write_plain(column, values, body)?,
     };

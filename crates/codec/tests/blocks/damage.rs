@@ -84,7 +84,8 @@ fn with_checksum(mut bytes: Vec<u8>, checksum: u32) -> Bytes {
     bytes.into()
 }
 
-/// Batches whose rows follow their own times, but for a wrong clock, and whose energy counts in steps.
+/// Batches whose rows follow their own times, but for a wrong clock, and whose energy counts in steps
+/// and has a burst.
 fn topic(shape: Shape) -> Vec<RecordBatch> {
     let retime = |(turn, rows): (i64, RecordBatch)| {
         let times = (0..rows.num_rows() as i64)
@@ -93,9 +94,11 @@ fn topic(shape: Shape) -> Vec<RecordBatch> {
         let mut columns = rows.columns().to_vec();
         columns[TIME] = cast(&times, columns[TIME].data_type()).unwrap();
         let steps = cast(&columns[WH], &DataType::Int64).unwrap();
-        columns[WH] =
-            cast(&mul(&steps, &Int64Array::new_scalar(10)).unwrap(), columns[WH].data_type())
-                .unwrap();
+        columns[WH] = cast(
+            &mul(&steps, &Int64Array::new_scalar(if turn == 3 { 160 } else { 10 })).unwrap(),
+            columns[WH].data_type(),
+        )
+        .unwrap();
         RecordBatch::try_new(rows.schema(), columns).unwrap()
     };
     (1..)

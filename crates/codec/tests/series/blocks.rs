@@ -39,6 +39,10 @@ fn triples([meters, times, energies]: [arrow::array::ArrayRef; 3]) -> Vec<(i64, 
 #[test]
 fn real_shapes_make_tiles_of_series_and_come_back_as_they_were_sent() {
     let small = Shape { producers: 1, meters: 500, rounds: 96, ..Shape::PLAIN };
+    let burst = |home: i64| {
+        (0..500).map(move |at| 10 * (home + at * at % 7) + if at % 96 == home { 1500 } else { 0 })
+    };
+    let bursts = Vec::from_iter((0..90).map(|home| burst(home).collect()));
     for (name, shape, budget) in [
         ("topic", TOPIC, 4.9),
         ("random topic", Shape { order: Order::Random, ..TOPIC }, 4.9),
@@ -47,6 +51,7 @@ fn real_shapes_make_tiles_of_series_and_come_back_as_they_were_sent() {
         ("with oddities", Shape { oddities: 0.002, ..TOPIC }, 5.1),
         ("six decimals", Shape { scale: 1000, ..small }, 1.45),
         ("in steps", Shape { homes: &homes(), ..small }, 1.15),
+        ("in bursts", Shape { homes: &bursts, rounds: 192, ..small }, 0.75),
     ] {
         let batches = shape.batches().concat();
         let block = block_of(&batches);
