@@ -40,6 +40,14 @@ impl Ledger {
         self.0.read_view(self.0.furthest(), |view| view.owners(table, keys))
     }
 
+    /// Whether each series key of a keyed table has all its rows in one partition, at every readable
+    /// snapshot that this replica has applied.
+    pub fn has_sole_owners(&self, table: TableId) -> bool {
+        self.0.state(|state| {
+            state.definitions.table(table).is_some() && !state.ownership.has_handed_over(table)
+        })
+    }
+
     /// The partition that has every version of each of some rows, if its series key has any rows.
     pub fn owners_of_rows(
         &self,

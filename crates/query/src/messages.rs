@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Coverage, NodeId, PartitionId, Shard, Snapshot, Span, TableId, TimeSpan};
+use tallyfold_model::{
+    Coverage, NodeId, PartitionId, RetentionWatermark, Shard, Snapshot, Span, Table, TableId,
+    TimeSpan,
+};
 use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_sql::SideVersion;
 
@@ -30,6 +33,7 @@ pub struct Task {
     /// Whether a worker may use what it has kept from other queries.
     pub may_cache: bool,
     pub table: TableId,
+    pub watermark: RowWatermark,
     pub fragment: Wording,
     pub privacy: Privacy,
     /// Each is some times outside the fragment's window. For each, every partition sends a note
@@ -40,6 +44,21 @@ pub struct Task {
 impl Task {
     pub fn query(&self) -> QueryId {
         QueryId { gateway: self.origin.gateway, serial: self.serial }
+    }
+}
+
+/// The watermark below which the asker takes the rows of a keyed table to have expired. Other tables
+/// lose only whole batches, which are counted, so they spare its bytes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RowWatermark(Option<RetentionWatermark>);
+
+impl RowWatermark {
+    pub fn of(table: &Table) -> Self {
+        Self(Some(table.watermark).filter(|&it| table.is_keyed() && it != RetentionWatermark::NONE))
+    }
+
+    pub fn get(self) -> RetentionWatermark {
+        self.0.unwrap_or_default()
     }
 }
 
@@ -177,6 +196,7 @@ pub struct DirectoryRefresh {
     pub column: usize,
     pub span: Span,
     pub batches: u64,
+    pub watermark: RowWatermark,
     /// Whether only those in [the sample](crate::fingerprint::is_sampled) are wanted.
     pub is_trial: bool,
 }

@@ -13,10 +13,10 @@ use super::{
     Answer, QueryRequest, Shared, Stats,
     directory::Directory,
     execute::{Actual, Stop},
-    gathering::Scope,
     joins::join_statistics,
     planner::{self, FragmentPlan, Step},
     run::Run,
+    scope::Scope,
     session::Session,
 };
 use crate::{
@@ -210,6 +210,7 @@ fn window_places(plan: &Plan, scope: &Scope) -> String {
 /// What a directory does not prove.
 fn exceptions(directory: &Directory) -> String {
     match directory.register.lock().counts() {
+        _ if directory.is_by_claims => "since each key has one owner".into(),
         (0, _) => "after a census".into(),
         (values, strays) => {
             format!("but for {strays} of {values} values that are in several partitions")

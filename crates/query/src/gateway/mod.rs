@@ -21,6 +21,7 @@ mod results;
 mod rounds;
 mod run;
 mod scans;
+mod scope;
 mod session;
 mod shuffle;
 mod statement;
@@ -92,7 +93,7 @@ impl Gateway {
             origin: Origin { gateway: net.me(), incarnation: host.random().to_le_bytes() },
             running: Queue::new(config.most_running),
             scans: Scans::new(host.clone(), config.most_running),
-            directories: Directories::default(),
+            directories: Directories::new(ledger.clone()),
             is_warm: watch::Sender::new(false),
             results: ResultCache::new(results_bytes),
             sides: SideVersions::default(),

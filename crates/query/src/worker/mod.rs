@@ -58,7 +58,7 @@ use crate::{
     merger::write_rows,
     messages::{
         DirectoryRefresh, Fold, Folded, Health, Merge, MergeSlice, Merged, OpenRows, Origin, Piece,
-        Probe, Pulse, Recall, SpillGroups, Task, Values, Wording,
+        Probe, Pulse, Recall, RowWatermark, SpillGroups, Task, Values, Wording,
     },
     partial::encode_no_groups,
     plan::Plan,
@@ -205,9 +205,15 @@ impl Worker {
         Ok(self.scans.track())
     }
 
-    async fn reader(&self, shard: Shard, through: Snapshot, batches: u64) -> Result<ShardReader> {
+    async fn reader(
+        &self,
+        watermark: RowWatermark,
+        shard: Shard,
+        through: Snapshot,
+        batches: u64,
+    ) -> Result<ShardReader> {
         self.follower.expect(through);
-        self.readiness.reader(shard, through, batches).await.ok_or_else(|| {
+        self.readiness.reader(watermark.get(), shard, through, batches).await.ok_or_else(|| {
             Error::unavailable(format!("{} has not caught up with {shard}", self.net.me()))
         })?
     }
@@ -285,7 +291,7 @@ impl Worker {
         group_memory: GroupMemory,
     ) -> Result<Folding<'_>> {
         let shard = Shard { table: task.table, partition: piece.partition };
-        let reader = self.reader(shard, piece.span.through, piece.batches).await?;
+        let reader = self.reader(task.watermark, shard, piece.span.through, piece.batches).await?;
         // A replica that takes over in a hurry must fetch both from the gateway, perhaps in another site.
         let (plan, strays) = try_join(self.plan(task), self.strays.of(task, &piece)).await?;
         let through = piece.span.through;
@@ -342,10 +348,10 @@ impl Worker {
 
     async fn directory_refresh(
         self: Arc<Self>,
-        DirectoryRefresh { shard, column, span, batches, is_trial }: DirectoryRefresh,
+        DirectoryRefresh { shard, column, span, batches, watermark, is_trial }: DirectoryRefresh,
     ) -> Result<Option<Values>> {
         let _running = self.admit()?;
-        let reader = self.reader(shard, span.through, batches).await?;
+        let reader = self.reader(watermark, shard, span.through, batches).await?;
         let check_unerased = || match span.through < reader.erasing_since() {
             true => Err(Error::unavailable(format!("the keys of {shard} have been erased since"))),
             false => Ok(()),

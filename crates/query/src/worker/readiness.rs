@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyfold_model::{Result, Shard, Snapshot};
+use tallyfold_model::{Result, RetentionWatermark, Shard, Snapshot};
 use tallyfold_store::{ShardReader, Store};
 
 use crate::messages::Health;
@@ -43,9 +43,10 @@ impl Readiness {
         }
     }
 
-    /// See [`Store::reader`]. `None` if the shard does not catch up in time.
+    /// See [`Store::reader_under`]. `None` if the shard does not catch up in time.
     pub async fn reader(
         &self,
+        watermark: RetentionWatermark,
         shard: Shard,
         through: Snapshot,
         batches: u64,
@@ -53,8 +54,8 @@ impl Readiness {
         let before = self.store.followed(shard);
         let is_stuck = before < through && self.given_up.lock().get(&shard) == Some(&before);
         let patience = if is_stuck { CATCH_UP_AGAIN } else { CATCH_UP };
-        let reader =
-            tokio::time::timeout(patience, self.store.reader(shard, through, batches)).await;
+        let reader = self.store.reader_under(watermark, shard, through, batches);
+        let reader = tokio::time::timeout(patience, reader).await;
         if reader.is_err() {
             self.given_up.lock().insert(shard, before);
         }

@@ -65,6 +65,30 @@ impl Store {
         }
     }
 
+    /// The same as [`Self::reader`], but a keyed table must be under the asker's very watermark. Its
+    /// rows expire before their batches do, so the same count of those proves nothing.
+    pub async fn reader_under(
+        &self,
+        watermark: RetentionWatermark,
+        shard: Shard,
+        through: Snapshot,
+        batches: u64,
+    ) -> Result<ShardReader> {
+        let local = self.local(shard)?;
+        loop {
+            let advanced = local.folder.advanced.notified();
+            let reader = self.reader(shard, through, batches).await?;
+            if reader.watermark() == watermark || local.folder.key_columns()?.is_none() {
+                return Ok(reader);
+            } else if reader.watermark() > watermark {
+                let message =
+                    format!("rows of {shard} have expired that the asker's ledger counts");
+                return Err(Error::unavailable(message));
+            }
+            advanced.await;
+        }
+    }
+
     /// How many batches are committed through a snapshot that is not past the shard's cursor.
     pub async fn count(&self, shard: Shard, through: Snapshot) -> Result<u64> {
         let local = self.local(shard)?;

@@ -104,6 +104,7 @@ pub(crate) struct TableOwnership {
     pub rows_expired_at: Snapshot,
     /// The last snapshot at which a key was vacated.
     pub vacated_at: Snapshot,
+    has_handed_over: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -243,6 +244,7 @@ impl Ownership {
         let Some((partition, from)) = ceded else { return Ok(()) };
         let shard = Shard { table: table.id, partition };
         directory.list_cession(shard, at, key);
+        self.0.entry(table.id).or_default().has_handed_over = true;
         let ownership = self.of_mut(shard);
         let cessions = Arc::make_mut(&mut ownership.cessions);
         match cessions.back_mut().filter(|(last, _)| *last == at) {
@@ -271,6 +273,11 @@ impl Ownership {
     /// The last snapshot at which rows of a keyed table expired by their own times, or the empty one.
     pub fn rows_expired_at(&self, table: TableId) -> Snapshot {
         self.0.get(&table).map_or(Snapshot::EMPTY, |it| it.rows_expired_at)
+    }
+
+    /// Whether any key of a table has ever had a second owner beside its first.
+    pub fn has_handed_over(&self, table: TableId) -> bool {
+        self.0.get(&table).is_some_and(|it| it.has_handed_over)
     }
 
     /// Calls for a search of a shard that has lost rows, unless its keys are only slots.

@@ -1,6 +1,7 @@
 //! A removal costs what it changes: in rows that workers read, and in bytes that they send.
 
 pub mod history;
+mod keys;
 
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_deletion_travels_once_and_only_to_its_partition", || feed().boxed_local()),
     ("gateways_in_one_site_share_a_memo", || shared_memo().boxed_local()),
     ("no_estimate_gives_a_value_that_has_been_erased", || erased_sample().boxed_local()),
+    ("claims_prove_a_key_private_until_a_hand_over", || keys::private_by_claims().boxed_local()),
+    ("no_row_counts_whose_expiry_a_worker_has_missed", || keys::unheard_expiry().boxed_local()),
 ];
 
 const WIDE: Setup = Setup { name: "wide", nodes: 12, sites: 3, tune: |_| {} };

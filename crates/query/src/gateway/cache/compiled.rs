@@ -1,7 +1,7 @@
 //! The fragments that were lately planned, compiled, each with its projections from cached partials.
 //!
 //! A dashboard is planned anew whenever its rows change, since the best partial for it may have changed
-//! too. But compiling took nine tenths of that, and depends on nothing but the fragment and its table.
+//! too. But compiling took most of that, and depends on nothing but the fragment and its table.
 
 use std::sync::{Arc, Weak};
 

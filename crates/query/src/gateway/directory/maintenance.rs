@@ -163,7 +163,7 @@ pub async fn make_if_affordable(
     }
     let most_keys = tree.config.cache_budget_bytes as u64 / DIRECTORY_BYTES_A_KEY;
     if total_rows(&shards) > most_keys {
-        let trial = Directory::new(0, table.id, None, column, Register::trial());
+        let trial = Arc::new(Directory::new(0, table.id, None, column, Register::trial()));
         let some =
             Vec::from_iter(shards.iter().step_by(shards.len().div_ceil(MOST_TRIED)).cloned());
         let scale = SAMPLED_ONE_IN as f64 * total_rows(&shards) as f64 / total_rows(&some) as f64;

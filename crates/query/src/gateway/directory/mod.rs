@@ -10,41 +10,36 @@
 //! Workers say in their replies when they have not, and the gateway then takes a directory refresh
 //! of those and asks again. Each value crosses the network once, and is `stored` for the next
 //! start. A directory can always be made again.
+//!
+//! A keyed table's series key needs none of that until one is handed over, since the ledger lets each have
+//! rows in only one partition. Its directory then lists no values, and is never behind.
 
+mod all;
 pub mod maintenance;
 mod register;
 mod stored;
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tallyfold_ledger::{Ledger, ShardStatus};
-use tallyfold_model::{
-    Code, Error, KeySet, PartitionId, Placement, Result, Shard, Snapshot, Span, Table, TableId,
-};
-use tallyfold_summary::Kind;
+use tallyfold_model::{Code, Error, KeySet, PartitionId, Result, Shard, Snapshot, Span, TableId};
 use tokio::sync::OnceCell;
 
+pub use self::all::Directories;
 use self::{register::Register, stored::Manifest};
 use super::Stats;
 use crate::{
     error::contained,
     fingerprint,
-    fold::identifying_column,
-    messages::{DirectoryRefresh, Strays},
-    plan::Plan,
+    messages::{DirectoryRefresh, RowWatermark},
     tree::{Tree, is_out_of_reach},
     tuning::directory::{
-        DIRECTORY_REFRESHES_AT_ONCE, LARGE_DIRECTORY_REFRESH_BYTES, LEAST_SHARE_OF_ROWS,
-        MOST_DIRECTORIES_PER_QUERY, MOST_TRIED, TRIAL_FROM_ROWS,
+        DIRECTORY_REFRESHES_AT_ONCE, LARGE_DIRECTORY_REFRESH_BYTES, MOST_TRIED, TRIAL_FROM_ROWS,
     },
 };
 
@@ -55,6 +50,8 @@ pub struct Directory {
     /// The table's last correction when this was begun. After another, the directory may lack a key.
     last_correction: Option<Snapshot>,
     pub register: Mutex<Register>,
+    /// Whether the ledger's claims prove every value private, so that the register has none.
+    pub is_by_claims: bool,
     /// One directory refresh at a time, or every waiting query would take its own.
     counting: tokio::sync::Mutex<()>,
     /// What the disk has of it. That is read before the first directory refresh.
@@ -71,17 +68,18 @@ impl Directory {
         last_correction: Option<Snapshot>,
         column: usize,
         register: Register,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+    ) -> Self {
+        Self {
             id,
             column,
             table,
             last_correction,
             register: register.into(),
+            is_by_claims: false,
             counting: Default::default(),
             stored: OnceCell::new(),
             is_filled: AtomicBool::new(false),
-        })
+        }
     }
 
     /// Whether a partition has never registered, so that asking it first would be wasted.
@@ -121,13 +119,8 @@ impl Directory {
         let behind: Vec<ShardStatus> = shards.iter().copied().filter(is_behind).cloned().collect();
         let is_large = behind.iter().any(|shard| shard.rows >= TRIAL_FROM_ROWS);
         if is_large && behind.len() > 1 && self.register.lock().counts().0 == 0 {
-            let trial = Self::new(
-                self.id,
-                self.table,
-                self.last_correction,
-                self.column,
-                Register::trial(),
-            );
+            let Self { id, table, last_correction, column, .. } = **self;
+            let trial = Arc::new(Self::new(id, table, last_correction, column, Register::trial()));
             let some = behind.iter().step_by(behind.len().div_ceil(MOST_TRIED)).cloned().collect();
             let unreached = trial.count_all(tree, ledger, some, stats).await?;
             if !unreached.is_empty() {
@@ -196,8 +189,10 @@ impl Directory {
         let span = Span { after: self.register.lock().registered(partition), through: changed };
         let shard = Shard { table: self.table, partition };
         let is_trial = self.register.lock().is_trial;
+        let watermark = ledger.catalog().tables.get(&self.table).map(|it| RowWatermark::of(it));
+        let (column, watermark) = (self.column, watermark.unwrap_or_default());
         let directory_refresh =
-            DirectoryRefresh { shard, column: self.column, span, batches, is_trial };
+            DirectoryRefresh { shard, column, span, batches, watermark, is_trial };
         let (values, edge) =
             tree.ask_holder(&ledger.layout(), shard, changed, &directory_refresh).await?;
         stats.costs().edges.push(edge);
@@ -219,162 +214,18 @@ impl Directory {
         tree.host.compute(note).await
     }
 
-    /// The ledger knows the `cluster_by` values of each shard, while they are few.
+    /// The ledger knows the `cluster_by` values of each shard, while they are few. Claims need no values.
     fn read_ledger(&self, shards: &[ShardStatus]) {
         let mut register = self.register.lock();
         for ShardStatus { partition, changed, zone_map, .. } in shards {
-            if let KeySet::Only(keys) = &zone_map.keys
-                && register.registered(*partition) < *changed
-            {
+            if *changed <= register.registered(*partition) {
+                continue;
+            } else if self.is_by_claims {
+                register.note(*partition, *changed, Default::default());
+            } else if let KeySet::Only(keys) = &zone_map.keys {
                 register.note(*partition, *changed, keys.iter().map(fingerprint::of_key).collect());
             }
         }
-    }
-}
-
-/// All of one gateway's directories.
-#[derive(Default)]
-pub struct Directories {
-    kept: Mutex<Kept>,
-    /// For each table, the last removal whose keys have been erased. Whoever writes to the disk holds it.
-    erased: tokio::sync::Mutex<BTreeMap<TableId, Snapshot>>,
-    /// Lookups have one directory made at a time.
-    sampling: tokio::sync::Mutex<()>,
-}
-
-#[derive(Default)]
-struct Kept {
-    by_column: BTreeMap<(TableId, usize), Slot>,
-    made: u32,
-}
-
-enum Slot {
-    InUse(Arc<Directory>),
-    /// When the table had this many rows. It is tried again once they have doubled.
-    GivenUp(u64),
-}
-
-impl Slot {
-    fn directory(&self) -> Option<&Arc<Directory>> {
-        match self {
-            Self::InUse(directory) => Some(directory),
-            Self::GivenUp(_) => None,
-        }
-    }
-}
-
-impl Directories {
-    /// The directories that could spare a query some bytes. `shards` are all of its table's.
-    pub fn for_plan(&self, plan: &Plan, shards: &[ShardStatus]) -> Vec<Arc<Directory>> {
-        let table = &plan.table;
-        let share = |shard: &ShardStatus| plan.region.rows_in(shard) / shard.rows as f64;
-        let is_broad = shards.iter().any(|shard| share(shard) >= LEAST_SHARE_OF_ROWS);
-        let grouping = plan.groups().map(|groups| &groups.grouping);
-        let keys = grouping.into_iter().flat_map(|grouping| &grouping.keys);
-        let partitioning = plan.stream().into_iter().flat_map(|stream| &stream.partition_columns);
-        let keys = keys
-            .filter_map(|key| identifying_column(key, &table.spec))
-            .chain(partitioning.map(|&(column, _)| column));
-        let keys = keys.map(|column| (column, is_broad || Some(column) == table.spec.cluster_by));
-        // A sketch is smaller than a directory refresh, so only a rollup's standing need pays for
-        // one.
-        let counts = grouping.into_iter().flat_map(|grouping| &grouping.needs).filter_map(|need| {
-            Some((need.counted_column(&table.spec)?, is_broad && need.kind == Kind::DistinctValues))
-        });
-        let wanted = keys
-            .chain(counts)
-            .filter_map(|(column, may_make)| self.get(table, column, shards, may_make));
-        let by_id: BTreeMap<_, _> =
-            wanted.take(MOST_DIRECTORIES_PER_QUERY).map(|it| (it.id, it)).collect();
-        by_id.into_values().collect()
-    }
-
-    pub fn get(
-        &self,
-        table: &Table,
-        column: usize,
-        shards: &[ShardStatus],
-        may_make: bool,
-    ) -> Option<Arc<Directory>> {
-        let Kept { by_column, made } = &mut *self.kept.lock();
-        let last_correction = table.last_correction();
-        let is_void =
-            |slot: &Slot| slot.directory().is_some_and(|it| it.last_correction < last_correction);
-        let directory = match by_column.get(&(table.id, column)).filter(|slot| !is_void(slot)) {
-            Some(Slot::InUse(directory)) if may_make || directory.is_filled.load(Relaxed) => {
-                directory.clone()
-            }
-            Some(Slot::InUse(_)) => return None,
-            Some(Slot::GivenUp(rows)) if total_rows(shards) < rows * 2 => return None,
-            _ if !may_make || table.spec.placement == Placement::Scattered => return None,
-            slot => {
-                *made += 1;
-                let directory =
-                    Directory::new(*made, table.id, last_correction, column, Register::default());
-                if slot.is_some() {
-                    directory.ignore_disk();
-                }
-                by_column.insert((table.id, column), Slot::InUse(directory.clone()));
-                directory
-            }
-        };
-        if Some(column) == table.spec.cluster_by {
-            directory.read_ledger(shards);
-        }
-        Some(directory)
-    }
-
-    /// Whether a column's directory is filled, or has been given up for now.
-    fn has_tried(&self, table: TableId, column: usize, shards: &[ShardStatus]) -> bool {
-        self.kept.lock().by_column.get(&(table, column)).is_some_and(|slot| match slot {
-            Slot::InUse(directory) => directory.is_filled.load(Relaxed),
-            Slot::GivenUp(rows) => total_rows(shards) < rows * 2,
-        })
-    }
-
-    pub fn give_up(&self, directory: &Directory, shards: &[ShardStatus]) {
-        self.set_slot(directory, Slot::GivenUp(total_rows(shards).max(1)));
-    }
-
-    fn in_use(&self) -> Vec<Arc<Directory>> {
-        self.kept.lock().by_column.values().filter_map(Slot::directory).cloned().collect()
-    }
-
-    /// An empty directory of the same column, which takes nothing from the disk.
-    fn successor(&self, old: &Directory) -> Arc<Directory> {
-        let made = &mut self.kept.lock().made;
-        *made += 1;
-        let new =
-            Directory::new(*made, old.table, old.last_correction, old.column, Register::default());
-        new.ignore_disk();
-        new
-    }
-
-    /// Says whether the old one was still in use.
-    fn replace(&self, old: &Directory, new: &Arc<Directory>) -> bool {
-        self.set_slot(old, Slot::InUse(new.clone()))
-    }
-
-    /// Does nothing if the directory has been replaced or given up meanwhile.
-    fn set_slot(&self, of: &Directory, new: Slot) -> bool {
-        let by_column = &mut self.kept.lock().by_column;
-        let slot = by_column.get_mut(&(of.table, of.column));
-        let slot = slot.filter(|slot| slot.directory().is_some_and(|it| it.id == of.id));
-        slot.map(|slot| *slot = new).is_some()
-    }
-
-    pub fn retain(&self, exists: impl Fn(TableId) -> bool) {
-        self.kept.lock().by_column.retain(|&(table, _), _| exists(table));
-    }
-
-    /// A worker's request for its list.
-    pub fn strays(&self, Strays { directory, partition, from, .. }: Strays) -> Result<Bytes> {
-        let found = self.in_use().into_iter().find(|kept| kept.id == directory);
-        let found =
-            found.ok_or_else(|| Error::new(Code::Conflict, "a directory has been given up"))?;
-        Ok(fingerprint::encode(
-            found.register.lock().strays(partition).iter().copied().skip(from as usize),
-        ))
     }
 }
 

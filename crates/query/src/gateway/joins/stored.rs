@@ -9,8 +9,8 @@ use tallyfold_sql::{
 };
 
 use crate::{
-    gateway::{Shared, gathering::Scope, run::Run, validity::Footprint},
-    messages::{Edge, FetchedSide, LocateSide, Privacy, StoredSide, Task, Wording},
+    gateway::{Shared, run::Run, scope::Scope, validity::Footprint},
+    messages::{Edge, FetchedSide, LocateSide, Privacy, RowWatermark, StoredSide, Task, Wording},
     plan::Plan,
     tree::wire_bytes,
 };
@@ -54,6 +54,7 @@ pub fn stored_side(
         serial: run.stats.query().serial,
         may_cache: run.may_cache,
         table: table.id,
+        watermark: RowWatermark::of(&plan.table),
         fragment: Wording::Spelled(plan.encoded.clone()),
         privacy: Privacy::Alone,
         extensions: Vec::new(),

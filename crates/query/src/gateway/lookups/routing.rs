@@ -95,7 +95,8 @@ fn directories<'a>(
 ) -> impl Iterator<Item = (&'a NamedKeys, Arc<Directory>)> {
     let routable = named.iter().filter(|keys| is_routable(table, keys, shards));
     routable.filter_map(|keys| {
-        Some((keys, gateway.directories.get(table, keys.column, shards, false)?))
+        let directory = gateway.directories.get(table, keys.column, shards, false)?;
+        (!directory.is_by_claims).then_some((keys, directory))
     })
 }
 

@@ -18,9 +18,11 @@ use parking_lot::Mutex;
 use tallyfold_model::{Code, Error, NodeId, PartitionId, Result, Shard};
 
 pub use self::lease::Lease;
-use super::{OnUnreachable, Shared, Stats, gathering::Scope, run::Run};
+use super::{OnUnreachable, Shared, Stats, run::Run, scope::Scope};
 use crate::{
-    messages::{Health, Piece, Privacy, Probe, SpillGroups, SpillMetadata, Task, Wording},
+    messages::{
+        Health, Piece, Privacy, Probe, RowWatermark, SpillGroups, SpillMetadata, Task, Wording,
+    },
     plan::Plan,
     slice::{Sample, Slice},
     stream::Rows,
@@ -76,6 +78,7 @@ impl Run<'_> {
                 serial: self.stats.query().serial,
                 may_cache: self.may_cache,
                 table,
+                watermark: RowWatermark::of(&plan.table),
                 fragment,
                 privacy,
                 extensions: Vec::new(),

@@ -32,11 +32,11 @@ use self::{
     prefetch::prefetched,
     source::{Received, Source, Terms},
 };
-use super::{gathering::Scope, run::Run};
+use super::{run::Run, scope::Scope};
 use crate::{
     error::OrModelError,
     memory::Grant,
-    messages::{Piece, Privacy, Share, Task, Wording},
+    messages::{Piece, Privacy, RowWatermark, Share, Task, Wording},
     plan::Plan,
     sort::Page,
     stream::{Pages, Rows, StreamPlan},
@@ -115,6 +115,7 @@ async fn open_sources(
             serial: run.stats.query().serial,
             may_cache: run.may_cache,
             table: plan.table.id,
+            watermark: RowWatermark::of(&plan.table),
             fragment: Wording::Spelled(plan.encoded.clone()),
             privacy,
             extensions: Vec::new(),

@@ -1,0 +1,144 @@
+//! Which partitions a fragment must ask, and for what.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tallyfold_ledger::ShardStatus;
+use tallyfold_model::{Code, Error, PartitionId, Result, Snapshot, Span};
+
+use super::{Shared, Stats, directory::Directory, lookups::Holders};
+use crate::{
+    messages::{Listing, Piece, Privacy, Proof},
+    plan::Plan,
+    tuning::cache::FOLDS_BEFORE_MEMO,
+};
+
+/// What a partial has of one partition.
+#[derive(Default)]
+pub struct Held {
+    pub through: Snapshot,
+    /// The version of each directory's strays that it was made with.
+    pub strays: Vec<u32>,
+    pub is_unregistered: bool,
+    /// Whether it may have sent any row.
+    pub has_rows: bool,
+    /// How often the partition has been asked.
+    pub folds: u32,
+}
+
+/// The shards that a query must ask, and the terms on which.
+pub struct Scope {
+    pub all: Vec<ShardStatus>,
+    pub asked: Vec<ShardStatus>,
+    pub directories: Vec<Arc<Directory>>,
+}
+
+impl Scope {
+    pub fn of(
+        gateway: &Shared,
+        plan: &Plan,
+        at: Snapshot,
+        left_out: &BTreeSet<PartitionId>,
+    ) -> Result<Self> {
+        Self::keeping(gateway, plan, at, left_out, |_| false)
+    }
+
+    /// The same, with some partitions even if they are known to lack the keys that the plan names.
+    pub fn keeping(
+        gateway: &Shared,
+        plan: &Plan,
+        at: Snapshot,
+        left_out: &BTreeSet<PartitionId>,
+        is_kept: impl Fn(PartitionId) -> bool,
+    ) -> Result<Self> {
+        let all = gateway.shards(&plan.table, at)?;
+        let holders = Holders::of(gateway, plan, &all)?;
+        let asked = all.iter().filter(|shard| {
+            plan.region.meets(&shard.zone_map)
+                && !left_out.contains(&shard.partition)
+                && (holders.may_include(shard.partition) || is_kept(shard.partition))
+        });
+        let asked: Vec<_> = asked.cloned().collect();
+        let directories =
+            if asked.len() > 1 { gateway.directories.for_plan(plan, &all) } else { Vec::new() };
+        Ok(Self { all, asked, directories })
+    }
+
+    /// Has the partitions that are due register their values, and returns those out of reach.
+    pub async fn refresh_directory(
+        &self,
+        Shared { tree, ledger, directories, .. }: &Shared,
+        is_due: impl Fn(&Directory, PartitionId) -> bool,
+        stats: &Stats,
+    ) -> Result<Vec<(PartitionId, Error)>> {
+        for directory in &self.directories {
+            let due: Vec<_> =
+                self.asked.iter().filter(|it| is_due(directory, it.partition)).collect();
+            let unreached = directory
+                .refresh_directory(tree, ledger, &due, stats)
+                .await
+                .inspect_err(|error| {
+                    if error.code == Code::Conflict {
+                        directories.give_up(directory, &self.all);
+                    }
+                })?;
+            if !unreached.is_empty() {
+                return Ok(unreached);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// A worker that says `Conflict` cannot serve some directory, and does not say which. That of
+    /// `cluster_by` seldom needs a worker's help, so it goes last.
+    pub fn heed(&self, gateway: &Shared, plan: &Plan, error: &Error) {
+        let is_clustered = |it: &&Arc<Directory>| Some(it.column) == plan.table.spec.cluster_by;
+        let suspect = self.directories.iter().min_by_key(is_clustered);
+        if let Some(suspect) = suspect.filter(|_| error.code == Code::Conflict) {
+            gateway.directories.give_up(suspect, &self.all);
+        }
+    }
+
+    /// A piece for each shard, from where what is held ends. Each directory is read at one stroke:
+    /// a value that two of the shards share is then a stray of both, or of neither.
+    pub fn pieces(&self, held: &BTreeMap<PartitionId, Held>) -> Vec<Piece> {
+        let registers: Vec<_> = self.directories.iter().map(|it| it.register.lock()).collect();
+        let piece = |shard: &ShardStatus| {
+            let (partition, held) = (shard.partition, held.get(&shard.partition));
+            let listings = registers.iter().enumerate().map(|(at, register)| {
+                let (registered, strays) =
+                    (register.registered(partition), register.strays(partition).len() as u32);
+                Listing {
+                    registered,
+                    strays,
+                    strays_before: held.map_or(strays, |held| held.strays[at]),
+                }
+            });
+            let span = Span {
+                after: held.map_or(Snapshot::EMPTY, |held| held.through),
+                through: shard.changed,
+            };
+            // A worker may lose its memo or have no space for it, so it is asked ever more seldom.
+            let wants_memo =
+                held.is_some_and(|it| it.folds >= FOLDS_BEFORE_MEMO && it.folds.is_power_of_two());
+            Piece {
+                partition,
+                span,
+                batches: shard.batches,
+                listings: listings.collect(),
+                wants_memo,
+            }
+        };
+        self.asked.iter().map(piece).collect()
+    }
+
+    pub fn privacy(&self) -> Privacy {
+        let proof = |it: &Arc<Directory>| Proof { column: it.column, directory: it.id };
+        match self.asked.len() {
+            1 => Privacy::Alone,
+            _ => Privacy::Proven(self.directories.iter().map(proof).collect()),
+        }
+    }
+}
