@@ -10,7 +10,9 @@ use tokio::time::sleep;
 use crate::{
     audit, clocks,
     fading::Fading,
-    forgetting, mixing, outages, reconfiguration, scene, sealing, stalls, storm,
+    forgetting,
+    keyed::{self, Keyed},
+    mixing, outages, reconfiguration, scene, sealing, stalls, storm,
     tailing::{self, Tailing},
     world::World,
 };
@@ -23,6 +25,9 @@ const PACE: Pace = Pace {
     rest: Duration::from_millis(350),
     timeout: Duration::from_secs(10),
 };
+
+/// The clients of the keyed table are as many again.
+const PACE_BESIDE_KEYS: Pace = Pace { producers: 2, homing_producers: 1, queriers: 2, ..PACE };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Plot {
@@ -42,8 +47,21 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     use Plot::*;
     let world = World::found(seed).await?;
     audit::healthy(&world).await?;
-    let load = Load::start(world.clone(), seed, PACE).await?.with_transactions().await?;
+    let pace = if seed >= keyed::FIRST_SEED { PACE_BESIDE_KEYS } else { PACE };
+    let load = Load::start(world.clone(), seed, pace).await?.with_transactions().await?;
     let plot = match seed {
+        keyed::FIRST_SEED.. => [
+            Storm,
+            Storm,
+            Storm,
+            Storm,
+            Reconfiguration,
+            Mixing,
+            Sealing,
+            Outages,
+            Forgetting,
+            Stalls,
+        ][world.draw(10) as usize],
         stalls::FIRST_SEED.. => Stalls,
         forgetting::FIRST_SEED.. => [Forgetting, AcceptedLoss][world.draw(2) as usize],
         tailing::FIRST_SEED.. => {
@@ -77,6 +95,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
         }
     });
     let trouble = match seed {
+        keyed::FIRST_SEED.. => Keyed::during(&world, trouble).await,
         tailing::FIRST_SEED.. => Tailing::during(&world, trouble).await,
         _ => trouble.await,
     };
