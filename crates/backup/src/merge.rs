@@ -85,7 +85,7 @@ impl<Read: FnMut(PartFile) -> Result<Bytes>> MergedBatches<Read> {
         let original = originals.max_by_key(Original::is_removed);
 
         let placed = pieces.iter().map(|Piece { part, rows, .. }| {
-            let positions = positions::of(Some(part), rows.num_rows())?;
+            let positions = positions::of(part, rows.num_rows())?;
             Ok(Placed { rows: self.table.padded(rows)?, positions })
         });
         let placed = placed.collect::<Result<Vec<_>>>()?;

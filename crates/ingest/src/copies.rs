@@ -18,6 +18,7 @@ use crate::{
     controller::survey::Probe,
     dictionaries::{DictionaryGeneration, ProducerHash, StreamId},
     permits::Permit,
+    positions::Placed,
 };
 
 pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
@@ -196,11 +197,11 @@ pub fn verified_rows(
     batch: &Wanted,
     copy: &BatchCopy,
     erasure: Erasure,
-) -> Result<RecordBatch> {
+) -> Result<Placed> {
     let rows = read(&table.spec, Reader::new(&copy.bytes))?;
     let is_expected = copy.trimmed.is_none() || erasure.may_have_trimmed(batch.snapshot);
     match is_expected && copy.is_verified_by(table, batch.digest, &rows) {
-        true => Ok(rows),
+        true => Ok(Placed { positions: copy.positions(rows.num_rows())?, rows }),
         false => Err(Error::corrupt("a copy does not hold the rows that its digest names")),
     }
 }
@@ -228,7 +229,7 @@ impl Fetch {
         layout: &Layout,
         table: &Arc<Table>,
         permit: &mut Permit<'_>,
-    ) -> Option<RecordBatch> {
+    ) -> Option<Placed> {
         let batch = *self.wanted.first()?;
         let erasure = self.erasure;
         for timeout in Self::TIMEOUTS {

@@ -19,7 +19,6 @@ use tallyfold_store::{BatchCopy, CompilePredicate, Erasure, undeleted};
 use crate::{
     Permit, Placed, PredicateCompiler, compiler_for,
     copies::{Fetch, verified_rows},
-    positions,
 };
 
 /// Fetches batches from their holders, on a gateway. Cheap to clone.
@@ -141,9 +140,9 @@ impl CopyDecoder {
     }
 
     /// Those of a batch's stored rows that have been neither deleted nor passed by their retention.
-    fn remains(&self, batch: &Entry, rows: RecordBatch) -> Result<Placed> {
+    fn remains(&self, batch: &Entry, stored: Placed) -> Result<Placed> {
         let bug = |_| Error::met_a_bug();
-        let positions = positions::of(batch.part.as_deref(), rows.num_rows())?;
+        let Placed { rows, positions } = stored.within(batch.part.as_deref())?;
         // The positions go through the filters as a last column, which no predicate reads.
         let position = Arc::new(Field::new("", DataType::UInt32, false));
         let fields = [&rows.schema_ref().fields()[..], &[position]].concat();

@@ -6,49 +6,13 @@ use arrow::{
     compute::{concat_batches, filter_record_batch, take_record_batch},
     datatypes::SchemaRef,
 };
-use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Entry, Error, Part, Result};
+pub use tallyfold_store::runs::{decode, encode};
 
-/// Some ascending positions, as the gap before each run of them and its length.
-pub fn encode(positions: &[u32]) -> Vec<u8> {
-    let (mut gaps, mut lengths, mut end) = (Vec::new(), Vec::new(), 0);
-    for run in positions.chunk_by(|one, next| one + 1 == *next) {
-        gaps.push(run[0] - end);
-        lengths.push(run.len() as u32);
-        end = run[run.len() - 1] + 1;
-    }
-    let mut out = Writer::new();
-    out.varint(gaps.len() as u64);
-    out.counts(&gaps);
-    out.counts(&lengths);
-    out.into_bytes()
-}
-
-/// The inverse of [`encode`], for positions among so many rows.
-pub fn decode(coded: &[u8], rows: u32) -> Result<Vec<u32>> {
-    let beyond = || Error::corrupt("a part has rows beyond the end of its batch");
-    let mut input = Reader::new(coded);
-    let runs = Some(input.count()?).filter(|&runs| runs <= rows as usize).ok_or_else(beyond)?;
-    let gaps = input.counts(runs, rows as usize)?;
-    let (mut positions, mut end) = (Vec::new(), 0u32);
-    for (gap, length) in gaps.into_iter().zip(input.counts(runs, rows as usize)?) {
-        let start = end.saturating_add(gap);
-        end = Some(start.saturating_add(length)).filter(|&end| end <= rows).ok_or_else(beyond)?;
-        positions.extend(start..end);
-    }
-    Ok(positions)
-}
-
-/// Where the rows of a stored part stood, of which so many are left. Nothing says which an erasure has
-/// taken, so the others then keep their order only among themselves.
-pub fn of(part: Option<&Part>, stored_rows: usize) -> Result<Vec<u32>> {
-    let Some(part) = part else { return Ok((0..stored_rows as u32).collect()) };
-    let mut positions = decode(&part.positions, part.batch_rows)?;
-    if positions.len() < stored_rows {
-        return Err(Error::corrupt("a part has more rows than positions"));
-    }
-    positions.truncate(stored_rows);
-    Ok(positions)
+/// Where in their batch the rows of a part stood, which must be so many.
+pub fn of(part: &Part, rows: usize) -> Result<Vec<u32>> {
+    let positions = Some(decode(&part.positions, part.batch_rows)?).filter(|it| it.len() == rows);
+    positions.ok_or_else(|| Error::corrupt("a part has not as many rows as positions"))
 }
 
 /// The rows of a batch that none of some parts has. It is `None` if that cannot be told.
@@ -72,6 +36,17 @@ pub struct Placed {
 }
 
 impl Placed {
+    /// Turns positions in a stored part into positions in its batch.
+    pub fn within(mut self, part: Option<&Part>) -> Result<Self> {
+        let Some(part) = part else { return Ok(self) };
+        let in_batch = decode(&part.positions, part.batch_rows)?;
+        for position in &mut self.positions {
+            let beyond = || Error::corrupt("a part has more rows than positions");
+            *position = *in_batch.get(*position as usize).ok_or_else(beyond)?;
+        }
+        Ok(self)
+    }
+
     /// Those of its rows that a mask has.
     pub fn only(&self, mask: BooleanBuffer) -> Result<Self> {
         let positions = mask.set_indices().map(|row| self.positions[row]).collect();
@@ -91,21 +66,5 @@ impl Placed {
         concat_batches(schema, parts.iter().map(|part| &part.rows))
             .and_then(|rows| take_record_batch(&rows, &order))
             .map_err(|error| Error::corrupt(format!("some parts make no batch: {error}")))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn positions_come_back_and_a_run_takes_a_few_bytes() {
-        let all_but_one = Vec::from_iter((0..2000).filter(|&at| at != 77));
-        for positions in [vec![], vec![1999], Vec::from_iter((0..2000).step_by(3)), all_but_one] {
-            let coded = encode(&positions);
-            assert_eq!(decode(&coded, 2000).unwrap(), positions);
-            assert!(coded.len() < 200, "{} bytes", coded.len());
-        }
-        assert!(decode(&encode(&[5, 9]), 9).is_err());
     }
 }

@@ -10,33 +10,59 @@ use std::sync::Arc;
 use arrow::{array::RecordBatch, datatypes::Schema};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyfold_codec::{BatchRows, Reader};
+use tallyfold_codec::{BatchRows, Reader, Writer};
 use tallyfold_model::{Digest, Result, Table};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::runs;
+
 /// A hash of the rows that an erasure has left of a batch. It takes in the batch's digest in the
 /// ledger, so it cannot vouch for the remains of another batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TrimmedDigest(pub(crate) [u8; 16]);
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrimmedDigest {
+    hash: [u8; 16],
+    /// In a keyed table, the [runs] of positions that those rows had among the saved ones. Nothing else
+    /// could put them in order with the rows of the batch's other parts.
+    positions: Box<[u8]>,
+}
 
 impl TrimmedDigest {
     /// The digest of the rows that remain of a batch which was `saved` with another.
     pub fn of(saved: Digest, remaining: &RecordBatch) -> Self {
+        Self::with_positions(saved, remaining, Box::default())
+    }
+
+    pub(crate) fn with_positions(
+        saved: Digest,
+        remaining: &RecordBatch,
+        positions: Box<[u8]>,
+    ) -> Self {
         // A stored batch gains NULL columns when it shares a block with batches from after an `ALTER`.
         let mut rows = remaining.clone();
         while rows.columns().last().is_some_and(|last| last.null_count() == last.len()) {
             rows.remove_column(rows.num_columns() - 1);
         }
-        Self::of_digest(saved, remaining.num_rows(), tallyfold_codec::digest(&rows))
+        Self::of_digest(saved, remaining.num_rows(), tallyfold_codec::digest(&rows), positions)
     }
 
-    fn of_digest(saved: Digest, rows: usize, remaining: Digest) -> Self {
-        let hashed = [&saved.0[..], &(rows as u64).to_le_bytes(), &remaining.0].concat();
-        Self(xxh3_128(&hashed).to_le_bytes())
+    fn of_digest(saved: Digest, rows: usize, remaining: Digest, positions: Box<[u8]>) -> Self {
+        let hashed =
+            [&saved.0[..], &(rows as u64).to_le_bytes(), &remaining.0, &positions].concat();
+        Self { hash: xxh3_128(&hashed).to_le_bytes(), positions }
+    }
+
+    /// What stands for all of it.
+    pub fn hash(&self) -> [u8; 16] {
+        self.hash
     }
 
     pub(crate) fn read(input: &mut Reader) -> Result<Self> {
-        Ok(Self(input.raw(size_of::<Self>())?.as_chunks().0[0]))
+        Ok(Self { hash: input.raw(16)?.as_chunks().0[0], positions: input.bytes()?.into() })
+    }
+
+    pub(crate) fn write(&self, out: &mut Writer) {
+        out.raw(&self.hash);
+        out.bytes(&self.positions);
     }
 
     /// The digest of a batch of which no row remains.
@@ -60,11 +86,22 @@ impl BatchCopy {
         Self { bytes, trimmed: None }
     }
 
+    /// Where the rows of a verified copy, which has so many, stood among those that were saved. Without
+    /// a key they are only numbered in their order.
+    pub fn positions(&self, rows: usize) -> Result<Vec<u32>> {
+        match self.trimmed.as_ref().filter(|it| !it.positions.is_empty()) {
+            Some(trimmed) => runs::decode(&trimmed.positions, u32::MAX),
+            None => Ok((0..rows as u32).collect()),
+        }
+    }
+
     /// Whether the `rows` that were decoded from this copy are right, for a batch that was `saved` with
     /// this digest.
     pub fn is_verified_by(&self, table: &Table, saved: Digest, rows: &RecordBatch) -> bool {
-        match self.trimmed {
-            Some(agreed) => agreed == TrimmedDigest::of(saved, rows),
+        match &self.trimmed {
+            Some(agreed) => {
+                *agreed == TrimmedDigest::with_positions(saved, rows, agreed.positions.clone())
+            }
             None => saved.is_verified_by(tallyfold_codec::digest(&table.stored_form(rows.clone()))),
         }
     }
@@ -74,13 +111,14 @@ impl BatchCopy {
 pub fn are_right(
     table: &Table,
     saved: Digest,
-    trimmed: Option<TrimmedDigest>,
+    trimmed: Option<&TrimmedDigest>,
     rows: &BatchRows,
 ) -> Result<bool> {
     let schema = table.spec.arrow_schema();
     Ok(match trimmed {
         Some(agreed) => {
-            agreed == TrimmedDigest::of_digest(saved, rows.count()?, rows.digest(&schema, 0)?)
+            let (count, digest) = (rows.count()?, rows.digest(&schema, 0)?);
+            *agreed == TrimmedDigest::of_digest(saved, count, digest, agreed.positions.clone())
         }
         None => saved.is_verified_by(rows.digest(&schema, table.original_width())?),
     })

@@ -121,8 +121,9 @@ impl Folder {
     /// Whether a copy of a batch matches its digest. It fails if there is no telling yet.
     pub fn is_right(&self, batch: &Batch, copy: &BatchCopy) -> Result<bool> {
         let table = self.table()?;
-        let verify =
-            |reader| are_right(&table, batch.id.digest, copy.trimmed, &BatchRows::Copy(reader));
+        let verify = |reader| {
+            are_right(&table, batch.id.digest, copy.trimmed.as_ref(), &BatchRows::Copy(reader))
+        };
         let small = Reader::with_limit(&copy.bytes, SMALL_BYTES / table.spec.columns.len().max(1));
         let verified = verify(small).or_else(|_| {
             let _permit = self.context.verifying.lock();

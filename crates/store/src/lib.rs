@@ -62,6 +62,7 @@ mod remains;
 mod removed;
 mod removed_search;
 mod resolver;
+pub mod runs;
 mod segment;
 mod segment_handle;
 mod segment_set;

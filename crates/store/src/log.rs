@@ -175,7 +175,7 @@ impl<'a> Record<'a> {
                 head.varint(attempt.writer.0);
                 head.varint(attempt.serial);
                 head.raw(digest);
-                trimmed.iter().for_each(|digest| head.raw(&digest.0));
+                trimmed.iter().for_each(|digest| digest.write(&mut head));
                 bytes
             }
             Self::Listing(listing) => {
@@ -296,7 +296,7 @@ impl Log {
         }
         let places = copies.iter().map(|LogCopy { name, copy }| {
             let start = out.len();
-            Record::Copy(*name, copy.trimmed, &copy.bytes).append(&mut out, framing, end);
+            Record::Copy(*name, copy.trimmed.clone(), &copy.bytes).append(&mut out, framing, end);
             let (offset, length) = (end + start as u64, (out.len() - start) as u32);
             Place { file: file.clone(), offset, length }
         });

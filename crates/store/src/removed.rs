@@ -234,7 +234,7 @@ impl Removed {
 
     /// A batch's copy without its removed rows.
     pub fn trimmed_copy(&self, batch: &Batch, copy: &[u8]) -> Result<Bytes> {
-        encode(&self.survivors(batch, copy)?)
+        encode(&self.survivors(batch, copy, &mut Vec::new())?)
     }
 
     /// The copy of a batch that has no rows left.
@@ -242,15 +242,27 @@ impl Removed {
         encode(&RecordBatch::new_empty(self.schema()?.clone()))
     }
 
-    pub fn survivors(&self, batch: &Batch, copy: &[u8]) -> Result<RecordBatch> {
+    /// The rows of a copy that are not removed. Any `positions` are those of its rows, and lose the same.
+    pub fn survivors(
+        &self,
+        batch: &Batch,
+        copy: &[u8],
+        positions: &mut Vec<u32>,
+    ) -> Result<RecordBatch> {
         let schema = self.schema()?;
         if self.has_whole(batch) {
+            positions.clear();
             return Ok(RecordBatch::new_empty(schema.clone()));
         }
         // A copy lacks the columns that were added to its table later.
         let width = Reader::new(copy).column_count()?;
         let stored = schema.project(&Vec::from_iter(0..width)).map_err(internal)?;
-        surviving(Reader::new(copy).rows(&stored.into(), None)?, schema, &self.filters_of(batch))
+        surviving(
+            Reader::new(copy).rows(&stored.into(), None)?,
+            schema,
+            &self.filters_of(batch),
+            positions,
+        )
     }
 
     pub fn schema(&self) -> Result<&SchemaRef> {
@@ -266,13 +278,14 @@ pub fn undeleted(
 ) -> Result<RecordBatch> {
     let filters = deletions.filter_map(|deletion| Filter::new(&deletion, 0, compile.clone()));
     let schema = rows.schema();
-    surviving(rows, &schema, &Vec::from_iter(filters.map(Arc::new)))
+    surviving(rows, &schema, &Vec::from_iter(filters.map(Arc::new)), &mut Vec::new())
 }
 
 fn surviving(
     mut rows: RecordBatch,
     schema: &SchemaRef,
     filters: &[Arc<Filter>],
+    positions: &mut Vec<u32>,
 ) -> Result<RecordBatch> {
     for filter in filters {
         let Condition { test, .. } = filter.survives()?;
@@ -282,6 +295,8 @@ fn surviving(
         });
         let survives = test.apply(columns.collect(), rows.num_rows())?;
         let survives = survives.as_boolean();
+        let mut each_survives = survives.iter();
+        positions.retain(|_| each_survives.next() == Some(Some(true)));
         // A column that was added later takes no memory until it is copied.
         let kept = |column: &ArrayRef| match column.null_count() == column.len() {
             true => Ok(column.slice(0, survives.true_count())),

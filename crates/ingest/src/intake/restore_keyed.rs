@@ -183,7 +183,7 @@ impl Intake {
         let (mut parcel, reservation) =
             self.pack_restored(table, batch, *columns, *original, body).await?;
         if let Some(part) = part {
-            let positions = positions::of(Some(part), parcel.rows as usize)?;
+            let positions = positions::of(part, parcel.rows as usize)?;
             let Part { batch_digest, batch_rows, .. } = *part;
             parcel.within = Some(Arc::new(Within { batch_digest, batch_rows, positions }));
         }

@@ -26,7 +26,7 @@ use super::{
     write::{Copier, Copies, Parcel, Transfer},
     writer::OpenAttempt,
 };
-use crate::{Format, Permit, Placed, budget, copies::Fetch, positions};
+use crate::{Format, Permit, Placed, budget, copies::Fetch};
 
 /// A replica that takes longer to say which copies it has is taken to have none.
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -123,13 +123,12 @@ impl Intake {
         let mut parts = Vec::new();
         for commit in staged.commits() {
             let rows = self.staged_part(&staged.table, commit).await?;
-            let positions = positions::of(commit.part().map(Arc::as_ref), rows.num_rows())?;
-            parts.push(Placed { rows, positions });
+            parts.push(rows.within(commit.part().map(Arc::as_ref))?);
         }
         Placed::merged(&staged.table.spec.arrow_schema(), parts)
     }
 
-    async fn staged_part(&self, table: &Arc<Table>, commit: &Commit) -> Result<RecordBatch> {
+    async fn staged_part(&self, table: &Arc<Table>, commit: &Commit) -> Result<Placed> {
         let Commit { shard, attempt, digest, .. } = *commit;
         // It will be committed after every snapshot that there is, so no erasure has touched it.
         let wanted = Wanted { snapshot: Snapshot(u64::MAX), attempt, digest };

@@ -66,7 +66,7 @@ impl Sweep<'_> {
             let Some(own) = store.remains(shard, batch).await else { continue };
             let copies = [own, second.clone(), third.clone()];
             // The damage may be in the digest of a trimmed batch, so each holder's is tried.
-            let digests = copies.each_ref().map(|copy| copy.trimmed);
+            let digests = copies.each_ref().map(|copy| copy.trimmed.clone());
             let voted = host.bulk(move || majority(&copies.map(|copy| copy.bytes))).await;
             let tries = digests.map(|trimmed| (batch, BatchCopy { bytes: voted.clone(), trimmed }));
             let verified = self.verified(tries.into(), erasure).await.pop();

@@ -206,7 +206,8 @@ fn wrong_copies(right: &BatchCopy) -> Vec<BatchCopy> {
         let mut out = Writer::new();
         out.columns(values.len(), &[Arc::new(Int64Array::from(values.to_vec()))]).unwrap();
         let bytes = out.into_bytes();
-        [right.trimmed, None].map(|trimmed| BatchCopy { bytes: bytes.clone().into(), trimmed })
+        [right.trimmed.clone(), None]
+            .map(|trimmed| BatchCopy { bytes: bytes.clone().into(), trimmed })
     });
     copies.collect()
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_ledger::storage::frame;
 use tallyfold_model::{Attempt, Error, NodeId, Result, Shard, Snapshot, Span};
-use tallyfold_store::{Erasure, Store, TrimmedDigest};
+use tallyfold_store::{Erasure, Store};
 
 use super::{OLD_ROOT, OldRows};
 use crate::{
@@ -30,7 +30,7 @@ pub type Position = (Snapshot, Attempt);
 /// What a holder has of one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Remainder {
-    Trimmed { rows: u32, digest: TrimmedDigest },
+    Trimmed { rows: u32, digest: [u8; 16] },
     Whole,
 }
 
@@ -76,7 +76,10 @@ impl Report {
         for (span, batches) in trimmed {
             report.spans.insert(span);
             report.exceptions.extend(batches.into_iter().map(|(id, rows, digest)| {
-                ((id.snapshot, id.attempt), Some(Remainder::Trimmed { rows, digest }))
+                (
+                    (id.snapshot, id.attempt),
+                    Some(Remainder::Trimmed { rows, digest: digest.hash() }),
+                )
             }));
         }
         Ok(report)
@@ -104,7 +107,8 @@ pub fn write_report(old: &OldRows) -> Result<()> {
         report.spans.insert(piece.span());
         for (batch, stored) in open.units(may_be_trimmed).flatten() {
             let remainder = old.verified(&batch, stored).map(|(copy, rows)| {
-                copy.trimmed.map_or(Remainder::Whole, |digest| Remainder::Trimmed { rows, digest })
+                copy.trimmed
+                    .map_or(Remainder::Whole, |it| Remainder::Trimmed { rows, digest: it.hash() })
             });
             // Holders drop expired and given-up batches at different times.
             let table = old.facts.table.as_ref();
@@ -238,15 +242,12 @@ fn judge_all(
 
 #[cfg(test)]
 mod tests {
-    use tallyfold_model::Digest;
-
     use super::*;
 
     /// What the first of some holders makes of its copy. Each has so many rows, with some digest.
     fn verdict(copies: &[(u32, u8)]) -> Verdict {
         let copies = (0..).zip(copies).map(|(node, &(rows, digest))| {
-            let digest = TrimmedDigest::of_emptied(Digest([digest; 16]));
-            (NodeId(node), Remainder::Trimmed { rows, digest })
+            (NodeId(node), Remainder::Trimmed { rows, digest: [digest; 16] })
         });
         let copies = Vec::from_iter(copies);
         judge(copies[0], &copies[1..])

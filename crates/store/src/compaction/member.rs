@@ -60,8 +60,8 @@ impl Member {
         // A repair may have brought another copy since the plan was made.
         let outdated = || Error::unavailable("a batch has changed since its erasure was planned");
         let position = self.batch.id.position();
-        let planned = *plan.outcome.0.get(&position).ok_or_else(outdated)?;
-        if std::mem::replace(&mut self.trimmed, planned) == planned {
+        let planned = plan.outcome.0.get(&position).ok_or_else(outdated)?;
+        if std::mem::replace(&mut self.trimmed, planned.clone()) == *planned {
             return Ok(None);
         }
         let remainder = plan.remainders.get(&position).ok_or_else(outdated)?;

@@ -146,7 +146,7 @@ impl Compaction {
 
         let partial = members.iter().filter(|member| member.batch.is_partial());
         let digests =
-            partial.filter_map(|it| Some((it.batch.id.position(), it.trimmed?))).collect();
+            partial.filter_map(|it| Some((it.batch.id.position(), it.trimmed.clone()?))).collect();
         let (batches, weights, origins): (Vec<_>, Vec<_>, Vec<_>) =
             members.into_iter().map(|it| (it.batch, it.weight, it.origin)).collect();
         // In a block, every row has the columns of the widest batch.
@@ -298,7 +298,7 @@ impl Compaction {
         for (nth, &at) in places.iter().enumerate() {
             let (batch, rows) = (self.batch(at), BatchRows::Among(&restored, nth));
             let trimmed = self.contents.trimmed_digest(batch);
-            if !are_right(&table, batch.id.digest, trimmed, &rows)?
+            if !are_right(&table, batch.id.digest, trimmed.as_ref(), &rows)?
                 || !self.is_listed_rightly(at, &rows)?
             {
                 return Ok(false);

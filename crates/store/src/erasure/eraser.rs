@@ -90,7 +90,7 @@ fn trim_log(shard: &LocalShard, span: Span, plan: &TrimPlan, clean: Snapshot) ->
         return Ok(());
     }
     let held = Vec::from_iter(state.loose(span).filter_map(|(batch, place)| {
-        let planned = *plan.outcome.0.get(&batch.id.position())?;
+        let planned = plan.outcome.0.get(&batch.id.position())?.clone();
         Some((batch.clone(), state.copy_name(&batch.id), place?.clone(), planned))
     }));
     drop(state);

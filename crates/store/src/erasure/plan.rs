@@ -16,6 +16,7 @@ use crate::{
     log::Place,
     removed::{Locations, Removed},
     removed_search::{may_match, uncached_filters_by_unit},
+    runs,
     segment_handle::Segment,
     selection::Selection,
     shard::LocalShard,
@@ -56,7 +57,7 @@ impl TrimPlan {
     /// the result before it lets go of the original.
     pub fn apply(&self, batch: &Batch, original: &[u8]) -> Result<BatchCopy> {
         let bytes = self.removed.trimmed_copy(batch, original)?;
-        Ok(BatchCopy { bytes, trimmed: self.outcome.0[&batch.id.position()] })
+        Ok(BatchCopy { bytes, trimmed: self.outcome.0[&batch.id.position()].clone() })
     }
 
     fn note_emptied(&mut self, batch: &Batch) {
@@ -64,10 +65,20 @@ impl TrimPlan {
     }
 
     /// Tries the deletions on a batch's verified copy.
-    fn note_copy(&mut self, table: &TableSpec, batch: &Batch, copy: &[u8]) -> Result<()> {
-        let survivors = self.removed.survivors(batch, copy)?;
-        if survivors.num_rows() < Reader::new(copy).row_count()? {
-            let digest = TrimmedDigest::of(batch.id.digest, &survivors);
+    fn note_copy(&mut self, table: &TableSpec, batch: &Batch, copy: &BatchCopy) -> Result<()> {
+        let stored_rows = Reader::new(&copy.bytes).row_count()?;
+        let mut positions = match table.primary_key {
+            Some(_) => copy.positions(stored_rows)?,
+            None => Vec::new(),
+        };
+        let survivors = self.removed.survivors(batch, &copy.bytes, &mut positions)?;
+        if survivors.num_rows() < stored_rows {
+            let positions = (!positions.is_empty()).then(|| runs::encode(&positions));
+            let digest = TrimmedDigest::with_positions(
+                batch.id.digest,
+                &survivors,
+                positions.unwrap_or_default().into(),
+            );
             let keys = ZoneMap::of(table, &survivors).keys;
             self.note(batch, Remainder { rows: survivors.num_rows() as u32, keys }, digest);
         }
@@ -130,9 +141,9 @@ impl TrimPlanner {
         }
         for (batch, place) in &self.logged {
             let copy = self.shard.wal.verify_anew(batch, place)?;
-            plan.outcome.0.insert(batch.id.position(), copy.trimmed);
+            plan.outcome.0.insert(batch.id.position(), copy.trimmed.clone());
             if self.removed.may_take_from(batch) {
-                plan.note_copy(&self.shard.folder.table()?.spec, batch, &copy.bytes)?;
+                plan.note_copy(&self.shard.folder.table()?.spec, batch, &copy)?;
             }
         }
         Ok(plan)
@@ -168,7 +179,7 @@ impl TrimPlanner {
                     source.verify_unit(at, is_taken)?;
                     return Err(folder.damaged());
                 }
-                plan.note_copy(&self.shard.folder.table()?.spec, batch, &copy.bytes)?;
+                plan.note_copy(&self.shard.folder.table()?.spec, batch, &copy)?;
             }
         }
         Ok(())

@@ -189,7 +189,7 @@ impl Contents {
             batches.map(|(batch, weight)| weight.saturating_sub(batch.rows)),
         ));
         out.counts(&self.stored_order);
-        self.trimmed.values().for_each(|digest| out.raw(&digest.0));
+        self.trimmed.values().for_each(|digest| digest.write(&mut out));
         out.into_bytes()
     }
 
@@ -213,7 +213,7 @@ impl Contents {
     pub fn trimmed_digest(&self, batch: &Batch) -> Option<TrimmedDigest> {
         match batch.rows {
             0 if batch.saved_rows > 0 => Some(TrimmedDigest::of_emptied(batch.id.digest)),
-            _ => self.trimmed.get(&batch.id.position()).copied(),
+            _ => self.trimmed.get(&batch.id.position()).cloned(),
         }
     }
 

@@ -13,6 +13,7 @@ mod greed;
 mod harness;
 mod interruptions;
 mod introspection;
+mod keys;
 mod load;
 mod offsets;
 mod operations;

@@ -97,7 +97,9 @@ impl State {
     fn call_key_searches(&mut self, at: Snapshot, id: TableId, through: Snapshot) {
         let (table, removals) =
             (&self.definitions.catalog.tables[&id], &self.removals.by_table[&id]);
-        let is_deleted_from = |_| removals.deletions_in(Span::through(through)).next().is_some();
+        let is_deleted_from = |partition| {
+            removals.deletions_in(Span::through(through)).any(|it| it.concerns(partition))
+        };
         for partition in self.shards.in_table(id).map(|status| status.partition) {
             let shard = Shard { table: id, partition };
             let has_tombstones =
