@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use super::ticks::Ticks;
-use crate::series::{Candidate, Comparable, Horizon, KeySample, Numbering, Search, range_bits};
+use crate::series::{
+    Candidate, Comparable, Horizon, KeySample, Numbering, Search, most_tuples, range_bits,
+};
 
 /// The first sample has this many rows or this many batches, whichever is more.
 const SAMPLE_ROWS: usize = 8192;
@@ -50,9 +52,9 @@ impl Series {
         let codes_of = |&column: &usize| candidates.iter().find(|it| it.column == column);
         let codes = Vec::from_iter(chosen.iter().filter_map(codes_of).map(|it| it.codes));
         // A column that stood still in the sample may turn out to be a measurement.
-        let (count, numbering) = [chosen.len(), 1]
-            .into_iter()
-            .find_map(|count| Some((count, Numbering::of(&codes[..count], rows, rows * 3 / 4)?)))?;
+        let (count, numbering) = [chosen.len(), 1].into_iter().find_map(|count| {
+            Some((count, Numbering::of(&codes[..count], rows, most_tuples(rows))?))
+        })?;
         // The few lines of an order neither come back nor have long runs, and what a block keeps for
         // each series would outweigh them.
         if rows < numbering.len() * SHORTEST_LONE_RUN && numbering.returns() < numbering.len() / 8 {

@@ -69,12 +69,12 @@ pub struct NumberedRows {
 
 impl NumberedRows {
     /// Takes what [`Writer::rows`] wrote, of a table with this schema. It is `None` if that is too
-    /// large to be a delta, or has new series and the dictionary may not grow.
+    /// large to be a delta, or if over `most_new` of its rows have new series.
     pub fn of(
         copy: &[u8],
         schema: &Schema,
         dictionary: &mut PagedDictionary,
-        may_grow: bool,
+        most_new: usize,
     ) -> Result<Option<Self>> {
         let coded = Reader::with_limit(copy, LARGEST_BYTES).coded_rows()?;
         let (rows, width) = (coded.rows, coded.columns.len());
@@ -95,7 +95,7 @@ impl NumberedRows {
                 (false, None) => {}
             }
         }
-        let numbered = dictionary.number(&labels, rows, may_grow)?;
+        let numbered = dictionary.number(&labels, rows, most_new)?;
         Ok(numbered.map(|(numbers, new_page)| Self {
             pages: dictionary.spans.holding(&numbers),
             numbers,

@@ -113,6 +113,11 @@ impl LabelSearch {
         Ok(())
     }
 
+    /// Whether some column has so many values that its series may just not have come back yet.
+    pub fn is_undecided(&self) -> bool {
+        self.samples.iter().any(KeySample::is_sparse)
+    }
+
     /// The best labels for rows like those that it has seen, if their series have been seen to come back.
     pub fn labels(&self) -> Option<Labels> {
         let found = self.samples.iter().filter_map(|sample| {

@@ -18,6 +18,6 @@ pub use labels::{LabelSearch, Labels};
 pub use pages::{PageName, PagedDictionary};
 
 pub(crate) use numbering::{Comparable, Numbering};
-pub(crate) use search::{Candidate, Horizon, KeySample, Search, range_bits};
+pub(crate) use search::{Candidate, Horizon, KeySample, Search, most_tuples, range_bits};
 pub(crate) use spans::Spans;
 pub(crate) use tuples::reserve_gently;

@@ -108,16 +108,20 @@ impl PagedDictionary {
         self.pages.get(&name).map(|&position| position as usize)
     }
 
-    /// It is `None` if some series are new and it may not grow.
+    /// It is `None` if over `most_new` rows have new series.
     pub(crate) fn number(
         &mut self,
         labels: &[Unpacked],
         rows: usize,
-        may_grow: bool,
+        most_new: usize,
     ) -> Result<Option<Numbered>> {
-        if !may_grow {
+        if most_new < rows {
             let numbers = self.series.find_unpacked(labels, rows)?;
-            return Ok((!numbers.contains(&UNKNOWN)).then_some((numbers, None)));
+            match numbers.iter().filter(|&&number| number == UNKNOWN).count() {
+                0 => return Ok(Some((numbers, None))),
+                new if new > most_new => return Ok(None),
+                _ => {}
+            }
         }
         let numbers = self.series.number_unpacked(labels, rows)?;
         let new = Vec::from_iter(self.spans.end()..self.series.len() as u32);

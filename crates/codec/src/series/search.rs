@@ -108,7 +108,7 @@ impl Search<'_> {
 
     fn number(&self, columns: &[&Comparable]) -> Option<Numbering> {
         let rows = self.ticks.len();
-        Numbering::of(columns, rows, rows * 3 / 4)
+        Numbering::of(columns, rows, most_tuples(rows))
     }
 
     /// The bits that a row saves if columns which take `bits` are stored once for each tuple.
@@ -152,6 +152,11 @@ impl Search<'_> {
         (is_attribute || completes_key())
             && self.saving(joint, bits + more_bits) >= self.saving(before, bits)
     }
+}
+
+/// So many rows with more tuples than this are not seen to have series.
+pub(crate) fn most_tuples(rows: usize) -> usize {
+    rows * 3 / 4
 }
 
 /// Whether no tuple has a large share of the rows. A status that is mostly the same names no series.
@@ -221,6 +226,12 @@ impl KeySample {
             self.columns.iter_mut().for_each(|it| *it = kept.iter().map(|&row| it[row]).collect());
             self.ticks = kept.iter().map(|&row| self.ticks[row]).collect();
         }
+    }
+
+    /// Whether its key has hardly repeated yet, so that it may name series that come seldom.
+    pub fn is_sparse(&self) -> bool {
+        let (keys, rows) = (Comparable::plain(&self.columns[self.key][..]), self.ticks.len());
+        Numbering::of(&[&keys], rows, most_tuples(rows)).is_none()
     }
 
     /// The best series that have its key. `describe` gives each column's number and bits, if it may be a label.

@@ -166,16 +166,16 @@ fn a_receiver_that_lacks_a_page_asks_for_it_and_stays_in_the_stream() {
 }
 
 #[test]
-fn a_dictionary_that_may_not_grow_takes_only_the_series_that_it_has() {
-    let batches = in_turn(&Shape { rounds: 1, ..Shape::PLAIN }.batches());
+fn a_dictionary_takes_only_as_many_new_series_as_it_may() {
+    let batches = in_turn(&Shape { rounds: 2, ..Shape::PLAIN }.batches());
     let [mut sender, _] = ends(Labels(0b1111), &batches[0]);
     sender.send(&copy_of(&batches[0]));
-    let mut takes = |rows| {
-        NumberedRows::of(&copy_of(rows), &sender.schema, &mut sender.dictionary, false)
+    let takes = |(at, most_new): (usize, usize)| {
+        NumberedRows::of(&copy_of(&batches[at]), &sender.schema, &mut sender.dictionary, most_new)
             .unwrap()
             .is_some()
     };
-    assert_eq!([takes(&batches[0]), takes(&batches[1])], [true, false]);
+    assert_eq!([(0, 0), (1, 100), (3, 0), (3, 100)].map(takes), [true, false, false, true]);
 }
 
 #[test]

@@ -241,7 +241,7 @@ impl End {
     }
 
     pub fn send(&mut self, copy: &[u8]) -> Message {
-        let rows = NumberedRows::of(copy, &self.schema, &mut self.dictionary, true);
+        let rows = NumberedRows::of(copy, &self.schema, &mut self.dictionary, usize::MAX);
         let mut rows = rows.unwrap().unwrap();
         let page = rows.new_page.take();
         Message {

@@ -40,6 +40,8 @@ const CALM: Duration = Duration::from_secs(600);
 /// of the others a few bytes. One that has had to turn series away is begun anew sooner.
 const LONGEST_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 const LONGEST_CROWDED_LIFE: Duration = Duration::from_secs(2 * 24 * 3600);
+/// While memory is short, a batch may bring new series in one of so many rows.
+const ROWS_PER_NEWCOMER: usize = 8;
 /// The pages that a replica lacks are sent up to about this size at a time.
 const PAGES_BYTES: usize = 4 << 20;
 
@@ -192,13 +194,17 @@ impl Encoding {
         let last = streams.lock().get(&self.shard).cloned();
         let is_crowded =
             last.as_ref().and_then(|it| *it.crowded.lock()).is_some_and(|it| self.now < it + CALM);
-        let may_grow = !is_crowded && !dictionaries.is_crowded();
+        // The last of the memory is kept for the few new meters of the producers that are known.
+        let most_new = match is_crowded || dictionaries.is_crowded() {
+            false => usize::MAX,
+            true => usize::from(dictionaries.has_room()) * self.rows / ROWS_PER_NEWCOMER,
+        };
         let known = context.dictionary.series();
         let rows = NumberedRows::of(
             &self.copy,
             &self.table.spec.arrow_schema(),
             &mut context.dictionary,
-            may_grow,
+            most_new,
         );
         let Ok(Some(mut rows)) = rows else { return Ok(None) };
 
@@ -207,8 +213,7 @@ impl Encoding {
             _ if !dictionaries.has_room() => return Ok(None),
             last => self.begin(last.as_deref(), context),
         };
-        if !may_grow
-            && !dictionaries.has_room()
+        if !dictionaries.has_room()
             && !context.streams[&outgoing.id].state.has_series_of(&rows, &context.dictionary)
         {
             return Ok(None);
@@ -349,7 +354,7 @@ impl Delta {
         let encode = |Coded { encoding, .. }: &Coded, context: &mut Context| {
             let schema = encoding.table.spec.arrow_schema();
             let mut stream = DeltaStream::within(encoding.encoder.0.dictionaries.budget_bytes());
-            let rows = NumberedRows::of(&encoding.copy, &schema, &mut context.dictionary, false)?;
+            let rows = NumberedRows::of(&encoding.copy, &schema, &mut context.dictionary, 0)?;
             rows.map(|rows| stream.encode(rows, &context.dictionary, None)).transpose()
         };
         let coded = self.with_context(encode).await??.into();

@@ -3,7 +3,8 @@
 use tallyfold_codec::{LabelSearch, Labels};
 use tallyfold_model::TableSpec;
 
-/// A guess from the columns' types serves until so many rows have shown no series.
+/// A guess from the columns' types serves until so many rows have shown no series. In what may be a
+/// topic's first round, it serves until the search ends.
 const GUESSED_ROWS: usize = 1 << 16;
 /// The first search sees so many rows. Each later one sees more, so that series which come ever more
 /// seldom are seen twice.
@@ -81,7 +82,7 @@ impl Study {
             }
             Trust::Settled => self.due_rows = self.search_rows,
             _ if found.is_some() => (self.labels, self.trust) = (found, Trust::Provisional),
-            Trust::Guessed if seen >= GUESSED_ROWS => self.labels = None,
+            Trust::Guessed if seen >= GUESSED_ROWS && !search.is_undecided() => self.labels = None,
             Trust::Guessed | Trust::Provisional => {}
         }
         self.labels
@@ -109,4 +110,62 @@ fn search_for(table: &TableSpec) -> LabelSearch {
 fn varying(table: &TableSpec) -> Vec<usize> {
     let version = table.primary_key.as_ref().and_then(|key| key.version_column);
     table.time_column.into_iter().chain(version).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+    use tallyfold_model::{Column, ColumnType};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::copies::encode;
+
+    const ROWS: u64 = 2000;
+
+    /// The labels after each batch of a table whose two columns are made from a row's number.
+    fn labels(
+        in_use: Option<Labels>,
+        batches: u64,
+        columns: [fn(u64) -> u64; 2],
+    ) -> Vec<Option<u64>> {
+        let column = |name: &str| Column {
+            name: name.into(),
+            column_type: ColumnType::BigInt,
+            nullable: false,
+        };
+        let table = TableSpec::plain("t", vec![column("a"), column("b")]);
+        let mut study = Study::new(&table, in_use);
+        let mut found = Vec::from_iter((0..batches).map(|batch| {
+            let values = |make: fn(u64) -> u64| {
+                (batch * ROWS..(batch + 1) * ROWS).map(move |it| make(it) as i64)
+            };
+            let columns = columns
+                .map(|make| Arc::new(Int64Array::from_iter_values(values(make))) as ArrayRef);
+            let copy = encode(&RecordBatch::try_new(table.arrow_schema(), columns.into()).unwrap())
+                .unwrap();
+            study.labels(&table, &copy, ROWS as usize).map(|labels| labels.0)
+        }));
+        found.dedup();
+        found
+    }
+
+    fn noise(number: u64) -> u64 {
+        xxh3_64(&number.to_le_bytes()) >> 24
+    }
+
+    #[test]
+    fn a_guess_lasts_through_a_long_first_round_and_then_gives_way() {
+        let columns: [fn(u64) -> u64; 2] = [|row| noise(row % 100_000), |row| noise(!row) % 256];
+        assert_eq!(labels(None, 150, columns), [Some(0b11), Some(0b01)]);
+        assert_eq!(labels(Some(Labels(0b01)), 150, columns), [Some(0b01)]);
+    }
+
+    #[test]
+    fn a_guess_is_given_up_for_rows_without_series() {
+        let columns: [fn(u64) -> u64; 2] = [|row| noise(row) % 100, |row| noise(!row) % 256];
+        assert_eq!(labels(None, 100, columns), [Some(0b11), None]);
+    }
 }

@@ -163,8 +163,9 @@ impl Decoding {
             (self.table.spec.arrow_schema(), self.dictionaries.budget_bytes());
         let lost = || Error::unavailable("its stream has been dropped");
         let known = context.dictionary.series();
-        if let Some((producer, page)) = &extras.page {
-            self.dictionaries.has_room().then_some(()).ok_or_else(lost)?;
+        if let Some((producer, page)) =
+            extras.page.as_ref().filter(|_| self.dictionaries.has_room())
+        {
             context.dictionary.add_page(page)?;
             self.dictionary.note_producer(*producer);
         }

@@ -389,3 +389,22 @@ async fn replicas_that_take_turns_without_waiting_for_each_other_soon_send_short
     assert!(bytes < 1.2, "{bytes}");
     assert_all_are_held(&cluster, 72).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_series_stay_short_when_new_ones_no_longer_fit() {
+    let mut cluster = cluster().await;
+    cluster.config.delta_contexts_budget_bytes = 400_000;
+    restart(&mut cluster, &[3, 4, 5]).await;
+    save_at(&cluster, 3, 0..12).await;
+    for seq in 100..130 {
+        let strangers = (0..2000).map(|row| format!("{},{}\n", row % 7, seq << 40 | row));
+        cluster
+            .save_csv(3, seq, &format!("reading,meter\n{}", String::from_iter(strangers)))
+            .await
+            .unwrap();
+    }
+    seconds(5).await;
+    assert!(stored_bases_bytes(&cluster, 4) < 100_000);
+    let bytes = save_at(&cluster, 3, 12..18).await;
+    assert!(bytes < 1.4, "{bytes}");
+}
