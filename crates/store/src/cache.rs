@@ -33,6 +33,8 @@ pub enum Subject {
     DeletedUnits(DeletionId, u64),
     /// The rows that a deletion has taken from one tile.
     DeletedRows(DeletionId, BlockId, usize),
+    /// The series of a block, by their keys.
+    Series(BlockId),
     /// The page of the superseded list that has this hash.
     Page(u64),
 }

@@ -13,7 +13,11 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use tallyfold_codec::{Condition, Expression, Tile};
 use tallyfold_model::Result;
 
-use crate::key::{Fingerprint, Key, KeyColumns, SCRAMBLER, hash_of, series_of, times_of};
+use crate::{
+    cache::{BlockId, Subject},
+    folder::Folder,
+    key::{Fingerprint, Key, KeyColumns, SCRAMBLER, hash_of, series_of, times_of},
+};
 
 /// So many keys are computed at a time.
 const SLICE_ROWS: usize = 1 << 16;
@@ -32,8 +36,11 @@ pub struct Hit {
 }
 
 /// What the lookups in the tiles of one block share.
-#[derive(Default)]
-pub struct KeyLookup(OnceLock<Option<SeriesIndex>>);
+pub struct KeyLookup {
+    folder: Arc<Folder>,
+    block: BlockId,
+    series: OnceLock<Arc<Option<SeriesIndex>>>,
+}
 
 /// The series of a block by their keys. Several have one key if a meter's other attributes change.
 struct SeriesIndex {
@@ -54,6 +61,10 @@ impl SeriesIndex {
             places.insert_unique(hash(&series), series, hash);
         }
         Ok(Some(Self { keys, places, hasher }))
+    }
+
+    fn bytes(&self) -> usize {
+        size_of_val(&self.keys[..]) + self.places.allocation_size()
     }
 
     /// The series that have one of some keys of one time, each with that key.
@@ -78,6 +89,10 @@ fn at_time(keys: &[Key], time: i64) -> &[Key] {
 }
 
 impl KeyLookup {
+    pub fn new(folder: &Arc<Folder>, block: BlockId) -> Self {
+        Self { folder: folder.clone(), block, series: OnceLock::new() }
+    }
+
     /// The rows, in order, whatever the tile's conditions. `wanted` gives the sorted keys that are looked
     /// for in the batch at a place of the block.
     pub fn find<'a>(
@@ -122,11 +137,23 @@ impl KeyLookup {
     }
 
     fn index(&self, tile: &Tile, columns: &KeyColumns) -> Result<Option<&SeriesIndex>> {
-        if self.0.get().is_none() {
-            let index = SeriesIndex::of(tile, columns)?;
-            self.0.get_or_init(|| index);
+        if self.series.get().is_none() {
+            let make = || {
+                let index = SeriesIndex::of(tile, columns)?;
+                let bytes = index.as_ref().map_or(0, SeriesIndex::bytes);
+                Ok((index, bytes))
+            };
+            let index = match self.block {
+                BlockId::Copy(..) => Arc::new(make()?.0),
+                unit => self
+                    .folder
+                    .context
+                    .cache
+                    .get_or_make((self.folder.shard, Subject::Series(unit)), make)?,
+            };
+            self.series.get_or_init(|| index);
         }
-        Ok(self.0.get().and_then(Option::as_ref))
+        Ok(self.series.get().and_then(|index| index.as_ref().as_ref()))
     }
 }
 

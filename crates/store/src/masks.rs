@@ -76,12 +76,8 @@ impl UnmaskedTile {
                 }
             }
         }
-        let masks = Arc::new(Masks {
-            request: request.clone(),
-            block,
-            marks,
-            lookup: KeyLookup::default(),
-        });
+        let lookup = KeyLookup::new(&shard.folder, block.id);
+        let masks = Arc::new(Masks { request: request.clone(), block, marks, lookup });
         Ok(tiles
             .into_iter()
             .map(|(tile, role)| Self { tile, masks: Some((masks.clone(), role)) })

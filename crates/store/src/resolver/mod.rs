@@ -72,7 +72,7 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
         }
     };
     let mut resolver = Resolver::new(shard.clone(), columns);
-    let mut was_failing = false;
+    let mut failures = 0u64;
     while !folder.removed.is_cancelled() {
         let (advanced, wanted) = (folder.advanced.notified(), folder.superseded.wanted.notified());
         let Some(chore) = resolver.next_chore() else {
@@ -87,23 +87,28 @@ pub async fn keep_resolved(shard: &Arc<LocalShard>) {
             folder.removed.run_until_cancelled(news).await;
             continue;
         };
+        let is_step = matches!(chore, Chore::Step(..));
         let outcome;
         let work = move |_: &Arc<LocalShard>| {
             (Error::instead_of_panic(|| resolver.carry_out(chore)), resolver)
         };
         (outcome, resolver) = shard.io(work).await;
-        if let Err(error) = &outcome {
-            if !was_failing {
-                let (path, error) = (&folder.path, error.for_log());
-                tracing::warn!(
-                    path,
-                    error,
-                    "which rows count is not worked out, and will be tried again"
-                );
-            }
-            sleep(REST).await;
+        failures = if outcome.is_ok() { 0 } else { failures + 1 };
+        // An expiry or an erasure may overtake a chore, which is then simply done again.
+        let (Err(error), 2..) = (outcome, failures) else { continue };
+        if failures == 2 {
+            let (path, error) = (&folder.path, error.for_log());
+            tracing::warn!(
+                path,
+                error,
+                "the list of superseded rows is held up, and will be tried again"
+            );
         }
-        was_failing = outcome.is_err();
+        // A reader must not wait because the list cannot be written, as on a full disk.
+        match is_step {
+            true => sleep(REST).await,
+            false => drop(timeout(REST, folder.superseded.wanted.notified()).await),
+        }
     }
 }
 

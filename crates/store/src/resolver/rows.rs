@@ -85,7 +85,9 @@ impl Rows<'_> {
         for stop in self.stops(&mut request)? {
             each_block(&request, &stop, |block| {
                 let batches = block.batches.as_deref().unwrap_or_default();
-                tiles_of(&request, &block)?.into_iter().try_for_each(|tile| visit(tile, batches))
+                tiles_of(&block, &request.conditions)?
+                    .into_iter()
+                    .try_for_each(|tile| visit(tile, batches))
             })?;
         }
         Ok(())
@@ -108,7 +110,7 @@ pub fn each_block(
     }
 }
 
-pub fn tiles_of(request: &Request, block: &OpenBlock) -> Result<Vec<Tile>> {
+pub fn tiles_of(block: &OpenBlock, conditions: &[Condition]) -> Result<Vec<Tile>> {
     let is_wanted = Vec::from_iter(block.batches.iter().flatten().map(|it| it.1 != Role::None));
-    Tile::all_of(&block.reader, Some(&is_wanted), &request.conditions)
+    Tile::all_of(&block.reader, Some(&is_wanted), conditions)
 }

@@ -170,9 +170,12 @@ impl Search<'_> {
             _ => sought.keys_of(batch.position()),
         });
         let wanted = Vec::from_iter(wanted);
-        let (lookup, mut versions) = (KeyLookup::default(), Vec::new());
+        let (lookup, mut versions) = (KeyLookup::new(&shard.folder, block.id), Vec::new());
         let mut marks = vec![None; batches.len()];
-        for tile in tiles_of(request, block)? {
+        // Conditions are for zone maps to rule out tiles. The index has done better than they could.
+        let mut read = batches.iter().filter(|(_, role)| *role != Role::None);
+        let is_indexed = read.all(|(batch, _)| sought.indexed.contains(batch.snapshot));
+        for tile in tiles_of(block, if is_indexed { &[] } else { &request.conditions })? {
             let mut hits = lookup.find(&tile, columns, |batch| &wanted[batch])?;
             if hits.is_empty() {
                 continue;

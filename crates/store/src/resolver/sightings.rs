@@ -13,6 +13,7 @@ use crate::{
     batch::{Position, Wanted},
     context::StoreContext,
     key::{Fingerprint, Key, KeyColumns, series_of, times_of},
+    segment::SegmentMetadata,
     selection::Role,
 };
 
@@ -20,6 +21,11 @@ use crate::{
 const SLICE_ROWS: usize = 1 << 14;
 /// The floor is lowered once so many rows have come from below it, if those are most.
 const ROWS_WORTH_A_LOWER_FLOOR: usize = 1 << 14;
+
+/// The keys of so many blocks may be read to lower the floor, and of so many rows for each that came from
+/// below it. Readers wait meanwhile, so one batch of last year's readings must not have the year read.
+const AFFORDABLE_BLOCKS: u64 = 128;
+const AFFORDABLE_ROWS_PER_SUSPECT: u64 = 64;
 
 /// A new row that may have a rival.
 #[derive(Clone, Copy)]
@@ -35,6 +41,7 @@ pub struct Sightings {
     /// How many rows have come lately, and how many of those from below the floor.
     rows: usize,
     rows_below_floor: usize,
+    all_rows_below_floor: u64,
 }
 
 impl Sightings {
@@ -45,6 +52,7 @@ impl Sightings {
             recent: RecentKeys::new(recent),
             rows: 0,
             rows_below_floor: 0,
+            all_rows_below_floor: 0,
         }
     }
 
@@ -110,8 +118,10 @@ impl Sightings {
     fn cover(&mut self, rows: &Rows, step: Span, times: &[i64]) -> Result<()> {
         let old_floor = self.newest.floor;
         self.rows += times.len();
-        self.rows_below_floor +=
+        let below_floor =
             old_floor.map_or(0, |floor| times.iter().filter(|&&it| it < floor).count());
+        self.rows_below_floor += below_floor;
+        self.all_rows_below_floor += below_floor as u64;
         let is_too_high = self.rows_below_floor >= ROWS_WORTH_A_LOWER_FLOOR.max(self.rows / 2);
         if self.rows > 4 * ROWS_WORTH_A_LOWER_FLOOR || is_too_high {
             (self.rows, self.rows_below_floor) = (0, 0);
@@ -119,15 +129,8 @@ impl Sightings {
         if times.is_empty() || old_floor.is_some() && !is_too_high {
             return Ok(());
         }
-        let (flushed, is_empty) = {
-            let state = rows.shard.folder.shard_state.lock();
-            let last = state.segments(Span::through(step.after)).last().map(|it| it.span().through);
-            (last.unwrap_or_default().min(step.after), state.changed(step.after) == Snapshot::EMPTY)
-        };
-        // An empty shard has nothing to be read, however low the floor.
-        let median = || *times.to_vec().select_nth_unstable(times.len() / 2).1;
-        let floor = if is_empty && old_floor.is_none() { i64::MIN } else { median() };
-        let floor = floor.max(self.newest.lowest_floor);
+        let median = *times.to_vec().select_nth_unstable(times.len() / 2).1;
+        let (floor, flushed) = self.floor_for(rows, step, median);
         self.newest.floor = Some(floor.min(old_floor.unwrap_or(floor)));
         let read = match old_floor {
             Some(old) if old <= floor => Ok(()),
@@ -154,6 +157,34 @@ impl Sightings {
             self.newest.floor = old_floor.map(|old| old.max(self.newest.lowest_floor));
         }
         read
+    }
+
+    /// A floor that is as low as wanted unless too much must be read for that, and where the segments end.
+    fn floor_for(&self, rows: &Rows, step: Span, wanted: i64) -> (i64, Snapshot) {
+        let folder = &rows.shard.folder;
+        let state = folder.shard_state.lock();
+        let segments =
+            Vec::from_iter(state.segments(Span::through(step.after)).map(|it| &it.metadata));
+        let newest_time =
+            |segment: &SegmentMetadata| segment.zone_map.times.map(|times| times.last);
+        let later = segments.iter().filter(|it| newest_time(it) >= Some(wanted));
+        let affordable = AFFORDABLE_BLOCKS * folder.context.config.block_rows as u64
+            + AFFORDABLE_ROWS_PER_SUSPECT * self.all_rows_below_floor;
+        let floor = match segments.last().and_then(|last| newest_time(last)) {
+            // An empty shard has nothing to be read, however low the floor.
+            _ if self.newest.floor.is_none() && state.changed(step.after) == Snapshot::EMPTY => {
+                i64::MIN
+            }
+            Some(last)
+                if rows.columns.time.is_some()
+                    && later.map(|it| it.weight).sum::<u64>() > affordable =>
+            {
+                self.newest.floor.unwrap_or(last.max(wanted))
+            }
+            _ => wanted,
+        };
+        let flushed = segments.last().map_or(Snapshot::EMPTY, |last| last.span.through);
+        (floor.max(self.newest.lowest_floor), flushed.min(step.after))
     }
 
     /// Takes in the rows that some earlier batches have of some times. If that is all times, it indexes them.

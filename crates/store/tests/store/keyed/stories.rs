@@ -2,7 +2,7 @@
 
 use tallyfold_host::{Disk, MemoryMachine};
 use tallyfold_model::*;
-use tallyfold_store::StoreConfig;
+use tallyfold_store::{Scan, Sign, StoreConfig};
 
 use super::{model::*, replica::*};
 use crate::world::{rest, tiny};
@@ -83,4 +83,53 @@ async fn an_erasure_ends_only_when_the_list_on_the_disk_has_none_of_its_keys() {
     // Only the erased meter was ever corrected, so no mark is left.
     assert!(files.len() > 2 && files_of_list(&replica).len() == 1);
     assert!(replica.machine.read(&files_of_list(&replica)[0]).unwrap().len() < 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_correction_after_a_restart_does_not_have_all_later_rows_read() {
+    let config = StoreConfig { block_rows: 100, segment_batches: 8, ..tiny() };
+    let (mut model, mut replica) = corrected(900, 64, config).await;
+    replica.restart(replica.machine.power_loss()).await;
+    model.newest.0 += 1;
+    replica
+        .put(model.save(1, vec![Row { value: -1, meter: 7, time: 2, version: None, district: 0 }]))
+        .await;
+    let before = replica.machine.read_bytes();
+    replica.feed(&model);
+    replica.reader(&model, model.newest).await.unwrap();
+    let (read, all) = (replica.machine.read_bytes() - before, replica.machine.used_bytes());
+    assert!(read < all / 4, "{read} of {all} bytes");
+    replica.check(&model, Span { after: Snapshot(60), through: model.newest }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_merely_late_has_no_other_read() {
+    let config = StoreConfig { segment_batches: 1000, quiet_segment_bytes: u64::MAX, ..tiny() };
+    let (mut model, replica) = corrected(900, 64, config).await;
+    let late = (1000..1900).flat_map(|meter| {
+        [65, 30].map(|time| Row { value: -meter * time, meter, time, version: None, district: 0 })
+    });
+    model.newest.0 += 1;
+    replica.put(model.save(1, late.collect())).await;
+    let before = replica.machine.read_bytes();
+    replica.feed(&model);
+    replica.reader(&model, model.newest).await.unwrap();
+    let own = model.batches[64].copy.len() as u64;
+    assert!(replica.machine.read_bytes() - before < own + 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_superseded_row_is_subtracted_without_a_read() {
+    let (model, replica) = corrected(900, 12, StoreConfig { block_rows: 10_000, ..tiny() }).await;
+    let (reader, since) = (replica.reader(&model, model.newest).await.unwrap(), Snapshot(8));
+    let (before, schema) = (replica.machine.read_bytes(), model.table.spec.arrow_schema());
+    let scan =
+        Scan { span: Span::through(since), times: None, keys: KeySet::Any, columns: vec![VALUE] };
+    let delta =
+        |sign| values(reader.scan_delta(since, sign, scan.clone(), &schema, Vec::new())).unwrap();
+    assert_eq!(
+        (delta(Sign::Began), delta(Sign::Ceased)),
+        (vec![], vec![model.batches[7].rows[0].value])
+    );
+    assert_eq!(replica.machine.read_bytes(), before);
 }
