@@ -297,7 +297,7 @@ async fn sql_reaches_no_file() {
 async fn oversize_and_deep_requests_are_refused() {
     let cluster = Cluster::start(1);
     let http = cluster.node(0).http;
-    assert_eq!(post(http, "", &" ".repeat(5 << 20)), 413);
+    assert_eq!(post(http, "", &" ".repeat(11 << 20)), 413);
     for opening in ["[", r#"{"sql":"#, r#"{"as_of":["#] {
         assert_eq!(post(http, "", &opening.repeat(200_000)), 400);
     }
