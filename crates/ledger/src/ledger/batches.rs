@@ -1,0 +1,183 @@
+//! What a replica knows of a table's batches, and of those that are lost.
+
+use tallyfold_model::{
+    BatchId, Entry, KeySet, Loss, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
+    TableId, TimeSpan, ZoneMap,
+};
+
+use super::{Ledger, check_producer};
+use crate::{
+    IdentitySet, Inventory, Lost, ShardStatus, TableRemovals,
+    rules::{Change, Command, State, overtaken},
+};
+
+impl Ledger {
+    /// The newest time in any batch that a table has had, if it was made before the upgrade to format 4.
+    /// A restored table is new, and only a note among its offsets shows otherwise.
+    pub fn newest_time_if_old(&self, table: &Table) -> Option<i64> {
+        let offsets = self.offsets(table.id);
+        let is_noted = [crate::UPGRADE_NOTE, crate::OLD_BACKUP_NOTE]
+            .iter()
+            .any(|&it| offsets.contains_key(it));
+        self.0.state(|state| {
+            let newest = state.shards.newest_time(table.id);
+            if is_noted {
+                return newest.or(Some(table.watermark.0));
+            }
+            newest.filter(|_| state.timeline_ids.is_before_all(table.created))
+        })
+    }
+
+    /// Each of a table's shards that holds anything at a snapshot. Reads the disk only for those that
+    /// have changed since. Here and in all that follows, batches that have expired by now are left out.
+    pub fn shards(&self, table: TableId, at: Snapshot) -> Result<Vec<ShardStatus>> {
+        self.0.read_view(at.max(self.catalog().version), |view| view.shards(table, at))
+    }
+
+    /// Zone maps of the batches in a span that counted at its end, and have expired, been given up
+    /// or been erased since. If there are none, all that was read of that span before this call was
+    /// whole.
+    pub fn lost(&self, table: TableId, span: Span) -> Result<Vec<ZoneMap>> {
+        self.0.state(|state| {
+            let expired = state.statuses(table)?.filter_map(|status| status.lost(span));
+            let erased =
+                state.removals.of(table).filter(|removals| span.through < removals.erasing);
+            let erased = erased.map(|_| ZoneMap::EVERYTHING);
+            let old_rows = (span.through < state.ownership.rows_expired_at(table)).then(|| {
+                let last = state.definitions.watermark(table).0.saturating_sub(1);
+                ZoneMap { times: Some(TimeSpan { first: i64::MIN, last }), keys: KeySet::Any }
+            });
+            let given_up = state.given_up_since(table, span);
+            Ok(expired.chain(old_rows).chain(given_up).chain(erased).collect())
+        })
+    }
+
+    /// Zone maps of a span's batches, oldest first and at most `limit`: one for each batch, or for
+    /// each sealed epoch that has some. Given-up batches may be among them.
+    pub fn zone_maps(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<ZoneMap>> {
+        self.0.read_view(span.through.max(self.catalog().version), |view| {
+            view.head.state.statuses(shard.table).map(drop)?;
+            view.zone_maps(shard, span, limit)
+        })
+    }
+
+    /// The first snapshot of a span by which a shard has gained about so many rows, or the span's end.
+    pub fn end_of_first_rows(&self, shard: Shard, span: Span, rows: u64) -> Result<Snapshot> {
+        let at = span.through.max(self.catalog().version);
+        self.0.read_view(at, |view| view.end_of_first_rows(shard, span, rows))
+    }
+
+    /// The batch with this identity, and its partition. If that may be sealed its partition is asked,
+    /// and it is `Unavailable` if the partition is out of reach.
+    pub async fn find(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Option<(PartitionId, Entry)>> {
+        check_producer(&batch.producer)?;
+        self.0.find(table, batch).await
+    }
+
+    /// All the parts of that batch that count, in the ledger's order.
+    pub async fn find_parts(
+        &self,
+        table: TableId,
+        batch: &BatchId,
+    ) -> Result<Vec<(PartitionId, Entry)>> {
+        check_producer(&batch.producer)?;
+        self.0.find_parts(table, batch).await
+    }
+
+    /// The first batches of a span, in order and through the end of some snapshot: about `limit`, or
+    /// those of one sealed epoch, for which its partition is asked. None only if the span has none.
+    pub async fn entries(&self, shard: Shard, span: Span, limit: usize) -> Result<Vec<Entry>> {
+        self.0.entries(shard, span, limit).await
+    }
+
+    /// A snapshot through which this replica's disk has no entry of the log any more, nor a key that
+    /// such an entry has erased.
+    pub fn log_erased_through(&self) -> Snapshot {
+        match (self.0.incarnation(), self.0.view().and_then(|view| view.unpurged_through())) {
+            (Ok(incarnation), Ok(None)) => incarnation.log_erased_through(),
+            _ => Snapshot::EMPTY,
+        }
+    }
+
+    /// What has been removed from a table, and the means to remove more.
+    pub fn removals(&self, table: TableId) -> TableRemovals {
+        TableRemovals::new(self.0.clone(), table)
+    }
+
+    /// The snapshot at which an epoch of a partition was last closed.
+    pub fn last_closing(&self, partition: PartitionId) -> Snapshot {
+        let last =
+            |state: &State| state.seals.in_partition(partition).map(|(_, it)| it.closed_at).max();
+        self.0.state(last).unwrap_or_default()
+    }
+
+    /// The snapshot through which a shard's batches are sealed.
+    pub fn sealed(&self, shard: Shard) -> Snapshot {
+        self.0.state(|state| state.seals.of(shard).sealed)
+    }
+
+    /// The newest snapshot that is sealed in any shard.
+    pub fn horizon(&self) -> Snapshot {
+        let newest =
+            |state: &State| state.shards.0.keys().map(|&table| state.seals.horizon(table)).max();
+        self.0.state(newest).unwrap_or_default()
+    }
+
+    /// About how many batches have yet to be closed in an epoch. It grows while sealing is held up.
+    pub fn open_batches(&self) -> u64 {
+        self.0.state(State::open_batches)
+    }
+
+    /// The batches of a shard of which no holder has a copy, and no worker has quarantined one.
+    /// Fails if a node that gives no inventory might have one. `take_inventory` is told whether
+    /// entries are wanted.
+    pub async fn find_lost<Taking: Future<Output = Result<Inventory>>>(
+        &self,
+        table: &Table,
+        partition: PartitionId,
+        take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
+    ) -> Result<Lost> {
+        self.0.find_lost(table, Shard { table: table.id, partition }, take_inventory).await
+    }
+
+    /// Makes those of a shard's manifests again that no holder has, as far as the holders' inventories
+    /// list all the batches that count.
+    pub async fn reseal<Taking: Future<Output = Result<Inventory>>>(
+        &self,
+        shard: Shard,
+        take_inventory: impl Fn(NodeId, Span, bool) -> Taking,
+    ) -> Result<()> {
+        self.0.reseal(shard, take_inventory).await
+    }
+
+    /// The identities of a table's given-up batches that stay taken, among some of batches that count.
+    pub async fn identities_kept_taken(&self, table: TableId) -> Result<IdentitySet> {
+        let node = self.0.clone();
+        let read =
+            move || node.read_view(node.furthest(), |view| view.identities_kept_taken(table));
+        self.0.host.io(read).await
+    }
+
+    /// Has some identities of a restored table stay taken, although their batches are given up or
+    /// will be. It is safe to repeat.
+    pub async fn keep_taken(&self, table: TableId, identities: IdentitySet) -> Result<()> {
+        self.command(Command::KeepTaken(table, identities)).await.map(drop)
+    }
+
+    /// Has batches stop counting, from the snapshot that it returns. `Conflict` if the table has had
+    /// other losses since it was as given here, and `Unavailable` if one has been retracted since.
+    pub async fn give_up(&self, table: &Table, losses: Vec<Loss>) -> Result<Snapshot> {
+        let (last_loss, table) = (table.generation().last_loss, table.id);
+        let checked = self.newest().await?;
+        for loss in losses.iter().filter_map(Loss::batches) {
+            if self.removals(table).have_overtaken(loss, checked).await? {
+                return Err(overtaken());
+            }
+        }
+        self.change(Change::CheckedGiveUp { table, last_loss, losses, checked }).await
+    }
+}
