@@ -87,7 +87,7 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
 
     let meters = HumanCount(u64::from(size.collectors) * u64::from(size.meters_each));
     println!("Loading {} hours of readings from {meters} meters", size.history_hours);
-    let fleet = Arc::new(Fleet::new(size, Variant::Plain, 1, now_s()));
+    let fleet = Arc::new(Fleet::new(size, Variant::Keyed, 1, now_s()));
     let feed = Feed::new(Schedule::new(fleet, 1, None), gateways, "readings");
     feed.create_table(None).await?;
     feed.create_rollup().await?;
@@ -96,6 +96,7 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
 
     let gateway = Client::new(&plan.nodes[0].http);
     suggest(&gateway, &plan.nodes[0].pg, dir).await?;
+    correct(&gateway, feed.fleet().meter_id(0)).await?;
     if let Some(last) = plan.nodes.get(2..).and_then(<[_]>::last) {
         let (me, dir) = (program(), dir.display());
         println!("# Kill a node and ask again: the answers stay whole\nkill -9 {}", last.pid);
@@ -110,23 +111,45 @@ async fn play(args: &Args, dir: &Path) -> Result<()> {
 /// Shows the first query with its answer, and the others ready to be pasted.
 async fn suggest(gateway: &Client, pg: &str, dir: &Path) -> Result<()> {
     let url = gateway.url();
-    let option = if url == USUAL_URL { String::new() } else { format!(" --url {url}") };
     println!(
         "Its nodes are listed in {}. In another terminal, try:\n",
         dir.join("cluster.json").display()
     );
     for (position, (title, query)) in QUERIES.into_iter().enumerate() {
-        println!("# {title}\n{} sql{option} -c \"{query}\"\n", program());
+        println!("# {title}\n{}\n", command(gateway, query));
         if position == 0 {
-            println!(
-                "{}\n",
-                show::answer(&gateway.ask(&QueryRequest::new(query)).await?, usize::MAX)
-            );
+            show_answer(gateway, query).await?;
         }
     }
     let body = r#"{"sql": "SELECT count(*) FROM readings"}"#;
     println!("# The same over HTTP\ncurl {url}/v1/query -d '{body}'\n");
     println!("# Or with any client of PostgreSQL's\npsql postgresql://{pg}\n");
+    Ok(())
+}
+
+/// Sends a meter's first reading again with another value, and shows that it replaces the old one.
+async fn correct(gateway: &Client, meter: u64) -> Result<()> {
+    let correction = format!(
+        "INSERT INTO readings SELECT meter_id, district, feeder, tariff, ts, 9.999
+  FROM readings WHERE meter_id = {meter} ORDER BY ts LIMIT 1
+  ON CONFLICT (meter_id, ts) DO UPDATE SET kwh = excluded.kwh"
+    );
+    let check =
+        format!("SELECT ts, kwh FROM readings WHERE meter_id = {meter} ORDER BY ts LIMIT 2");
+    println!("# A correction replaces its reading, as a batch with the same key would");
+    println!("{}\n{}\n", command(gateway, &correction), command(gateway, &check));
+    gateway.ask(&QueryRequest::new(correction)).await?;
+    show_answer(gateway, &check).await
+}
+
+fn command(gateway: &Client, sql: &str) -> String {
+    let url = gateway.url();
+    let option = if url == USUAL_URL { String::new() } else { format!(" --url {url}") };
+    format!("{} sql{option} -c \"{sql}\"", program())
+}
+
+async fn show_answer(gateway: &Client, query: &str) -> Result<()> {
+    println!("{}\n", show::answer(&gateway.ask(&QueryRequest::new(query)).await?, usize::MAX));
     Ok(())
 }
 

@@ -148,6 +148,7 @@ fn the_demo_leaves_no_process_behind_however_it_ends() {
         demo.env("TMPDIR", folder.path()).stdout(Stdio::piped());
         let mut demo = Running(demo.spawn().unwrap());
         let mut lines = BufReader::new(demo.0.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().trim_end().ends_with("   9.999")));
         assert!(lines.any(|line| line.unwrap().contains("Ctrl-C")));
         let dir = folder.path().read_dir().unwrap().next().unwrap().unwrap().path();
         let nodes = nodes_in(&dir).unwrap();
