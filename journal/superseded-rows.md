@@ -56,6 +56,16 @@ The times in the last column rose and fell with the machine's load, by as much a
 - **The old row was read five to seven times**: by the resolver, and twice by each memo and view, once for each sign. It is now kept in memory with the change. That costs the resolver about 4% of all CPU, and leaves the delta scans with no read.
 - The series dictionary is not used. It numbers whole series, with their feeders and tariffs, for copies on the wire, and stored rows do not have its numbers. Expecting the next series in the order of the last batch gives the same speed.
 
+The same partition at its true rate, with ten queries a second, in turns and on fresh seeds, under a load of 165 to 260. CPU is that of all nodes, in µs a reading. No answer was wrong.
+
+| variant | CPU | times `plain`, by the means | bytes a reading |
+| --- | --- | --- | --- |
+| `plain` | 10.5, 12.7, 11.6 | | 3.08, 2.95, 3.08 |
+| `keyed` | 12.1, 12.7, 12.2 | 1.06 | 3.06, 3.09, 3.08 |
+| `corrected` | 15.6, 16.9, 18.3 | 1.46 | 3.17, 3.36, 3.18 |
+
+At ten times that rate, where the fixed costs weigh less, the resolver's 36% puts `corrected` above its limit of 1.5.
+
 Sums by meter over a million readings, in ms, after one `DELETE` by keys:
 
 | keys | before the `DELETE` | after it | after it, with a predicate for each scan |
@@ -71,6 +81,11 @@ Sums by meter over a million readings, in ms, after one `DELETE` by keys:
 - Giving up a batch has the list worked out again from all rows, and the shard answers nothing meanwhile.
 - While a replica lacks a batch from before an erasure, its list keeps the erased keys, and it does not report the erasure as done.
 - Superseded rows are never dropped before they expire, since `as_of` needs them. A table of latest states grows with each update.
+
+## Looking back past an erasure, not built
+
+A worker could tell by itself whether a look back is exact: its segments list which batches have lost rows, with their times. That would need no record in the ledger, unlike the design in
+[shard-changes.md](shard-changes.md). But the gateway would have to ask every partition, since an erasure also narrows the `cluster_by` values, claims and key directories by which it prunes.
 
 ## Tests
 
