@@ -78,6 +78,7 @@ Sums by meter over a million readings, in ms, after one `DELETE` by keys:
 - A correction still opens one block, and most of its cost is decoding that block's columns for one row.
 - The index of recent keys begins empty after a restart, apart from the log. Until it covers them, late batches are searched for in each segment whose times overlap.
 - A key without a time has no index. A new key is known to be new while all keys fit into memory, which is half a million on a node of 4 GiB. Beyond that each batch scans the key's columns, pruned only by zone maps and the key index.
+- The same holds of a key with a time, if a shard has more series than that. Two million new meters at one time cost 1.5 µs a row and replica in searches.
 - Giving up a batch has the list worked out again from all rows, and the shard answers nothing meanwhile.
 - While a replica lacks a batch from before an erasure, its list keeps the erased keys, and it does not report the erasure as done.
 - Superseded rows are never dropped before they expire, since `as_of` needs them. A table of latest states grows with each update.

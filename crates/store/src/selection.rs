@@ -105,7 +105,8 @@ impl Selection {
         let sign = if self.as_of < Some(delta.not_at) { Sign::Ceased } else { Sign::Began };
         self.delta = Some(delta);
         let (needs, delta) = (self.needs(), self.delta.as_ref()?);
-        let changed = match &self.key {
+        // A shard that has only just been made has no list yet, and no batch for one to speak of.
+        let changed = match self.key.as_ref().filter(|_| !self.span.is_empty()) {
             None => Changed::NONE,
             Some(key) => {
                 let is_wanted = |change: &Change| {
