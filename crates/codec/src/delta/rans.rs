@@ -34,13 +34,11 @@ pub struct Share {
 pub trait Coder {
     const IS_ENCODER: bool;
 
-    /// A symbol. `share_of` gives any symbol's share, and `owner` the symbol whose share has a number.
-    fn symbol(
-        &mut self,
-        symbol: usize,
-        owner: impl FnOnce(u16) -> usize,
-        share_of: impl FnOnce(usize) -> Share,
-    ) -> usize;
+    /// For a decoder, a number that lies in the share of the next symbol.
+    fn peek(&self) -> u16;
+
+    /// Passes the next symbol, which has this share.
+    fn advance(&mut self, share: Share);
 
     /// The low `count` bits of a number, which are at most [`PIECE_BITS`].
     fn piece(&mut self, value: u64, count: u32) -> u64;
@@ -64,9 +62,12 @@ pub trait Coder {
         let raw_bits = (u32::BITS - (end - 1).leading_zeros()).saturating_sub(EVEN_BITS);
         let last = (end - 1) >> raw_bits;
         let size = ((1 << SHARE_BITS) / (last + 1)) as u16;
-        let owner = |number: u16| usize::from(number / size).min(last as usize);
-        let share_of = |high: usize| Share { start: high as u16 * size, size };
-        let high = self.symbol((value >> raw_bits) as usize, owner, share_of) as u32;
+        let high = if Self::IS_ENCODER {
+            value >> raw_bits
+        } else {
+            u32::from(self.peek() / size).min(last)
+        };
+        self.advance(Share { start: high as u16 * size, size });
         (high << raw_bits | self.piece(value.into(), raw_bits) as u32).min(end - 1)
     }
 }
@@ -123,15 +124,13 @@ impl Encoder {
 impl Coder for Encoder {
     const IS_ENCODER: bool = true;
 
+    fn peek(&self) -> u16 {
+        0
+    }
+
     #[inline(always)]
-    fn symbol(
-        &mut self,
-        symbol: usize,
-        _: impl FnOnce(u16) -> usize,
-        share_of: impl FnOnce(usize) -> Share,
-    ) -> usize {
-        self.shares.push(share_of(symbol));
-        symbol
+    fn advance(&mut self, share: Share) {
+        self.shares.push(share);
     }
 
     #[inline(always)]
@@ -199,18 +198,14 @@ impl Coder for Decoder<'_> {
     const IS_ENCODER: bool = false;
 
     #[inline(always)]
-    fn symbol(
-        &mut self,
-        _: usize,
-        owner: impl FnOnce(u16) -> usize,
-        share_of: impl FnOnce(usize) -> Share,
-    ) -> usize {
-        let number = (self.state % (1 << SHARE_BITS)) as u16;
-        let symbol = owner(number);
-        let Share { start, size } = share_of(symbol);
-        self.state = u64::from(size) * (self.state >> SHARE_BITS) + u64::from(number - start);
+    fn peek(&self) -> u16 {
+        (self.state % (1 << SHARE_BITS)) as u16
+    }
+
+    #[inline(always)]
+    fn advance(&mut self, Share { start, size }: Share) {
+        self.state = u64::from(size) * (self.state >> SHARE_BITS) + u64::from(self.peek() - start);
         self.refill();
-        symbol
     }
 
     #[inline(always)]

@@ -50,20 +50,23 @@ impl Table {
         }
     }
 
+    /// The symbol whose share has a number. It takes three rounds of independent comparisons, since the
+    /// compiler does not make one comparison of vectors out of all 32.
+    #[inline(always)]
+    fn owner(&self, number: u16) -> usize {
+        let is_reached = |symbol: usize| usize::from(self.starts[symbol] <= number);
+        let eight = 8 * (is_reached(8) + is_reached(16) + is_reached(24));
+        let two =
+            eight + 2 * (is_reached(eight + 2) + is_reached(eight + 4) + is_reached(eight + 6));
+        two + is_reached(two + 1)
+    }
+
     /// Codes a symbol and counts it.
     #[inline(always)]
-    pub fn code(&mut self, coder: &mut impl Coder, symbol: usize) -> usize {
-        let starts = &self.starts;
-        let owner = |number: u16| {
-            // In this form it becomes one comparison of vectors.
-            let is_reached = |at: usize| u32::from(starts[at] <= number) << at;
-            (0..SYMBOLS).fold(0, |reached, at| reached | is_reached(at)).count_ones() as usize - 1
-        };
-        let share_of = |symbol: usize| {
-            let (start, end) = (starts[symbol % SYMBOLS], starts[symbol % SYMBOLS + 1]);
-            Share { start, size: end - start }
-        };
-        let symbol = coder.symbol(symbol, owner, share_of) % SYMBOLS;
+    pub fn code<C: Coder>(&mut self, coder: &mut C, symbol: usize) -> usize {
+        let symbol = if C::IS_ENCODER { symbol } else { self.owner(coder.peek()) } % SYMBOLS;
+        let (start, end) = (self.starts[symbol], self.starts[symbol + 1]);
+        coder.advance(Share { start, size: end - start });
         self.counts[symbol] += 1;
         self.pause -= 1;
         symbol
