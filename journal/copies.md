@@ -5,7 +5,7 @@ scale's rate 29 MB/s, over the budget for everything. Yet of a reading's 5 bytes
 
 ## What was built
 
-A gateway and each replica keep the same small *precedent* (now [`DeltaContext`](../crates/codec/src/delta/mod.rs)) for each producer: the things that
+A gateway and each replica keep the same small *precedent* (since replaced by [one dictionary of series](series-dictionary.md)) for each producer: the things that
 it reports on, in their usual order, and a guess at each measure. A batch travels as its departures from that. The replica rebuilds the rows,
 checks the digest, and stores them whole. If it lacks the precedent or the digest is wrong, it asks for the whole copy. Which columns
 name a thing is found by trial on two batches of one producer, so no table has to declare it.

@@ -49,7 +49,7 @@ holds: the delta is coded from that very copy, and a commit needs a second repli
 **A producer's deltas form a chain, whether or not they wait for each other.** The gateway used to hold a context back until a quorum had replied, so a batch
 that came meanwhile began anew. That is four times the bytes and twice the time, and it left a context at each replica that nobody would ask for.
 With 512 batches in flight a copy took 1.9 B a row instead of 1.25. Now the next delta is coded as soon as the last one is, and a replica
-[waits briefly](../crates/ingest/src/replica/contexts.rs) for the one before it. The other way, to send each delta only once the last has been answered,
+[waits briefly](../crates/ingest/src/dictionaries/turns.rs) for the one before it. The other way, to send each delta only once the last has been answered,
 would hold a producer to one batch for each round trip, and was not built.
 
 **A small batch stays on its thread.** Coding 2,000 rows now takes about 100 µs, and waking another thread for that added about half, in the kernel and in cold caches.

@@ -43,7 +43,7 @@ A chain of deltas ends when its producer moves or a node restarts, and a batch w
 
 - **Code against the producer's last stored batch.** The store does not know producers, and three replicas would each decode a tile for every producer just after a start.
 - **Write each context as it changes.** That doubles what the log writes, and after a crash the replicas would still hold different ones.
-- **Keep one [base](../crates/ingest/src/bases/mod.rs) for each producer at all its replicas**, renewed every 64 batches. A delta against a base is about as short as one in a chain, so one mechanism serves a move, a restart and a replica that returns.
+- **Keep one base for each producer at all its replicas**, renewed every 64 batches. A delta against a base is about as short as one in a chain, so one mechanism serves a move, a restart and a replica that returns.
 
 A base is not renewed while a replica is silent, or that replica would come back with one that nobody else has.
 

@@ -9,3 +9,5 @@
 **Test.** `deltas::a_delta_that_an_erasure_overtakes_leaves_no_base`, in the ingest crate's `stories`. It shows the receiver's side. The need for the lock was found by reading: the gap was a few instructions on two threads, which no story can aim at. The two unit tests of `replica/contexts.rs` demand that the lock is held there.
 
 **Cost.** A whole copy for each producer whose delta was being decoded when any shard's bases were forgotten.
+
+**Since.** Bases and chains have given way to [a dictionary with generations](../../series-dictionary.md). A delta that an erasure overtakes now changes only a dictionary that has been dropped, so the lock and its two unit tests are gone.
