@@ -124,8 +124,18 @@ thread_local! {
     static DAWN: RefCell<Option<tokio::time::Instant>> = const { RefCell::new(None) };
 }
 
+/// Unoptimised code needs a little more than the 2 MiB of an ordinary thread.
+const STACK_BYTES: usize = 16 << 20;
+
 /// Runs one seed: what the clients saw, and whether the cluster came out of it whole.
 fn simulate(seed: u64) -> Result<(History, Result<()>)> {
+    // A statement's whole way, down to a worker's scan, may be on this one stack.
+    let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+    let outcome = thread.spawn(move || simulate_here(seed))?.join();
+    outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn simulate_here(seed: u64) -> Result<(History, Result<()>)> {
     notice_panics();
     let mut builder = tokio::runtime::Builder::new_current_thread();
     // Tokio shuffles the order in which the watchers of a channel wake.
