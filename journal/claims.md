@@ -49,7 +49,32 @@ An erasure is not done until the directory's files and the log are rewritten. A 
 [It](../crates/ledger/src/rules/claims/model.rs) runs the real rules under stateright, with stale senders, late commits, wrong clocks and releases: 2,023,859 states, and in none does a row lie outside its owner. Each of four rules was taken out once, and each time it found a violation.
 It also found a bug. A hand-over dropped the key's reservation, and vacating the new owner then left the reserved row without one.
 
-MEASUREMENTS
+## What it costs
+
+`bench --nodes 12 --history-hours 26 --phases everything`, with the variants side by side on a busy machine, and a new seed for each run. Every answer was recomputed, and none was wrong.
+
+| as a multiple of `plain` | each run | aim |
+| --- | --- | --- |
+| `keyed`, bytes | 1.03, 0.94, 1.03, 1.06, 1.00 | 1.1 |
+| `keyed`, CPU | 1.04, 1.08, 1.09, 1.09, 1.04 | 1.1 |
+| `corrected`, bytes, after a warm-up of 85 s | 1.36, 1.31, 1.26 | 1.5 |
+| the same after 5 s, before any hand-over | **1.84, 1.82, 1.60** | |
+| `corrected`, CPU, after 85 s | 1.59, 1.59, 1.60 | |
+
+The history's batches are too few to move a meter, so the hand-overs come with the third live batch, after a minute. The two rows are thus nearly what hand-over gains, though the caches are warmer too. It cuts the feed and the ledger's bytes by a third.
+`roaming` without a key took 1.22 in one run, nearly all of it in queries.
+
+**Many new keys are slow.** Three million went through one gateway of three nodes, in batches of 10,000.
+
+| | CPU of all nodes for a row |
+| --- | --- |
+| without a key | 0.7 µs |
+| a new key | 46 µs |
+| the same keys again, far more than the node's cache of owners holds | 15 µs |
+
+A quarter to a third of that was the store's search for earlier versions. Most of the rest is one read of the index for each key, on each of the ledger's replicas, since two keys of a batch seldom share a page.
+The index then had about 11 bytes a key, against 4 to 8 that we wanted: a page has only three keys at this size, and recent ones carry their snapshot. Nothing larger has been run.
+Two things should come next. A gateway could look known keys up in its own replica, and not through the log. And fewer pages for small tables would make one read serve many keys.
 
 ## Left as it is
 

@@ -27,7 +27,7 @@ So in a keyed table a [trimmed batch's digest](../crates/store/src/batch_copy.rs
 Each shard's worker writes its own parts, with the rows that count in one file and the superseded ones in another. The footers have each part's place in the ledger's order and its positions.
 A restore [merges](../crates/backup/src/merge.rs) those runs back into batches, and saves them like any others, so the new cluster may have any size and other owners.
 
-The order decides the winners, and one batch a tick would take 20 minutes for each 100,000. So up to 256 batches or 8 MB are copied at once, and committed by one transaction, which keeps their order.
+The order decides the winners, and one batch a tick would be far too slow. So up to 256 batches or 8 MB are copied at once, and committed by one transaction, which keeps their order.
 
 ## Left as it is
 

@@ -102,6 +102,12 @@ impl Intake {
         let packed_table = table.clone();
         let pack = move || Parcel::of(&packed_table, batch, rows);
         let parcel = self.0.host.bulk_of(size_bytes, pack).await?;
+        // Unlike a batch's reply, a statement's has no way to say that some rows never count.
+        if parcel.expired_rows > 0 {
+            let message =
+                format!("some rows are older than the retention of {:?}", table.spec.name);
+            return Err(Error::new(Code::Expired, message));
+        }
         let mut copier = Copier::new(&self.0, table, &parcel, Transfer::Staged).await?;
         copier.reserved = reserved;
         let copies = copier.copy().await?;

@@ -341,6 +341,8 @@ async fn rows_expire_by_their_own_times_and_those_that_have_are_not_saved() {
     let (batch, rows) = (id("a", 0), vec![(1, -100), (1, 0), (2, -50), (2, 60)]);
     let saved = story.save(3, batch.clone(), &rows).await.unwrap();
     assert_eq!((saved.rows, saved.expired_rows), (4, 2));
+    let staged = story.cluster.intake(0).stage(&story.table(), story.arrow(&rows)).await;
+    assert_eq!(staged.err().map(|error| error.code), Some(Code::Expired));
     assert_eq!(story.fetch(&batch, None).await.unwrap(), [(1, 0), (2, 60)]);
     assert_eq!(story.save(0, id("a", 1), &vec![(1, -100)]).await.unwrap_err().code, Code::Expired);
 
