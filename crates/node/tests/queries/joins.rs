@@ -18,6 +18,7 @@ pub const STORIES: &[(&str, Story)] = &[
     ("a_side_travels_once_for_each_version", || once_for_each_version().boxed_local()),
     ("a_partition_gets_only_its_own_keys", || own_keys().boxed_local()),
     ("a_large_side_goes_from_worker_to_worker", || worker_to_worker().boxed_local()),
+    ("few_readings_fetch_their_keys_of_many_customers", || a_larger_side().boxed_local()),
     ("a_worker_fetches_its_share_though_replicas_die", || a_share_and_deaths().boxed_local()),
     ("conditions_are_carried_across_and_out_of_an_or", || implied_conditions().boxed_local()),
     ("two_large_tables_are_refused_with_their_sizes", || two_large_tables().boxed_local()),
@@ -200,6 +201,25 @@ async fn worker_to_worker() -> Result<()> {
     utility.0.ask("INSERT INTO customers VALUES (5, 4)", None).await?;
     let refusal = utility.0.ask(BY_SEGMENT, None).await.err().context("it is not refused")?;
     ensure!(refusal.code == Code::Unsupported, "{refusal}");
+    Ok(())
+}
+
+async fn a_larger_side() -> Result<()> {
+    let utility = Utility::start(&PARTITIONED).await?;
+    let create = "CREATE TABLE visits (meter BIGINT, ts TIMESTAMP) WITH (time_column = 'ts')";
+    utility.0.ask(create, None).await?;
+    let csv = String::from_iter((0..900).map(|meter| format!("\n{meter},2026-12-31 00:00:00")));
+    utility.0.save("visits", "van", 0, &format!("meter,ts{csv}")).await?;
+    catch_up().await;
+    let sql = "SELECT count(*), sum(segment) FROM visits JOIN customers USING (meter)";
+    let (plan, _) = utility.ask(&format!("EXPLAIN {sql}")).await?;
+    ensure!(plan[0][0].starts_with("PartitionedJoin: each partition of \"visits\""), "{plan:?}");
+    let total: u64 = (0..900).map(tariff).sum();
+    ensure!(utility.ask(sql).await?.0 == [["900".to_string(), total.to_string()]]);
+
+    // Now the guess is wrong: only the visits have one row for each key.
+    utility.0.ask("INSERT INTO customers VALUES (5, 4)", None).await?;
+    ensure!(utility.ask(sql).await?.0 == [["901".to_string(), (total + 4).to_string()]]);
     Ok(())
 }
 

@@ -137,10 +137,21 @@ impl<'a> Run<'a> {
             return self.stages(query).await;
         }
         let statistics = Box::pin(join_statistics(self, query)).await?;
-        match self.stages(&query.with_statistics(statistics.clone()).await?).await {
+        let at = |site| JoinStatistics { site: Some(site), ..statistics.clone() };
+        let guessed = query.with_statistics(statistics.clone()).await?;
+        let mut outcome = self.stages(&guessed).await;
+        // A table that was taken for a list of keys, and is none, may also be too large to fetch.
+        let may_be_swapped =
+            |error: &Error| is_several_matches(error) || error.code == Code::TooLarge;
+        if statistics.site.is_none() && outcome.as_ref().is_err_and(may_be_swapped) {
+            let by_size = query.with_statistics(at(JoinSite::AtTheLarger)).await?;
+            if by_size.join_steps() != guessed.join_steps() {
+                outcome = self.stages(&by_size).await;
+            }
+        }
+        match outcome {
             Err(error) if is_several_matches(&error) => {
-                let at_gateway = JoinStatistics { site: Some(JoinSite::Gateway), ..statistics };
-                self.stages(&query.with_statistics(at_gateway).await?).await
+                self.stages(&query.with_statistics(at(JoinSite::Gateway)).await?).await
             }
             outcome => outcome,
         }

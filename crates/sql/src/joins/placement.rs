@@ -132,10 +132,29 @@ impl<'a> Placer<'a> {
                 .min_by_key(|&at| Reverse(connection(&joined, &inputs[at], &conditions)));
             let next = inputs.remove(best.unwrap_or(0));
             let both = merge_schema(&[&joined, &next]);
-            let on = conditions.extract_if(.., |it| reads_only(it, &both)).collect();
-            joined = self.join(joined, next, on, [false, false])?;
+            let on = Vec::from_iter(conditions.extract_if(.., |it| reads_only(it, &both)));
+            joined = match self.should_swap(&joined, &next, &on)? {
+                true => self.join(next, joined, on, [false, false])?,
+                false => self.join(joined, next, on, [false, false])?,
+            };
         }
         filtered(joined, conditions)
+    }
+
+    /// Whether the smaller input of an inner join had best stay, and fetch its keys of the larger.
+    fn should_swap(
+        &self,
+        larger: &LogicalPlan,
+        smaller: &LogicalPlan,
+        on: &[Expr],
+    ) -> Result<bool> {
+        Ok(self.statistics.site.is_none()
+            && is_rows(larger)
+            && is_rows(smaller)
+            && self
+                .estimate(larger)
+                .is_likely_side_of(&self.estimate(smaller), &self.statistics.limits)
+            && matching(smaller, larger, on.to_vec())?.keys > 0)
     }
 
     fn outer_join(&mut self, join: &Join) -> Result<LogicalPlan> {

@@ -53,6 +53,8 @@ pub enum JoinSite {
     Workers,
     /// Both sides come to the gateway, the large one aggregated if it can be.
     Gateway,
+    /// As if no site were given, but a table with a time column may be the one that describes keys.
+    AtTheLarger,
 }
 
 /// How much a join may move.
@@ -164,6 +166,13 @@ impl Estimate {
             || self.describes_keys_of(other) && self.size.bytes <= limits.budget_bytes
     }
 
+    /// Whether this table, although it is the larger, more likely has one row for each key: 40 million
+    /// customers beside one day of a district's readings.
+    pub(super) fn is_likely_side_of(&self, rows: &Self, limits: &JoinLimits) -> bool {
+        let is_reference = rows.is_growing && !self.is_growing;
+        is_reference && !rows.is_small(limits) && self.is_best_fetched_by(rows, limits)
+    }
+
     /// Whether the workers of some rows had best fetch their shares of this table from its own workers.
     /// Each must name its keys to every partition, so that is only done if it is cheap, or the only way.
     pub(super) fn is_best_fetched_by(&self, rows: &Self, limits: &JoinLimits) -> bool {
@@ -212,8 +221,8 @@ pub(super) fn choose_site(
     statistics: &JoinStatistics,
 ) -> JoinSite {
     match statistics.site {
-        Some(site) => site,
-        None if is_worth_sending(rows, side, &statistics.limits) => JoinSite::Workers,
-        None => JoinSite::Gateway,
+        Some(site @ (JoinSite::Workers | JoinSite::Gateway)) => site,
+        _ if is_worth_sending(rows, side, &statistics.limits) => JoinSite::Workers,
+        _ => JoinSite::Gateway,
     }
 }
