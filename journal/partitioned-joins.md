@@ -34,3 +34,4 @@ Single runs after that, on six nodes of 1.5 GiB just after their restart, with a
 
 - The side must have no retention, and one row for each key.
 - A change to the side has each share fetched whole again. Extending a share by the new batches, as rollups are, is not built.
+- One meter's name still scans all the customers, and decodes their texts: 120 million rows in three passes. No tile is skipped by its ids.
