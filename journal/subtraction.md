@@ -65,3 +65,43 @@ gain, but the ledger knows them by a salted fingerprint, and a directory by anot
 A worker proves that it is under the asker's watermark by counting the same batches. The rows of a keyed table expire before their batches do, so the
 counts could agree while the rows did not. A request about a keyed table now carries the watermark.
 
+## The dashboards' own cost
+
+A profile of the small scale gave the gateways' statements 11.2% of all CPU. Half of that was planning: a dashboard is planned anew whenever its rows change, and
+compiled its fragment (3.2%) and its projection from a cached partial (2.0%) each time. Both are now kept. Hops to the threads for computing took 7.4%, so a step that
+is known to be brief now stays on its own. Afterwards the statements took 2.3%, and planning under 0.7%. The longer beat of commits came in between and makes
+refreshes rarer, so only planning's share is this change's alone. What is left is mostly Q5's scans, at 14.5%.
+
+## What it gives
+
+All of this was measured on 32 cores that other work kept at a load of 60 to 230, so latencies mean something only beside the calm of the same run. The two cases ran once each.
+
+| dashboards' p99 in ms, and cores | before | now |
+| --- | --- | --- |
+| `delete-stalls-dashboards`: calm | 56, 1.4 | 176, 1.2 |
+| a `DELETE` of no row | 916, 1.7 | 146, 1.1 |
+| a meter each second | 17,156, 3.9 | 575, 2.0 |
+| the ten seconds after | 10,213, 4.0 | 166, 1.2 |
+| `replacements-stall-dashboards`: calm | | 398, 0.9 |
+| a batch each second | | 152, 0.8 |
+| three batches of 20 hours each second | | 143, 1.9 |
+| the ten seconds after | | 129, 2.1 |
+
+A deleted meter still costs about a second of CPU in that cluster. It was not profiled, and nor was the CPU in the last row.
+A `DELETE` of 100,000 meters from a million rows took 3 s with a primary key and 12 s without, and the next refresh 0.2 s.
+
+| `bench --scale small` | KB/s | cores |
+| --- | --- | --- |
+| plain, on a quiet machine, three runs | 155, 155, 160 | 1.43 to 1.52 |
+| `keyed`, the same, one run | 159 | 1.69 |
+| `corrected`, the same, one run | 714, of which queries 362 | 6.4 |
+| plain, at a load of 230, two runs | 207, 210 | 1.44, 1.79 |
+| `keyed`, alternating with those | 199, 242 | 1.57, 1.62 |
+
+`keyed` meets its mark of 1.1 in bytes on the quiet machine, and just misses it in CPU. **`corrected` misses its mark of 1.5 by a factor of three**, and its dashboards' p99 was 305 ms.
+On the overloaded machine it did not keep up at all: writes took 12 s and most queries timed out, where the other two variants only became slow.
+
+The quiet runs came before the store kept superseded rows for the caches. Until then the resolver, each memo and each rollup found the same old row again, which led the profile.
+The bytes have not been traced. A likely cause is that a correction is nearly always alone in its district and hour, so it travels as two whole groups, the added and the removed,
+for each of three fragments and three gateways: 400 a second, at about 70 B, would be 250 KB/s. Then the cure is to send one signed state for a group, in which the key
+is named once and the counts cancel, and to let the gateways share a refresh. The other suspect is a sample that is gathered again whenever a row with its least value leaves, though many have that value.
