@@ -63,7 +63,7 @@ gain, but the ledger knows them by a salted fingerprint, and a directory by anot
 ## A bug on the way
 
 A worker proves that it is under the asker's watermark by counting the same batches. The rows of a keyed table expire before their batches do, so the
-counts could agree while the rows did not. A request about a keyed table now carries the watermark.
+counts could agree while the rows did not. A request about a keyed table now carries the watermark. Without that, the test counts 10 rows of 8.
 
 ## The dashboards' own cost
 
@@ -101,7 +101,8 @@ A `DELETE` of 100,000 meters from a million rows took 3 s with a primary key and
 `keyed` meets its mark of 1.1 in bytes on the quiet machine, and just misses it in CPU. **`corrected` misses its mark of 1.5 by a factor of three**, and its dashboards' p99 was 305 ms.
 On the overloaded machine it did not keep up at all: writes took 12 s and most queries timed out, where the other two variants only became slow.
 
-The quiet runs came before the store kept superseded rows for the caches. Until then the resolver, each memo and each rollup found the same old row again, which led the profile.
+Hand-overs take 60 s, so a short run may see mostly the time before them. The quiet runs came before the store kept superseded rows for the caches. Until then the resolver, each memo and each rollup found the same old row again, which led the profile.
 The bytes have not been traced. A likely cause is that a correction is nearly always alone in its district and hour, so it travels as two whole groups, the added and the removed,
 for each of three fragments and three gateways: 400 a second, at about 70 B, would be 250 KB/s. Then the cure is to send one signed state for a group, in which the key
 is named once and the counts cancel, and to let the gateways share a refresh. The other suspect is a sample that is gathered again whenever a row with its least value leaves, though many have that value.
+In a small trial, the refresh after one correction moved 81 B for exact statistics and 97 B with estimates, its request included.
