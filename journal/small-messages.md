@@ -1,5 +1,7 @@
 # Small messages: fewer packets, and only their news
 
+[A later entry](one-beat-for-a-batch.md) changes the beat, the ACKs and the reply to the third copy.
+
 **The problem.** Under the small scale's whole load the nodes sent 335 KB/s, of which 144 were TCP/IP headers and 98 were
 small messages of the ledger, the feed and queries. A capture of the loopback interface showed what the 2,770 segments a second were:
 
