@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyfold_host::rest;
-use tallyfold_model::{Result, RetentionWatermark, Snapshot, TableId};
+use tallyfold_model::{Result, RetentionWatermark, Snapshot, Table, TableId};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -22,6 +22,7 @@ const SWEEP_PAUSE: Duration = Duration::from_secs(2);
 /// TTL buckets that cannot be split are tried again and again, so that may take only one part in so
 /// many of the time.
 const SPLITTING_ONE_PART_IN: u32 = 10;
+const SHORTEST_KEYED_STEP_MICROS: i64 = 5_000_000;
 /// A hold lapses unless it is renewed within this time, so a backup that is killed leaves none behind.
 const HOLD_LEASE: Duration = Duration::from_secs(5);
 
@@ -61,6 +62,12 @@ async fn expire_and_purge(node: Arc<Node>) {
     }
 }
 
+/// Each rise makes a table's running queries begin again. A keyed table's watermark rises even while
+/// nothing is written, so with the shortest steps a query of over a second would never end.
+fn is_worth_raising(table: &Table, limit: RetentionWatermark) -> bool {
+    !table.is_keyed() || limit.0.saturating_sub(table.limit.0) >= SHORTEST_KEYED_STEP_MICROS
+}
+
 fn due_at(
     state: &State,
     Time { steady_micros, retention_micros }: Time,
@@ -70,7 +77,11 @@ fn due_at(
     for table in state.definitions.catalog.tables.values() {
         if table.is_due_for_purge(steady_micros) {
             due.push(Command::Purge(table.id, steady_micros));
-        } else if !is_held && state.raised_limit(table, retention_micros).is_some() {
+        } else if !is_held
+            && state
+                .raised_limit(table, retention_micros)
+                .is_some_and(|limit| is_worth_raising(table, limit))
+        {
             due.push(Command::Expire(table.id, retention_micros));
         }
     }

@@ -135,6 +135,8 @@ pub struct Reply {
     pub snapshot: Snapshot,
     pub missing: Vec<Value>,
     #[serde(default)]
+    pub stats: Value,
+    #[serde(default)]
     pub given_up: Vec<Value>,
     #[serde(default)]
     pub caveats: Vec<String>,

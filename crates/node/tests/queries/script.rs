@@ -16,7 +16,7 @@
 //! | `AFRESH` | a query | asks without the cache |
 //! | `COLUMNS` | a query | gives the name, type and bound of each column |
 //! | `COMPARE` | a query a line | asks each, and demands some rows |
-//! | `FITS` | a query a line | the same; once caught up, a rollup must answer without the disk |
+//! | `FITS` | a query a line | the same; once caught up, a rollup must answer, and no row be scanned |
 
 use std::{collections::BTreeMap, future::ready, path::Path, time::Duration};
 
@@ -128,17 +128,21 @@ impl Pair {
         tested.map_err(|error| Failure(format!("{}: {error}", error.code.name())))
     }
 
-    async fn compare(&mut self, queries: &str, must_spare_the_disk: bool) -> Result<(), Failure> {
+    async fn compare(&mut self, queries: &str, must_scan_nothing: bool) -> Result<(), Failure> {
         for query in queries.lines() {
             let fail = |why: &str| Failure(format!("{why}: {query}"));
             if self.both(query).await.map_err(|Failure(why)| fail(&why))?.is_empty() {
                 return Err(fail("no rows to compare"));
             }
             // Without the cache, which reads the batches since the last query and not a rollup.
-            let before = self.tested.cluster.read_bytes();
             self.both(&format!("AFRESH\n{query}")).await.map_err(|Failure(why)| fail(&why))?;
-            if must_spare_the_disk && self.tested.cluster.read_bytes() > before {
-                return Err(fail("not answered from a rollup"));
+            // The disks cannot tell, since they are also read for upkeep.
+            let afresh = QueryRequest { cache: false, ..QueryRequest::new(query) };
+            if must_scan_nothing {
+                let reply = self.tested.cluster.put(afresh).await;
+                if !reply.is_ok_and(|reply| reply.stats["rows_scanned"] == 0) {
+                    return Err(fail("not answered from a rollup"));
+                }
             }
         }
         Ok(())

@@ -227,12 +227,20 @@ impl World {
 
 /// Creates the tables, and then keeps replacing tables, views and families until the run ends.
 pub async fn churn(world: Arc<World>, mut chance: Chance) {
-    loop {
-        if let Err(failure) = world.change_something(&mut chance).await {
-            return world.broken((Promise::Available, format!("changing the catalog: {failure}")));
+    let churning = async {
+        world.change_something(&mut chance).await?;
+        while world.rest(Duration::from_millis(chance.random_range(0..2000))).await {
+            world.change_something(&mut chance).await?;
         }
-        if !world.rest(Duration::from_millis(chance.random_range(0..2000))).await {
-            return;
+        // The closing queries need both tables, and the last `DELETE` may have had one disowned.
+        for table in Table::ALL {
+            if world.catalog.lock().table(table).is_none() {
+                world.replace_table(table, &mut chance).await?;
+            }
         }
+        Ok::<_, Failure>(())
+    };
+    if let Err(failure) = churning.await {
+        world.broken((Promise::Available, format!("changing the catalog: {failure}")));
     }
 }
