@@ -95,6 +95,10 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
         }
     });
     let trouble = match seed {
+        // That plot asks for the tailers' table to see whether the cluster serves.
+        keyed::FIRST_SEED.. if plot == Forgetting => {
+            Keyed::during(&world, Box::pin(Tailing::during(&world, trouble))).await
+        }
         keyed::FIRST_SEED.. => Keyed::during(&world, trouble).await,
         tailing::FIRST_SEED.. => Tailing::during(&world, trouble).await,
         _ => trouble.await,
