@@ -2,6 +2,7 @@
 
 What a backup's files hold, and what the restored tables answer, become answers `as_of` the backup's snapshot, and are judged like any other.
 """
+import contextlib
 import json
 import subprocess
 
@@ -24,6 +25,7 @@ class Archivist(Client):
     def __init__(self, shared, name):
         super().__init__(shared, name)
         self.folder = self.stage.folder / "backup"
+        self.biller = None  # reads the keyed tables, while there are any
 
     def run_command(self, *words):
         """What it said if it failed, and else None."""
@@ -44,11 +46,14 @@ class Archivist(Client):
 
     def step(self):
         """A fault may make a backup fail, but the earlier one must then still be whole."""
+        biller = self.biller
         with self.record.timed("backup") as event:
             event["failure"] = self.run_command(*self.backup_words())
         if (self.folder / "manifest.json").exists():
             if self.demand([53], "to leave a backup that can be restored", "restore", "--check", "--from", self.folder) and not event["failure"]:
                 self.read_files(event["start"])
+                if biller:
+                    biller.read_backup(self.folder, self.manifest()["snapshot"])
 
     def manifest(self):
         return json.loads((self.folder / "manifest.json").read_text())["backup"]
@@ -67,11 +72,23 @@ class Archivist(Client):
                 rows = [[line["b"], line["count_all"], as_in_json(line["kwh_sum"])] for line in lines]
                 self.add_answer(census(name), manifest["snapshot"], rows, 53, start=began)
 
+    @contextlib.contextmanager
+    def restored(self, nodes):
+        """Another cluster that has been filled from a new backup, or None."""
+        with Cluster(nodes, "--base-port", "9000") as other:
+            is_done = self.demand([53], "to finish a backup while it was healthy", *self.backup_words()) and self.demand(
+                [54], "to be restored from its backup", "restore", "--from", self.folder, "--url", f"http://{other.nodes['n0']['http']}")
+            yield other if is_done else None
+
+    def restore_keyed_tables(self):
+        with self.restored(6) as other:
+            if other:
+                self.biller.read_backup(self.folder, self.manifest()["snapshot"])
+                self.biller.read_restored(other, self.manifest()["snapshot"])
+
     def restore_elsewhere(self):
-        if not self.demand([53], "to finish a backup while it was healthy", *self.backup_words()):
-            return
-        with Cluster(3, "--base-port", "9000") as other:
-            if not self.demand([54], "to be restored from its backup", "restore", "--from", self.folder, "--url", f"http://{other.nodes['n0']['http']}"):
+        with self.restored(3) as other:
+            if not other:
                 return
             snapshot = self.manifest()["snapshot"]
             for table in COMPARED_TABLES:
