@@ -13,6 +13,7 @@ from .world import NEVER, HighWater, grouped
 AT = {column: place for place, column in enumerate(COLUMNS)}
 OPERATORS = {"=": operator.eq, "<=": operator.le, ">=": operator.ge}
 MEASURES = {"count": len, "sum": sum, "min": min, "max": max}
+AFTER_THE_RESTORE = NEVER - 1
 BEFORE_ITS_TIES = -1  # A statement's rows cannot follow a batch of its own snapshot, which it has not read.
 
 
@@ -34,7 +35,7 @@ def has_unknown_outcome(statement):
 
 class Table:
     def __init__(self, world, name, less=()):
-        """`less` has the batches that are to be left out, as they have been retracted in a restored cluster."""
+        """`less` has the batches that have been retracted in a restored cluster."""
         self.name = name
         self.events = {kind: [event for event in world.events[f"keyed_{kind}"] if event["table"] == name]
                        for kind in ("batch", "save", "retraction", "listing", "write", "deletion")}
@@ -75,8 +76,7 @@ class Table:
                 snapshots[kind] = min((event["snapshot"] for event in events if event.get("status") == 200), default=NEVER)
                 if events and snapshots[kind] == NEVER:
                     self.blur([row[0] for row in batch["rows"]], self.confirmed.before(events[0]["start"]) + 1)
-            if batch["seq"] not in less:
-                self.add(batch["rows"], snapshots["save"], places.get(batch["seq"]), snapshots["retraction"])
+            self.add(batch["rows"], snapshots["save"], places.get(batch["seq"]), AFTER_THE_RESTORE if batch["seq"] in less else snapshots["retraction"])
 
     def winner(self, versions, snapshot):
         def rank(version):
@@ -130,15 +130,17 @@ class Table:
         return rows if all(cohort % 2 for cohort in cohorts) else []
 
 
-def judge(world, verdict):
+def judge(world, verdict, recompute):
     for name in KEYS:
         table = Table(world, name)
         batches(table, verdict)
         statements(table, verdict)
         for answer in world.events["keyed_answer"]:
-            if answer["table"] == name and answer.get("status") == 200:
+            if answer["table"] != name or recompute is not None and answer["id"] not in recompute:
+                continue
+            if answer.get("status") == 200:
                 judge_answer(Table(world, name, answer["less"]) if answer.get("less") else table, verdict, answer)
-            elif answer["table"] == name and "status" in answer and not in_doubt(answer):
+            elif "status" in answer and not in_doubt(answer):
                 removed = [event.get("snapshot", NEVER) for event in table.events["retraction"] + table.events["deletion"]]
                 is_gone = answer["status"] == 410 and max(removed, default=0) > answer.get("as_of", table.confirmed.before(answer["start"]))
                 verdict.check([20], is_gone, answer, f"a query of a keyed table was refused with {answer['status']} {answer['code']}")
@@ -190,7 +192,8 @@ def judge_answer(table, verdict, answer):
         verdict.check([2], snapshot >= table.confirmed.before(answer["start"]), answer, "a keyed answer is older than a confirmed write")
     if "keys" not in query:
         verdict.check([61], len(set(map(table.key_of, answer["rows"]))) == len(answer["rows"]), answer, "two rows count for one key")
-    got, due = (collections.Counter(map(tuple, table.known_part(query, snapshot, rows))) for rows in (answer["rows"], table.recompute(query, snapshot)))
+    seen_at = AFTER_THE_RESTORE if answer.get("less") else snapshot
+    got, due = (collections.Counter(map(tuple, table.known_part(query, seen_at, rows))) for rows in (answer["rows"], table.recompute(query, seen_at)))
     promises = [61, 62, answer.get("also_tests") or (20 if "as_of" in answer else 16 if query.get("names_the_view") else 17 if "keys" in query else 19)]
     subject = "a backup or restore" if answer["node"] == "backup" else "an aggregate" if "keys" in query else "a query of rows"
     verdict.check(promises, got == due and answer["is_complete"], answer, f"{subject} of {table.name} has other rows than those that count",
