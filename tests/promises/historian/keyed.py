@@ -3,9 +3,18 @@
 Meters come in cohorts, and two new cohorts begin every few seconds, so there are ever new keys to claim and to look up.
 SQL writes only to the odd cohorts. One whose outcome is unknown leaves its meter unjudged, and the even cohorts stay exact.
 """
-from .rows import literal, typed
+from .rows import RETENTION_S, literal, typed
 
-KEYS = {"versioned": ("meter", "ts"), "latest": ("meter", "ts"), "registry": ("meter",), "keyless": ()}  # The last is there for its lookups.
+KEYS = {
+    "versioned": ("meter", "ts"),
+    "latest": ("meter", "ts"),
+    "registry": ("meter",),
+    "recent": ("meter", "ts"),  # expires
+    "keyless": (),              # is there for its lookups
+}
+OPTIONS = {"versioned": ", version_column = 'version'", "recent": f", retention = '{RETENTION_S} seconds'"}
+EDITED = ("versioned", "latest", "registry")
+EDITORS = [f"editor_{n}" for n in range(3)]  # Each has a table of its name, whose listing tells at which snapshot a transaction committed.
 COLUMNS = ("meter", "ts", "cohort", "odd", "district", "version", "b", "i", "was", "kwh")  # SQL notes in `was` the tag of the row that it read.
 SCHEMA = "meter BIGINT NOT NULL, ts TIMESTAMP NOT NULL, cohort INT, odd INT, district TEXT, version INT, b BIGINT, i INT, was BIGINT, kwh DECIMAL(12,3)"
 METERS_OF_A_COHORT = 12
@@ -14,17 +23,11 @@ EVERY_ROW = {"where": []}
 
 
 def declarations():
+    yield from (f"CREATE TABLE IF NOT EXISTS {editor} (n INT)" for editor in EDITORS)
     for table, key in KEYS.items():
         constraint = f", PRIMARY KEY ({', '.join(key)})" if key else ""
-        version = ", version_column = 'version'" if table == "versioned" else ""
-        yield f"CREATE TABLE IF NOT EXISTS {table} ({SCHEMA}{constraint}) WITH (time_column = 'ts', cluster_by = 'district'{version})"
+        yield f"CREATE TABLE IF NOT EXISTS {table} ({SCHEMA}{constraint}) WITH (time_column = 'ts', cluster_by = 'district'{OPTIONS.get(table, '')})"
         yield f"CREATE MATERIALIZED VIEW IF NOT EXISTS {table}_view AS {sql_of(table, VIEW)}"
-
-
-def removals():
-    for table in KEYS:
-        yield f"DROP MATERIALIZED VIEW IF EXISTS {table}_view"
-        yield f"DROP TABLE IF EXISTS {table} PURGE"
 
 
 def condition_of(where):

@@ -3,7 +3,7 @@ import copy
 
 from .judge.keys import AT, Table
 from .keyed import EVERY_ROW
-from .rows import NULL
+from .rows import NULL, SECOND
 
 
 def first(candidates):
@@ -125,10 +125,35 @@ def a_restored_retraction_does_nothing(world):
     return [last_reading(world, "latest", 54, has_retractions=True) | {"rows": last_reading(world, "latest", 54)["rows"]}]
 
 
+def a_row_expires_early(world):
+    answer = first(answers(world, "recent", lambda answer: answer["node"] != "backup" and "keys" not in answer["asked"] and answer["rows"][0][AT["ts"]] > (answer["end"] - 10) * SECOND
+                           and answer["rows"][0][0] not in Table(world, "recent").hazy))
+    return [answer | {"rows": answer["rows"][1:]}]
+
+
+def a_transaction_commits_on_what_has_changed(world):
+    write = first(write for write in known_events(world, "write") if write.get("is_transaction") and write["rows"])
+    write["rows"][0][AT["was"]] += 1
+    return [write]
+
+
+def a_give_up_brings_a_removed_row_back(world):
+    table = Table(world, "latest")
+    answer = first(table.succeeded("remains"))
+    return with_loser(world, answer, lambda row, loser: loser.died <= answer["snapshot"])
+
+
+def a_retry_saves_no_lost_part(world):
+    table = Table(world, "latest")
+    answer, retried = first(table.succeeded("remains")), {retry["seq"] for retry in table.succeeded("retry") if not retry["duplicate"]}
+    return [answer | {"rows": [row for row in answer["rows"] if row[AT["b"]] not in retried]}]
+
+
 PLANTS_OF_KEYS = [
     (a_lower_version_wins, 61), (an_earlier_batch_wins, 61), (an_earlier_row_of_a_batch_wins, 61), (a_removed_version_still_wins, 61),
     (a_meter_that_moved_counts_twice, 61), (a_retraction_revives_nothing, 61), (a_part_of_a_batch_is_not_listed, 62),
     (an_update_is_lost, 63), (a_taken_key_is_inserted, 63), (a_delete_counts_a_superseded_row, 28), (a_lookup_misses_a_partition, 19),
     (a_keyed_view_subtracts_too_much, 16), (a_cache_subtracts_too_much, 17), (a_look_back_misses_a_superseded_row, 20),
     (a_backup_has_a_superseded_row, 53), (a_restore_changes_the_winner, 54), (a_restored_retraction_does_nothing, 54),
+    (a_row_expires_early, 33), (a_transaction_commits_on_what_has_changed, 63), (a_give_up_brings_a_removed_row_back, 49), (a_retry_saves_no_lost_part, 62),
 ]

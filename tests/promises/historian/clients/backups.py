@@ -25,7 +25,7 @@ class Archivist(Client):
     def __init__(self, shared, name):
         super().__init__(shared, name)
         self.folder = self.stage.folder / "backup"
-        self.biller = None  # reads the keyed tables, while there are any
+        self.biller = None  # reads the keyed tables, once there are any
 
     def run_command(self, *words):
         """What it said if it failed, and else None."""

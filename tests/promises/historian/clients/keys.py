@@ -6,8 +6,9 @@ import time
 import psycopg
 import pyarrow.parquet as parquet
 
-from ..keyed import COLUMNS, EVERY_ROW, KEYS, METERS_OF_A_COHORT, VIEW, condition_of, csv_of, outputs_of, sql_of
+from ..keyed import COLUMNS, EDITED, EDITORS, EVERY_ROW, KEYS, METERS_OF_A_COHORT, VIEW, condition_of, csv_of, outputs_of, sql_of
 from ..queries import HOUR
+from ..record import now
 from ..rows import DISTRICT_SHARES, NULL, SECOND, literal, typed, untyped
 from .client import QUERY_TIMEOUT_MS, Client, as_in_json, in_doubt, outcome_of
 
@@ -15,6 +16,7 @@ FIRST_TIME = 1_700_000_000 * SECOND
 STEP_S = 3
 STEPS_OF_A_COHORT = 8
 RETRACTIONS_AFTER_A_RESTORE = 25
+RETRIES_AFTER_A_LOSS = 60
 
 
 def numbers_of(columns, rows):
@@ -38,12 +40,14 @@ class KeyedClient(Client):
     def meter_of(self, cohort, among=METERS_OF_A_COHORT):
         return cohort * METERS_OF_A_COHORT + self.chance.randrange(among)
 
-    def time_of(self, step):
+    def time_of(self, table, step):
+        if table == "recent":
+            return int(now() // STEP_S - self.pick({0: 6, 1: 2, 3: 1, 6: 1, 8: 1})) * STEP_S * SECOND
         return FIRST_TIME + (step - self.pick({0: 6, 1: 2, 2: 1, 5: 1})) * 5 * HOUR
 
-    def new_row(self, meter, step, district, tag, i=0):
+    def new_row(self, table, meter, step, district, tag, i=0):
         cohort = meter // METERS_OF_A_COHORT
-        return [meter, self.time_of(step), cohort, cohort % 2, district, self.chance.choice([NULL, 1, 1, 2, 2, 3]), tag, i, NULL, self.chance.randrange(10**5)]
+        return [meter, self.time_of(table, step), cohort, cohort % 2, district, self.chance.choice([NULL, 1, 1, 2, 2, 3]), tag, i, NULL, self.chance.randrange(10**5)]
 
     def send(self, event, sql, **options):
         event["sql"] = sql
@@ -52,8 +56,15 @@ class KeyedClient(Client):
             event["snapshot"] = answer["snapshot"]
             return answer
 
-    def look(self, table, query, **options):
-        with self.record.timed("keyed_answer", table=table, asked=query, node=self.gateway(), **options) as event:
+    def try_once(self, kind, method, batch):
+        path = self.batch_path(batch["table"], batch["producer"], batch["seq"])
+        with self.record.timed(kind, table=batch["table"], producer=batch["producer"], seq=batch["seq"], node=self.any_node()) as event:
+            if data := self.request(event, method, path, csv_of(batch["rows"]) if method == "PUT" else None, {"Content-Type": "text/csv"})[0]:
+                event.update(json.loads(data))
+        return event
+
+    def look(self, table, query, kind="keyed_answer", **options):
+        with self.record.timed(kind, table=table, asked=query, node=self.gateway(), **options) as event:
             if answer := self.send(event, sql_of(table, query), **options):
                 event.update(rows=numbers_of(outputs_of(query), answer["rows"]), is_complete=answer["complete"])
         return event
@@ -73,12 +84,12 @@ class Corrector(KeyedClient):
             return self.settle("keyed_retraction", "DELETE", old) if self.chance.random() < 0.7 else self.settle("keyed_save", "PUT", old)
         if self.chance.random() < 0.1:
             self.district = self.chance.randrange(len(DISTRICT_SHARES))
-        table, tag, rows = self.pick(dict(zip(KEYS, (4, 4, 2, 1)))), next(self.shared.tags), []
+        table, tag, rows = self.pick(dict(zip(KEYS, (4, 4, 2, 2, 1)))), next(self.shared.tags), []
         for _ in range(self.pick({1: 3, 2: 1, 4: 1})):
             cohort, step = self.place()
             district = self.district if self.chance.random() < 0.8 else self.chance.randrange(len(DISTRICT_SHARES))
             for _ in range(self.chance.randint(1, 8)):
-                rows.append(self.new_row(self.meter_of(cohort), step, district, tag, len(rows)))
+                rows.append(self.new_row(table, self.meter_of(cohort), step, district, tag, len(rows)))
         batch = self.record.add("keyed_batch", table=table, producer=self.name, seq=tag, rows=rows)
         if (save := self.settle("keyed_save", "PUT", batch))["status"] == 200:
             self.look(table, {"where": [["meter", "=", rows[0][0]]]})
@@ -86,12 +97,8 @@ class Corrector(KeyedClient):
             self.saved.append(batch)
 
     def settle(self, kind, method, batch):
-        path = self.batch_path(batch["table"], self.name, batch["seq"])
         for _ in self.attempts():
-            with self.record.timed(kind, table=batch["table"], producer=self.name, seq=batch["seq"], node=self.any_node()) as event:
-                if data := self.request(event, method, path, csv_of(batch["rows"]) if method == "PUT" else None, {"Content-Type": "text/csv"})[0]:
-                    event.update(json.loads(data))
-            if not in_doubt(event):
+            if not in_doubt(event := self.try_once(kind, method, batch)):
                 return event
 
     def list_ties(self, table, snapshot):
@@ -106,12 +113,13 @@ class Corrector(KeyedClient):
 
 class Editor(KeyedClient):
     """Counts up and inserts by SQL, at a few meters for which its rivals race too."""
+    last_mark = 0
 
     def step(self):
-        table, tag = self.chance.choice([table for table, key in KEYS.items() if key]), next(self.shared.tags)
+        table, tag = self.chance.choice(EDITED), next(self.shared.tags)
         cohort, step = self.place(odd=1)
         meter = self.meter_of(cohort, among=self.chance.choice([2, METERS_OF_A_COHORT]))
-        row = self.new_row(meter, step, self.chance.randrange(len(DISTRICT_SHARES)), tag)
+        row = self.new_row(table, meter, step, self.chance.randrange(len(DISTRICT_SHARES)), tag)
         where = [["meter", "=", meter], *self.chance.choice([[], [["ts", "=", row[1]]], [["ts", "<=", row[1]]], [["district", "=", row[4]]]])]
         if self.chance.random() < 0.1:
             return self.delete(table, meter, where)
@@ -127,9 +135,44 @@ class Editor(KeyedClient):
                      f"ON {' AND '.join(f't.{column} = s.{column}' for column in key)} "
                      f"WHEN MATCHED THEN UPDATE {count_up} WHEN NOT MATCHED THEN INSERT ({columns}) VALUES ({values})",
         }.items()))
-        with self.record.timed("keyed_write", table=table, meter=meter, form=form, row=row, node=self.gateway()) as event:
-            if answer := self.send(event, f"{sql} RETURNING {', '.join(f't.{column}' for column in COLUMNS)}"):
+        sql += f" RETURNING {', '.join(f't.{column}' for column in COLUMNS)}"
+        with self.record.timed("keyed_write", table=table, meter=meter, form=form, row=row, node=self.gateway(), sql=sql) as event:
+            if self.chance.random() < 0.25:
+                self.transact(event, sql)
+            elif answer := self.send(event, sql):
                 event["rows"] = numbers_of(COLUMNS, answer["rows"])
+
+    def transact(self, event, sql):
+        """It dawdles between its read and its COMMIT, so that rivals get in between."""
+        self.new_marks()
+        if not (connection := self.connect(event["node"])):
+            return event.update(status=503, code="unavailable")
+        is_committing = False
+        try:
+            connection.execute(f"BEGIN ISOLATION LEVEL {self.chance.choice(['READ COMMITTED', 'REPEATABLE READ'])}")
+            rows = numbers_of(COLUMNS, [map(as_in_json, row) for row in connection.execute(sql).fetchall()])
+            connection.execute(f"INSERT INTO {self.name} VALUES (1)")
+            time.sleep(self.chance.uniform(0, 0.5))
+            is_committing = True
+            connection.execute("COMMIT")
+        except psycopg.Error as error:
+            outcome = {"status": 409, "code": "conflict"} if error.sqlstate == "23505" else outcome_of(error)
+            return event.update(outcome if is_committing or outcome["status"] else {"status": 503, "code": "unavailable"})
+        finally:
+            connection.close()
+        if len(marks := self.new_marks()) == 1:
+            event.update(status=200, snapshot=marks[0], rows=rows, is_transaction=True)
+        else:  # An earlier COMMIT whose outcome was unknown has been made meanwhile.
+            event.update(status=500, code="in_doubt")
+
+    def new_marks(self):
+        for _ in self.attempts():
+            with self.record.timed("chore", node=self.gateway()) as event:
+                data, _ = self.request(event, "GET", f"/v1/tables/{self.name}/batches?after={self.last_mark}")
+            if data is not None:
+                marks = [json.loads(line)["snapshot"] for line in data.splitlines()]
+                self.last_mark = max(marks, default=self.last_mark)
+                return marks
 
     def delete(self, table, meter, where):
         with self.record.timed("keyed_deletion", table=table, meter=meter, where=where, node=self.gateway()) as event:
@@ -158,12 +201,14 @@ class Biller(KeyedClient):
             {"where": [["odd", "=", 0]], "keys": ["ts"], "measures": ["count", "sum", "min"]},
             {"where": [], "keys": ["meter"], "measures": ["count", "sum"]},
             {"where": [["district", "=", self.chance.randrange(3)]], "keys": ["cohort"], "measures": ["count", "sum"]},
-            {"where": [["ts", ">=", self.time_of(step)]], "keys": ["cohort"], "measures": ["count", "sum"]},
+            {"where": [["ts", ">=", self.time_of(table, step)]], "keys": ["cohort"], "measures": ["count", "sum"]},
             {"where": [["meter", "=", meter]], "keys": ["meter", "district"], "measures": ["count", "sum"]},
             {"where": [["meter", "=", meter]]},
-            {"where": [["meter", "=", meter], ["ts", ">=", self.time_of(step)]]},
+            {"where": [["meter", "=", meter], ["ts", ">=", self.time_of(table, step)]]},
             {"where": [["cohort", "=", cohort], ["version", "=", 1]]},
         ])
+        if table == "recent" and "ts" not in outputs_of(query):
+            query = query | {"keys": [*query["keys"], "ts"], "names_the_view": False}
         options = self.pick({"": 12, "as_of": 4 * bool(self.snapshots), "cache": 1})
         options = {"as_of": self.chance.choice(self.snapshots[-self.chance.choice([10, 10**6]):])} if options == "as_of" else {"cache": False} if options else {}
         if (event := self.look(table, query, **options))["status"] == 200:
@@ -202,7 +247,7 @@ class Biller(KeyedClient):
 
     def read_restored(self, other, snapshot):
         """Replays there must change nothing, and retractions must bring back the rows that they would have here."""
-        for table in KEYS:
+        for table in (*EDITED, "keyless"):
             batches = [event for event in self.record.events if event["kind"] == "keyed_batch" and event["table"] == table]
             retracted = {event["seq"] for event in self.record.events if event["kind"] == "keyed_retraction"}
             kept = [batch for batch in batches if batch["seq"] not in retracted]
@@ -215,7 +260,16 @@ class Biller(KeyedClient):
                     rows = other.insist("POST", "/v1/query", {"sql": sql_of(table, query)})["rows"]
                     self.add_copy(table, query, snapshot, rows, 54, less=[batch["seq"] for batch in less])
 
+    def retry_after_a_loss(self, nemesis):
+        """A retry must save the parts that were given up, and no others."""
+        for table in EDITED:
+            batches = [event for event in self.record.events if event["kind"] == "keyed_batch" and event["table"] == table]
+            for batch in self.chance.sample(batches, min(len(batches), RETRIES_AFTER_A_LOSS)):
+                nemesis.within(10, lambda: not in_doubt(self.try_once("keyed_retry", "PUT", batch)))
+            with self.record.timed("recovery", what="to read a keyed table after a give-up") as event:
+                event["ok"] = nemesis.within(30, lambda: self.look(table, EVERY_ROW, kind="keyed_remains")["status"] == 200)
+
 
 def clients_of(shared):
-    return [*(Corrector(shared, f"corrector-{n}") for n in range(4)), *(Editor(shared, f"editor-{n}") for n in range(3)),
+    return [*(Corrector(shared, f"corrector-{n}") for n in range(4)), *(Editor(shared, name) for name in EDITORS),
             *(Biller(shared, f"biller-{n}") for n in range(2))]

@@ -7,7 +7,7 @@ import numpy as np
 
 from ..clients.client import in_doubt
 from ..keyed import COLUMNS, KEYS, METERS_OF_A_COHORT, outputs_of
-from ..rows import NULL
+from ..rows import NULL, RETENTION_S, SECOND
 from .world import NEVER, HighWater, grouped
 
 AT = {column: place for place, column in enumerate(COLUMNS)}
@@ -38,7 +38,7 @@ class Table:
         """`less` has the batches that have been retracted in a restored cluster."""
         self.name = name
         self.events = {kind: [event for event in world.events[f"keyed_{kind}"] if event["table"] == name]
-                       for kind in ("batch", "save", "retraction", "listing", "write", "deletion")}
+                       for kind in ("batch", "save", "retraction", "listing", "write", "deletion", "retry", "remains")}
         self.versions = collections.defaultdict(lambda: collections.defaultdict(list))  # by meter and key
         self.hazy = {}                                                                  # meter: the first snapshot at which its rows cannot be known
         self.counts = {}                                                                # what each deletion should have counted
@@ -62,6 +62,9 @@ class Table:
     def key_of(self, row):
         return tuple(row[AT[column]] for column in KEYS[self.name] or ("b", "i"))
 
+    def version_of(self, row):
+        return row[AT["version"]] if self.name == "versioned" else 0
+
     def add(self, rows, born, place, died):
         for row in rows:
             self.versions[row[0]][self.key_of(row)].append(Version(row, born, place, died))
@@ -74,13 +77,13 @@ class Table:
             for kind, events in tries.items():
                 events = events[batch["seq"]]
                 snapshots[kind] = min((event["snapshot"] for event in events if event.get("status") == 200), default=NEVER)
-                if events and snapshots[kind] == NEVER:
+                if snapshots[kind] == NEVER and any("status" not in event or in_doubt(event) for event in events):
                     self.blur([row[0] for row in batch["rows"]], self.confirmed.before(events[0]["start"]) + 1)
             self.add(batch["rows"], snapshots["save"], places.get(batch["seq"]), AFTER_THE_RESTORE if batch["seq"] in less else snapshots["retraction"])
 
     def winner(self, versions, snapshot):
         def rank(version):
-            return version.row[AT["version"]] if self.name == "versioned" else 0, version.born
+            return self.version_of(version.row), version.born
         if not (present := [version for version in versions if version.born <= snapshot < version.died]):
             return None
         greatest = max(map(rank, present))
@@ -105,6 +108,9 @@ class Table:
         """Each is a row, the first snapshot at which it counts, and the first at which it may no longer."""
         changes = sorted({NEVER, *(version.born for version in versions), *(version.died for version in versions)})
         return [[*row, since, until] for since, until in zip(changes, changes[1:]) if (row := self.winner(versions, since))]
+
+    def may_have_expired(self, time, event):
+        return self.name == "recent" and time <= (event["end"] - RETENTION_S) * SECOND
 
     def is_known(self, meter, snapshot):
         return snapshot < self.hazy.get(meter, NEVER)
@@ -135,6 +141,7 @@ def judge(world, verdict, recompute):
         table = Table(world, name)
         batches(table, verdict)
         statements(table, verdict)
+        remains(table, verdict)
         for answer in world.events["keyed_answer"]:
             if answer["table"] != name or recompute is not None and answer["id"] not in recompute:
                 continue
@@ -143,25 +150,30 @@ def judge(world, verdict, recompute):
             elif "status" in answer and not in_doubt(answer):
                 removed = [event.get("snapshot", NEVER) for event in table.events["retraction"] + table.events["deletion"]]
                 is_gone = answer["status"] == 410 and max(removed, default=0) > answer.get("as_of", table.confirmed.before(answer["start"]))
-                verdict.check([20], is_gone, answer, f"a query of a keyed table was refused with {answer['status']} {answer['code']}")
+                verdict.check([20], is_gone or (name, answer["status"]) == ("recent", 410), answer, f"a query of a keyed table was refused with {answer['status']} {answer['code']}")
         verdict.notes["keyed meters"] += len(table.versions)
         verdict.notes["of them hazy in the end"] += len(table.hazy)
 
 
 def batches(table, verdict):
-    sizes = {batch["seq"]: len(batch["rows"]) for batch in table.events["batch"]}
+    rows = {batch["seq"]: batch["rows"] for batch in table.events["batch"]}
+    newest = {batch["seq"]: max(row[AT["ts"]] for row in batch["rows"]) for batch in table.events["batch"]}
     for kind, promise in (("save", 4), ("retraction", 31)):
         for events in grouped(table.succeeded(kind), lambda event: event["seq"]).values():
             for event in events[1:]:
                 verdict.check([promise], event["snapshot"] == events[0]["snapshot"] and event.get("duplicate", True), event, f"a repeated keyed {kind} names another snapshot")
         for event in table.events[kind]:
-            if "status" in event and not in_doubt(event):
+            if "status" in event and not in_doubt(event) and not table.may_have_expired(newest[event["seq"]], event):
                 verdict.check([6], event["status"] == 200, event, f"a good keyed {kind} was refused")
+    for save in table.succeeded("save"):
+        old = sum(table.may_have_expired(row[AT["ts"]], save) for row in rows[save["seq"]])
+        verdict.check([33], save.get("expired_rows", 0) <= old, save, "a reply calls rows expired that are within the retention")
     saved_at = grouped(table.succeeded("save"), lambda save: save["snapshot"])
     for listing in table.succeeded("listing"):
         lines = [line for line in listing.get("lines", []) if line["producer"].startswith("corrector")]
-        due = sorted({(save["seq"], sizes[save["seq"]]) for save in saved_at[listing["of"]]})
-        listed = sorted((line["seq"], line["rows"]) for line in lines if (line["seq"], sizes[line["seq"]]) in due)
+        due = {save["seq"]: len(rows[save["seq"]]) - save.get("expired_rows", 0) for save in saved_at[listing["of"]]
+               if not save["duplicate"] and not table.may_have_expired(newest[save["seq"]], listing)}
+        listed = {line["seq"]: line["rows"] for line in lines if line["seq"] in due}
         verdict.check([7, 62], listed == due, listing, "a keyed listing lacks a batch, or has only some of its rows", f"it has {listed}, and {due} were due")
         verdict.notes["keyed batches listed in parts"] += sum(len(line.get("parts", [])) > 1 for line in lines)
 
@@ -184,8 +196,24 @@ def statements(table, verdict):
             verdict.check([63], was_taken, event, f"a good statement was refused with {event['status']} {event['code']}")
 
 
+def remains(table, verdict):
+    """After a give-up it is not known which versions are left. But none may be a removed one, and a batch that was sent again is whole."""
+    for answer in table.succeeded("remains"):
+        rows = {table.key_of(row): row for row in answer["rows"]}
+        verdict.check([49, 61], len(rows) == len(answer["rows"]), answer, "after a give-up, two rows count for one key")
+        strays = [row for key, row in rows.items() if row[0] not in table.hazy and not any(version.row == row and version.died == NEVER for version in table.versions[row[0]][key])]
+        verdict.check([28, 49], not strays, answer, "after a give-up, a removed row counts", strays[:4])
+        retried = {retry["seq"] for retry in table.succeeded("retry") if not retry["duplicate"]}
+        lacking = [version.row for meter, keys in table.versions.items() if meter not in table.hazy for key, versions in keys.items() for version in versions
+                   if version.row[AT["b"]] in retried and version.died == NEVER and (key not in rows or table.version_of(rows[key]) < table.version_of(version.row))]
+        verdict.check([49, 62], not lacking, answer, "after a give-up, a batch that was saved again lacks rows", lacking[:4])
+        verdict.notes["keyed batches saved again"] += len(retried)
+
+
 def judge_answer(table, verdict, answer):
     query, snapshot = answer["asked"], answer["snapshot"]
+    if table.name == "recent" and "ts" not in outputs_of(query):
+        return
     if "as_of" in answer:
         verdict.check([20], snapshot == answer["as_of"], answer, "a keyed answer is not of the snapshot that was asked for")
     else:
@@ -194,7 +222,9 @@ def judge_answer(table, verdict, answer):
         verdict.check([61], len(set(map(table.key_of, answer["rows"]))) == len(answer["rows"]), answer, "two rows count for one key")
     seen_at = AFTER_THE_RESTORE if answer.get("less") else snapshot
     got, due = (collections.Counter(map(tuple, table.known_part(query, seen_at, rows))) for rows in (answer["rows"], table.recompute(query, seen_at)))
-    promises = [61, 62, answer.get("also_tests") or (20 if "as_of" in answer else 16 if query.get("names_the_view") else 17 if "keys" in query else 19)]
+    if table.name == "recent":
+        due = collections.Counter(row for row in due if row in got or not table.may_have_expired(row[outputs_of(query).index("ts")], answer))
+    promises = [61, 62, *[33] * (table.name == "recent"), answer.get("also_tests") or (20 if "as_of" in answer else 16 if query.get("names_the_view") else 17 if "keys" in query else 19)]
     subject = "a backup or restore" if answer["node"] == "backup" else "an aggregate" if "keys" in query else "a query of rows"
     verdict.check(promises, got == due and answer["is_complete"], answer, f"{subject} of {table.name} has other rows than those that count",
                   f"at {snapshot}, in {outputs_of(query)}, it lacks {list(due - got)[:4]}, and has {list(got - due)[:4]}")
