@@ -105,7 +105,7 @@ impl<V: Value> Histogram<V> {
     #[inline]
     pub fn push(&mut self, values: &[Raw<'_, V>]) {
         self.expect_rows(values.len() as u64);
-        if self.rows < WINDOW_FROM_ROWS && self.window.is_empty() {
+        if values.len() > 2 && self.rows < WINDOW_FROM_ROWS && self.window.is_empty() {
             self.outside.reserve(values.len());
         }
         // With the window in a local, the compiler keeps its place and length in registers.
@@ -286,6 +286,10 @@ impl<V: Value> Histogram<V> {
 
     #[inline(always)]
     fn put_outside(&mut self, value: Raw<'_, V>, count: u64) {
+        if self.outside.capacity() == 0 {
+            // A `Vec` would begin with room for four, and many groups have one row.
+            self.outside.reserve_exact(2);
+        }
         self.value_bytes += V::heap_bytes(value);
         self.outside.push((V::own(value), count));
     }
