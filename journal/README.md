@@ -9,15 +9,18 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [adaptive-folding.md](adaptive-folding.md): States or rows
 - [backup.md](backup.md): Backup and restore
 - [baseline.md](baseline.md): The baseline
+- [batch-formats.md](batch-formats.md): What each format of a batch costs
 - [benchmark.md](benchmark.md): Measuring bytes, and checking every answer
 - [bugs-found.md](bugs-found.md): Bugs found
 - [build-times.md](build-times.md): Where the build and CI spent their time
 - [busy-replicas.md](busy-replicas.md): A scan goes where there is room
 - [caches.md](caches.md): What can change each cache
 - [checking.md](checking.md): Reading what clients send
+- [claims.md](claims.md): All versions of a key meet in one partition
 - [compaction.md](compaction.md): Compaction in tiers, and a store whose memory does not grow
 - [console.md](console.md): The console
 - [copies.md](copies.md): Copies that carry only the news
+- [corrections-through-sql.md](corrections-through-sql.md): `UPDATE`, `MERGE` and `ON CONFLICT`
 - [cost-of-saving.md](cost-of-saving.md): What it costs to save a reading, up to the log
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): What the fixes cost the main job
 - [cpu.md](cpu.md): Less CPU for a scan, and for a copy
@@ -42,18 +45,24 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [kafka.md](kafka.md): Kafka: exactly once, with the offsets in the ledger
 - [leader-loss.md](leader-loss.md): Losing the leader
 - [ledger.md](ledger.md): The ledger
+- [levels.md](levels.md): Questions about every meter: levels and stretches
 - [libraries.md](libraries.md): What we borrow, and what we wrote
 - [loader.md](loader.md): Loading a file so that every row counts once
 - [locality.md](locality.md): Finishing where the data is, and proving that we may
+- [lookups.md](lookups.md): One meter's history
+- [many-groups-as-integers.md](many-groups-as-integers.md): Many groups, windows and exports: cheaper steps, and the same design
 - [many-groups.md](many-groups.md): Many groups
 - [memory.md](memory.md): One statement, all of a node's memory
 - [merge-tree.md](merge-tree.md): Partials, rollups and the merge tree
 - [migration.md](migration.md): One eager migration
 - [numerics.md](numerics.md): Computing with means in decimals
+- [one-beat-for-a-batch.md](one-beat-for-a-batch.md): One beat for a batch: fewer packets, and fewer wake-ups
 - [other-workloads.md](other-workloads.md): Workloads that are not ours
 - [overload.md](overload.md): Why 600 nodes on one machine collapsed
 - [pairs-and-grouping-sets.md](pairs-and-grouping-sets.md): Aggregates of two columns, lists, and grouping sets in one pass
 - [parallel-scans.md](parallel-scans.md): One scan on many cores
+- [partitioned-joins.md](partitioned-joins.md): Joining 40 million customers
+- [parts.md](parts.md): A batch in several partitions
 - [past-runs.md](past-runs.md): Runs up to febcaf38
 - [peers.md](peers.md): Measuring beside ClickHouse
 - [placement.md](placement.md): Which partition a batch goes to
@@ -67,9 +76,11 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [retention.md](retention.md): Retention
 - [returning-voter.md](returning-voter.md): A voter that returns
 - [rounds.md](rounds.md): HAVING, LIMIT, exact percentiles and huge sets
+- [scheduler.md](scheduler.md): One scheduler
 - [sealing.md](sealing.md): Sealing: a ledger that forgets old batches
 - [security.md](security.md): Doors and keys
 - [segments.md](segments.md): Dense segments, and the scan over them
+- [series-dictionary.md](series-dictionary.md): One dictionary of series
 - [session-zones.md](session-zones.md): The session's time zone
 - [shard-changes.md](shard-changes.md): One type for a change to a shard
 - [shipping-files.md](shipping-files.md): Repair ships files
@@ -82,11 +93,15 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [store-structure.md](store-structure.md): The parts of a shard
 - [store.md](store.md): The store, and the bytes in it
 - [streamed-rows.md](streamed-rows.md): Streamed rows, first rows and windows
+- [subtraction.md](subtraction.md): A removal costs what it changes
 - [summaries-on-disk.md](summaries-on-disk.md): Summaries on disk
+- [superseded-rows.md](superseded-rows.md): Which rows of a keyed table count
 - [suspicions-ledger.md](suspicions-ledger.md): Suspicions about the ledger
 - [suspicions-queries.md](suspicions-queries.md): Suspicions about queries
 - [suspicions-tools.md](suspicions-tools.md): Suspicions about the tools, saving and drivers
+- [table-coder.md](table-coder.md): A coder that learns from what it codes
 - [testing-sql.md](testing-sql.md): Testing SQL from end to end
+- [tiles-of-topics.md](tiles-of-topics.md): Tiles of topics and of real values, and one proof for a block
 - [tiles.md](tiles.md): Series tiles
 - [time.md](time.md): Instants and wall-clock times
 - [transactions.md](transactions.md): Transactions

@@ -39,7 +39,15 @@ since the planner weighs conjuncts against each other. A constant that is not pl
 
 ## Figures
 
-FIGURES
+These are single runs on a machine with a load of 15 to 160, which inflates CPU. The ranges are over sums by hour and rows, prepared or not.
+
+| | before: ms of CPU; B | after |
+| --- | --- | --- |
+| one partition, 96 rows a meter | 2.7–6.7 | 2.3–2.8, under the profiler |
+| eight partitions, no key (96 rows a meter before, 48 after) | 11.7–15.7; 1,330–1,360 | 2.7–3.3; 220–370 |
+| the same with a key | | 2.0–3.1; 390–530 |
+
+**The mark of 1 ms is missed.** Two hundred partitions were not run. Beside 50 batches a second the idle share could not be told from the lookups' on that machine.
 
 ## A wrong guess
 
