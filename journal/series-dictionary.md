@@ -46,6 +46,8 @@ On three nodes, with Swiss values, the topic with times in ms takes 2.87 B a cop
 - **All waiting deltas were woken by each one that was decoded.** In a backfill that was about a seventh of all CPU. Only the next is woken now.
 - **A full dictionary was a cliff.** With 32 MB, three gateways' pages of one topic filled it. Nearly every batch has a meter that was missing so far, so nearly all went whole: 8.4 B.
   The budget is now the 80 MB that three caches had, and its last eighth is kept for batches whose series are mostly known.
+- **A full gateway told the replicas nothing.** At the full scale the history of 40 million meters passes through the gateways, so each producer spelled its series only in its first live batch, and a minute's copies took 2.63 B where they had taken 1.15.
+  A gateway without room now sends each producer's first batch with its page, and forgets it. A worker keeps half of its budget for the shards that it holds.
 - **The guess of the labels was given up after 65,536 rows without a repeat**, which is within a topic's first round. A sender then took three rounds to become cheap. The guess now lasts while some column has hardly repeated.
 - **A skewed column passed for series.** A status that is mostly the same is in a steady order. No series may now have an eighth of the rows.
 

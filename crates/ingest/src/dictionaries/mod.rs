@@ -59,6 +59,11 @@ impl ProducerHash {
     pub fn of(producer: &str) -> Self {
         Self(xxh3_64(producer.as_bytes()) as u32)
     }
+
+    /// Picks one of so many places.
+    pub fn index(self, places: usize) -> usize {
+        self.0 as usize % places
+    }
 }
 
 /// A random number that names a stream within its shard. Two that clash cost a few whole copies.
@@ -77,6 +82,15 @@ impl DictionaryGeneration {
     pub fn next(self) -> Self {
         Self { count: self.count.saturating_add(1), ..self }
     }
+}
+
+/// How much memory is left for series.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Room {
+    Ample,
+    /// What is left is for the series that are under way, and for the few new meters of known producers.
+    Crowded,
+    Full,
 }
 
 /// A node's dictionaries, which its intake and its replica share. Cheap to clone.
@@ -267,22 +281,39 @@ impl Dictionaries {
 
     /// Whether a replica can take more series.
     pub(crate) fn has_room(&self) -> bool {
-        self.0.used_bytes.load(Relaxed) < self.0.budget_bytes
+        self.room_within(self.0.budget_bytes) != Room::Full
     }
 
-    /// Whether no more should be sent. That comes first, so that those under way still have room.
+    /// Whether no more should be sent to it.
     pub(crate) fn is_crowded(&self) -> bool {
-        self.0.used_bytes.load(Relaxed) >= self.0.budget_bytes / 8 * 7
+        self.room_within(self.0.budget_bytes) != Room::Ample
     }
 
-    /// Does what is due after a dictionary has been used. It blocks.
-    pub(crate) fn tidy(&self, used: &ShardDictionary, now: Instant) {
-        if used.take_news() {
-            self.0.has_changed.notify_one();
+    /// The room for a shard's series. A worker keeps half of its budget for the shards that it holds.
+    pub(crate) fn room_for(&self, shard: Shard) -> Room {
+        let state = self.0.state.lock();
+        let is_second = !state.held.is_empty() && !state.held.contains_key(&shard);
+        self.room_within(self.0.budget_bytes / if is_second { 2 } else { 1 })
+    }
+
+    fn room_within(&self, limit_bytes: usize) -> Room {
+        match self.0.used_bytes.load(Relaxed) {
+            used if used >= limit_bytes => Room::Full,
+            used if used >= limit_bytes / 8 * 7 => Room::Crowded,
+            _ => Room::Ample,
         }
+    }
+
+    /// Does what is due after a shard's dictionary has been used. It blocks.
+    pub(crate) fn tidy(&self, shard: Shard, now: Instant) {
         let is_crowded = self.is_crowded();
         let pause = if is_crowded { CROWDED_SWEEP_PAUSE } else { SWEEP_PAUSE };
         let mut state = self.0.state.lock();
+        if state.held.contains_key(&shard)
+            && state.shards.get(&shard).is_some_and(|it| it.take_news())
+        {
+            self.0.has_changed.notify_one();
+        }
         if state.swept.is_some_and(|swept| now < swept + pause) {
             return;
         }

@@ -16,7 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PageName};
+use tallyfold_codec::{DeltaStream, Labels, NumberedRows, PageName, PagedDictionary};
 use tallyfold_host::Host;
 use tallyfold_model::{Attempt, Catalog, Error, NodeId, Result, Shard, Table, TableId};
 use tallyfold_net::Net;
@@ -26,7 +26,7 @@ use super::{study::Study, write::Parcel};
 use crate::{
     Dictionaries,
     copies::{DeltaExtras, DeltaMessage, DigestPrefix, Form, Keep, Kept, TakePages},
-    dictionaries::{Context, DictionaryGeneration, ProducerHash, ShardDictionary, StreamId},
+    dictionaries::{Context, DictionaryGeneration, ProducerHash, Room, ShardDictionary, StreamId},
 };
 
 /// Beyond this a batch has enough in itself to be coded well, and is not worth unpacking again.
@@ -42,6 +42,8 @@ const LONGEST_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 const LONGEST_CROWDED_LIFE: Duration = Duration::from_secs(2 * 24 * 3600);
 /// While memory is short, a batch may bring new series in one of so many rows.
 const ROWS_PER_NEWCOMER: usize = 8;
+/// Producers share this many bits. Of two that clash, the second spells its series one batch later.
+const INTRODUCED_BITS: usize = 1 << 24;
 /// The pages that a replica lacks are sent up to about this size at a time.
 const PAGES_BYTES: usize = 4 << 20;
 
@@ -54,6 +56,8 @@ struct Shared {
     dictionaries: Dictionaries,
     studies: Mutex<BTreeMap<TableId, Arc<Mutex<Option<Study>>>>>,
     streams: Mutex<BTreeMap<Shard, Arc<Outgoing>>>,
+    /// A bit for each producer that has had an [introduction](Encoding::introduction).
+    introduced: Mutex<Vec<u8>>,
 }
 
 /// How the replicas fare with one of this node's streams.
@@ -91,6 +95,7 @@ struct Encoding {
     encoder: DeltaEncoder,
     table: Arc<Table>,
     shard: Shard,
+    is_replica: bool,
     producer: ProducerHash,
     check: DigestPrefix,
     copy: Bytes,
@@ -107,6 +112,7 @@ impl DeltaEncoder {
             dictionaries,
             studies: Mutex::default(),
             streams: Mutex::default(),
+            introduced: Mutex::default(),
         }))
     }
 
@@ -138,6 +144,7 @@ impl DeltaEncoder {
             encoder: self.clone(),
             table: table.clone(),
             shard,
+            is_replica,
             producer: ProducerHash::of(&parcel.batch.producer),
             check: DigestPrefix::of(parcel.digest),
             copy: parcel.copy.clone(),
@@ -172,13 +179,13 @@ impl Encoding {
             dictionary.note_producer(self.producer);
             dictionaries.note_page(self.shard, attempt);
         }
-        let is_turned_away = delta.is_none() && dictionaries.is_crowded();
+        let is_turned_away = delta.is_none() && dictionaries.room_for(self.shard) != Room::Ample;
         let new_series = if is_turned_away { self.rows } else { new_series };
         study.lock().iter_mut().for_each(|study| study.note_new_series(new_series));
         if age > if is_turned_away { LONGEST_CROWDED_LIFE } else { LONGEST_LIFE } {
             dictionaries.join(self.shard, dictionary.generation.next());
         }
-        dictionaries.tidy(&dictionary, self.now);
+        dictionaries.tidy(self.shard, self.now);
         Ok(delta)
     }
 
@@ -194,10 +201,11 @@ impl Encoding {
         let last = streams.lock().get(&self.shard).cloned();
         let is_crowded =
             last.as_ref().and_then(|it| *it.crowded.lock()).is_some_and(|it| self.now < it + CALM);
-        // The last of the memory is kept for the few new meters of the producers that are known.
-        let most_new = match is_crowded || dictionaries.is_crowded() {
-            false => usize::MAX,
-            true => usize::from(dictionaries.has_room()) * self.rows / ROWS_PER_NEWCOMER,
+        let room = dictionaries.room_for(self.shard);
+        let most_new = match room {
+            Room::Ample if !is_crowded => usize::MAX,
+            Room::Ample | Room::Crowded => self.rows / ROWS_PER_NEWCOMER,
+            Room::Full => 0,
         };
         let known = context.dictionary.series();
         let rows = NumberedRows::of(
@@ -206,14 +214,17 @@ impl Encoding {
             &mut context.dictionary,
             most_new,
         );
-        let Ok(Some(mut rows)) = rows else { return Ok(None) };
+        let Ok(Some(mut rows)) = rows else {
+            let may_introduce = room != Room::Ample && !is_crowded && !self.is_replica;
+            return if may_introduce { self.introduction(dictionary, labels) } else { Ok(None) };
+        };
 
         let outgoing = match last {
             Some(last) if context.streams.contains_key(&last.id) && !self.must_end(&last) => last,
-            _ if !dictionaries.has_room() => return Ok(None),
+            _ if room == Room::Full => return Ok(None),
             last => self.begin(last.as_deref(), context),
         };
-        if !dictionaries.has_room()
+        if room == Room::Full
             && !context.streams[&outgoing.id].state.has_series_of(&rows, &context.dictionary)
         {
             return Ok(None);
@@ -255,6 +266,64 @@ impl Encoding {
         }))))
     }
 
+    /// A producer's first batch that this node has no room for, as a delta alone with its page. The
+    /// replicas have room, and one of them will mostly take the producer's next batch.
+    fn introduction(&self, dictionary: &ShardDictionary, labels: Labels) -> Result<Option<Delta>> {
+        let mut introduced = self.encoder.0.introduced.lock();
+        introduced.resize(INTRODUCED_BITS / 8, 0);
+        let bit = self.producer.index(INTRODUCED_BITS);
+        let was_introduced = introduced[bit / 8] >> (bit % 8) & 1 == 1;
+        introduced[bit / 8] |= 1 << (bit % 8);
+        drop(introduced);
+        if was_introduced {
+            return Ok(None);
+        }
+        let schema = self.table.spec.arrow_schema();
+        let mut own = PagedDictionary::new(labels, &schema)?;
+        let Some(mut rows) = NumberedRows::of(&self.copy, &schema, &mut own, usize::MAX)? else {
+            return Ok(None);
+        };
+        let page = rows.new_page.take().map(|page| (self.producer, page.into()));
+        let coded = DeltaStream::within(usize::MAX).encode(rows, &own, None)?;
+        let dictionary = (dictionary.generation, labels.0);
+        Ok(Some(Delta(Arc::new(Coded {
+            encoding: self.clone(),
+            dictionary,
+            message: self.alone(dictionary, page, coded),
+            stream: self.outgoing(Duration::ZERO, None),
+            is_offered: false.into(),
+        }))))
+    }
+
+    /// The message for the only delta of a stream.
+    fn alone(
+        &self,
+        dictionary: (DictionaryGeneration, u64),
+        page: Option<(ProducerHash, Bytes)>,
+        coded: Vec<u8>,
+    ) -> DeltaMessage {
+        let extras = DeltaExtras { opening: Some(dictionary), is_alone: true, donor: None, page };
+        DeltaMessage {
+            stream: self.fresh_id,
+            seq: 0,
+            extras: Some(extras.into()),
+            check: self.check,
+            coded: coded.into(),
+        }
+    }
+
+    fn outgoing(&self, pause: Duration, crowded: Option<Instant>) -> Arc<Outgoing> {
+        Arc::new(Outgoing {
+            id: self.fresh_id,
+            begun: self.now,
+            pause,
+            is_broken: false.into(),
+            dropped_out: Mutex::default(),
+            crowded: crowded.into(),
+            underway: Mutex::default(),
+        })
+    }
+
     fn must_end(&self, stream: &Outgoing) -> bool {
         let is_awaited = !stream.dropped_out.lock().is_empty();
         stream.is_broken.load(Relaxed) || is_awaited && self.now >= stream.begun + stream.pause
@@ -273,15 +342,7 @@ impl Encoding {
             false => LEAST_PAUSE,
         });
         context.open(self.fresh_id, None, dictionaries.budget_bytes(), self.now);
-        let stream = Arc::new(Outgoing {
-            id: self.fresh_id,
-            begun: self.now,
-            pause,
-            is_broken: false.into(),
-            dropped_out: Mutex::default(),
-            crowded: last.and_then(|it| *it.crowded.lock()).into(),
-            underway: Mutex::default(),
-        });
+        let stream = self.outgoing(pause, last.and_then(|it| *it.crowded.lock()));
         streams.lock().insert(self.shard, stream.clone());
         stream
     }
@@ -357,12 +418,9 @@ impl Delta {
             let rows = NumberedRows::of(&encoding.copy, &schema, &mut context.dictionary, 0)?;
             rows.map(|rows| stream.encode(rows, &context.dictionary, None)).transpose()
         };
-        let coded = self.with_context(encode).await??.into();
-        let DeltaMessage { stream, extras, check, .. } = self.0.message.clone();
-        let page = extras.and_then(|extras| extras.page.clone());
-        let extras =
-            DeltaExtras { opening: Some(self.0.dictionary), is_alone: true, donor: None, page };
-        Some(DeltaMessage { stream, seq: 0, extras: Some(extras.into()), check, coded })
+        let coded = self.with_context(encode).await??;
+        let page = self.0.message.extras.as_ref().and_then(|extras| extras.page.clone());
+        Some(self.0.encoding.alone(self.0.dictionary, page, coded))
     }
 
     async fn send_pages(self, net: Net, to: NodeId, mut names: Vec<u64>, timeout: Duration) {

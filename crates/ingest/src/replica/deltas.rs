@@ -100,7 +100,7 @@ impl Replica {
                 dictionary.with_context(&table.spec, Labels(labels), now, |context| {
                     pages.iter().try_for_each(|page| context.dictionary.add_page(page))
                 })?;
-                dictionaries.tidy(&dictionary, now);
+                dictionaries.tidy(shard, now);
             }
             Ok(())
         };
@@ -124,7 +124,7 @@ impl Decoding {
         if expanded.is_none() {
             self.dictionary.end(id);
         }
-        self.dictionaries.tidy(&self.dictionary, self.now);
+        self.dictionaries.tidy(shard, self.now);
         expanded.unwrap_or_else(|| Err(out_of_stream()))
     }
 

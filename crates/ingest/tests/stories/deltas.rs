@@ -408,3 +408,19 @@ async fn known_series_stay_short_when_new_ones_no_longer_fit() {
     let bytes = save_at(&cluster, 3, 12..18).await;
     assert!(bytes < 1.4, "{bytes}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_no_room_still_tells_the_replicas_of_a_new_producers_series() {
+    let mut cluster = Cluster::of(3).await;
+    let mut table = TableSpec { placement: Placement::Packed, ..table_of("meter") };
+    let column_type = ColumnType::Decimal { precision: 12, scale: 0 };
+    table.columns.insert(0, Column { name: "reading".into(), column_type, nullable: false });
+    replace_table(cluster.ledger(0), table).await;
+    cluster.config.delta_contexts_budget_bytes = 0;
+    restart(&mut cluster, &[0]).await;
+    cluster.save_csv(0, 0, &csv(0)).await.unwrap();
+    seconds(1).await;
+    let bytes = save_at(&cluster, 3, 1..2).await;
+    assert!(bytes < 1.5, "{bytes}");
+    assert_eq!(cluster.total(held), 6);
+}
