@@ -65,7 +65,7 @@ The history's batches are too few to move a meter, so the hand-overs come with t
 `roaming` without a key took 1.22 in one run, nearly all of it in queries.
 
 **With more partitions `corrected` misses its aim.** On 24 nodes with a quarter of the small scale's load it took 2.6 times the bytes after 85 s, in one run. Queries took 94 KB/s against 5, and all other payload 33 against 23.
-At the small scale itself it took [4.6 times](subtraction.md), and `keyed` 1.03 times the bytes but about 1.15 times the CPU.
+At the small scale itself, before any hand-over, it took [4.6 times](subtraction.md), and `keyed` 1.03 times the bytes but about 1.15 times the CPU.
 
 **Many new keys are slow.** Three million went through one gateway of three nodes, in batches of 10,000.
 

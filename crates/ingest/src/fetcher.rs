@@ -57,6 +57,28 @@ impl Fetcher {
         at: Option<Snapshot>,
         permit: &mut Permit<'_>,
     ) -> Result<RecordBatch> {
+        let erasing = || {
+            let id = self.ledger.catalog().table(table).ok()?.id;
+            Some(self.ledger.removals(id).state()?.erasing)
+        };
+        loop {
+            let before = erasing();
+            let fetched = self.try_fetch(table, batch, only, at, permit).await;
+            let is_out_of_reach = fetched.as_ref().is_err_and(|it| it.code == Code::Unavailable);
+            if !is_out_of_reach || erasing() == before {
+                return fetched;
+            }
+        }
+    }
+
+    async fn try_fetch(
+        &self,
+        table: &str,
+        batch: &BatchId,
+        only: Option<PartitionId>,
+        at: Option<Snapshot>,
+        permit: &mut Permit<'_>,
+    ) -> Result<RecordBatch> {
         let Self { host, net, ledger, compiler } = self;
         ledger.newest().await?;
         let head = ledger.head();
@@ -96,9 +118,13 @@ impl Fetcher {
             let shard = Shard { table: table.id, partition };
             let fetch = Fetch { shard, wanted: vec![(&entry).into()], erasure: decoder.erasure() };
             let rows = fetch.rows(host, net, &ledger.layout(), &table, permit).await;
-            let rows = rows.ok_or_else(|| {
-                Error::unavailable(format!("no good copy of batch {batch} is within reach"))
-            })?;
+            let Some(rows) = rows else {
+                // Holders that have begun an erasure refuse a caller that has not heard of it.
+                ledger.newest().await?;
+                return Err(Error::unavailable(format!(
+                    "no good copy of batch {batch} is within reach"
+                )));
+            };
             fetched.push((entry, rows));
         }
         let merge = move || {
