@@ -38,6 +38,7 @@ Each file tells one decision, with its numbers and the wrong guesses.
 - [full-disks.md](full-disks.md): Real disks that fill up
 - [full-scale.md](full-scale.md): The full scale
 - [homes.md](homes.md): A batch enters at its replica
+- [independent-check-of-keys.md](independent-check-of-keys.md): An independent check of keys
 - [independent-check-of-pairs.md](independent-check-of-pairs.md): An independent check of new features against old ones
 - [independent-check.md](independent-check.md): An independent check
 - [isolation.md](isolation.md): Where greedy statements run
