@@ -65,7 +65,9 @@ The same partition at its true rate, with ten queries a second, in turns and on 
 | `corrected` | 15.6, 16.9, 18.3 | 1.46 | 3.17, 3.36, 3.18 |
 
 At ten times that rate, where the fixed costs weigh less, the resolver's 36% puts `corrected` above its limit of 1.5.
-The small scale was run once on a quiet machine, before the last two steps: `plain` took 1.43 to 1.52 cores, `keyed` 1.69 and `corrected` 6.4. Both missed their limits, and it has not been run since.
+The small scale was run once on a quiet machine, before the last two steps: `plain` took 1.43 to 1.52 cores, `keyed` 1.69 and `corrected` 6.4. Both missed their limits.
+A quarter of it (6 nodes, 500 collectors, 75 queries a second), once each after those steps and under load, took 0.40, 0.40 and 0.91 cores. So `corrected` still misses there. The resolver is 5% of
+that and the masks 3%, so the rest of the excess lies outside them.
 
 Sums by meter over a million readings, in ms, after one `DELETE` by keys:
 
