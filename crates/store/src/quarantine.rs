@@ -225,7 +225,7 @@ impl Review<'_> {
             self.folder.shard_state.lock().quarantine.logs.remove(path);
             return Ok(());
         }
-        let (readable, mut failed): (Vec<_>, Vec<_>) =
+        let (mut readable, mut failed): (Vec<_>, Vec<_>) =
             doubt.failed.iter().cloned().partition(|(_, place)| place.read().is_some());
         let salvage = if doubt.is_unopened {
             let recovered = self.wal.recover_file(path);
@@ -241,6 +241,7 @@ impl Review<'_> {
 
         let mut shard_state = self.folder.shard_state.lock();
         let mut late = doubt.late;
+        readable.retain(|&(name, _)| !shard_state.is_garbage(path, name));
         // These are tried only once for each failure, so they count however often they were given.
         readable.iter().for_each(|(name, _)| _ = late.remove(name));
         for (name, place) in readable.into_iter().chain(salvage.copies) {

@@ -57,6 +57,8 @@ pub struct QuarantinedLog {
     pub is_unopened: bool,
     /// The copies that it has given late. An erasure may have ended without waiting for their fate.
     pub late: BTreeSet<CopyName>,
+    /// The attempts of its failed copies that are fenced, each with a snapshot by which it was.
+    fenced: BTreeMap<Attempt, Snapshot>,
 }
 
 /// What must happen, in this order, before a file goes whose bytes the disk refuses to give.
@@ -147,10 +149,23 @@ impl ShardState {
 
     /// Ends the waits for files whose failed copies are all decided, if the last page ended at `newest`.
     pub(super) fn end_waits(&mut self, newest: Snapshot, is_fenced: impl Fn(Attempt) -> bool) {
-        for QuarantinedLog { wait, undecided, .. } in self.quarantine.logs.values_mut() {
+        for QuarantinedLog { wait, undecided, failed, fenced, .. } in
+            self.quarantine.logs.values_mut()
+        {
+            for attempt in failed.iter().map(|(name, _)| name.0).filter(|&it| is_fenced(it)) {
+                fenced.entry(attempt).or_insert(newest);
+            }
             undecided.retain(|&attempt| !is_fenced(attempt));
             wait.is_over |= wait.is_heard && self.cursor == newest && undecided.is_empty();
         }
+    }
+
+    /// Whether a failed copy of a log would have been [collected](Self::collect), had it been readable.
+    pub fn is_garbage(&self, path: &str, name: CopyName) -> bool {
+        let fenced = self.quarantine.logs.get(path).and_then(|log| log.fenced.get(&name.0));
+        fenced.is_some_and(|&as_of| as_of <= self.cursor)
+            && !self.claims.contains_key(&name)
+            && self.awaited(name.0).is_none()
     }
 
     /// Whether every batch of a span that still counts is held.
