@@ -48,6 +48,8 @@ On three nodes, with Swiss values, the topic with times in ms takes 2.87 B a cop
   The budget is now the 80 MB that three caches had, and its last eighth is kept for batches whose series are mostly known.
 - **A full gateway told the replicas nothing.** At the full scale the history of 40 million meters passes through the gateways, so each producer spelled its series only in its first live batch, and a minute's copies took 2.63 B where they had taken 1.15.
   A gateway without room now sends each producer's first batch with its page, and forgets it. A worker keeps half of its budget for the shards that it holds.
+  On 24 nodes with 1 GiB each, that took a copy from 1.81 B to 1.33. One run of 30 s on 600 nodes then gave 1.30 B a copy, and 3.78 B a reading in all. The machine was so overloaded that 8% of the writes were never sent, so it does not count.
+  That is still above the old 1.15. Such a page brings no predictions, and a series' first values cost about 0.07 B more. The rest is not explained, and no longer run has shown whether it fades.
 - **The guess of the labels was given up after 65,536 rows without a repeat**, which is within a topic's first round. A sender then took three rounds to become cheap. The guess now lasts while some column has hardly repeated.
 - **A skewed column passed for series.** A status that is mostly the same is in a steady order. No series may now have an eighth of the rows.
 
