@@ -47,6 +47,8 @@ pub struct Locks {
     pub last_refusals: BTreeMap<TableId, Snapshot>,
     /// When a transaction last [overwrote](CheckedWrites::overwrites) rows of each table.
     pub last_overwrites: BTreeMap<TableId, Snapshot>,
+    /// The last snapshot with checked writes, and their tables and times.
+    last_checked: (Snapshot, Vec<WriteSet>),
 }
 
 impl WriteSet {
@@ -92,6 +94,19 @@ impl Locks {
             self.held.insert(id, writes);
         }
         is_free
+    }
+
+    pub(super) fn note_checked(&mut self, at: Snapshot, writes: &WriteSet) {
+        if self.last_checked.0 != at {
+            self.last_checked = (at, Vec::new());
+        }
+        self.last_checked.1.push(WriteSet::during(writes.table, Some(writes.times)));
+    }
+
+    /// Whether a write may concern rows that a transaction has written in the same snapshot. Batches of one
+    /// snapshot are in the order of their attempts, so it might then lose to a statement that had not seen it.
+    pub(super) fn follows_checked(&self, at: Snapshot, write: &WriteSet) -> bool {
+        self.last_checked.0 == at && self.last_checked.1.iter().any(|it| it.meets(write))
     }
 
     pub(super) fn forget(&mut self, table: TableId) {

@@ -105,6 +105,29 @@ impl Story {
     }
 }
 
+#[test]
+fn a_batch_does_not_share_a_snapshot_with_an_earlier_statement_on_its_keys() {
+    let mut story = Story::new();
+    let key = PrimaryKey { name: "k".into(), columns: Vec::new(), version_column: None };
+    let keyed = TableSpec { primary_key: Some(key), ..spec("k") };
+    story.change(transact(&[Step::CreateTable(keyed)])).unwrap();
+    let writes = WriteSet::during(TableId(1), None);
+    let checked = CheckedWrites { writes, through: story.at, lock: None, overwrites: true };
+    story.change(transact(&[Step::Checked(checked)])).unwrap();
+
+    let in_table = |table| {
+        let shard = Shard { table: TableId(table), partition: PartitionId(0) };
+        [Commit { shard, ..commit(1, 0, 7) }]
+    };
+    assert!(story.state.follows_checked(story.at, &in_table(1)[0]));
+    assert!(!story.state.follows_checked(story.at, &in_table(0)[0]));
+    let staged = Staged { commits: in_table(1).into(), ..Staged::default() };
+    let unchecked = story.command(Change::Transact { steps: Vec::new(), staged, now_micros: None });
+    let verdict = story.state.apply(story.at, unchecked, &mut story.records).unwrap();
+    assert!(matches!(verdict, Ok(Done::CheckAgain)), "{verdict:?}");
+    assert!(!story.state.follows_checked(Snapshot(story.at.0 + 1), &in_table(1)[0]));
+}
+
 fn commit(seq: u64, serial: u64, digest: u8) -> Commit {
     Commit {
         shard: Shard { table: TableId(0), partition: PartitionId(0) },

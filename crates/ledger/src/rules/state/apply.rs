@@ -183,7 +183,9 @@ impl State {
                 Arc::make_mut(&mut self.fences).close(at, |_, owner| owner == node);
             }
             Change::Membership(change) => self.membership.apply(at, change)?,
-            Change::Transact { steps, staged, .. } if self.must_wait(&steps, &staged.commits) => {
+            Change::Transact { steps, staged, .. }
+                if self.must_wait(at, &steps, &staged.commits) =>
+            {
                 return Ok(Done::CheckAgain);
             }
             Change::Transact { steps, staged, now_micros } => {

@@ -13,9 +13,10 @@ use crate::rules::{
 };
 
 impl State {
-    /// Whether a batch must wait for a lock.
+    /// Whether a batch must wait for a lock, or for the next snapshot.
     pub(super) fn turns_away(&mut self, at: Snapshot, commit: &Commit) -> bool {
-        let must_wait = self.written_by(commit).is_some_and(|it| self.locks.exclude(&it, None));
+        let must_wait = self.written_by(commit).is_some_and(|it| self.locks.exclude(&it, None))
+            || self.follows_checked(at, commit);
         if must_wait {
             Arc::make_mut(&mut self.locks).last_refusals.insert(commit.shard.table, at);
         }
@@ -29,8 +30,8 @@ impl State {
         }
     }
 
-    /// Whether a transaction must wait for another's lock.
-    pub(super) fn must_wait(&self, steps: &[Step], commits: &[Commit]) -> bool {
+    /// Whether a transaction must wait for another's lock, or for the next snapshot.
+    pub(super) fn must_wait(&self, at: Snapshot, steps: &[Step], commits: &[Commit]) -> bool {
         let is_unchecked =
             |write: &WriteSet| checks(steps).all(|it| it.writes.table != write.table);
         let removed = steps.iter().filter_map(|step| match step {
@@ -46,6 +47,10 @@ impl State {
             removed.chain(commits.iter().filter_map(|it| self.written_by(it))).filter(is_unchecked);
         checks(steps).any(|it| self.locks.exclude(&it.writes, it.lock))
             || unchecked.any(|it| self.locks.exclude(&it, None))
+            || commits.iter().any(|commit| {
+                is_unchecked(&WriteSet::during(commit.shard.table, None))
+                    && self.follows_checked(at, commit)
+            })
     }
 
     /// Fails if rows may have changed since a transaction's gateway has checked them.
@@ -80,10 +85,20 @@ impl State {
         for CheckedWrites { writes, lock, overwrites, .. } in checks(steps) {
             let locks = Arc::make_mut(&mut self.locks);
             lock.and_then(|id| locks.held.remove(&id));
+            locks.note_checked(at, writes);
             if *overwrites && self.definitions.table(writes.table).is_some() {
                 locks.last_overwrites.insert(writes.table, at);
             }
         }
+    }
+
+    pub(crate) fn follows_checked(
+        &self,
+        at: Snapshot,
+        Commit { shard, zone_map, .. }: &Commit,
+    ) -> bool {
+        self.locks.follows_checked(at, &WriteSet::during(shard.table, zone_map.times))
+            && self.is_keyed(shard.table)
     }
 
     /// The rows that a batch may replace. Without a key it replaces none.
