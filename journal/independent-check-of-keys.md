@@ -60,6 +60,7 @@ Two of the checker's own scripts failed at first: one wrote times that `febcaf38
 | The differential fuzzer has keyed tables | Each table without a key is judged as before. But two thirds of the packed tables now have a key, and their partial answers are not judged. Under a retention, their answers may match any recent watermark, and are not compared bit by bit with their uncached twins. |
 | The simulation's keyed seeds run the tailers under the plot `Forgetting` | As strict: the plot asks for their table, and they only add checks. Older seeds have their old plots and pace. |
 | The history check has keyed tables | It only adds clients and checks. |
+| The ledger's budget: a p99 of 160 ms in place of 130, and 85 KB/s in place of 120 | Not as strict: it is looser in time and stricter in bytes. It is no fault test, and records the longer beat, a trade that its commit names. The limit of 250 ms for a whole write stands, with 30 ms less to spare. |
 
 No other check was taken out of the simulation, the fault run or the cases.
 
