@@ -49,6 +49,18 @@ A join by `IS NOT DISTINCT FROM` of 1.2 million and 380,000 rows did not end in 
 
 Two of the checker's own scripts failed at first: one wrote times that `febcaf38` does not read, and one had tables of sizes for which no partitioned join is planned.
 
+## After the fixes
+
+| binary | what | result |
+| --- | --- | --- |
+| `4124adc5` | the case of the dropped rows; `keys.py`, seeds 12 and 13; `differ.py`, seed 4302 | it holds; 7,630 comparisons and 5,909 statements agree |
+| `4124adc5` | the 25 cases of `query` and `scan` | all hold but the open join |
+| `4124adc5` | the racing writes, at a load of 70 | it holds, and the 72 commits take 30 s without a key and 5 s with one |
+| `c8ac5a23` | the case of the fetch, twice, which had shown the bug at its one try before | it holds |
+| `c8ac5a23` | `keys.py`, seed 14; the 77 pairs of writes | 1,427 comparisons agree; the same outcomes |
+
+The other cases were not run again. This check missed an update that overwrote a batch of its own snapshot, which the history check found: `keys.py` does one thing at a time.
+
 ## The changed tests
 
 | test | verdict |
