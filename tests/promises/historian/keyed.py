@@ -9,8 +9,9 @@ KEYS = {
     "versioned": ("meter", "ts"),
     "latest": ("meter", "ts"),
     "registry": ("meter",),
-    "recent": ("meter", "ts"),  # expires
-    "keyless": (),              # is there for its lookups
+    "collected": ("meter", "ts"),  # has no DELETE, after which most batches that are given up could not be saved again
+    "recent": ("meter", "ts"),     # expires
+    "keyless": (),                 # is there for its lookups
 }
 OPTIONS = {"versioned": ", version_column = 'version'", "recent": f", retention = '{RETENTION_S} seconds'"}
 EDITED = ("versioned", "latest", "registry")

@@ -144,9 +144,10 @@ def a_give_up_brings_a_removed_row_back(world):
 
 
 def a_retry_saves_no_lost_part(world):
-    table = Table(world, "latest")
+    table = Table(world, "collected")
     answer, retried = first(table.succeeded("remains")), {retry["seq"] for retry in table.succeeded("retry") if not retry["duplicate"]}
-    return [answer | {"rows": [row for row in answer["rows"] if row[AT["b"]] not in retried]}]
+    answer["rows"].remove(next(row for row in answer["rows"] if row[AT["b"]] in retried))
+    return [answer]
 
 
 PLANTS_OF_KEYS = [

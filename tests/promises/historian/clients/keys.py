@@ -84,7 +84,7 @@ class Corrector(KeyedClient):
             return self.settle("keyed_retraction", "DELETE", old) if self.chance.random() < 0.7 else self.settle("keyed_save", "PUT", old)
         if self.chance.random() < 0.1:
             self.district = self.chance.randrange(len(DISTRICT_SHARES))
-        table, tag, rows = self.pick(dict(zip(KEYS, (4, 4, 2, 2, 1)))), next(self.shared.tags), []
+        table, tag, rows = self.pick(dict(zip(KEYS, (4, 4, 2, 2, 2, 1)))), next(self.shared.tags), []
         for _ in range(self.pick({1: 3, 2: 1, 4: 1})):
             cohort, step = self.place()
             district = self.district if self.chance.random() < 0.8 else self.chance.randrange(len(DISTRICT_SHARES))
@@ -247,7 +247,7 @@ class Biller(KeyedClient):
 
     def read_restored(self, other, snapshot):
         """Replays there must change nothing, and retractions must bring back the rows that they would have here."""
-        for table in (*EDITED, "keyless"):
+        for table in (*EDITED, "collected", "keyless"):
             batches = [event for event in self.record.events if event["kind"] == "keyed_batch" and event["table"] == table]
             retracted = {event["seq"] for event in self.record.events if event["kind"] == "keyed_retraction"}
             kept = [batch for batch in batches if batch["seq"] not in retracted]
@@ -262,7 +262,7 @@ class Biller(KeyedClient):
 
     def retry_after_a_loss(self, nemesis):
         """A retry must save the parts that were given up, and no others."""
-        for table in EDITED:
+        for table in (*EDITED, "collected"):
             batches = [event for event in self.record.events if event["kind"] == "keyed_batch" and event["table"] == table]
             for batch in self.chance.sample(batches, min(len(batches), RETRIES_AFTER_A_LOSS)):
                 nemesis.within(10, lambda: not in_doubt(self.try_once("keyed_retry", "PUT", batch)))
