@@ -9,14 +9,18 @@ import time
 
 from lab import Cluster, case, demand
 
-TABLES = 6
+TABLES = 9
+KEYS = ["PRIMARY KEY (k))", "PRIMARY KEY (k)) WITH (time_column = 'ts')", "PRIMARY KEY (k, ts)) WITH (time_column = 'ts')"]
 SECONDS = 60
 
 
-def race(c, table, pool, deadline):
+def race(c, table, key, pool, deadline):
     """How many races ended in one snapshot, and the first that went wrong."""
-    c.sql(f"CREATE TABLE {table} (k INT PRIMARY KEY, v BIGINT)")
-    c.save(table, "p", 0, "k,v\n1,0\n")
+    c.sql(f"CREATE TABLE {table} (k INT, ts TIMESTAMP, v BIGINT, {key}")
+
+    def csv_of(seq):
+        return f"k,ts,v\n1,{2026 if '(k, ts)' in key else 2000 + seq % 20}-01-01,{1000 * seq}\n"
+    c.save(table, "p", 0, csv_of(0))
     ties, seq, took_s = 0, 0, 0.1
     while time.monotonic() < deadline:
         seq += 1
@@ -24,7 +28,7 @@ def race(c, table, pool, deadline):
 
         def save():
             time.sleep(random.uniform(0, took_s))
-            return c.save(table, "p", seq, f"k,v\n1,{1000 * seq}\n", saver)
+            return c.save(table, "p", seq, csv_of(seq), saver)
         saving = pool.submit(save)
         if os.environ.get("CONTROL"):
             saving.result()
@@ -35,7 +39,7 @@ def race(c, table, pool, deadline):
         ties += saved["snapshot"] == updated["snapshot"]
         (value,), = c.rows(f"SELECT v FROM {table}")
         if value < 1000 * seq:
-            return ties, f"a batch set {1000 * seq} at snapshot {saved['snapshot']}, an UPDATE made {value} of the older row at {updated['snapshot']}, and that counts"
+            return ties, f"in {table}, a batch set {1000 * seq} at snapshot {saved['snapshot']}, an UPDATE made {value} of the older row at {updated['snapshot']}, and that counts"
     return ties, None
 
 
@@ -44,7 +48,7 @@ def _():
     with Cluster(3) as c, concurrent.futures.ThreadPoolExecutor(2 * TABLES) as pool:
         assert c.healthy()
         leader, deadline = c.state()["ledger_leader"], time.monotonic() + SECONDS
-        races = [pool.submit(race, c, f"t{n}", pool, deadline) for n in range(TABLES)]
+        races = [pool.submit(race, c, f"t{n}", KEYS[n % len(KEYS)], pool, deadline) for n in range(TABLES)]
         while not all(one.done() for one in races):
             c.pause(leader)
             time.sleep(0.03)
