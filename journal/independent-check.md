@@ -1232,3 +1232,50 @@ These were looser:
 | `3422a5fc` | a replay by a name that has passed to another column is a duplicate | only from new backups; from older ones it gets a 409, which is a stated limit |
 | `be762897` | a backup of a table that was restored from an older backup repeats its losses | it now compares the conversion with itself, but the counts before that still bind it |
 | `9fa29ec7` | a table of bare means holds decimals | they are doubles, by design |
+
+## Keys under faults
+
+An independent check added tables with primary keys to `history.py`, and ran it on one machine whose load was between 25 and 500 on 32 cores.
+
+### What keys promise, and how it is judged
+
+| promise | observed |
+| --- | --- |
+| P61: the greatest version wins, then the later batch, then the last row | four producers send the same meters in changing districts, to tables with and without a version, and with a key that has no time |
+| a retraction revives what it had superseded; a `DELETE` takes every version through the snapshot that it read | every row's span of snapshots is worked out from the confirmations; the count of each `DELETE` |
+| so in all answers, views and caches | repeated aggregates, views, `as_of`, and lookups of ever new meters, also before they exist and by prepared statements |
+| rows expire by their own time | a table with a retention of 20 s; `expired_rows` |
+| P62: parts count together; listings are in the ledger's order | the same answers; each batch's listing, which also decides ties |
+| after a give-up a retry saves the lost parts | only that they are then there, no key counts twice, and no removed row is back |
+| P63: no row is overwritten unread; a taken key is refused | three rivals count up and insert by `UPDATE`, `MERGE`, `INSERT` and `ON CONFLICT`, a quarter of them in transactions, and return the row that they read |
+| a backup keeps the order, and a restore the winners | its files; a restore on six nodes, and replays and retractions there |
+
+A statement whose outcome is unknown leaves its meter unjudged from then on. That was 2% to 7% of the meters.
+Not checked: partial answers and fetches of keyed tables, `COPY`, changes of a key, `DELETE … USING`, `ALTER` of a keyed table, `UPDATE` without a key, rows that a statement should have matched and did not, and large batches. No keyed batch had over 32 rows.
+
+### Runs
+
+| commit | seed | options | faults | writes | answers, and keyed ones | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| `55972725` | 94144 | before keys were added | 36 | 9,586 | 16,050 | none; P32 not judged |
+| `55972725` | 938149 | `--nodes 6 --faults none --seconds 25` | 0 | 617 | 1,350, 327 | **P54**, the check's own error |
+| `55972725` | 578791 | `--faults destroy --seconds 40` | 1 | 916 | 2,429, 459 | **P7**, the check's own error |
+| `55972725` | 819159 | `--upgrade-from febcaf38` | 42 | 9,238 | 14,722, 3,474 | **P20** (2 below) |
+| `55972725` | 930688 | | 36 | 8,075 | 13,370, 3,765 | none |
+| `55972725` | 463564 | `--secure` | 38 | 8,510 | 15,340, 4,266 | none |
+| `55972725` | 681322 | `--seconds 240 --faults kill,pause,stutter,power,held-syncs,terminate,cut,commit,lag,membership --set erase_within_ms=9000 --set epoch_batches=4` | 17 | 3,994 | 6,375, 1,843 | **P61**, by a break of P63 (1 below) |
+| `4124adc5` | 305188 | `--seconds 360` | 46 | 10,273 | 19,840, 4,875 | **P7** (3 below) |
+| `4124adc5` | 491734 | `--upgrade-from febcaf38 --upgrade-after 20 --seconds 120` | 19 | 5,173 | 10,439, 1,900 | none; P32 not judged |
+
+The writes are those to the tables without keys. No erasure was late, so the cause of the earlier two is still unknown.
+
+### What broke
+
+1. **[An `UPDATE` overwrote a batch of its own snapshot](bugs/history/update-overwrites-a-batch-of-its-snapshot.md).** Its case broke in five runs of five, and holds in three of three on `c8ac5a23`, which mends it. The judge names P61 for this, as it puts a statement before the batches of its snapshot.
+2. **[Lost batches that had been retracted bar a look back](bugs/history/lost-removed-batches-bar-a-look-back.md).** It is open, and `febcaf38` has it too.
+3. **[A reply did not count an expired row](bugs/history/expired-part-is-not-counted.md).** It is open and has no case. The rule stays as it is, so a history may meet it again.
+
+The check had two errors of its own. It left out from the start a batch that was retracted only after a restore, which changed what an earlier `DELETE` matched. And it expected `expired_rows` in listings. Both records pass the corrected judge.
+
+Of 71 errors that were planted in seed 930688, 70 were caught. The other changed nothing, since no batch of its table had been saved again: after a `DELETE` nearly all such retries are rightly refused.
+So a table without `DELETE` was added. In seed 491734, 68 batches were saved again, and all 21 errors for keys were caught, with the 3 for upgrades.
