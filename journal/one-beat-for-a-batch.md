@@ -68,6 +68,8 @@ These are single runs on a busy machine, where counts hold and times do not.
   It is now [short until a load has been steady](../crates/ledger/src/period.rs) for a while, and light loads go as they did. Distance was at first judged by the last 32 entries, however old.
 - **Header compression stopped after 4 KB**, which one entry now passes at 550 batches a second. The ledger took 275 B a batch in place of 182 until long lists were compressed to their end.
 - **Copies gathered for a fixed millisecond**, but 22 of them take longer to code, and left in ten packets.
+- **A longer beat set off a false trial of bypass**, for 0.3 s, in 16 of 100 runs of the test of a steady load. Requests that had been timed for the short beat all seemed prompt on the long one.
+  The first guess, the coarse unit of a commit's waiting, changed nothing (23 of 150). Now no trial begins for three beats after the beat has grown: none of 60 runs fails, and the test is unchanged.
 
 ## What is left, and what was not built
 

@@ -27,6 +27,8 @@ const WATCHED_TICKS: u32 = 5;
 /// It is, if at most one in so many of their requests came by itself. Of a fixed load three in eight
 /// seem to. To ask for none would let a trickle of batches hold up any number of waiting clients.
 const REQUESTS_PER_UNPROMPTED: usize = 6;
+/// So many beats pass before all senders have heard of a longer one.
+const SETTLING_BEATS: u32 = 3;
 /// Bypass is judged after every so many beats, and must have doubled the requests.
 const TRIAL_BEATS: u32 = 3;
 /// It ends anyhow after this long, as other requests may have joined that would gain by waiting.
@@ -159,7 +161,15 @@ impl GroupCommit {
 
     /// Follows the leader's beat, as a tick that is sent from here meets it.
     pub fn align(&mut self, leaders: Beat) {
-        self.beat = leaders.earlier_by(LEAD.min(leaders.period() / 8));
+        self.set_beat(leaders.earlier_by(LEAD.min(leaders.period() / 8)));
+    }
+
+    /// Requests that were timed for a shorter beat all seem prompt on this one, and start no bypass.
+    fn set_beat(&mut self, beat: Beat) {
+        if beat.period() > self.tick() {
+            self.rest_until = self.rest_until.max(self.left + SETTLING_BEATS * beat.period());
+        }
+        self.beat = beat;
     }
 
     /// A tick has taken so long to be agreed on, and there is no leader's beat to follow.
@@ -167,7 +177,7 @@ impl GroupCommit {
         self.period.note_round(now, took);
         let period = self.period.get(now);
         if period != self.tick() {
-            self.beat = Beat::new(self.beat.first_after(now), period);
+            self.set_beat(Beat::new(self.beat.first_after(now), period));
         }
     }
 
