@@ -1266,6 +1266,7 @@ Not checked: partial answers and fetches of keyed tables, `COPY`, changes of a k
 | `55972725` | 681322 | `--seconds 240 --faults kill,pause,stutter,power,held-syncs,terminate,cut,commit,lag,membership --set erase_within_ms=9000 --set epoch_batches=4` | 17 | 3,994 | 6,375, 1,843 | **P61**, by a break of P63 (1 below) |
 | `4124adc5` | 305188 | `--seconds 360` | 46 | 10,273 | 19,840, 4,875 | **P7** (3 below) |
 | `4124adc5` | 491734 | `--upgrade-from febcaf38 --upgrade-after 20 --seconds 120` | 19 | 5,173 | 10,439, 1,900 | none; P32 not judged |
+| `c8ac5a23` | 155755 | `--seconds 330` | 35 | 8,559 | 16,894, 4,217 | **P7** (3 below) |
 
 The writes are those to the tables without keys. No erasure was late, so the cause of the earlier two is still unknown.
 
@@ -1273,7 +1274,7 @@ The writes are those to the tables without keys. No erasure was late, so the cau
 
 1. **[An `UPDATE` overwrote a batch of its own snapshot](bugs/history/update-overwrites-a-batch-of-its-snapshot.md).** Its case broke in five runs of five, and holds in three of three on `c8ac5a23`, which mends it. The judge names P61 for this, as it puts a statement before the batches of its snapshot.
 2. **[Lost batches that had been retracted bar a look back](bugs/history/lost-removed-batches-bar-a-look-back.md).** It is open, and `febcaf38` has it too.
-3. **[A reply did not count an expired row](bugs/history/expired-part-is-not-counted.md).** It is open and has no case. The rule stays as it is, so a history may meet it again.
+3. **[A reply did not count an expired row](bugs/history/expired-part-is-not-counted.md).** It is open and has no case. The rule stays as it is, so histories will meet it again: two of the last three did.
 
 The check had two errors of its own. It left out from the start a batch that was retracted only after a restore, which changed what an earlier `DELETE` matched. And it expected `expired_rows` in listings. Both records pass the corrected judge.
 
