@@ -89,3 +89,16 @@ Their CPU is spread thin: HTTP, Arrow's schema, the coding, and the ledger's ind
 **Twelve gateways** in three sites move 295 KB/s, 1.9 times as much as three, where they moved 573, or 2.9 times. The aim is 1.5. We did not have a site's gateways share their link to the ledger.
 Each must still get every entry and send its tick, so that would save at most two of five packets a beat, or 3%. About 100 of the 140 KB/s that they add are their own refreshes.
 Sending those through one gateway of the site, as a merger, should come to about 1.55 times.
+
+## The variants on a quiet machine
+
+Three runs of each at the small scale, on 4124adc5 and 32 EPYC cores. Their cores, latencies and verdicts were not kept.
+
+| variant | all bytes, KB/s | of which queries |
+| --- | --- | --- |
+| plain | 158, 160, 159 | 15, 15, 16 |
+| `keyed` | 157, 159, 160 | 15, 17, 16 |
+| `corrected` | 318, 361, 444 | 128, 170, 249 |
+| `kafka` | 769, **9,010**, **9,140** | 528, 8,720, 8,890 |
+
+Why the queries of `kafka` move so much, and differ so from run to run, is not known.
