@@ -102,3 +102,5 @@ Three runs of each at the small scale, on 4124adc5 and 32 EPYC cores. Their core
 | `kafka` | 769, **9,010**, **9,140** | 528, 8,720, 8,890 |
 
 Why the queries of `kafka` move so much, and differ so from run to run, is not known.
+
+One run of the full scale for 120 s, on c8ac5a23 and an otherwise idle machine, counts: 5.88 MB/s on 11.56 cores, and 1.17 B a copy. So the estimate of 7.4 MB/s from an overloaded machine was too high. It was not timed in turn against febcaf38.
