@@ -152,6 +152,7 @@ impl Request for Hello {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Join {
     pub member: Member,
+    pub region: String,
     pub seen: LogPosition,
     /// Whether it has started on a folder of this cluster's, and been told that it has a new address.
     pub has_moved: bool,
@@ -169,6 +170,7 @@ pub(crate) struct Cluster {
     pub host: Host,
     pub net: Net,
     pub me: Member,
+    region: String,
     /// Without this node's own address.
     pub seeds: Vec<String>,
     pub high_water_mark: HighWaterMark,
@@ -220,6 +222,7 @@ impl Cluster {
             me,
             seeds,
             has_rows: config.has_rows,
+            region: config.region.clone(),
             has_moved: (has_moved || move_note.needs_fence()) && id.is_some(),
             move_note,
             next_warning: Mutex::new(Instant::now() + WARN_EVERY),
@@ -403,6 +406,7 @@ impl Cluster {
     pub async fn join_through(&self, replica: NodeId, slack: Duration) -> Result<()> {
         let join = Join {
             member: self.me.clone(),
+            region: self.region.clone(),
             seen: self.high_water_mark.seen(),
             has_moved: self.has_moved,
             needs_fence: self.move_note.needs_fence(),

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use tallyfold_model::Member;
+use tallyfold_model::{Member, Regions};
 use tokio::sync::SetOnce;
 
 /// How one node takes part in the ledger.
@@ -10,6 +10,8 @@ use tokio::sync::SetOnce;
 pub struct Config {
     /// This node.
     pub me: Member,
+    /// The region of its site.
+    pub region: String,
     /// Addresses of some nodes of the cluster, by which a node with an empty disk finds it.
     pub seeds: Vec<String>,
     /// Whether the folder has rows of some cluster. Another would take them for garbage.
@@ -67,6 +69,7 @@ impl Config {
     pub fn new(me: Member, seeds: Vec<String>) -> Self {
         Self {
             me,
+            region: Regions::DEFAULT.into(),
             seeds,
             has_rows: false,
             has_quarantined: false,

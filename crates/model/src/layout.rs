@@ -1,6 +1,6 @@
 //! The nodes of the cluster, and which of them keep which partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,28 @@ impl Partition {
     }
 }
 
+/// Which region each site lies in. A partition's replicas never leave their region.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Regions(BTreeMap<String, String>);
+
+impl Regions {
+    /// The region of a site whose nodes name none.
+    pub const DEFAULT: &str = "r0";
+
+    /// The region of a site.
+    pub fn of(&self, site: &str) -> &str {
+        self.0.get(site).map_or(Self::DEFAULT, String::as_str)
+    }
+
+    /// Puts a site into a region.
+    pub fn set(&mut self, site: &str, region: &str) {
+        match region {
+            Self::DEFAULT => self.0.remove(site),
+            _ => self.0.insert(site.into(), region.into()),
+        };
+    }
+}
+
 /// All nodes and partitions, as of some snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -86,12 +108,40 @@ pub struct Layout {
     pub members: BTreeMap<NodeId, Member>,
     /// The partitions. One is never removed, only moved.
     pub partitions: BTreeMap<PartitionId, Partition>,
+    /// The regions of the members' sites.
+    pub regions: Regions,
 }
 
 impl Layout {
     /// The site of a node, if it is a member.
     pub fn site(&self, node: NodeId) -> Option<&str> {
         self.members.get(&node).map(|member| member.site.as_str())
+    }
+
+    /// The region of a node, if it is a member.
+    pub fn region(&self, node: NodeId) -> Option<&str> {
+        self.site(node).map(|site| self.regions.of(site))
+    }
+
+    /// The region that a partition's replicas lie in.
+    pub fn region_of(&self, partition: &Partition) -> &str {
+        partition.replicas.first().and_then(|&node| self.region(node)).unwrap_or(Regions::DEFAULT)
+    }
+
+    /// The members that stand in a region.
+    pub fn members_in(&self, region: &str) -> impl Iterator<Item = &Member> {
+        self.members.values().filter(move |member| self.regions.of(&member.site) == region)
+    }
+
+    /// The partitions that lie in a region.
+    pub fn partitions_in(&self, region: &str) -> impl Iterator<Item = (PartitionId, &Partition)> {
+        let all = self.partitions.iter().map(|(&id, partition)| (id, partition));
+        all.filter(move |(_, partition)| self.region_of(partition) == region)
+    }
+
+    /// The regions that have workers.
+    pub fn regions_with_workers(&self) -> BTreeSet<&str> {
+        self.workers().filter_map(|worker| self.region(worker)).collect()
     }
 
     /// The members that are workers.

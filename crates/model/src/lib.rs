@@ -32,7 +32,7 @@ pub use error::{Code, Error, Result};
 pub use history::{Alteration, Hidden, HiddenReason, History};
 pub use ids::{NodeId, PartitionId, Shard, Snapshot, TableId, ViewId, WriterId};
 pub use key::{KeyFingerprint, PrimaryKey, RowKeys};
-pub use layout::{Layout, Member, Partition, Roles};
+pub use layout::{Layout, Member, Partition, Regions, Roles};
 pub use limits::{Limits, Priority};
 pub use loss::{Amount, InheritedLoss, Loss, LostBatches};
 pub use names::NameHistory;

@@ -109,6 +109,7 @@ pub fn seed_sketches(cluster_id: u32) {
 #[derive(Clone)]
 pub struct Node {
     me: Member,
+    region: String,
     host: Host,
     ledger: Arc<SetOnce<Ledger>>,
     front: Option<Front>,
@@ -146,6 +147,7 @@ impl Node {
         let (planner, memory) = (Arc::new(planner), Memory::within(host.memory(), &query));
         let mut node = Self {
             me: me.clone(),
+            region: ledger_config.region.clone(),
             host: host.clone(),
             ledger: Arc::default(),
             front: None,
@@ -289,6 +291,11 @@ impl Node {
     /// Who this node is.
     pub fn me(&self) -> &Member {
         &self.me
+    }
+
+    /// The region of its site.
+    pub fn region(&self) -> &str {
+        &self.region
     }
 
     /// The number that tells its cluster from others, once it belongs to one.

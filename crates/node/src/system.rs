@@ -205,7 +205,11 @@ impl Known {
                     ("waiting_for", texts()),
                 ],
             ),
-            table("nodes", nodes, [("id site peer", Utf8), ("roles", texts()), (flags, Boolean)]),
+            table(
+                "nodes",
+                nodes,
+                [("id site peer", Utf8), ("roles", texts()), (flags, Boolean), ("region", Utf8)],
+            ),
             table(
                 "partitions",
                 partitions,
@@ -214,6 +218,7 @@ impl Known {
                     ("replicas leaving", texts()),
                     ("rows", Int64),
                     ("under_replicated", Boolean),
+                    ("region", Utf8),
                 ],
             ),
             table(

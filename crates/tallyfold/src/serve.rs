@@ -162,6 +162,7 @@ async fn serve(settings: &Settings) -> Result<()> {
 fn config(settings: &Settings, me: Member, sandboxes: Arc<Pool>) -> Config {
     let storage = Storage::Lsm(settings.data_dir.clone());
     let mut config = Config::new(me, settings.seeds.clone(), storage);
+    config.ledger.region.clone_from(&settings.region);
     config.ledger.has_moved = settings.has_moved;
     config.ingest.largest_batch_bytes = settings.max_batch_bytes();
     config.ingest.budget_bytes = settings.upload_budget_bytes();

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Share;
 use tallyfold_ingest::Config as IngestConfig;
-use tallyfold_model::{Member, Roles};
+use tallyfold_model::{Member, Regions, Roles};
 use tallyfold_query::{AggregationBypass, DEFAULT_MEMORY_BYTES, QueryConfig};
 
 /// The flags of `tallyfold node`.
@@ -22,6 +22,9 @@ pub struct Args {
     /// The zone or rack that it stands in; copies are kept in different sites [default: s0]
     #[arg(long)]
     site: Option<String>,
+    /// The set of sites that its site belongs to; all copies of a batch lie in one [default: r0]
+    #[arg(long)]
+    region: Option<String>,
     /// The cluster's name; nodes that have another are refused [default: tallyfold]
     #[arg(long, value_name = "NAME")]
     cluster: Option<String>,
@@ -96,6 +99,7 @@ pub enum Role {
 pub struct Settings {
     pub id: String,
     pub site: String,
+    pub region: String,
     pub cluster: String,
     pub data_dir: PathBuf,
     pub roles: Vec<Role>,
@@ -149,12 +153,17 @@ pub struct Settings {
     pub tether: Option<PathBuf>,
 }
 
+pub fn default_region() -> String {
+    Regions::DEFAULT.into()
+}
+
 impl Default for Settings {
     fn default() -> Self {
         let (ingest, query) = (IngestConfig::default(), QueryConfig::default());
         Self {
             id: "n0".into(),
             site: "s0".into(),
+            region: default_region(),
             cluster: "tallyfold".into(),
             data_dir: "tallyfold-data".into(),
             roles: vec![Role::Ledger, Role::Gateway, Role::Worker],
@@ -217,6 +226,10 @@ impl Settings {
         );
         let is_plain = |c: char| c.is_alphanumeric() || "-_.".contains(c);
         ensure!(settings.site.chars().all(is_plain), "a site's name has letters, digits and -_.");
+        ensure!(
+            !settings.region.is_empty() && settings.region.chars().all(is_plain),
+            "a region's name has letters, digits and -_."
+        );
         ensure!(settings.certs.is_none() || !settings.insecure, "choose certs or insecure");
         ensure!(settings.fan_in >= 2, "fan_in must be at least 2");
         ensure!(settings.threads > 0 && settings.cores > 0, "threads and cores must be at least 1");

@@ -108,8 +108,10 @@ struct Planner<'a> {
     space_kib: BTreeMap<NodeId, u64>,
     /// By site, the workers that can take a partition now, the least loaded first. Among equals,
     /// those that keep the ledger come last, since every request passes through them.
-    takers: BTreeMap<&'a str, BTreeSet<(usize, bool, NodeId)>>,
+    takers: BTreeMap<&'a str, Takers>,
 }
+
+type Takers = BTreeSet<(usize, bool, NodeId)>;
 
 /// A worker that could join some replicas. Less is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,14 +166,14 @@ impl<'a> Planner<'a> {
             if is_filling && self.facts.complete.contains(&(id, from)) {
                 return None;
             }
-            let (to, neighbours_now) = self.best_instead_of(from, replicas, fits)?;
+            let (to, neighbours_now) = self.best_instead_of(from, partition, fits)?;
             // A site that is down comes back. Two replicas in one site would then be a weakness.
             let is_for_good = is_retiring || self.standing(from) == Standing::LongDead;
             (is_for_good || to.neighbours <= neighbours_now).then_some((Some(from), to.node))
         });
         let addition = || {
             let to = self
-                .best_taker(replicas, None, fits)
+                .best_taker(self.layout.region_of(partition), replicas, None, fits)
                 .filter(|_| replicas.len() < Partition::REPLICAS)?;
             Some((None, to.node))
         };
@@ -182,28 +184,48 @@ impl<'a> Planner<'a> {
         Some(Change::Release { partition: id, epoch: *epoch, node })
     }
 
-    /// Keeps enough partitions for each worker to have one.
-    /// Adds one more if full disks keep all from taking batches, and there are workers for it.
     fn new_partitions(&mut self) -> Vec<Change> {
-        let is_steady = |(.., node): &&(_, _, NodeId)| self.standing(*node) == Standing::Steady;
-        let steady = || self.takers.values().map(|site| site.iter().filter(is_steady).count());
-        let is_stuck = steady().sum::<usize>() >= Partition::REPLICAS
-            && !self.layout.partitions.values().any(|it| is_writable(it, &self.facts.failing));
-        let unused = self.layout.partitions.keys().last().map_or(0, |last| last.0 + 1);
-        let missing = Partition::count_for(steady()).saturating_sub(self.layout.partitions.len());
-        let missing = missing.max(is_stuck.into());
-        let add = |id| {
-            let mut replicas = Vec::new();
-            while let Some(to) = self
-                .best_taker(&replicas, None, |_| true)
-                .filter(|_| replicas.len() < Partition::REPLICAS)
-            {
-                replicas.push(to.node);
-                self.change_load(to.node, 1);
+        let layout = self.layout;
+        let mut unused = layout.partitions.keys().last().map_or(0, |last| last.0 + 1)..;
+        let mut changes = Vec::new();
+        for region in layout.regions_with_workers() {
+            for id in unused.by_ref().take(self.missing_partitions(region)) {
+                let mut replicas = Vec::new();
+                while let Some(to) = self
+                    .best_taker(region, &replicas, None, |_| true)
+                    .filter(|_| replicas.len() < Partition::REPLICAS)
+                {
+                    replicas.push(to.node);
+                    self.change_load(to.node, 1);
+                }
+                changes.push(Change::Add { partition: PartitionId(id), replicas });
             }
-            Change::Add { partition: PartitionId(id), replicas }
+        }
+        changes
+    }
+
+    /// A region needs enough partitions for each worker to have one.
+    /// It needs one more if full disks keep all from taking batches, and there are workers for it.
+    fn missing_partitions(&self, region: &str) -> usize {
+        let is_steady = |(.., node): &&(_, _, NodeId)| self.standing(*node) == Standing::Steady;
+        let steady = self.takers_in(region).map(|(_, site)| site.iter().filter(is_steady).count());
+        let steady = Vec::from_iter(steady.filter(|&workers| workers > 0));
+        let has_workers = steady.iter().sum::<usize>() >= Partition::REPLICAS;
+        let present = || self.layout.partitions_in(region);
+        // Until a new region can keep batches as safely as the others, its producers write to those.
+        let sites_of = |it: &Partition| {
+            BTreeSet::from_iter(it.replicas.iter().map(|&node| self.layout.site(node))).len()
         };
-        (unused..).take(missing).map(add).collect()
+        if present().next().is_none()
+            && let Some(fewest_sites) = self.layout.partitions.values().map(sites_of).min()
+            && (!has_workers || steady.len() < fewest_sites)
+        {
+            return 0;
+        }
+        let is_stuck =
+            has_workers && !present().any(|(_, it)| is_writable(it, &self.facts.failing));
+        let missing = Partition::count_for(steady.into_iter()).saturating_sub(present().count());
+        missing.max(is_stuck.into())
     }
 
     /// Moves a replica if that spreads the partition over more sites, or the load more evenly.
@@ -212,7 +234,7 @@ impl<'a> Planner<'a> {
         busiest_first.sort_by_key(|node| std::cmp::Reverse(self.loads[node]));
         let fits = |node| self.has_capacity(node, SPACE_TO_GROW * self.size_kib(id));
         let (from, to) = busiest_first.into_iter().find_map(|from| {
-            let (to, neighbours_now) = self.best_instead_of(from, &partition.replicas, fits)?;
+            let (to, neighbours_now) = self.best_instead_of(from, partition, fits)?;
             let is_better = (to.neighbours, to.load + 1) < (neighbours_now, self.loads[&from]);
             (is_better && self.standing(to.node) == Standing::Steady).then_some((from, to.node))
         })?;
@@ -237,20 +259,26 @@ impl<'a> Planner<'a> {
     fn best_instead_of(
         &self,
         from: NodeId,
-        replicas: &[NodeId],
+        partition: &Partition,
         fits: impl Fn(NodeId) -> bool,
     ) -> Option<(Taker, usize)> {
+        let (region, replicas) = (self.layout.region_of(partition), &partition.replicas);
         let neighbours_now = self.neighbours(self.layout.site(from), replicas, Some(from));
-        Some((self.best_taker(replicas, Some(from), fits)?, neighbours_now))
+        Some((self.best_taker(region, replicas, Some(from), fits)?, neighbours_now))
+    }
+
+    fn takers_in(&self, region: &str) -> impl Iterator<Item = (&&'a str, &Takers)> {
+        self.takers.iter().filter(move |(site, _)| self.layout.regions.of(site) == region)
     }
 
     fn best_taker(
         &self,
+        region: &str,
         replicas: &[NodeId],
         going: Option<NodeId>,
         fits: impl Fn(NodeId) -> bool,
     ) -> Option<Taker> {
-        let best_of_each_site = self.takers.iter().filter_map(|(site, takers)| {
+        let best_of_each_site = self.takers_in(region).filter_map(|(site, takers)| {
             let &(load, _, node) =
                 takers.iter().find(|(.., node)| !replicas.contains(node) && fits(*node))?;
             Some(Taker { neighbours: self.neighbours(Some(site), replicas, going), load, node })

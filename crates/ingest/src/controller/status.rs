@@ -34,6 +34,8 @@ pub struct NodeStatus {
     pub id: String,
     /// Its site.
     pub site: String,
+    /// The region of its site.
+    pub region: String,
     /// Where other nodes reach it.
     pub peer: String,
     /// Any of `ledger`, `gateway` and `worker`.
@@ -59,6 +61,8 @@ pub struct NodeStatus {
 pub struct PartitionStatus {
     /// Its id.
     pub id: u32,
+    /// The region of its replicas.
+    pub region: String,
     /// The workers that take its batches.
     pub replicas: Vec<String>,
     /// Former replicas that still keep their copies.
@@ -93,6 +97,7 @@ impl ClusterStatus {
             let lacking = |&node: &NodeId| (node.to_string(), survey.lacking(id, node));
             PartitionStatus {
                 id: id.0,
+                region: survey.layout.region_of(partition).into(),
                 replicas: names(&partition.replicas),
                 leaving: names(&partition.leaving),
                 rows: survey.rows.get(&id).copied().unwrap_or(0),
@@ -134,6 +139,11 @@ impl ClusterStatus {
         problems.splice(0..0, naming(spares, silent.clone().filter(is_spare)));
         problems
             .extend(naming("work waits much longer for a core than elsewhere at", survey.slow()));
+        let regions = survey.layout.regions_with_workers().into_iter();
+        let unused = regions.filter(|region| survey.layout.partitions_in(region).next().is_none());
+        problems.extend(unused.map(|region| {
+            format!("region {region} has too few workers or sites to be given partitions")
+        }));
         // Any silent node may be the cause of a problem.
         if !healthy {
             problems.extend(naming("there is no answer from", silent));
@@ -163,6 +173,7 @@ impl NodeStatus {
         Self {
             id: member.id.to_string(),
             site: member.site.clone(),
+            region: survey.layout.regions.of(&member.site).into(),
             peer: member.peer.clone(),
             roles: roles.into_iter().filter_map(|(has, name)| has.then_some(name)).collect(),
             voter,

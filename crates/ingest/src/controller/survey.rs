@@ -194,7 +194,8 @@ impl Survey {
                 && self.answers.get(&member.id).is_some_and(|it| !it.is_disk_failing)
                 && self.space_kib(member.id) > Some(SPACE_TO_GROW * self.size_kib(partition))
         };
-        sites.len() < replicas.len() && self.layout.members.values().any(could_take)
+        let region = self.layout.region_of(&self.layout.partitions[&partition]);
+        sites.len() < replicas.len() && self.layout.members_in(region).any(could_take)
     }
 
     /// The retiring replicas of a partition, if no worker that answers could take it over.
@@ -212,7 +213,8 @@ impl Survey {
         let members = &self.layout.members;
         let retiring =
             it.replicas.iter().filter(|id| members.get(id).is_some_and(|it| it.retiring));
-        retiring.copied().filter(move |_| !members.values().any(could_take))
+        let region = self.layout.region_of(it);
+        retiring.copied().filter(move |_| !self.layout.members_in(region).any(could_take))
     }
 
     /// About how much space a partition takes on a replica that has all of it.

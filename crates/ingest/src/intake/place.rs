@@ -1,18 +1,20 @@
 //! Which partition a try at a batch goes to. Only ever a hint: no answer rests on it.
 //!
 //! It goes to the home that the ledger gave its producer. While that is out of reach, each other
-//! partition draws a lot for the producer and the highest wins, so the stray batches of one producer
+//! partition of its region draws a lot for the producer and the highest wins, so the stray batches of one producer
 //! stay together and those of many are spread. A batch of a scattered table has no home, and lots
 //! are drawn for it alone.
 
 use std::cmp::Reverse;
 
-use tallyfold_model::{BatchId, Layout, Partition, PartitionId, TableId};
+use tallyfold_model::{BatchId, Layout, NodeId, Partition, PartitionId, TableId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The best partition among those with the least `handicap`.
+/// The best partition among those with the least `handicap`. It lies in the region of the home, or else
+/// in that of the node `entry`, if that has any.
 pub fn place<'a, H: Ord>(
     layout: &'a Layout,
+    entry: NodeId,
     home: Option<PartitionId>,
     batch: &BatchId,
     handicap: impl Fn(PartitionId, &Partition) -> H,
@@ -20,8 +22,11 @@ pub fn place<'a, H: Ord>(
     let key = xxh3_64_with_seed(batch.producer.as_bytes(), home.map_or(batch.seq, |_| 0));
     let lot =
         |id: PartitionId| (Some(id) == home, xxh3_64_with_seed(&key.to_le_bytes(), id.0.into()));
-    let partitions = layout.partitions.iter().map(|(&id, partition)| (id, partition));
-    partitions.min_by_key(|&(id, partition)| (handicap(id, partition), Reverse(lot(id))))
+    let rank = |&(id, partition): &(_, &Partition)| (handicap(id, partition), Reverse(lot(id)));
+    let of_home = home.and_then(|home| layout.partitions.get(&home)).map(|it| layout.region_of(it));
+    let region = of_home.or(layout.region(entry));
+    let all = layout.partitions.iter().map(|(&id, partition)| (id, partition));
+    region.and_then(|it| layout.partitions_in(it).min_by_key(rank)).or_else(|| all.min_by_key(rank))
 }
 
 /// All the partitions with the least `handicap`, in an order that each table draws for itself.
@@ -50,7 +55,7 @@ mod tests {
         let layout = Layout { partitions, ..Layout::default() };
         let placed = |turn: u32| {
             let batch = BatchId { producer: format!("c{}", turn / 100), seq: turn.into() };
-            place(&layout, home.map(PartitionId), &batch, |id, _| id.0 == 0).unwrap().0.0
+            place(&layout, NodeId(0), home.map(PartitionId), &batch, |id, _| id.0 == 0).unwrap().0.0
         };
         (0..100 * producers).map(placed).collect()
     }

@@ -188,7 +188,7 @@ impl<'a> Copier<'a> {
         let handicap =
             |id, it: &_| (!self.intake.seems_reachable(it), self.failures.get(&id).copied());
         let layout = self.intake.ledger.layout();
-        let placed = place(&layout, self.home, &self.parcel.batch, handicap);
+        let placed = place(&layout, self.intake.net.me(), self.home, &self.parcel.batch, handicap);
         placed.map(|(id, _)| id).ok_or_else(|| Error::unavailable("the cluster has no workers"))
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tallyfold_host::rest;
-use tallyfold_model::{Code, Error, Member, NodeId, PartitionId, Result, Snapshot};
+use tallyfold_model::{Code, Error, Member, NodeId, PartitionId, Regions, Result, Snapshot};
 
 use super::Ledger;
 use crate::{
@@ -28,12 +28,19 @@ impl Ledger {
     /// Creates a cluster of these nodes, which must be running and belong to none. This node must be
     /// one of them, with the role `ledger`.
     pub async fn init(&self, founders: Vec<Member>) -> Result<()> {
+        let mut regions = Regions::default();
+        founders.iter().for_each(|founder| regions.set(&founder.site, &self.0.config.region));
+        self.init_regions(founders, regions).await
+    }
+
+    /// The same for founders that are not all in this node's region.
+    pub async fn init_regions(&self, founders: Vec<Member>, regions: Regions) -> Result<()> {
         let Node { cluster, config, host, .. } = &*self.0;
         if !config.me.roles.ledger || !founders.contains(&config.me) {
             let message = format!("{} is not among the founders as a voter", config.me.id);
             return Err(Error::new(Code::BadRequest, message));
         }
-        let layout = founding_layout(&founders)?;
+        let layout = founding_layout(&founders, regions)?;
         founders.iter().for_each(|founder| cluster.net.learn(founder));
         let ids: Vec<_> = founders.iter().map(|founder| founder.id).collect();
         let check = |id| async move {
@@ -134,6 +141,7 @@ impl Ledger {
     pub(super) async fn admit(
         &self,
         mut member: Member,
+        region: String,
         has_moved: bool,
         needs_fence: bool,
     ) -> Result<()> {
@@ -160,7 +168,7 @@ impl Ledger {
             .await?;
             tracing::info!(node = %member.id, from = known.peer, to = member.peer, "a node has moved");
         }
-        if self.0.state(|state| state.membership.has_member(&member))? {
+        if self.0.state(|state| state.membership.has_member(&member, &region))? {
             // An operator has given it the role, or the ledger has forgotten its promotion.
             if would_vote && !member.roles.ledger {
                 self.command(Command::Promote(member.id)).await?;
@@ -170,7 +178,7 @@ impl Ledger {
         if member.id != self.0.config.me.id && self.layout().members.len() == 1 {
             consensus::check_seeds_for_growth(&self.0).await?;
         }
-        self.once(Change::Membership(MembershipChange::Join(member))).await.map(drop)
+        self.once(Change::Membership(MembershipChange::Join(member, region))).await.map(drop)
     }
 }
 

@@ -53,13 +53,13 @@ impl Ledger {
         time::start(&node);
         retention::start(&node);
         sealing::start(&node);
-        node.serve(|node, _, Join { member, seen, has_moved, needs_fence }| async move {
+        node.serve(|node, _, Join { member, region, seen, has_moved, needs_fence }| async move {
             node.note_observer(member.id, seen);
             if has_moved {
                 node.hear_moved_observer(member.id, seen);
             }
             node.hear_observer(member.id, seen).await?;
-            Self(node).admit(member, has_moved, needs_fence).await
+            Self(node).admit(member, region, has_moved, needs_fence).await
         });
         host.spawn(consensus::live(node.clone()));
         host.spawn(ticks::run(node.clone(), queue));

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Snapshot};
+use tallyfold_model::{Layout, Member, NodeId, Partition, PartitionId, Regions, Snapshot};
 
 /// When each member and each partition last changed. A member that was removed stays listed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Amendment {
     /// None for one that was removed.
     members: Vec<(NodeId, Option<Member>)>,
     partitions: Vec<(PartitionId, Partition)>,
+    /// They change only with the members, and are left out unless one of those has changed.
+    regions: Option<Regions>,
 }
 
 impl Amendment {
@@ -31,6 +33,7 @@ impl Amendment {
         let partitions = layout.partitions.iter().filter(|(id, _)| is_new(*id));
         Self {
             version: layout.version,
+            regions: members.clone().next().map(|_| layout.regions.clone()),
             members: members.map(|(&id, _)| (id, layout.members.get(&id).cloned())).collect(),
             partitions: partitions.map(|(&id, partition)| (id, partition.clone())).collect(),
         }
@@ -39,6 +42,9 @@ impl Amendment {
     pub fn apply(self, layout: &mut Layout) {
         layout.version = self.version;
         layout.partitions.extend(self.partitions);
+        if let Some(regions) = self.regions {
+            layout.regions = regions;
+        }
         for (id, member) in self.members {
             match member {
                 Some(member) => layout.members.insert(id, member),

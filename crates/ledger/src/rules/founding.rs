@@ -1,21 +1,40 @@
 //! The partitions that a cluster starts with.
 //!
-//! Each has one replica in each of three sites. Voters and gateways tend to be the first nodes of
+//! Each has one replica in each of three sites of one region. Voters and gateways tend to be the first nodes of
 //! their sites, so the replicas are staggered: were they aligned, the three nodes that hold
 //! partition 0 would be all the gateways and half the voters.
 
 use std::collections::BTreeMap;
 
-use tallyfold_model::{Code, Error, Layout, Member, NodeId, Partition, PartitionId, Result};
+use tallyfold_model::{
+    Code, Error, Layout, Member, NodeId, Partition, PartitionId, Regions, Result,
+};
 
 /// The first layout of a cluster of these nodes.
-pub(crate) fn founding_layout(founders: &[Member]) -> Result<Layout> {
+pub(crate) fn founding_layout(founders: &[Member], regions: Regions) -> Result<Layout> {
     let members: BTreeMap<_, _> = founders.iter().map(|m| (m.id, m.clone())).collect();
     if members.len() != founders.len() {
         return Err(Error::new(Code::BadRequest, "two founders have the same id"));
     }
+    let mut layout = Layout { members, regions, ..Layout::default() };
+    let copies = layout.workers().count().min(Partition::REPLICAS);
+    let mut partitions = Vec::new();
+    for region in layout.regions_with_workers() {
+        partitions.extend(partitions_of(layout.members_in(region)));
+        if partitions.iter().any(|partition| partition.replicas.len() < copies) {
+            let why = format!(
+                "region {region:?} needs {copies} workers, since all copies of a batch lie in one region"
+            );
+            return Err(Error::new(Code::BadRequest, why));
+        }
+    }
+    layout.partitions = (0..).map(PartitionId).zip(partitions).collect();
+    Ok(layout)
+}
+
+fn partitions_of<'a>(region: impl Iterator<Item = &'a Member>) -> Vec<Partition> {
     let mut sites = BTreeMap::<&str, Vec<NodeId>>::new();
-    for member in members.values().filter(|member| member.roles.worker) {
+    for member in region.filter(|member| member.roles.worker) {
         sites.entry(&member.site).or_default().push(member.id);
     }
     let sites: Vec<_> = sites.into_values().collect();
@@ -42,9 +61,7 @@ pub(crate) fn founding_layout(founders: &[Member]) -> Result<Layout> {
         replicas
     };
     let partitions = (0..Partition::count_for(sites.iter().map(Vec::len))).map(|number| {
-        let replicas = replicas_of(number);
-        let partition = Partition { epoch: Default::default(), replicas, leaving: Vec::new() };
-        (PartitionId(number as u32), partition)
+        Partition { epoch: Default::default(), replicas: replicas_of(number), leaving: Vec::new() }
     });
-    Ok(Layout { version: Default::default(), partitions: partitions.collect(), members })
+    partitions.collect()
 }

@@ -25,7 +25,8 @@ pub struct Membership {
 /// The log stores these by position, so a new variant goes last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MembershipChange {
-    Join(Member),
+    /// Adds a member, which names its region.
+    Join(Member, String),
     Retire(NodeId),
     /// Retires a node only if enough others would be left.
     RetireIfSpare(NodeId),
@@ -56,7 +57,7 @@ pub enum MembershipChange {
 impl Membership {
     pub(super) fn apply(&mut self, at: Snapshot, change: MembershipChange) -> Result<()> {
         match change {
-            MembershipChange::Join(member) => self.join(at, member),
+            MembershipChange::Join(member, region) => self.join(at, member, &region),
             MembershipChange::Retire(node) => self.retire(at, node),
             MembershipChange::RetireIfSpare(node) => {
                 self.require_successors(node).and_then(|()| self.retire(at, node))
@@ -78,8 +79,16 @@ impl Membership {
     }
 
     /// Whether the node is a member just as it describes itself, or why it can never be one.
-    pub fn has_member(&self, member: &Member) -> Result<bool> {
-        let id = member.id;
+    pub fn has_member(&self, member: &Member, region: &str) -> Result<bool> {
+        let Member { id, ref site, .. } = *member;
+        let Layout { members, regions, .. } = &*self.layout;
+        if regions.of(site) != region && members.values().any(|known| known.site == *site) {
+            let known = regions.of(site);
+            let why =
+                format!("{id} names region {region:?}, but site {site:?} lies in region {known:?}");
+            let is_alone = members.keys().eq([&id]);
+            return if is_alone { Ok(false) } else { Err(Error::new(Code::AlreadyExists, why)) };
+        }
         match self.layout.members.get(&id) {
             Some(known) if *known == Member { retiring: known.retiring, ..member.clone() } => {
                 Ok(true)
@@ -99,6 +108,7 @@ impl Membership {
     }
 
     pub(super) fn found(&mut self, at: Snapshot, layout: Layout) {
+        self.layout_mut(at).regions = layout.regions;
         for (id, member) in layout.members {
             self.set_member(at, id, Some(member));
         }
@@ -107,8 +117,9 @@ impl Membership {
         }
     }
 
-    fn join(&mut self, at: Snapshot, member: Member) -> Result<()> {
-        if !self.has_member(&member)? {
+    fn join(&mut self, at: Snapshot, member: Member, region: &str) -> Result<()> {
+        if !self.has_member(&member, region)? {
+            self.layout_mut(at).regions.set(&member.site, region);
             self.set_member(at, member.id, Some(member));
         }
         Ok(())
@@ -148,8 +159,8 @@ impl Membership {
     /// Fails if the cluster would be left with too few copies of its rows or of the ledger.
     fn require_successors(&self, node: NodeId) -> Result<()> {
         let members = &self.layout.members;
-        let require = |has_role: fn(Roles) -> bool, fewest, what| {
-            let staying = members.values().filter(|m| has_role(m.roles) && !m.retiring);
+        let require = |counts: &dyn Fn(&Member) -> bool, fewest, what| {
+            let staying = members.values().filter(|m| counts(m) && !m.retiring);
             let (going, others): (Vec<&Member>, _) = staying.partition(|m| m.id == node);
             if going.is_empty() || others.len() >= fewest {
                 return Ok(());
@@ -159,9 +170,17 @@ impl Membership {
                 "without {node} only {left} of the {fewest} {what} would be left; add a node first"
             )))
         };
-        require(|roles| roles.gateway, 1, "gateways that clients need")?;
-        require(|roles| roles.worker, Partition::REPLICAS, "workers that a partition needs")?;
-        require(Roles::keeps_ledger, FEWEST_SAFE_VOTERS, "voters or gateways that the ledger needs")
+        // Only a worker of the same region can take over, and a region without partitions needs none.
+        let region = self.layout.region(node);
+        let region = region.filter(|region| self.layout.partitions_in(region).next().is_some());
+        let works_there = |it: &Member| it.roles.worker && self.layout.region(it.id) == region;
+        require(&|it| it.roles.gateway, 1, "gateways that clients need")?;
+        require(&works_there, Partition::REPLICAS, "workers that a partition needs")?;
+        require(
+            &|it| it.roles.keeps_ledger(),
+            FEWEST_SAFE_VOTERS,
+            "voters or gateways that the ledger needs",
+        )
     }
 
     pub fn has_retired(&self, node: NodeId) -> bool {
@@ -235,6 +254,11 @@ impl Membership {
             return Err(conflict(format!(
                 "the replicas of partition {id} must be distinct workers"
             )));
+        }
+        let former = self.layout.partitions.get(&id).map(|it| self.layout.region_of(it));
+        let regions = workers.iter().filter_map(|&&node| self.layout.region(node)).chain(former);
+        if BTreeSet::from_iter(regions).len() > 1 {
+            return Err(conflict(format!("partition {id} must stay in one region")));
         }
         self.set_partition(at, id, partition);
         Ok(())

@@ -78,7 +78,11 @@ impl Story {
     /// Nine nodes, with table 0 and writer 1.
     fn new() -> Self {
         let mut story = Self::default();
-        story.apply(Command::Found(founding_layout(&members(9, 3)).unwrap().into())).unwrap();
+        story
+            .apply(Command::Found(
+                founding_layout(&members(9, 3), Default::default()).unwrap().into(),
+            ))
+            .unwrap();
         story.change(create()).unwrap();
         story.change(Change::ReplaceWriter { node: NodeId(0), seen: Some(WriterId(1)) }).unwrap();
         story
@@ -365,7 +369,7 @@ fn a_partition_moves_by_epochs() {
 #[test]
 fn founding_partitions_use_every_worker_and_span_the_sites() {
     for (nodes, sites) in (1..40).flat_map(|nodes| (1..=4).map(move |sites| (nodes, sites))) {
-        let layout = founding_layout(&members(nodes, sites)).unwrap();
+        let layout = founding_layout(&members(nodes, sites), Default::default()).unwrap();
         for Partition { replicas, .. } in layout.partitions.values() {
             assert_eq!(BTreeSet::from_iter(replicas).len() as u32, nodes.min(3));
             let spanned = BTreeSet::from_iter(replicas.iter().map(|&node| layout.site(node)));

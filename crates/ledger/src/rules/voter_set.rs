@@ -158,6 +158,10 @@ impl Choice<'_> {
         let mut voters = Vec::<&Member>::new();
         while voters.len() < shape.living + shape.dead {
             let neighbours = |of: &Member| voters.iter().filter(|it| it.site == of.site).count();
+            let in_region = |of: &Member| {
+                let region = self.layout.regions.of(&of.site);
+                voters.iter().filter(|it| self.layout.regions.of(&it.site) == region).count()
+            };
             // A site's third voter is worth a further replica only as one of the last three.
             let is_worth_promoting = |worker: &Member| {
                 neighbours(worker) < VOTERS_PER_SITE || shape.living <= FEWEST_SAFE_VOTERS
@@ -172,7 +176,8 @@ impl Choice<'_> {
                 let Member { id, roles, .. } = **member;
                 let is_lagging = (self.health)(id) == Health::Lagging;
                 let is_new = !self.now.contains(&id);
-                (is_new, !roles.ledger, !roles.keeps_ledger(), neighbours(member), is_lagging)
+                let crowding = (neighbours(member), in_region(member));
+                (is_new, !roles.ledger, !roles.keeps_ledger(), crowding, is_lagging)
             };
             let candidates = if voters.len() < shape.living { living } else { dead };
             let next = candidates.iter().copied().filter(fits).min_by_key(rank)?;

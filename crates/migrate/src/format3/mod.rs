@@ -11,11 +11,11 @@ use std::{
 use serde::Deserialize;
 use tallyfold_ledger::rules::{Answer, Homes, Offsets, Stamps, TableSeals};
 use tallyfold_model::{
-    self as model, Alteration, Hidden, Layout, NodeId, PartitionId, PlainView, RetentionWatermark,
+    self as model, Alteration, Hidden, NodeId, PartitionId, PlainView, RetentionWatermark,
     Snapshot, Span, TableId, Token, TokenHash, View, ViewId, WriterId,
 };
 
-use crate::format4::{self, Loss, ShardStatus, TableSpec};
+use crate::format4::{self, Layout, Loss, ShardStatus, TableSpec};
 
 #[derive(Deserialize)]
 pub struct State {
@@ -29,7 +29,7 @@ pub struct State {
 /// The fields that release 0.1 had too.
 #[derive(Deserialize)]
 pub struct Core {
-    layout: Arc<Layout>,
+    layout: Layout,
     stamps: Arc<Stamps>,
     fences: Fences,
     tokens: Arc<BTreeMap<TokenHash, Token>>,

@@ -1,9 +1,6 @@
 //! The commands of the log. Each becomes one of today's that has the same outcome.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use tallyfold_ledger::{
@@ -14,12 +11,12 @@ use tallyfold_ledger::{
     },
 };
 use tallyfold_model::{
-    Attempt, Catalog, Layout, Member, NodeId, PartitionId, RetentionWatermark, Shard, Snapshot,
+    Attempt, Catalog, Member, NodeId, PartitionId, Regions, RetentionWatermark, Shard, Snapshot,
     TableId, Token, TokenHash, ViewId, WriterId,
 };
 
 use super::{
-    Loss, TableSpec,
+    Layout, Loss, TableSpec,
     entry::{Commit, Entry},
     owner_of_tombstones,
     step::Step,
@@ -35,7 +32,7 @@ pub enum Command {
     Commit(Commit),
     FenceBelow(Attempt),
     FenceWriter(WriterId),
-    Found(Arc<Layout>),
+    Found(Layout),
     Expire(TableId, i64),
     Once { nonce: u64, basis: Snapshot, change: Change },
     Claim { table: TableId, stream: Stream, seq: u64, rows: u32 },
@@ -109,7 +106,7 @@ impl Command {
             }
             Self::FenceBelow(attempt) => rules::Command::FenceAround(attempt, BTreeSet::new()),
             Self::FenceWriter(writer) => rules::Command::FenceWriter(writer),
-            Self::Found(layout) => rules::Command::Found(layout),
+            Self::Found(layout) => rules::Command::Found(layout.into()),
             Self::Expire(table, now) => rules::Command::Expire(table, now),
             Self::Once { nonce, basis, change } => {
                 rules::Command::Once { nonce, basis, change: change.convert(catalog) }
@@ -179,7 +176,10 @@ impl Change {
             Self::OpenWriter(node) => {
                 rules::Change::ReplaceWriter { node, seen: Some(WriterId(u64::MAX)) }
             }
-            Self::Join(member) => rules::Change::Membership(rules::MembershipChange::Join(member)),
+            Self::Join(member) => rules::Change::Membership(rules::MembershipChange::Join(
+                member,
+                Regions::DEFAULT.into(),
+            )),
             Self::Retire(node) => rules::Change::Membership(rules::MembershipChange::Retire(node)),
             Self::Remove(node) => rules::Change::Membership(rules::MembershipChange::Remove(node)),
             Self::AddPartition { partition, replicas } => {

@@ -7,6 +7,7 @@ mod catalog;
 mod command;
 mod entry;
 pub mod index;
+mod layout;
 pub mod manifest;
 pub mod removals;
 mod state;
@@ -25,6 +26,7 @@ pub use self::{
     catalog::{Catalog, Table, TableSpec},
     command::{Command, EVERYTHING, NOTHING},
     entry::Entry,
+    layout::Layout,
     state::State,
     timeline::Timeline,
     zone_map::{KeySet, Loss, ShardStatus, ZoneMap},

@@ -10,14 +10,14 @@ use tallyfold_ledger::{
     IdentitySet,
     rules::{self, Answer, Clock, Fences, Homes, Offsets, Stamps, TableSeals, TimelineHistory},
 };
-use tallyfold_model::{Layout, NodeId, PartitionId, Snapshot, TableId, Token, TokenHash};
+use tallyfold_model::{NodeId, PartitionId, Snapshot, TableId, Token, TokenHash};
 
-use super::{Catalog, ShardStatus, owner_of_tombstones};
+use super::{Catalog, Layout, ShardStatus, owner_of_tombstones};
 
 #[derive(Default, Deserialize)]
 pub struct State {
     pub catalog: Catalog,
-    pub layout: Arc<Layout>,
+    pub layout: Layout,
     pub stamps: Arc<Stamps>,
     pub fences: Arc<Fences>,
     pub tokens: Arc<BTreeMap<TokenHash, Token>>,
@@ -65,7 +65,7 @@ impl From<State> for rules::State {
                 names_made: old.names_made,
             },
             membership: rules::Membership {
-                layout: old.layout,
+                layout: old.layout.into(),
                 stamps: old.stamps,
                 retired: old.retired,
             },

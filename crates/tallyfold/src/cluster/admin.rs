@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tallyfold_client::{Client, Credentials, Failure};
-use tallyfold_model::{Code, Member, NodeId};
+use tallyfold_model::{Code, NodeId};
 use tokio::time::{Instant, sleep};
 
-use crate::http::Identity;
+use crate::http::{Founder, Identity};
 
 const PAUSE: Duration = Duration::from_millis(200);
 /// How long the cluster may be out of reach before a command gives up.
@@ -40,10 +40,11 @@ pub async fn found(nodes: &[Client]) -> Result<bool> {
         let asked_ms = chrono::Utc::now().timestamp_millis();
         let identity = identity(node, "/healthz").await;
         let identity = identity.with_context(|| format!("asking {} who it is", node.url()))?;
-        check_clock(&identity, asked_ms).map(|()| identity.member)
+        check_clock(&identity, asked_ms)
+            .map(|()| Founder { member: identity.member, region: identity.region })
     };
-    let founders: Vec<Member> = stream::iter(nodes).map(ask).buffered(64).try_collect().await?;
-    let voter = founders.iter().position(|founder| founder.roles.ledger);
+    let founders: Vec<Founder> = stream::iter(nodes).map(ask).buffered(64).try_collect().await?;
+    let voter = founders.iter().position(|founder| founder.member.roles.ledger);
     let voter = voter.context("none of these nodes has the role ledger")?;
     let init = async |voter: &Client| match voter.post("/v1/cluster/init", &founders).await {
         Err(Failure::Refused(refusal)) if refusal.code == Code::AlreadyExists.name() => Ok(false),

@@ -183,10 +183,12 @@ pub async fn status(dir: &Path) -> Result<()> {
         let roles: Vec<_> =
             node.roles.iter().map(|role| format!("{role:?}").to_lowercase()).collect();
         let pid = pid.map(|pid| pid.to_string()).unwrap_or_default();
-        [&node.id, &node.site, &roles.join(","), &node.http, &pid, state].map(str::to_owned)
+        [&node.id, &node.site, &node.region, &roles.join(","), &node.http, &pid, state]
+            .map(str::to_owned)
     };
     let rows: Vec<_> = stream::iter(&plan.nodes).map(describe).buffered(AT_ONCE).collect().await;
-    let mut table = crate::shell::show::table(["node", "site", "roles", "http", "pid", "state"]);
+    let mut table =
+        crate::shell::show::table(["node", "site", "region", "roles", "http", "pid", "state"]);
     println!("{}", table.add_rows(rows).trim_fmt());
 
     for gateway in plan.with_role(Role::Gateway) {

@@ -13,7 +13,7 @@ use tallyfold_model::NodeId;
 
 use crate::{
     security::certs,
-    settings::{Role, Settings, Tuning},
+    settings::{Role, Settings, Tuning, default_region},
 };
 
 const FILE_NAME: &str = "cluster.json";
@@ -24,12 +24,15 @@ const USUAL_BASE_PORT: u32 = 7000;
 /// What `cluster up` is asked for. All but `nodes` and `--set` count only for a new cluster.
 #[derive(clap::Args, Default)]
 pub struct Shape {
-    /// How many nodes; more than before adds nodes [default: 3]
+    /// How many nodes; more than before adds nodes [default: 3 a region]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub nodes: Option<u32>,
-    /// How many sites they are dealt into [default: 3]
+    /// How many sites they are dealt into [default: 3 a region]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub sites: Option<u32>,
+    /// How many regions the sites are dealt into [default: 1]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    pub regions: Option<u32>,
     /// How many of them are gateways [default: one a site, and at least 3]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub gateways: Option<u32>,
@@ -57,6 +60,8 @@ pub struct Plan {
     nodes_created: u32,
     secure: bool,
     sites: u32,
+    #[serde(default = "one_region")]
+    regions: u32,
     gateways: u32,
     base_port: u32,
     relay_base_port: Option<u16>,
@@ -70,6 +75,8 @@ pub struct Plan {
 pub struct Planned {
     pub id: String,
     pub site: String,
+    #[serde(default = "default_region")]
+    pub region: String,
     /// At its last start.
     pub pid: u32,
     pub data_dir: PathBuf,
@@ -81,6 +88,10 @@ pub struct Planned {
     pub advertise: String,
     #[serde(skip)]
     credentials: Credentials,
+}
+
+fn one_region() -> u32 {
+    1
 }
 
 impl Planned {
@@ -120,9 +131,13 @@ impl Plan {
         if shape.base_port.is_some_and(|port| u32::from(port) != plan.base_port) {
             eprintln!("note: this cluster keeps the ports that it has, from {}", plan.base_port);
         }
+        ensure!(
+            shape.regions.is_none_or(|regions| regions == plan.regions),
+            "--regions is only for a new cluster"
+        );
         ensure!(plan.secure || !shape.secure, "--secure is only for a new cluster");
         plan.settings.extend(shape.tuning.assignments.iter().cloned());
-        plan.grow(shape.nodes.unwrap_or(if is_new { 3 } else { 0 }))?;
+        plan.grow(shape.nodes.unwrap_or(if is_new { 3 * plan.regions } else { 0 }))?;
         Settings::from_table(plan.settings.clone())?;
         plan.with_credentials()
     }
@@ -139,8 +154,14 @@ impl Plan {
     }
 
     fn new(dir: &Path, shape: &Shape) -> Result<Self> {
-        let sites = shape.sites.unwrap_or(3);
-        let ports = shape.nodes.unwrap_or(3) * PORTS_PER_NODE;
+        let regions = shape.regions.unwrap_or(1);
+        let [sites, nodes] = [shape.sites, shape.nodes].map(|given| given.unwrap_or(3 * regions));
+        let nodes_in = |region| (0..nodes).filter(|node| node % sites % regions == region).count();
+        ensure!(
+            regions == 1 || (0..regions).all(|region| nodes_in(region) >= 3),
+            "each of the {regions} regions needs a site and three nodes"
+        );
+        let ports = nodes * PORTS_PER_NODE;
         let mut usual = (USUAL_BASE_PORT..32_000).step_by(100);
         let base_port = (shape.base_port.map(u32::from))
             .or_else(|| usual.find(|&base| (base..base + ports).all(is_free)))
@@ -152,6 +173,7 @@ impl Plan {
             nodes_created: 0,
             secure: shape.secure,
             sites,
+            regions,
             gateways: shape.gateways.unwrap_or(sites.max(3)),
             base_port,
             relay_base_port: shape.relay_base_port,
@@ -182,6 +204,7 @@ impl Plan {
                 [(Role::Ledger, voters), (Role::Gateway, self.gateways), (Role::Worker, nodes)];
             self.nodes.push(Planned {
                 site: format!("s{}", index % self.sites),
+                region: format!("r{}", index % self.sites % self.regions),
                 pid: 0,
                 data_dir: self.dir.join(&id).join("data"),
                 roles: roles.into_iter().filter(|&(_, first)| index < first).map(|r| r.0).collect(),

@@ -10,9 +10,10 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyfold_ingest::ClusterStatus;
-use tallyfold_model::{Code, Error, Member};
+use tallyfold_model::{Code, Error, Member, Regions};
 
 use super::{Reply, Shared, TIMEOUT, within};
+use crate::settings::default_region;
 
 const READY_WITHIN: Duration = Duration::from_secs(1);
 
@@ -21,14 +22,26 @@ const READY_WITHIN: Duration = Duration::from_secs(1);
 pub struct Identity {
     pub pid: u32,
     pub member: Member,
+    #[serde(default = "default_region")]
+    pub region: String,
     /// What its machine's clock shows, in milliseconds since 1970.
     pub clock_ms: i64,
+}
+
+/// One of the nodes that a cluster is made of.
+#[derive(Serialize, Deserialize)]
+pub struct Founder {
+    #[serde(flatten)]
+    pub member: Member,
+    #[serde(default = "default_region")]
+    pub region: String,
 }
 
 /// Succeeds whenever the process is serving.
 pub async fn health(State(app): Shared) -> Json<Identity> {
     let clock_ms = chrono::Utc::now().timestamp_millis();
-    Json(Identity { pid: std::process::id(), member: app.node.me().clone(), clock_ms })
+    let (member, region) = (app.node.me().clone(), app.node.region().into());
+    Json(Identity { pid: std::process::id(), member, region, clock_ms })
 }
 
 /// Succeeds only if the node has its place in a cluster, so that it is worth sending requests to.
@@ -58,9 +71,17 @@ pub async fn status(State(app): Shared) -> Reply<Json<ClusterStatus>> {
 }
 
 pub async fn init(State(app): Shared, request: Request) -> Reply<Json<Value>> {
-    let founders: Vec<Member> = app.uploads.json(request).await?;
+    let founders: Vec<Founder> = app.uploads.json(request).await?;
     let nodes = founders.len();
-    within(TIMEOUT, "the founders did not all answer", app.node.ledger()?.init(founders)).await?;
+    let mut regions = Regions::default();
+    founders.iter().for_each(|it| regions.set(&it.member.site, &it.region));
+    if let Some(odd) = founders.iter().find(|it| regions.of(&it.member.site) != it.region) {
+        let why = format!("the nodes of site {:?} name different regions", odd.member.site);
+        return Err(Error::new(Code::BadRequest, why).into());
+    }
+    let members = founders.into_iter().map(|founder| founder.member).collect();
+    let founding = app.node.ledger()?.init_regions(members, regions);
+    within(TIMEOUT, "the founders did not all answer", founding).await?;
     Ok(Json(json!({"nodes": nodes})))
 }
 

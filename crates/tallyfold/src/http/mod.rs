@@ -37,7 +37,7 @@ use tallyfold_sandbox::Pool;
 use tokio::time::Instant;
 
 pub use backup::{RestoredBatch, RestoredTable};
-pub use cluster::Identity;
+pub use cluster::{Founder, Identity};
 pub use metrics::exposition;
 pub use server::Server;
 

@@ -175,3 +175,40 @@ fn workers_that_are_added_in_six_sites_get_partitions() {
     assert_eq!(world.loads(), [1; 24]);
     assert!(world.spans_three_sites());
 }
+
+/// Even nodes stand in the three sites of one region, and odd nodes in those of another.
+fn two_regions(nodes: impl Iterator<Item = u32>) -> World {
+    let mut world = World::settled(0, 6);
+    ["s1", "s3", "s5"].iter().for_each(|site| world.layout.regions.set(site, "r1"));
+    nodes.for_each(|node| world.join(node));
+    world.settle();
+    world
+}
+
+#[test]
+fn repair_and_growth_stay_within_a_region() {
+    let mut world = two_regions(0..12);
+    assert_eq!(world.loads(), [1; 12]);
+    world.set(&[1, 7], Dead);
+    assert_eq!(world.settle(), 0, "the other region's sites do not stand in");
+    world.set(&[1, 7], LongDead);
+    assert!(world.settle() > 0);
+    world.set(&[1, 7], Steady);
+    [12, 14, 16].into_iter().for_each(|node| world.join(node));
+    world.settle();
+    assert_eq!(world.loads(), [1; 15]);
+    for Partition { replicas, .. } in world.layout.partitions.values() {
+        assert!(replicas.iter().all(|node| node.0 % 2 == replicas[0].0 % 2), "{replicas:?}");
+    }
+}
+
+#[test]
+fn a_new_region_gets_partitions_once_it_has_three_sites() {
+    let mut world = two_regions([0, 2, 4].into_iter());
+    [1, 7, 3, 9].into_iter().for_each(|node| world.join(node));
+    assert_eq!(world.settle(), 0);
+    world.join(5);
+    world.settle();
+    assert_eq!(world.layout.partitions_in("r1").count(), 2);
+    assert!(world.spans_three_sites());
+}

@@ -161,7 +161,7 @@ fn layout(nodes: u32, voters: u32) -> Layout {
         roles: Roles { ledger: i < voters, gateway: false, worker: true },
         retiring: false,
     };
-    founding_layout(&Vec::from_iter((0..nodes).map(member))).unwrap()
+    founding_layout(&Vec::from_iter((0..nodes).map(member)), Default::default()).unwrap()
 }
 
 fn is_lost(nodes: u32, voters: u32, observers: &[NodeId], rule: Rule) -> bool {

@@ -7,7 +7,7 @@ use crate::rules::{founding_layout, tests::members};
 fn a_dead_voter_s_vote_stays_in_its_site() {
     let mut founders = members(9, 3);
     founders[7].roles.gateway = true;
-    let layout = founding_layout(&founders).unwrap();
+    let layout = founding_layout(&founders, Default::default()).unwrap();
     let choose = |dead: &[u32]| {
         let health = |id: NodeId| if dead.contains(&id.0) { Health::Dead } else { Health::Current };
         Vec::from_iter(
@@ -20,7 +20,7 @@ fn a_dead_voter_s_vote_stays_in_its_site() {
 
 #[test]
 fn four_voters_become_three_and_stay_so() {
-    let layout = founding_layout(&members(4, 3)).unwrap();
+    let layout = founding_layout(&members(4, 3), Default::default()).unwrap();
     let choose = |now: &[u32], ailing: u32, ailment: Health| {
         let health = |id: NodeId| if id.0 == ailing { ailment } else { Health::Current };
         let now = now.iter().copied().map(NodeId).collect();
@@ -39,7 +39,7 @@ fn four_voters_become_three_and_stay_so() {
 
 /// The voters after the leader has looked twice, with all replicas but `lagging` current.
 fn voting(members: &[Member], now: &[u32], lagging: &[u32]) -> Vec<u32> {
-    let layout = founding_layout(members).unwrap();
+    let layout = founding_layout(members, Default::default()).unwrap();
     let health =
         |id: NodeId| if lagging.contains(&id.0) { Health::Lagging } else { Health::Current };
     let voters = choose_voters(&layout, &now.iter().copied().map(NodeId).collect(), health);
@@ -84,7 +84,8 @@ fn promoted(nodes: u32, sites: u32, dead: &[u32]) -> Vec<u32> {
     let mut founders = members(nodes, sites);
     founders[3..].iter_mut().for_each(|worker| worker.roles.ledger = false);
     let health = |id: NodeId| if dead.contains(&id.0) { Health::Dead } else { Health::Lagging };
-    let (layout, now) = (founding_layout(&founders).unwrap(), (0..3).map(NodeId).collect());
+    let (layout, now) =
+        (founding_layout(&founders, Default::default()).unwrap(), (0..3).map(NodeId).collect());
     workers_to_promote(&layout, &now, health).iter().map(|id| id.0).collect()
 }
 
