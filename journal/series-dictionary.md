@@ -57,7 +57,7 @@ On three nodes, with Swiss values, the topic with times in ms takes 2.87 B a cop
 
 An erasure empties the dictionary and begins a new *generation*, which a stream names when it opens. Without that a gateway, which hears of no erasure, would send an erased name again as part of a page that a replica asked for.
 The late retry of an erased batch can still bring its labels. Its copy is never committed, and a dictionary to which such a copy has brought a page is emptied when the copy is collected.
-That list is in memory, so a crash in between leaves the labels until the dictionary is next emptied. So does expiry. That is at most 30 days of a node's running.
+That list is in memory, so a crash in between leaves the labels until the dictionary is next emptied. That is at most 30 days of a node's running, or [until that batch would have expired](bugs/store/expired-labels-stay-in-the-dictionary.md).
 
 ## What it costs
 

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::{
     controller::survey::Probe,
-    dictionaries::{DictionaryGeneration, ProducerHash, StreamId},
+    dictionaries::{DictionaryGeneration, Expiry, ProducerHash, StreamId},
     permits::Permit,
     positions::Placed,
 };
@@ -121,8 +121,15 @@ pub struct DeltaExtras {
     pub is_alone: bool,
     /// The stream whose predictions it takes over, with how many deltas that must have had.
     pub donor: Option<(StreamId, u64)>,
-    /// The series that are new, and who has sent them.
-    pub page: Option<(ProducerHash, Bytes)>,
+    pub page: Option<NewPage>,
+}
+
+/// The series that a batch is the first to bring.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct NewPage {
+    pub producer: ProducerHash,
+    pub expiry: Expiry,
+    pub series: Bytes,
 }
 
 impl Form {
@@ -170,6 +177,7 @@ pub struct TakePages {
     pub shard: Shard,
     /// Their dictionary, by its generation and its labels.
     pub dictionary: (DictionaryGeneration, u64),
+    pub expiry: Expiry,
     pub pages: Vec<Bytes>,
 }
 

@@ -15,7 +15,7 @@ use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::Host;
 use tallyfold_model::{ColumnType, Shard};
 
-use super::{DictionaryGeneration, ProducerHash};
+use super::{DictionaryGeneration, Expiry, ProducerHash};
 
 /// The number is raised when the layout of a record or a page changes.
 const PATH: &str = "delta-bases.2";
@@ -25,6 +25,7 @@ const PATH: &str = "delta-bases.2";
 pub struct Record {
     pub shard: Shard,
     pub generation: DictionaryGeneration,
+    pub expiry: Expiry,
     pub labels: u64,
     /// The table's columns when the dictionary was begun.
     pub columns: Vec<ColumnType>,

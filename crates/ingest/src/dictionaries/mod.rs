@@ -11,6 +11,7 @@
 //!
 //! A dictionary has values of rows, so an erasure empties it and begins a new [`DictionaryGeneration`].
 //! A replica takes no stream of an earlier one, by which erased labels would come back.
+//! The same happens once a batch that has brought a page expires, so no label outlasts its rows.
 
 mod file;
 mod shard;
@@ -29,7 +30,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_codec::Labels;
 use tallyfold_host::Host;
-use tallyfold_model::{Attempt, Catalog, Error, Shard, Snapshot, TableId};
+use tallyfold_model::{
+    Attempt, Catalog, Error, RetentionWatermark, Shard, Snapshot, TableId, TimeSpan,
+};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -81,6 +84,23 @@ pub struct DictionaryGeneration {
 impl DictionaryGeneration {
     pub fn next(self) -> Self {
         Self { count: self.count.saturating_add(1), ..self }
+    }
+}
+
+/// The highest watermark under which some labels are sure to have rows that count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Expiry(i64);
+
+impl Expiry {
+    pub const NEVER: Self = Self(i64::MAX);
+
+    /// That of the labels of a batch with these times.
+    pub fn of(times: Option<TimeSpan>) -> Self {
+        times.map_or(Self::NEVER, |times| Self(times.last))
+    }
+
+    pub fn is_passed_by(self, watermark: RetentionWatermark) -> bool {
+        self.0 < watermark.0
     }
 }
 
@@ -226,6 +246,15 @@ impl Dictionaries {
         let generation = state.shards.get(&shard).map(|it| it.generation).unwrap_or_default();
         if state.held.insert(shard, erasing) != Some(erasing) && generation.erasing != erasing {
             self.begin(&mut state, shard, DictionaryGeneration { erasing, ..generation.next() });
+        }
+    }
+
+    /// Empties a shard's dictionary if it may have labels that only expired rows have had.
+    pub(crate) fn expire(&self, shard: Shard, watermark: RetentionWatermark) {
+        let mut state = self.0.state.lock();
+        let expired = state.shards.get(&shard).filter(|it| it.expiry().is_passed_by(watermark));
+        if let Some(generation) = expired.map(|it| it.generation.next()) {
+            self.begin(&mut state, shard, generation);
         }
     }
 

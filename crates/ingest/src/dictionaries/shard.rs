@@ -16,7 +16,7 @@ use tallyfold_model::{ColumnType, NodeId, Result, Shard, TableSpec};
 use tokio::time::Instant;
 
 use super::{
-    DictionaryGeneration, ProducerHash, StreamId,
+    DictionaryGeneration, Expiry, ProducerHash, StreamId,
     file::Record,
     turns::{Turn, Turns},
 };
@@ -33,6 +33,8 @@ pub struct ShardDictionary {
     pub turns: Turns,
     /// Those that have brought pages, and those of them that are not yet stored.
     producers: Mutex<(BTreeSet<ProducerHash>, Vec<ProducerHash>)>,
+    /// The earliest of its pages'.
+    expiry: Mutex<Expiry>,
     /// Whether any of its labels are proven, whether it has pages to store, and whether any may be stored.
     is_proven: AtomicBool,
     has_news: AtomicBool,
@@ -120,6 +122,7 @@ impl ShardDictionary {
             contexts: Mutex::default(),
             turns: Turns::default(),
             producers: Mutex::default(),
+            expiry: Expiry::NEVER.into(),
             is_proven: false.into(),
             has_news: false.into(),
             may_be_stored: false.into(),
@@ -160,6 +163,16 @@ impl ShardDictionary {
             context.streams.iter().map(move |(&id, it)| (id, Turn::Next { labels, seq: it.seq }))
         }));
         outcome
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        *self.expiry.lock()
+    }
+
+    /// Whoever adds a page to a context calls this before it lets go of that context.
+    pub fn note_expiry(&self, of_page: Expiry) {
+        let mut expiry = self.expiry.lock();
+        *expiry = of_page.min(*expiry);
     }
 
     pub fn note_producer(&self, producer: ProducerHash) {
@@ -229,8 +242,16 @@ impl ShardDictionary {
             if !pages.is_empty() {
                 let (generation, labels, columns) =
                     (self.generation, labels.0, context.columns.clone());
-                let producers = std::mem::take(&mut producers);
-                records.push(Record { shard, generation, labels, columns, producers, pages });
+                let (producers, expiry) = (std::mem::take(&mut producers), self.expiry());
+                records.push(Record {
+                    shard,
+                    generation,
+                    expiry,
+                    labels,
+                    columns,
+                    producers,
+                    pages,
+                });
             }
         }
         Ok(records)
@@ -239,6 +260,7 @@ impl ShardDictionary {
     /// The inverse of [`Self::records`].
     pub(super) fn load(&self, record: Record, now: Instant) -> Result<()> {
         self.may_be_stored.store(true, Relaxed);
+        self.note_expiry(record.expiry);
         self.producers.lock().0.extend(record.producers);
         self.change(|contexts| {
             let context = context_in(contexts, Labels(record.labels), || record.columns, now)?;

@@ -25,8 +25,10 @@ use tokio::time::Instant;
 use super::{study::Study, write::Parcel};
 use crate::{
     Dictionaries,
-    copies::{DeltaExtras, DeltaMessage, DigestPrefix, Form, Keep, Kept, TakePages},
-    dictionaries::{Context, DictionaryGeneration, ProducerHash, Room, ShardDictionary, StreamId},
+    copies::{DeltaExtras, DeltaMessage, DigestPrefix, Form, Keep, Kept, NewPage, TakePages},
+    dictionaries::{
+        Context, DictionaryGeneration, Expiry, ProducerHash, Room, ShardDictionary, StreamId,
+    },
 };
 
 /// Beyond this a batch has enough in itself to be coded well, and is not worth unpacking again.
@@ -97,6 +99,7 @@ struct Encoding {
     shard: Shard,
     is_replica: bool,
     producer: ProducerHash,
+    expiry: Expiry,
     check: DigestPrefix,
     copy: Bytes,
     rows: usize,
@@ -134,7 +137,9 @@ impl DeltaEncoder {
         parcel: &Parcel,
         is_replica: bool,
     ) -> Option<Delta> {
-        if parcel.copy.len() > LARGEST_COPY_BYTES {
+        // A batch that is too old to count would only have the dictionary emptied.
+        let expiry = Expiry::of(parcel.zone_map.times);
+        if parcel.copy.len() > LARGEST_COPY_BYTES || expiry.is_passed_by(table.limit) {
             return None;
         }
         if is_replica {
@@ -146,6 +151,7 @@ impl DeltaEncoder {
             shard,
             is_replica,
             producer: ProducerHash::of(&parcel.batch.producer),
+            expiry,
             check: DigestPrefix::of(parcel.digest),
             copy: parcel.copy.clone(),
             rows: parcel.rows as usize,
@@ -167,12 +173,16 @@ impl Encoding {
         let labels = study.lock().get_or_insert_with(begin).labels(spec, &self.copy, self.rows);
         let Some(labels) = labels else { return Ok(None) };
 
+        dictionaries.expire(self.shard, self.table.limit);
         let dictionary = dictionaries.of(self.shard);
         let (mut new_series, mut age) = (0, Duration::ZERO);
         let delta = dictionary.with_context(spec, labels, self.now, |context| {
             let known = context.dictionary.series();
             let delta = self.code(&dictionary, labels, context);
             (new_series, age) = (context.dictionary.series() - known, self.now - context.begun);
+            if new_series > 0 {
+                dictionary.note_expiry(self.expiry);
+            }
             delta
         })?;
         if new_series > 0 {
@@ -241,7 +251,7 @@ impl Encoding {
             opening: (stream.seq == 0).then_some((dictionary.generation, labels.0)),
             is_alone: false,
             donor,
-            page: rows.new_page.take().map(|page| (self.producer, page.into())),
+            page: self.new_page(&mut rows),
         };
         let donor = donor.map(|(id, _)| &context.streams[&id].state);
         let message = DeltaMessage {
@@ -283,7 +293,7 @@ impl Encoding {
         let Some(mut rows) = NumberedRows::of(&self.copy, &schema, &mut own, usize::MAX)? else {
             return Ok(None);
         };
-        let page = rows.new_page.take().map(|page| (self.producer, page.into()));
+        let page = self.new_page(&mut rows);
         let coded = DeltaStream::within(usize::MAX).encode(rows, &own, None)?;
         let dictionary = (dictionary.generation, labels.0);
         Ok(Some(Delta(Arc::new(Coded {
@@ -295,11 +305,16 @@ impl Encoding {
         }))))
     }
 
+    fn new_page(&self, rows: &mut NumberedRows) -> Option<NewPage> {
+        let series = rows.new_page.take()?.into();
+        Some(NewPage { producer: self.producer, expiry: self.expiry, series })
+    }
+
     /// The message for the only delta of a stream.
     fn alone(
         &self,
         dictionary: (DictionaryGeneration, u64),
-        page: Option<(ProducerHash, Bytes)>,
+        page: Option<NewPage>,
         coded: Vec<u8>,
     ) -> DeltaMessage {
         let extras = DeltaExtras { opening: Some(dictionary), is_alone: true, donor: None, page };
@@ -394,7 +409,7 @@ impl Delta {
     /// Works on its dictionary, unless a later generation has begun.
     async fn with_context<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Coded, &mut Context) -> Result<T> + Send + 'static,
+        work: impl FnOnce(&Coded, &mut Context, Expiry) -> Result<T> + Send + 'static,
     ) -> Option<T> {
         let coded = self.0.clone();
         let job = move || {
@@ -402,8 +417,9 @@ impl Delta {
                 (&coded.encoding, coded.dictionary);
             let dictionary =
                 Some(encoder.0.dictionaries.of(*shard)).filter(|it| it.generation == generation);
-            let done = dictionary.map(|it| {
-                it.with_context(&table.spec, Labels(labels), *now, |it| work(&coded, it))
+            let done = dictionary.map(|dictionary| {
+                let work = |context: &mut Context| work(&coded, context, dictionary.expiry());
+                dictionary.with_context(&table.spec, Labels(labels), *now, work)
             });
             done.transpose()
         };
@@ -412,7 +428,7 @@ impl Delta {
 
     /// The same copy as the only delta of a stream.
     async fn alone(&self) -> Option<DeltaMessage> {
-        let encode = |Coded { encoding, .. }: &Coded, context: &mut Context| {
+        let encode = |Coded { encoding, .. }: &Coded, context: &mut Context, _| {
             let schema = encoding.table.spec.arrow_schema();
             let mut stream = DeltaStream::within(encoding.encoder.0.dictionaries.budget_bytes());
             let rows = NumberedRows::of(&encoding.copy, &schema, &mut context.dictionary, 0)?;
@@ -427,7 +443,7 @@ impl Delta {
         let Coded { encoding, dictionary, stream, .. } = &*self.0;
         names.retain(|&name| stream.underway.lock().insert((to, name)));
         let wanted = names.clone();
-        let spell = move |_: &Coded, context: &mut Context| {
+        let spell = move |_: &Coded, context: &mut Context, expiry| {
             let (mut pages, mut bytes) = (Vec::new(), 0);
             for &name in &wanted {
                 if bytes < PAGES_BYTES
@@ -437,13 +453,13 @@ impl Delta {
                     pages.push(Bytes::from(page));
                 }
             }
-            Ok(pages)
+            Ok((pages, expiry))
         };
         if !names.is_empty()
-            && let Some(pages) = self.with_context(spell).await
+            && let Some((pages, expiry)) = self.with_context(spell).await
         {
             // The replica asks again if these do not reach it.
-            let pages = TakePages { shard: encoding.shard, dictionary: *dictionary, pages };
+            let pages = TakePages { shard: encoding.shard, dictionary: *dictionary, expiry, pages };
             let _ = net.call(to, &pages, timeout).await;
         }
         names.iter().for_each(|&name| _ = stream.underway.lock().remove(&(to, name)));

@@ -63,11 +63,14 @@ impl Replica {
         }
 
         let work_bytes =
-            EXPANSION * (delta.coded.len() + extras.page.as_ref().map_or(0, |it| it.1.len()));
+            EXPANSION * (delta.coded.len() + extras.page.as_ref().map_or(0, |it| it.series.len()));
         let decoding =
             Decoding { dictionaries, dictionary, table, from, delta, now: Instant::now() };
         let expanded =
             self.host.bulk_of(work_bytes, move || decoding.run(shard, is_its_turn)).await;
+        if extras.page.is_some() {
+            self.expire_late_pages(shard);
+        }
         let (copy, digest) = match expanded {
             Ok(expanded) => expanded,
             Err(reply) => return Ok(reply),
@@ -90,7 +93,7 @@ impl Replica {
     }
 
     pub(super) async fn take_pages(self: Arc<Self>, request: TakePages) -> Result<()> {
-        let TakePages { shard, dictionary: (generation, labels), pages } = request;
+        let TakePages { shard, dictionary: (generation, labels), expiry, pages } = request;
         let _reservation = budget::admit(&self.budget, pages.iter().map(Bytes::len).sum())?;
         let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
         let (dictionaries, now) = (self.dictionaries.clone(), Instant::now());
@@ -98,13 +101,23 @@ impl Replica {
             let dictionary = dictionaries.of(shard);
             if dictionary.generation == generation && dictionaries.has_room() {
                 dictionary.with_context(&table.spec, Labels(labels), now, |context| {
+                    dictionary.note_expiry(expiry);
                     pages.iter().try_for_each(|page| context.dictionary.add_page(page))
                 })?;
                 dictionaries.tidy(shard, now);
             }
             Ok(())
         };
-        self.host.bulk(|| Error::instead_of_panic(take)).await
+        let taken = self.host.bulk(|| Error::instead_of_panic(take)).await;
+        self.expire_late_pages(shard);
+        taken
+    }
+
+    /// The feed may have told of a page's expiry while that page was on its way.
+    fn expire_late_pages(&self, shard: Shard) {
+        if let Some(table) = self.view.borrow().catalog.tables.get(&shard.table) {
+            self.dictionaries.expire(shard, table.limit);
+        }
     }
 }
 
@@ -163,11 +176,10 @@ impl Decoding {
             (self.table.spec.arrow_schema(), self.dictionaries.budget_bytes());
         let lost = || Error::unavailable("its stream has been dropped");
         let known = context.dictionary.series();
-        if let Some((producer, page)) =
-            extras.page.as_ref().filter(|_| self.dictionaries.has_room())
-        {
-            context.dictionary.add_page(page)?;
-            self.dictionary.note_producer(*producer);
+        if let Some(page) = extras.page.as_ref().filter(|_| self.dictionaries.has_room()) {
+            self.dictionary.note_expiry(page.expiry);
+            context.dictionary.add_page(&page.series)?;
+            self.dictionary.note_producer(page.producer);
         }
         if extras.is_alone {
             return DeltaStream::within(budget_bytes).decode(

@@ -2,9 +2,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use arrow::{array::AsArray, datatypes::Int64Type};
+use arrow::{array::AsArray, datatypes::Int64Type, temporal_conversions::timestamp_us_to_datetime};
 use futures::future::{join, join_all};
-use tallyfold_host::{Disk, MemoryMachine};
+use tallyfold_host::{Disk, Machine, MemoryMachine};
 use tallyfold_model::{Column, ColumnType, Placement, TableSpec};
 use tallyfold_net::{Purpose, Weather};
 
@@ -350,6 +350,41 @@ async fn erased_labels_do_not_come_back_from_a_gateway_that_remembers_them() {
         seconds(1).await;
     }
     assert!((3..6).all(|it| has_stored(&cluster, it, "m49") && !has_stored(&cluster, it, SECRET)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn labels_leave_the_disk_with_their_last_row_though_nodes_restart() {
+    const SECRET: &str = "Zq7-private-Xk2";
+    let mut cluster = Cluster::of(3).await;
+    let column =
+        |name: &str, column_type| Column { name: name.into(), column_type, nullable: false };
+    let table = TableSpec {
+        columns: vec![column("name", ColumnType::Text), column("ts", ColumnType::Timestamp)],
+        time_column: Some(1),
+        retention: Some(Duration::from_secs(60)),
+        placement: Placement::Packed,
+        ..table_of("")
+    };
+    replace_table(cluster.ledger(0), table).await;
+    let report = async |cluster: &Cluster, seqs: Range<u64>| {
+        for seq in seqs {
+            let now = timestamp_us_to_datetime(cluster.machine(0).wall_clock_micros()).unwrap();
+            let names = (0..50).map(|it| format!("m{it}"));
+            let names = (seq == 1).then(|| SECRET.into()).into_iter().chain(names);
+            let lines = String::from_iter(names.map(|name| format!("{name},{now}\n")));
+            cluster.save_csv(0, seq, &format!("name,ts\n{lines}")).await.unwrap();
+            seconds(1).await;
+        }
+    };
+    report(&cluster, 0..12).await;
+    restart(&mut cluster, &[3, 4, 5]).await;
+    assert!(has_stored(&cluster, 4, SECRET));
+    report(&cluster, 12..80).await;
+    assert!((3..6).all(|it| has_stored(&cluster, it, "m49") && !has_stored(&cluster, it, SECRET)));
+
+    restart(&mut cluster, &[3, 4, 5]).await;
+    seconds(80).await;
+    assert!((3..6).all(|it| stored_bases_bytes(&cluster, it) == 0));
 }
 
 #[tokio::test(start_paused = true)]
