@@ -153,7 +153,7 @@ impl Writer {
         // Each end of a run is a mispredicted branch for whoever decodes it.
         let shortest_mean_run = if self.for_tiles { 6 } else { 3 };
         if changes < values.len() / shortest_mean_run {
-            let (heads, lengths) = survey::runs(values, changes + 1);
+            let (heads, lengths) = survey::runs(values);
             challenge(self, &|writer| {
                 writer.u8(RUNS);
                 writer.varint(heads.len() as u64);

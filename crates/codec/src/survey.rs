@@ -13,7 +13,7 @@ pub struct Profile {
 #[multiversion(targets = "simd")]
 pub fn profile(values: &[i64]) -> Profile {
     let mut profile = Profile { min: values[0], max: values[0], changes: 0 };
-    if values[1..] == values[..values.len() - 1] {
+    if only_value(values).is_some() {
         return profile;
     }
     for (&before, &value) in values.iter().zip(&values[1..]) {
@@ -24,24 +24,54 @@ pub fn profile(values: &[i64]) -> Profile {
     profile
 }
 
-/// The value and the length of each run of equal values. There are `count` runs.
-#[multiversion(targets = "simd")]
-pub fn runs(values: &[i64], count: usize) -> (Vec<i64>, Vec<i64>) {
-    let mut starts = Vec::with_capacity(count + 1);
+/// The positions of the bits that are set in a word.
+pub struct SetBits(pub u64);
+
+impl Iterator for SetBits {
+    type Item = usize;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<usize> {
+        let position = (self.0 != 0).then_some(self.0.trailing_zeros() as usize)?;
+        self.0 &= self.0 - 1;
+        Some(position)
+    }
+}
+
+/// Where each run starts, and then where the last ends. A run goes on while each value `follows` the last.
+#[inline(always)]
+fn run_starts<T: Copy>(values: &[T], follows: impl Fn(T, T) -> bool) -> Vec<usize> {
+    let mut starts = Vec::with_capacity(values.len() / 16 + 2);
     starts.push(0);
     for (chunk, (befores, afters)) in values.chunks(64).zip(values[1..].chunks(64)).enumerate() {
         // Each bit of the mask says that a run begins, so that only the runs cost a branch.
         let mut mask = 0u64;
-        for (lane, (before, after)) in befores.iter().zip(afters).enumerate() {
-            mask |= u64::from(before != after) << lane;
+        for (lane, (&before, &after)) in befores.iter().zip(afters).enumerate() {
+            mask |= u64::from(!follows(before, after)) << lane;
         }
-        while mask != 0 {
-            starts.push(64 * chunk + mask.trailing_zeros() as usize + 1);
-            mask &= mask - 1;
-        }
+        SetBits(mask).for_each(|lane| starts.push(64 * chunk + lane + 1));
     }
-    let heads = starts.iter().map(|&start| values[start]).collect();
     starts.push(values.len());
+    starts
+}
+
+/// Where each run of consecutive numbers starts, and then where the last ends.
+#[multiversion(targets = "simd")]
+pub fn consecutive_runs(numbers: &[u32]) -> Vec<usize> {
+    run_starts(numbers, |before, number| number == before.wrapping_add(1))
+}
+
+/// The value that they all have, if there is one.
+pub fn only_value<T: Copy + PartialEq>(values: &[T]) -> Option<T> {
+    let (&first, rest) = values.split_first()?;
+    (*rest == values[..rest.len()]).then_some(first)
+}
+
+/// The value and the length of each run of equal values.
+#[multiversion(targets = "simd")]
+pub fn runs(values: &[i64]) -> (Vec<i64>, Vec<i64>) {
+    let starts = run_starts(values, |before, value| before == value);
+    let heads = starts[..starts.len() - 1].iter().map(|&start| values[start]).collect();
     (heads, starts.array_windows().map(|[start, end]| (end - start) as i64).collect())
 }
 

@@ -16,7 +16,7 @@ pub fn grade(number: u64) -> i32 {
 
 #[inline(always)]
 pub fn low_bits(grade: i32) -> u32 {
-    (grade / 4 - 1).max(0) as u32
+    (grade as u32 / 4).saturating_sub(1)
 }
 
 /// The least number that has a grade.

@@ -7,7 +7,6 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{array::Float64Array, buffer::NullBuffer, datatypes::DataType};
-use multiversion::multiversion;
 use tallyfold_model::Result;
 
 use super::{
@@ -15,9 +14,10 @@ use super::{
     grades::{DOUBLING, log},
     numbers::{Naturals, RoundNumbers},
     plan::Plan,
+    prediction::Packed,
     rans::Coder,
     table::Table,
-    values::{Common, Prediction, Values},
+    values::{self, Common, Rows, Values},
 };
 use crate::{
     Reader, Writer,
@@ -43,6 +43,7 @@ const ROWS_PER_TINY_BYTE: usize = 32;
 const NO_VALUE: i64 = i64::MIN;
 /// What all of a batch's values have in common is estimated from about so many.
 const GLANCES: usize = 128;
+const SHARED_PREDICTIONS: usize = 32;
 /// A batch's shift is a multiple of this, which is half a grade.
 const SHIFT_STEP: i32 = 32;
 
@@ -146,11 +147,11 @@ impl Numbers {
 pub struct Measure {
     pub plan: Plan,
     /// By slot. It is as long as has been needed.
-    predictions: Vec<Prediction>,
+    predictions: Vec<Packed>,
     /// By slot, each series' last value, once a plan has needed that.
     lasts: Vec<i64>,
-    /// The one prediction of the plans that do not tell series apart.
-    of_all: Prediction,
+    /// For the plans that do not tell series apart. Rows take turns at them, so that they make waves too.
+    of_all: [Packed; SHARED_PREDICTIONS],
     /// It is made when it is first needed.
     values: Option<Box<Values>>,
     /// The last constant, or the last of what a plan has taken from all values.
@@ -176,18 +177,10 @@ struct Settings {
     firsts: Naturals,
 }
 
-/// The rows of a batch in which a measure is not NULL.
-struct Rows<'a> {
-    slots: &'a [u32],
-    values: &'a mut [i64],
-    /// The partner's values.
-    others: &'a [i64],
-}
-
 impl Measure {
     pub fn heap_bytes(&self) -> usize {
         size_of::<Settings>()
-            + self.predictions.capacity() * size_of::<Prediction>()
+            + self.predictions.capacity() * size_of::<Packed>()
             + self.lasts.capacity() * size_of::<i64>()
             + self.values.as_ref().map_or(0, |it| size_of::<Values>() + it.heap_bytes())
     }
@@ -203,7 +196,7 @@ impl Measure {
         if self.values.is_none() {
             self.plan = donor.plan;
         }
-        copy(&donor.predictions, &slots, &mut self.predictions, first, Prediction::default());
+        copy(&donor.predictions, &slots, &mut self.predictions, first, Packed::default());
         copy(&donor.lasts, &slots, &mut self.lasts, first, NO_VALUE);
     }
 
@@ -259,7 +252,7 @@ impl Measure {
         others: &[i64],
     ) {
         if !matches!(self.plan, Plan::AfterRow | Plan::AboveLeast) {
-            grow(&mut self.predictions, slot_count, Prediction::default());
+            grow(&mut self.predictions, slot_count, Packed::default());
         }
         if self.plan.needs_last() || !self.lasts.is_empty() {
             grow(&mut self.lasts, slot_count, NO_VALUE);
@@ -303,17 +296,37 @@ impl Measure {
             true => self.take_anchors(&rows, offset, &firsts),
             false => vec![0; slots.len()],
         };
-        let mut start = 0;
         let common = self.code_common(coder, slots, &rests);
-        for end in firsts.iter().copied().chain([slots.len()]) {
-            let others = if matches!(self.plan, Plan::Like(_)) { &others[start..end] } else { &[] };
-            code_rests(self, coder, &slots[start..end], &mut rests[start..end], others, common);
-            start = end + 1;
-        }
+        let likes = if matches!(self.plan, Plan::Like(_)) { others } else { &[] };
+        self.code_rests(coder, Rows { slots, values: &mut rests, others: likes }, &firsts, common);
         if !C::IS_ENCODER {
             firsts.iter().zip(first_values).for_each(|(&row, value)| rests[row] = value);
             self.add_anchors(rows, offset, &firsts, &rests);
         }
+    }
+
+    /// Codes what is left of the values, but for those of `firsts`.
+    fn code_rests(&mut self, coder: &mut impl Coder, rows: Rows, firsts: &[usize], common: Common) {
+        let model = &mut **self.values.get_or_insert_default();
+        let turns: Vec<u32>;
+        let (predictions, rows) = match self.plan {
+            Plan::AfterRow | Plan::AboveLeast => {
+                turns =
+                    (0..rows.slots.len()).map(|row| (row % SHARED_PREDICTIONS) as u32).collect();
+                (&mut self.of_all[..], Rows { slots: &turns, ..rows })
+            }
+            _ => (&mut self.predictions[..], rows),
+        };
+        let Some(order) = in_rounds(rows.slots, firsts) else {
+            return values::code(model, coder, predictions, rows, common);
+        };
+        fn ordered<T: Copy>(all: &[T], order: &[usize]) -> Vec<T> {
+            order.iter().map_while(|&row| all.get(row).copied()).collect()
+        }
+        let (slots, others) = (&ordered(rows.slots, &order), &ordered(rows.others, &order));
+        let mut rests = ordered(rows.values, &order);
+        values::code(model, coder, predictions, Rows { slots, values: &mut rests, others }, common);
+        order.into_iter().zip(rests).for_each(|(row, rest)| rows.values[row] = rest);
     }
 
     /// What the plan takes from all values: their least, or their median step.
@@ -431,7 +444,9 @@ impl Measure {
         // The sums, and the sums of squares, of the logarithms and of their distances from the levels.
         let (mut sums, mut squares, mut count) = ([0i64; 2], [0i64; 2], 0);
         for (&slot, rest) in slots.iter().zip(rests).step_by(rests.len() / GLANCES + 1) {
-            if let Some(level) = self.predictions[slot as usize].level().filter(|_| *rest != 0) {
+            if let Some(level) =
+                self.predictions[slot as usize].unpack().level().filter(|_| *rest != 0)
+            {
                 let log = log(rest.unsigned_abs());
                 for (at, term) in [log, log - level].map(i64::from).into_iter().enumerate() {
                     sums[at] += term;
@@ -452,25 +467,19 @@ impl Measure {
     }
 }
 
-/// Codes what is left of some values. If there are `others`, each is expected to be in proportion to its own.
-#[multiversion(targets = "simd")]
-fn code_rests<C: Coder>(
-    measure: &mut Measure,
-    coder: &mut C,
-    slots: &[u32],
-    rests: &mut [i64],
-    others: &[i64],
-    common: Common,
-) {
-    let values = &mut **measure.values.get_or_insert_default();
-    let (predictions, mask) = match measure.plan {
-        Plan::AfterRow | Plan::AboveLeast => (std::slice::from_mut(&mut measure.of_all), 0),
-        _ => (&mut measure.predictions[..], u32::MAX),
-    };
-    for (row, (&slot, rest)) in slots.iter().zip(rests).enumerate() {
-        let bias = others.get(row).map_or(common.shift, |other| log(other.unsigned_abs()));
-        *rest = values.code(coder, &mut predictions[(slot & mask) as usize], common, bias, *rest);
+/// The rows that are not among `firsts`: the first of each run of one series, then the second of each, and
+/// so on. A series then comes again as late as it can. It is `None` if the rows are well as they are.
+fn in_rounds(slots: &[u32], firsts: &[usize]) -> Option<Vec<usize>> {
+    let repeats: u32 = slots.array_windows().map(|[one, next]| u32::from(one == next)).sum();
+    (!firsts.is_empty() || repeats as usize > slots.len() / 32).then_some(())?;
+    let goes_on = |row: usize| row > 0 && slots.get(row) == Some(&slots[row - 1]);
+    let mut order = Vec::from_iter((0..slots.len()).filter(|&row| !goes_on(row)));
+    for at in 0..slots.len() {
+        let next = order[at] + 1;
+        order.extend(goes_on(next).then_some(next));
     }
+    order.retain(|row| firsts.binary_search(row).is_err());
+    Some(order)
 }
 
 fn grow<T: Copy>(items: &mut Vec<T>, length: usize, blank: T) {

@@ -20,6 +20,7 @@ mod grades;
 mod measure;
 mod numbers;
 mod plan;
+mod prediction;
 mod rans;
 mod round;
 mod table;

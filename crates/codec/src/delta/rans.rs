@@ -56,6 +56,14 @@ pub trait Coder {
         self.piece(value >> PIECE_BITS, count - PIECE_BITS) << PIECE_BITS | low
     }
 
+    /// The low bits of each of some numbers, which is left with what was coded.
+    #[inline(always)]
+    fn each_in_bits(&mut self, values: &mut [u64], counts: &[u32]) {
+        for (value, &count) in values.iter_mut().zip(counts) {
+            *value = self.bits(*value, count);
+        }
+    }
+
     /// A number below `end`, which is not 0, where each is as likely as any other.
     #[inline(always)]
     fn below(&mut self, value: u32, end: u32) -> u32 {

@@ -17,6 +17,8 @@ const LONGEST_PAUSE: u32 = 512;
 pub struct Table {
     /// Where each symbol's share starts, and then where the last ends.
     starts: [u16; SYMBOLS + 1],
+    /// Every fourth of those starts.
+    fourths: [u64; 2],
     counts: [u16; SYMBOLS],
     /// How many more symbols it takes before it should [learn](Self::learn).
     pause: u16,
@@ -24,7 +26,8 @@ pub struct Table {
 
 impl Table {
     /// A table that must [learn](Self::learn) before its first symbol.
-    pub const UNTAUGHT: Self = Self { starts: [0; SYMBOLS + 1], counts: [0; SYMBOLS], pause: 0 };
+    pub const UNTAUGHT: Self =
+        Self { starts: [0; SYMBOLS + 1], fourths: [0; 2], counts: [0; SYMBOLS], pause: 0 };
 
     #[inline(always)]
     pub fn must_learn(&self) -> bool {
@@ -44,21 +47,32 @@ impl Table {
             end += size;
             *start = end;
         }
+        self.fourths = [self.lanes(0, 4), self.lanes(SYMBOLS / 2, 4)];
         self.pause = (seen / 4).clamp(1, LONGEST_PAUSE) as u16;
         if seen > MEMORY {
             self.counts.iter_mut().for_each(|count| *count /= 2);
         }
     }
 
-    /// The symbol whose share has a number. It takes three rounds of independent comparisons, since the
-    /// compiler does not make one comparison of vectors out of all 32.
+    /// The symbol whose share has a number. The next symbol waits for this, and two rounds of independent
+    /// comparisons answer sooner than what the compiler makes of one comparison of vectors.
     #[inline(always)]
     fn owner(&self, number: u16) -> usize {
-        let is_reached = |symbol: usize| usize::from(self.starts[symbol] <= number);
-        let eight = 8 * (is_reached(8) + is_reached(16) + is_reached(24));
-        let two =
-            eight + 2 * (is_reached(eight + 2) + is_reached(eight + 4) + is_reached(eight + 6));
-        two + is_reached(two + 1)
+        const LANES: u64 = 0x0001_0001_0001_0001;
+        const HIGH_BITS: u64 = LANES << SHARE_BITS;
+        // No start is above the high bit of its lane, so that bit is left in the lanes that are reached.
+        let reached =
+            |starts: u64| (((u64::from(number) * LANES) | HIGH_BITS) - starts) & HIGH_BITS;
+        let fours = (reached(self.fourths[0]) | reached(self.fourths[1]) >> 1).count_ones();
+        let first = 4 * (fours as usize - 1) % SYMBOLS;
+        first + reached(self.lanes(first, 1)).count_ones() as usize - 1
+    }
+
+    /// Four starts in one word.
+    #[inline(always)]
+    fn lanes(&self, first: usize, step: usize) -> u64 {
+        (0..4)
+            .fold(0, |word, lane| word | u64::from(self.starts[first + lane * step]) << (16 * lane))
     }
 
     /// Codes a symbol and counts it.

@@ -5,89 +5,39 @@
 //! symbol for it says how many grades it lies from the level. Which [`Table`] codes that symbol
 //! depends on the rest of the prediction. So the tables find out by themselves whether values
 //! scatter round their level, stay near the last one, or switch between a few states.
+//!
+//! Rows of different series do not depend on each other. So they are coded in *waves*, one step for
+//! all rows at a time, and only the entropy coder goes row by row.
 
-use std::hint::select_unpredictable;
+use std::hint::select_unpredictable as select;
+
+use multiversion::multiversion;
 
 use super::{
     grades::{DOUBLING, HIGHEST_GRADE, grade, grade_at, least_of, log, low_bits},
     numbers::Naturals,
+    prediction::{CONTEXTS_PER_LAST, LASTS, Packed, Prediction},
     rans::Coder,
     table::{Prior, SYMBOLS, Table, blend},
 };
-use crate::survey::gcd;
+use crate::survey::SetBits;
 
-const ZERO: usize = 0;
+const ZERO: i32 = 0;
 /// The same magnitude as the series' last.
-const SAME: usize = 1;
+const SAME: i32 = 1;
 /// A multiple of the unit, but too far from the level to have a symbol.
-const FAR: usize = 2;
+const FAR: i32 = 2;
 /// No multiple of the series' unit.
-const MISFIT: usize = 3;
+const MISFIT: i32 = 3;
 /// The other symbols are the grades within a window round the level.
-const FIRST_GRADE: usize = 4;
-const WINDOW: i32 = (SYMBOLS - FIRST_GRADE) as i32;
+const FIRST_GRADE: i32 = 4;
+const WINDOW: i32 = SYMBOLS as i32 - FIRST_GRADE;
 
-/// A level is the mean of all values so far, and later of about so many.
-const LEVEL_MEMORY: usize = 16;
-/// A value so far from its level begins a new one.
-const SURPRISE: i32 = 10 * DOUBLING;
-/// A unit is used once the chance that the values fit it by luck is this many quarters of a bit.
-const ENOUGH_EVIDENCE: u8 = 26;
-/// A series without a unit is tried for one at its first values, and then one value in so many is.
-const FIRST_TRIES: u8 = 4;
-const RETRY_EVERY: u32 = 127;
-
-/// The classes of the last value's distance from the level, of the usual step and of the level.
-const LASTS: usize = 19;
-const STEPS: usize = 6;
-const LEVELS: usize = 12;
-const NO_LAST: usize = LASTS - 1;
-const LAST_WAS_ZERO: usize = LASTS - 2;
+const WAVE_ROWS: usize = 64;
+/// One value in so many is tried for a unit, although its series has shown none.
+const RETRY_EVERY: usize = 127;
 /// So many symbols weigh as much as what a table expects of itself.
 const PRIOR_WEIGHT: u32 = 32;
-
-/// What is known of one measure of one series.
-#[derive(Clone, Copy, Default)]
-pub struct Prediction {
-    /// The low bits of its last value.
-    last: i32,
-    unit: Unit,
-    /// The mean logarithm of its magnitudes, less their biases.
-    level: i16,
-    last_grade: u8,
-    /// The mean distance from one grade to the next, in eighths.
-    step: u8,
-    /// How many values other than 0 it has had, up to [`LEVEL_MEMORY`].
-    count: u8,
-    evidence: u8,
-}
-
-impl Prediction {
-    /// The mean logarithm of its magnitudes, if it has had any.
-    pub fn level(&self) -> Option<i32> {
-        (self.count > 0).then_some(self.level.into())
-    }
-}
-
-/// A number of 13 bits times a power of ten, or 0 for none.
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Unit(u16);
-
-impl Unit {
-    const POWERS: [u32; 8] = [1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000];
-
-    fn of(number: u64) -> Self {
-        let fits =
-            |(_, power): &(u16, u64)| number.is_multiple_of(*power) && number / power < 1 << 13;
-        let found = (0..).zip(Self::POWERS.map(u64::from)).find(fits);
-        Self(found.map_or(0, |(zeros, power)| ((number / power) as u16) << 3 | zeros))
-    }
-
-    #[inline(always)]
-    fn get(self) -> u64 {
-        u64::from(self.0 >> 3) * u64::from(Self::POWERS[usize::from(self.0 & 7)])
-    }
-}
 
 /// What all the values of one batch have in common.
 #[derive(Clone, Copy)]
@@ -99,6 +49,15 @@ pub struct Common {
     pub shift: i32,
     /// The level of them all, if that is a better guess than each series' own.
     pub level: Option<i32>,
+}
+
+/// Some rows of a batch.
+pub struct Rows<'a> {
+    pub slots: &'a [u32],
+    /// The decoder fills them in.
+    pub values: &'a mut [i64],
+    /// The values of the measure's partner, if it has one.
+    pub others: &'a [i64],
 }
 
 #[derive(Clone)]
@@ -113,20 +72,290 @@ pub struct Values {
     escapes: Naturals,
     /// The level to expect of a series that has none.
     usual_level: i32,
-    turn: u32,
+    coded_rows: usize,
 }
 
 impl Default for Values {
     fn default() -> Self {
         Self {
-            places: vec![0; LASTS * STEPS * LEVELS],
+            places: vec![0; (LASTS * CONTEXTS_PER_LAST) as usize],
             tables: vec![Table::UNTAUGHT],
-            pooled: vec![[0; SYMBOLS]; LASTS],
+            pooled: vec![[0; SYMBOLS]; LASTS as usize],
             signs: Default::default(),
             escapes: Naturals::default(),
             usual_level: 0,
-            turn: 0,
+            coded_rows: 0,
         }
+    }
+}
+
+/// Codes some rows' values. If there are `others`, each is expected to be in proportion to its own.
+#[multiversion(targets = "simd")]
+pub fn code<C: Coder>(
+    model: &mut Values,
+    coder: &mut C,
+    predictions: &mut [Packed],
+    rows: Rows<'_>,
+    common: Common,
+) {
+    let Rows { mut slots, mut values, mut others } = rows;
+    let mut wave = Wave::EMPTY;
+    while !slots.is_empty() {
+        // The first waves are short, so that the usual level is soon known.
+        let most_rows = (model.coded_rows / 2).clamp(1, slots.len());
+        wave.take(predictions, &slots[..most_rows]);
+        let count = wave.rows;
+        let own_slots = slots.split_off(..count).expect("the wave has been taken from them");
+        let own_values = values.split_off_mut(..count).expect("each slot has a value");
+        wave.expect(model, common, others.split_off(..count).unwrap_or_default());
+        if C::IS_ENCODER {
+            wave.choose_symbols(own_values);
+        }
+        wave.code_symbols(model, coder);
+        wave.code_magnitudes(model, coder, common);
+        wave.code_signs(model, coder, common, own_values);
+        wave.learn(model, common, own_values);
+        for (row, &slot) in own_slots.iter().enumerate().take(WAVE_ROWS) {
+            predictions[slot as usize] = wave.packed(row);
+        }
+    }
+}
+
+type Lanes<T> = [T; WAVE_ROWS];
+
+/// Some rows that are all of different series.
+struct Wave {
+    rows: usize,
+    predictions: [Lanes<u32>; 3],
+    /// How far each row's logarithm is expected to lie above its series' level.
+    biases: Lanes<i32>,
+    units: Lanes<u64>,
+    /// The grades that are expected.
+    centres: Lanes<i32>,
+    contexts: Lanes<i32>,
+    symbols: Lanes<i32>,
+    grades: Lanes<i32>,
+    /// The magnitudes in their units.
+    multiples: Lanes<u64>,
+    magnitudes: Lanes<u64>,
+}
+
+/// The lowest grade that has a symbol, and how many symbols no grade needs below it. Near 0 those stand
+/// for more grades above the centre.
+#[inline(always)]
+fn window(centre: i32) -> (i32, i32) {
+    let lowest = (centre - WINDOW / 2).max(1);
+    (lowest, lowest - (centre - WINDOW / 2))
+}
+
+impl Wave {
+    const EMPTY: Self = Self {
+        rows: 0,
+        predictions: [[0; WAVE_ROWS]; 3],
+        biases: [0; WAVE_ROWS],
+        units: [0; WAVE_ROWS],
+        centres: [0; WAVE_ROWS],
+        contexts: [0; WAVE_ROWS],
+        symbols: [0; WAVE_ROWS],
+        grades: [0; WAVE_ROWS],
+        multiples: [0; WAVE_ROWS],
+        magnitudes: [0; WAVE_ROWS],
+    };
+
+    #[inline(always)]
+    fn rows(&self) -> std::ops::Range<usize> {
+        0..self.rows.min(WAVE_ROWS)
+    }
+
+    #[inline(always)]
+    fn packed(&self, row: usize) -> Packed {
+        let [first, second, third] = &self.predictions;
+        Packed([first[row], second[row], third[row]])
+    }
+
+    #[inline(always)]
+    fn series(&self, row: usize) -> Prediction {
+        self.packed(row).unpack()
+    }
+
+    #[inline(always)]
+    fn put(&mut self, row: usize, words: [u32; 3]) {
+        let [first, second, third] = &mut self.predictions;
+        [first[row], second[row], third[row]] = words;
+    }
+
+    /// Takes rows until it is full, or a series comes again.
+    #[inline(always)]
+    fn take(&mut self, predictions: &mut [Packed], slots: &[u32]) {
+        let mut rows = 0;
+        while rows < slots.len().min(WAVE_ROWS)
+            && let Some(words) = predictions[slots[rows] as usize].take()
+        {
+            self.put(rows, words);
+            rows += 1;
+        }
+        self.rows = rows;
+    }
+
+    #[inline(always)]
+    fn expect(&mut self, model: &Values, common: Common, others: &[i64]) {
+        self.biases = [common.shift; WAVE_ROWS];
+        for (bias, other) in self.biases.iter_mut().zip(others) {
+            *bias = log(other.unsigned_abs());
+        }
+        for row in self.rows() {
+            let series = self.series(row);
+            self.units[row] = series.unit().max(common.unit);
+            let own_level = series.level().unwrap_or(model.usual_level) + self.biases[row];
+            self.centres[row] = grade_at(common.level.unwrap_or(own_level) - log(self.units[row]));
+        }
+        for row in self.rows() {
+            self.contexts[row] =
+                self.series(row).context(self.centres[row], common.level.is_some());
+        }
+    }
+
+    #[inline(always)]
+    fn choose_symbols(&mut self, values: &[i64]) {
+        let mut all_units = 0;
+        for (row, value) in values[self.rows()].iter().enumerate() {
+            self.magnitudes[row] = value.unsigned_abs();
+            self.multiples[row] = value.unsigned_abs();
+            all_units |= self.units[row];
+        }
+        if all_units > 1 {
+            for row in self.rows() {
+                self.multiples[row] /= self.units[row];
+            }
+        }
+        for row in self.rows() {
+            let (magnitude, multiple) = (self.magnitudes[row], self.multiples[row]);
+            let (lowest, turn) = window(self.centres[row]);
+            let place = grade(multiple) - lowest;
+            let turned = select(place + turn < WINDOW, turn, turn - WINDOW) + place;
+            let last = u64::from(self.series(row).last.unsigned_abs());
+            let symbol = select((0..WINDOW).contains(&place), FIRST_GRADE + turned, FAR);
+            let symbol = select(multiple == 0, ZERO, symbol);
+            let symbol = select((magnitude == last) & (multiple >= 8), SAME, symbol);
+            self.symbols[row] = select(multiple * self.units[row] == magnitude, symbol, MISFIT);
+        }
+    }
+
+    #[inline(always)]
+    fn code_symbols(&mut self, model: &mut Values, coder: &mut impl Coder) {
+        for row in self.rows() {
+            let context = self.contexts[row] as usize;
+            let mut place = usize::from(model.places[context]);
+            if model.tables[place].must_learn() {
+                place = model.learn(context);
+            }
+            self.symbols[row] = model.tables[place].code(coder, self.symbols[row] as usize) as i32;
+        }
+    }
+
+    /// Codes the low bits of each grade, and the magnitudes that have none.
+    #[inline(always)]
+    fn code_magnitudes<C: Coder>(&mut self, model: &mut Values, coder: &mut C, common: Common) {
+        let mut widths = [0; WAVE_ROWS];
+        for row in self.rows() {
+            let (symbol, (lowest, turn)) = (self.symbols[row], window(self.centres[row]));
+            let place = symbol - FIRST_GRADE - turn;
+            let grade = (lowest + select(place < 0, place + WINDOW, place)).min(HIGHEST_GRADE);
+            self.grades[row] = select(symbol < FIRST_GRADE, 0, grade);
+            widths[row] = low_bits(self.grades[row]);
+        }
+        let rows = self.rows();
+        coder.each_in_bits(&mut self.multiples[rows.clone()], &widths[rows]);
+        if !C::IS_ENCODER {
+            for row in self.rows() {
+                let multiple = least_of(self.grades[row]) | self.multiples[row];
+                self.magnitudes[row] = multiple.wrapping_mul(self.units[row]);
+            }
+        }
+        for row in self.rows_with(|row| (SAME..=MISFIT).contains(&self.symbols[row])) {
+            self.code_escape(model, coder, common, row);
+        }
+    }
+
+    fn code_escape(
+        &mut self,
+        model: &mut Values,
+        coder: &mut impl Coder,
+        common: Common,
+        row: usize,
+    ) {
+        let (mut series, mut unit) = (self.series(row), self.units[row]);
+        if self.symbols[row] == MISFIT {
+            unit = common.unit;
+            series.doubt_unit();
+            self.put(row, series.pack().0);
+        }
+        self.magnitudes[row] = match self.symbols[row] {
+            SAME => series.last.unsigned_abs().into(),
+            _ => model.escapes.code(coder, self.magnitudes[row] / unit).wrapping_mul(unit),
+        };
+        self.grades[row] = grade(self.magnitudes[row] / unit);
+    }
+
+    #[inline(always)]
+    fn code_signs(
+        &self,
+        model: &mut Values,
+        coder: &mut impl Coder,
+        common: Common,
+        values: &mut [i64],
+    ) {
+        if !common.has_negatives {
+            for (value, &magnitude) in values.iter_mut().zip(&self.magnitudes) {
+                *value = magnitude as i64;
+            }
+            return;
+        }
+        for (row, value) in values.iter_mut().enumerate() {
+            let (series, magnitude) = (self.series(row), self.magnitudes[row] as i64);
+            let was_small = usize::from(series.last_grade < self.centres[row]);
+            let signs = &mut model.signs[(series.last.signum() + 1) as usize * 2 + was_small];
+            let is_negative = magnitude != 0 && signs.code_any(coder, usize::from(*value < 0)) != 0;
+            *value = select(is_negative, magnitude.wrapping_neg(), magnitude);
+        }
+    }
+
+    /// Brings the predictions up to date with the rows' values.
+    #[inline(always)]
+    fn learn(&mut self, model: &mut Values, common: Common, values: &[i64]) {
+        let retried = RETRY_EVERY - 1 - model.coded_rows % RETRY_EVERY;
+        model.coded_rows += self.rows;
+        for row in self.rows_with(|row| self.series(row).is_seeking() | (row == retried)) {
+            let mut series = self.series(row);
+            series.seek_unit(self.magnitudes[row], common.unit);
+            self.put(row, series.pack().0);
+        }
+        let (mut are_new, mut is_any_new) = ([false; WAVE_ROWS], false);
+        for (row, &value) in values[self.rows()].iter().enumerate() {
+            let (series, grade) = (self.series(row), self.grades[row]);
+            let log = log(self.magnitudes[row]) - self.biases[row];
+            are_new[row] = series.is_surprised(log, grade);
+            is_any_new |= are_new[row];
+            self.put(row, series.after(value, log, grade).pack().0);
+        }
+        if is_any_new {
+            for level in
+                self.rows_with(|row| are_new[row]).filter_map(|row| self.series(row).level())
+            {
+                let is_usual = (level - model.usual_level).abs() < 4 * DOUBLING;
+                model.usual_level += (level - model.usual_level) / if is_usual { 32 } else { 2 };
+            }
+        }
+    }
+
+    /// The rows that pass a test. All are tested at once, so only those cost a branch.
+    #[inline(always)]
+    fn rows_with(&self, test: impl Fn(usize) -> bool) -> SetBits {
+        let mut mask = 0;
+        for row in self.rows() {
+            mask |= u64::from(test(row)) << row;
+        }
+        SetBits(mask)
     }
 }
 
@@ -137,119 +366,9 @@ impl Values {
             + self.tables.capacity() * size_of::<Table>()
     }
 
-    /// Codes a value, whose logarithm is expected to lie `bias` above its series' level.
-    #[inline(always)]
-    pub fn code<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        series: &mut Prediction,
-        common: Common,
-        bias: i32,
-        value: i64,
-    ) -> i64 {
-        let is_unit_proven = series.evidence >= ENOUGH_EVIDENCE;
-        let unit = select_unpredictable(is_unit_proven, series.unit.get(), 0).max(common.unit);
-        let level = if series.count == 0 { self.usual_level } else { series.level.into() };
-        let centre = grade_at(common.level.unwrap_or(level + bias) - log(unit));
-        // Near 0, the symbols that no grade needs below the centre stand for more above it.
-        let lowest = (centre - WINDOW / 2).max(1);
-        let turn = lowest - (centre - WINDOW / 2);
-        let last = u64::from(series.last.unsigned_abs());
-
-        let (mut symbol, mut magnitude, mut units) = (ZERO, 0, 0);
-        if C::IS_ENCODER {
-            magnitude = value.unsigned_abs();
-            units = magnitude / unit;
-            let place = grade(units) - lowest;
-            let turned = select_unpredictable(place + turn < WINDOW, turn, turn - WINDOW) + place;
-            symbol = match () {
-                () if units * unit != magnitude => MISFIT,
-                () if magnitude == last && units >= 8 => SAME,
-                () if !(0..WINDOW).contains(&place) && units > 0 => FAR,
-                () => select_unpredictable(
-                    units == 0,
-                    ZERO,
-                    FIRST_GRADE.wrapping_add(turned as usize),
-                ),
-            };
-        }
-        let symbol = self.code_symbol(coder, series, centre, common.level.is_some(), symbol);
-        let found = match symbol {
-            SAME => {
-                magnitude = last;
-                grade(last / unit)
-            }
-            FAR | MISFIT => {
-                let unit_here = if symbol == FAR { unit } else { common.unit };
-                magnitude = self.escapes.code(coder, magnitude / unit_here).wrapping_mul(unit_here);
-                series.evidence *= u8::from(symbol == FAR);
-                grade(magnitude / unit_here)
-            }
-            _ => {
-                let place = symbol as i32 - FIRST_GRADE as i32 - turn;
-                let place = select_unpredictable(place < 0, place + WINDOW, place);
-                let found = (lowest + place).min(HIGHEST_GRADE);
-                let found = select_unpredictable(symbol == ZERO, 0, found);
-                magnitude =
-                    (least_of(found) | coder.bits(units, low_bits(found))).wrapping_mul(unit);
-                found
-            }
-        };
-
-        let mut coded = magnitude as i64;
-        if common.has_negatives && magnitude != 0 {
-            let was_small = usize::from(i32::from(series.last_grade) < centre);
-            let signs = &mut self.signs[(series.last.signum() + 1) as usize * 2 + was_small];
-            let is_negative = signs.code_any(coder, usize::from(value < 0)) != 0;
-            coded = select_unpredictable(is_negative, coded.wrapping_neg(), coded);
-        }
-        self.turn += 1;
-        if series.evidence < ENOUGH_EVIDENCE
-            && (series.unit != Unit(0) || series.count < FIRST_TRIES || self.turn >= RETRY_EVERY)
-        {
-            self.turn %= RETRY_EVERY;
-            seek_unit(series, magnitude, common.unit);
-        }
-        self.turn = self.turn.min(RETRY_EVERY);
-        self.follow(series, log(magnitude) - bias, found);
-        series.last = coded as i32;
-        coded
-    }
-
-    #[inline(always)]
-    fn code_symbol(
-        &mut self,
-        coder: &mut impl Coder,
-        series: &Prediction,
-        centre: i32,
-        is_pooled: bool,
-        symbol: usize,
-    ) -> usize {
-        const OF_DISTANCE: [u8; 31] = [
-            0, 1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 4, 5, 6, 7, 8, 9, 10, 11, 12, 12, 13, 13, 14, 14, 14,
-            15, 15, 15, 15, 16,
-        ];
-        const OF_CENTRE: [u8; 25] =
-            [0, 0, 1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 8, 8, 9, 9, 9, 9, 10, 10, 10, 10, 11];
-        let distance = (i32::from(series.last_grade) - centre).clamp(-15, 15);
-        let last = usize::from(OF_DISTANCE[(distance + 15) as usize]);
-        let last = select_unpredictable(series.last_grade == 0, LAST_WAS_ZERO, last);
-        let last = if series.count == 0 || is_pooled { NO_LAST } else { last };
-        let step = (u8::BITS - (series.step / 6).leading_zeros()) as usize;
-        let step = if series.count < 4 || is_pooled { STEPS - 1 } else { step.min(STEPS - 2) };
-        let level = usize::from(OF_CENTRE[centre.clamp(0, 24) as usize]);
-
-        let context = (last * STEPS + step) * LEVELS + level;
-        let mut place = usize::from(self.places[context]);
-        if self.tables[place].must_learn() {
-            place = self.learn(context, last);
-        }
-        self.tables[place].code(coder, symbol)
-    }
-
     /// Brings a context's table up to date, and gives its position.
-    #[inline(never)]
-    fn learn(&mut self, context: usize, last: usize) -> usize {
+    #[cold]
+    fn learn(&mut self, context: usize) -> usize {
         /// Most grades lie near the level.
         const BELL: Prior = [
             12, 8, 8, 2, 1, 1, 2, 2, 3, 4, 6, 8, 12, 17, 25, 34, 44, 52, 56, 52, 44, 34, 25, 17,
@@ -261,7 +380,8 @@ impl Values {
             self.tables.push(Table::UNTAUGHT);
         }
         let place = usize::from(self.places[context]);
-        let (table, pooled) = (&mut self.tables[place], &mut self.pooled[last]);
+        let table = &mut self.tables[place];
+        let pooled = &mut self.pooled[context / CONTEXTS_PER_LAST as usize];
         // Each time adds all of the table's counts, so the pool is halved before it could overflow.
         let add = |(pooled, &count): (&mut u16, &u16)| *pooled += count / 4;
         if pooled.iter().any(|&count| count > 4096) {
@@ -271,51 +391,4 @@ impl Values {
         table.learn(&blend(pooled, &BELL, PRIOR_WEIGHT), PRIOR_WEIGHT);
         place
     }
-
-    /// Moves a series' level and step towards a value that has this logarithm and this grade.
-    #[inline(always)]
-    fn follow(&mut self, series: &mut Prediction, log: i32, grade: i32) {
-        /// The weight of a series' next value, in 4,096ths.
-        const WEIGHTS: [i32; LEVEL_MEMORY] = {
-            let (mut weights, mut count) = ([0; LEVEL_MEMORY], 0);
-            while count < LEVEL_MEMORY {
-                weights[count] = 4096 / (count as i32 + 1);
-                count += 1;
-            }
-            weights
-        };
-        let distance = (grade - i32::from(series.last_grade)).abs().min(31);
-        series.last_grade = grade as u8;
-        let excess = log - i32::from(series.level);
-        if grade > 0 && (series.count == 0 || excess.abs() > SURPRISE) {
-            let is_usual = (log - self.usual_level).abs() < 4 * DOUBLING;
-            self.usual_level += (log - self.usual_level) / if is_usual { 32 } else { 2 };
-            (series.level, series.count) = (log as i16, 1);
-            return;
-        }
-        // A zero is a pause, and says nothing about the level.
-        let count = usize::from(series.count) % LEVEL_MEMORY;
-        let weight = select_unpredictable(grade > 0, WEIGHTS[count], 0);
-        series.level += ((excess * weight + 2048) >> 12) as i16;
-        let step = i32::from(series.step);
-        series.step = (step + (((8 * distance - step) * 2 * weight + 2048) >> 12)) as u8;
-        series.count += u8::from((grade > 0) & (count + 1 < LEVEL_MEMORY));
-    }
-}
-
-/// Narrows the unit that a series may have by one more magnitude, or counts that as evidence for it.
-#[inline(never)]
-fn seek_unit(series: &mut Prediction, magnitude: u64, common_unit: u64) {
-    let last = u64::from(series.last.unsigned_abs());
-    if magnitude == 0 || last == 0 || magnitude == last {
-        return;
-    }
-    let known = series.unit.get();
-    let unit = gcd(if known == 0 { last } else { known }, magnitude);
-    let evidence = (log(unit) - log(common_unit)) / (DOUBLING / 4);
-    let before = if unit == known { series.evidence } else { 0 };
-    series.unit = if evidence > 0 { Unit::of(unit) } else { Unit(0) };
-    // Two values alone prove no unit, however large their common divisor is.
-    let evidence = evidence.clamp(0, i32::from(ENOUGH_EVIDENCE) - 1) as u8;
-    series.evidence = if series.unit == Unit(0) { 0 } else { before + evidence };
 }

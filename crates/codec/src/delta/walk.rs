@@ -122,11 +122,7 @@ impl Walk {
                 if turn == END { rest.len() } else { self.gaps.count(coder, gap, rest.len()) };
             let followed;
             (followed, rest) = rest.split_at_mut(gap);
-            for slot in followed {
-                position.at = self.next(position.at);
-                self.links[position.at as usize] %= MOST_SLOTS as u32;
-                *slot = position.at;
-            }
+            position.at = self.follow(position.at, followed);
             if turn == END {
                 return Ok(());
             }
@@ -143,6 +139,24 @@ impl Walk {
             position.has_jumped = turn == NEXT_JUMP || turn == JUMP || turn == REPEAT;
             rest.split_off_mut(..rows).ok_or_else(astray)?.fill(position.at);
         }
+    }
+
+    /// Gives some rows the slots that the links lead to from `at`, and returns the last.
+    fn follow(&mut self, mut at: u32, slots: &mut [u32]) -> u32 {
+        let mut row = 0;
+        while row < slots.len() {
+            // Most links lead to the next slot. Counting on that spares each row a wait for the last one's link.
+            let links = &self.links[at as usize..self.links.len() - 1];
+            let expected = slots[row..].iter_mut().zip(links).zip(at + 1..);
+            let plain =
+                expected.map_while(|((slot, &link), next)| (link == next).then(|| *slot = next));
+            let count = plain.count();
+            at = if count == 0 { self.next(at) } else { at + count as u32 };
+            row += count.max(1);
+            slots[row - 1] = at;
+            self.links[at as usize] %= MOST_SLOTS as u32;
+        }
+        at
     }
 
     /// How many of some rows follow the links, and the turn that the next one takes.
