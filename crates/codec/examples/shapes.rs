@@ -100,11 +100,10 @@ fn measure(batches: &[RecordBatch], by_producer: &[RecordBatch]) {
     let reader =
         BlockReader::untyped(&block.head, Arc::new(block.body.clone())).expect("it is sound");
     let mut back = space_for(stored);
-    reader.restore(&Vec::from_iter((0..stored.len()).zip(0..)), &mut back).expect("it comes back");
+    assert_eq!(reader.read_back(&mut back), Ok(true));
     let digest_at =
         |at| BatchRows::Among(&back, at).digest(stored[0].schema_ref(), usize::MAX).ok();
     let digests = Vec::from_iter((0..stored.len()).map(digest_at));
-    assert_eq!(reader.has_true_totals(), Ok(true));
     let proven = began.elapsed() - written;
     assert!(digests.into_iter().eq(stored.iter().map(|rows| Some(digest(rows)))));
     println!(

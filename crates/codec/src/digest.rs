@@ -4,7 +4,7 @@
 //! stays the same across input formats and across versions of this crate. Ledgers hold digests for
 //! as long as they hold batches: what is hashed here must never change.
 
-use std::{borrow::Cow, cell::Cell};
+use std::{borrow::Cow, cell::Cell, ops::Range};
 
 use arrow::{
     array::{Array, AsArray, BooleanArray, RecordBatch},
@@ -16,8 +16,10 @@ use tallyfold_model::{ColumnType, Digest, Result};
 
 use crate::{
     corrupt,
+    lazy::Ints,
+    survey::only_value,
     text::SHORT_WORD_BYTES,
-    unpacked::{Unpacked, Values},
+    unpacked::{Unpacked, Values, narrowed},
 };
 
 /// Values are laid out for the hash so many at a time, which stay in the CPU's cache.
@@ -94,21 +96,26 @@ impl Digester {
     }
 
     pub fn unpacked(&mut self, column: Unpacked) -> Result<()> {
-        let nulls = column.nulls.as_ref();
+        let (nulls, is_constant) = (column.nulls.as_ref(), column.is_constant());
+        let codes_of =
+            |ints: Ints| if is_constant { ints.pick(Some(&[0])) } else { ints.into_vec() };
         match column.values {
-            Values::Ints(ints) => self.integers(&column.data_type, &ints.into_vec(), nulls),
+            Values::Ints(ints) => self.integers(&column.data_type, &codes_of(ints), nulls),
             Values::Words { words, codes } => {
-                self.words((words.value_data(), words.value_offsets()), &codes.into_vec(), nulls)?;
+                self.words((words.value_data(), words.value_offsets()), &codes_of(codes), nulls)?;
             }
             Values::Array(array) => self.array(&array),
         }
         Ok(())
     }
 
-    /// A column of a type whose values are integers.
+    /// A column of a type whose values are integers. A single value stands for all rows.
     pub fn integers(&mut self, data_type: &DataType, values: &[i64], nulls: Option<&NullBuffer>) {
         let values = self.present(values, nulls);
         match data_type.primitive_width() {
+            Some(width) if let (&[value], None) = (&*values, nulls) => {
+                self.hasher.repeat(&i128::from(value).to_le_bytes()[..width], self.rows);
+            }
             Some(4) => self.hasher.write_each(&values, |value| (value as i32).to_le_bytes()),
             Some(16) => self.hasher.write_each(&values, |value| i128::from(value).to_le_bytes()),
             _ => self.hasher.write(values.to_byte_slice()),
@@ -116,6 +123,7 @@ impl Digester {
     }
 
     /// A column of text, as each row's place among some words, which are laid out as Arrow does.
+    /// A single code stands for all rows.
     pub fn words(
         &mut self,
         (bytes, offsets): (&[u8], &[i32]),
@@ -123,24 +131,32 @@ impl Digester {
         nulls: Option<&NullBuffer>,
     ) -> Result<()> {
         let codes = self.present(codes, nulls);
-        if codes.iter().fold(false, |any, &code| any | (code as u64 >= offsets.len() as u64 - 1)) {
-            return Err(corrupt("a code has no word"));
-        }
-        let place =
-            |code: i64| offsets[code as usize] as usize..offsets[code as usize + 1] as usize;
-        self.hasher.write_each(&codes, |code| (place(code).len() as i32).to_le_bytes());
-        // What it takes to prepare the words must not outweigh the rows.
-        let words = 0..offsets.len() as i64 - 1;
-        if offsets.len() > codes.len() || words.clone().any(|it| place(it).len() > SHORT_WORD_BYTES)
-        {
-            codes.iter().for_each(|&code| self.hasher.write(&bytes[place(code)]));
+        let word_of = |code: i64| {
+            let &[start, end] = offsets.get(code as usize..)?.first_chunk()?;
+            Some(&bytes[start as usize..end as usize])
+        };
+        let no_word = || corrupt("a code has no word");
+        if let Some(code) = only_value(&codes).filter(|_| nulls.is_none()) {
+            let word = word_of(code).ok_or_else(no_word)?;
+            self.hasher.repeat(&(word.len() as i32).to_le_bytes(), self.rows);
+            self.hasher.repeat(word, self.rows);
             return Ok(());
         }
-        let padded = Vec::from_iter(words.map(|code| {
-            let (word, mut padded) = (&bytes[place(code)], [0; SHORT_WORD_BYTES]);
+        let codes = narrowed(&codes, 0, offsets.len() as u64 - 1).ok_or_else(no_word)?;
+        let word_of = |code: u32| word_of(code.into()).unwrap_or_default();
+        let words = (0..offsets.len() as u32 - 1).map(word_of);
+        // What it takes to prepare the words must not outweigh the rows.
+        if offsets.len() > codes.len() || words.clone().any(|it| it.len() > SHORT_WORD_BYTES) {
+            self.hasher.write_each(&codes, |code| (word_of(code).len() as i32).to_le_bytes());
+            codes.iter().for_each(|&code| self.hasher.write(word_of(code)));
+            return Ok(());
+        }
+        let padded = Vec::from_iter(words.map(|word| {
+            let mut padded = [0; SHORT_WORD_BYTES];
             padded[..word.len()].copy_from_slice(word);
             (padded, word.len())
         }));
+        self.hasher.write_each(&codes, |code| (padded[code as usize].1 as i32).to_le_bytes());
         for codes in codes.chunks(CHUNK_VALUES) {
             self.hasher.fill(|space| {
                 codes.iter().fold(0, |end, &code| {
@@ -151,6 +167,53 @@ impl Digester {
             });
         }
         Ok(())
+    }
+
+    /// A column whose rows are some stretches of values that have been laid out before.
+    pub fn stretches(
+        &mut self,
+        of: &LaidOut,
+        stretches: impl Iterator<Item = Range<usize>> + Clone,
+    ) {
+        self.begin(None);
+        for Range { start, end } in stretches.clone() {
+            self.hasher.write(&of.numbers[start * of.width..end * of.width]);
+        }
+        for Range { start, end } in stretches.filter(|_| !of.texts.is_empty()) {
+            self.hasher.write(&of.texts[of.text_starts[start]..of.text_starts[end]]);
+        }
+    }
+}
+
+/// Some values without NULLs, as they are hashed. A producer's batches have nearly the same labels in the
+/// same order, so those are laid out once for a block.
+#[derive(Default)]
+pub(crate) struct LaidOut {
+    /// The integers, or the lengths of the texts.
+    numbers: Vec<u8>,
+    width: usize,
+    texts: Vec<u8>,
+    text_starts: Vec<usize>,
+}
+
+impl LaidOut {
+    pub fn of_integers(values: &[i64], width: usize) -> Self {
+        let mut numbers = Vec::with_capacity(values.len() * width + size_of::<i128>());
+        for (count, &value) in (1..).zip(values) {
+            numbers.extend(i128::from(value).to_le_bytes());
+            numbers.truncate(count * width);
+        }
+        Self { numbers, width, ..Self::default() }
+    }
+
+    pub fn of_texts<'a>(texts: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut all = Self { width: size_of::<i32>(), text_starts: vec![0], ..Self::default() };
+        for text in texts {
+            all.numbers.extend((text.len() as i32).to_le_bytes());
+            all.texts.extend_from_slice(text);
+            all.text_starts.push(all.texts.len());
+        }
+        all
     }
 }
 
@@ -225,11 +288,18 @@ impl Hasher {
         }
     }
 
+    fn repeat(&mut self, bytes: &[u8], count: usize) {
+        let at_once = (4096 / bytes.len().max(1)).min(count).max(1);
+        let many = bytes.repeat(at_once);
+        (0..count / at_once).for_each(|_| self.write(&many));
+        self.write(&many[..count % at_once * bytes.len()]);
+    }
+
     #[inline(always)]
-    fn write_each<const WIDTH: usize>(
+    fn write_each<T: Copy, const WIDTH: usize>(
         &mut self,
-        values: &[i64],
-        bytes_of: impl Fn(i64) -> [u8; WIDTH],
+        values: &[T],
+        bytes_of: impl Fn(T) -> [u8; WIDTH],
     ) {
         for values in values.chunks(CHUNK_VALUES) {
             self.fill(|space| {

@@ -242,7 +242,7 @@ impl Unpacked {
 }
 
 #[multiversion(targets = "simd")]
-fn bounds(values: &[i64]) -> (i64, i64) {
+pub(crate) fn bounds(values: &[i64]) -> (i64, i64) {
     let least = values.iter().fold(i64::MAX, |least, &value| least.min(value));
     (least, values.iter().fold(i64::MIN, |greatest, &value| greatest.max(value)))
 }

@@ -6,9 +6,9 @@
 //! name. The totals and the tiles' zone maps then lie under the hashes of their units, and the rest
 //! under the segment's *seal*.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyfold_codec::{BatchRows, Block, BlockReader};
+use tallyfold_codec::{BatchRows, Batches, Block, BlockReader};
 use tallyfold_model::{KeySet, Result, TableSpec, TimeSpan, ZoneMap};
 
 /// Takes the zone map of some rows, and decodes only the columns that it needs.
@@ -25,19 +25,19 @@ pub fn zone_map_of(table: &TableSpec, rows: &BatchRows) -> Result<ZoneMap> {
     })
 }
 
-/// Whether the zone maps, the totals and the keys of a new block are true of its rows.
-pub fn is_true_of_its_rows(Block { head, body, keys }: &Block) -> Result<bool> {
+/// Decodes a new block into empty space, and says whether its zone maps, totals and keys are true of its rows.
+pub fn read_back(Block { head, body, keys }: &Block, into: &mut Batches) -> Result<bool> {
     let block = BlockReader::untyped(head, Arc::new(body.clone()))?;
     for (column, listed) in keys {
-        let sorted = |mut hashes: Vec<u64>| {
-            hashes.sort_unstable();
-            hashes
-        };
-        if block.key_hashes(*column)?.map(sorted) != Some(sorted(listed.clone())) {
+        let sorted = |hashes: &[u64]| BTreeSet::from_iter(hashes.iter().copied());
+        if !block
+            .key_hashes(*column)?
+            .is_some_and(|it| it == *listed || sorted(&it) == sorted(listed))
+        {
             return Ok(false);
         }
     }
-    block.has_true_totals()
+    block.read_back(into)
 }
 
 #[cfg(test)]
@@ -47,9 +47,17 @@ mod tests {
 
     use super::*;
 
+    fn space() -> Batches {
+        Batches::new(vec![BatchMetadata { rows: 4, times: None }; 16]).unwrap()
+    }
+
+    fn is_true_of_its_rows(block: &Block) -> Result<bool> {
+        read_back(block, &mut space())
+    }
+
     /// Sixteen readings of each of four meters.
     fn block() -> Block {
-        let mut batches = Batches::new(vec![BatchMetadata { rows: 4, times: None }; 16]).unwrap();
+        let mut batches = space();
         for batch in 0..16 {
             let readings = (0..4).map(|row| (batch * 4 + row) * 37 % 101);
             let columns = [vec![1 << 30, 7, 1 << 20, 99], readings.collect()];

@@ -4,7 +4,7 @@
 //! or tick of another block keeps just those values, and the rows point to them. So merging blocks of
 //! meter readings moves one column, and not six.
 
-use std::{ops::Range, sync::Arc};
+use std::{cell::OnceCell, ops::Range, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, make_array},
@@ -17,9 +17,21 @@ use super::{
     codes::{CodeColumn, Encoded},
 };
 use crate::{
-    Reader, Writer, batch_rows::unknown, column::carrier_byte, corrupt, digest::Digester,
-    series::Comparable, unpacked::Unpacked,
+    Reader, Writer,
+    batch_rows::unknown,
+    column::carrier_byte,
+    corrupt,
+    digest::{Digester, LaidOut},
+    series::Comparable,
+    survey::{consecutive_runs, only_value},
+    unpacked::Unpacked,
 };
+
+/// Labels are laid out once for all digests if each is used so many times, and no text is longer than this.
+const LAID_OUT_FROM_USES: usize = 24;
+const LONGEST_LAID_OUT_BYTES: usize = 256;
+/// They are then copied by stretches, if those have so many rows on average.
+const SHORTEST_MEAN_STRETCH: usize = 8;
 
 /// What the owner of a batch knows of it without decoding it.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +52,8 @@ pub struct Batches {
     /// For each row, where the columns of [`Level::Series`] have its value, and those of [`Level::Tick`].
     pub(super) by_series: Index,
     pub(super) by_tick: Index,
+    /// For each column, its values as they are hashed in some type, if that is worth it.
+    laid_out: Vec<OnceCell<(DataType, Option<LaidOut>)>>,
 }
 
 pub(super) struct Index {
@@ -68,6 +82,7 @@ impl Batches {
             columns: Vec::new(),
             by_series: index(),
             by_tick: index(),
+            laid_out: Vec::new(),
         })
     }
 
@@ -135,6 +150,18 @@ impl Batches {
         column
     }
 
+    /// Moves each of some rows to the position among them that is given for it.
+    pub(super) fn reorder(&mut self, rows: Range<usize>, positions: &[u32]) {
+        let places = positions.iter().map(|&position| rows.start + position as usize);
+        for Index { of_row, .. } in [&mut self.by_series, &mut self.by_tick] {
+            let before = of_row[rows.clone()].to_vec();
+            places.clone().zip(before).for_each(|(place, at)| of_row[place] = at);
+        }
+        for column in self.columns.iter_mut().filter(|column| column.level == Level::Row) {
+            column.scatter(&column.gather(rows.clone()), places.clone());
+        }
+    }
+
     fn index_of(&self, column: usize) -> Option<&[u32]> {
         match self.columns[column].level {
             Level::Series => Some(&self.by_series.of_row),
@@ -172,6 +199,7 @@ impl Batches {
             Reader::new(&[]).afford(self.rows() * carriers.len(), size_of::<i64>())?;
             self.columns = carriers.iter().cloned().map(CodeColumn::new).collect();
         }
+        self.laid_out = self.columns.iter().map(|_| OnceCell::new()).collect();
         let are_alike =
             self.columns.iter().map(|column| &column.carrier).take(carriers.len()).eq(carriers);
         are_alike
@@ -207,7 +235,8 @@ impl Batches {
         self.columns.len()
     }
 
-    /// A column that can carry a type, with its codes in one batch.
+    /// A column that can carry a type, with its codes in one batch. If those are seen to be all the same
+    /// integer or text, there is only one.
     fn codes_in(
         &self,
         batch: usize,
@@ -218,10 +247,13 @@ impl Batches {
             self.columns.get(at).filter(|it| carrier_byte(&it.carrier) == carrier_byte(data_type));
         let (column, rows) = (column.ok_or_else(unknown)?, self.ranges[batch].clone());
         Ok(match self.index_of(at) {
-            Some(index) if index[rows.start + 1..rows.end] == index[rows.start..rows.end - 1] => (
-                column,
-                column.gather([index[rows.start] as usize].into_iter()).repeated(rows.len()),
-            ),
+            Some(index)
+                if (column.is_integer() || column.texts().is_some())
+                    && !column.has_nulls()
+                    && let Some(at) = only_value(&index[rows.clone()]) =>
+            {
+                (column, column.gather([at as usize].into_iter()))
+            }
             Some(index) => (column, column.gather(index[rows].iter().map(|&at| at as usize))),
             None if column.has_nulls() => (column, column.gather(rows)),
             None => (column, Encoded { codes: column.codes[rows].to_vec(), nulls: None }),
@@ -236,6 +268,17 @@ impl Batches {
         data_type: &DataType,
         digester: &mut Digester,
     ) -> Result<()> {
+        if let Some(laid_out) = self.laid_out(at, data_type) {
+            let series = &self.by_series.of_row[self.ranges[batch].clone()];
+            let starts = consecutive_runs(series);
+            if starts.len() * SHORTEST_MEAN_STRETCH <= series.len() {
+                let stretch = |&[start, end]: &[usize; 2]| {
+                    series[start] as usize..series[end - 1] as usize + 1
+                };
+                digester.stretches(laid_out, starts.array_windows().map(stretch));
+                return Ok(());
+            }
+        }
         let (column, values) = self.codes_in(batch, at, data_type)?;
         match column.texts() {
             Some(words) => {
@@ -247,6 +290,25 @@ impl Batches {
             None => digester.array(&column.decode(values)?),
         }
         Ok(())
+    }
+
+    fn laid_out(&self, at: usize, data_type: &DataType) -> Option<&LaidOut> {
+        let column = self.columns.get(at)?;
+        let lay_out = || {
+            let is_worth_it = column.level == Level::Series
+                && carrier_byte(&column.carrier) == carrier_byte(data_type)
+                && !column.has_nulls()
+                && column.codes.len() * LAID_OUT_FROM_USES <= self.rows()
+                && column.longest_text_bytes() <= LONGEST_LAID_OUT_BYTES;
+            is_worth_it.then_some(())?;
+            let Some(words) = column.texts() else {
+                let width = data_type.primitive_width().filter(|_| column.is_integer())?;
+                return Some(LaidOut::of_integers(&column.codes, width));
+            };
+            Some(LaidOut::of_texts(column.codes.iter().map(|&code| words.word(code))))
+        };
+        let (its_type, laid_out) = self.laid_out[at].get_or_init(|| (data_type.clone(), lay_out()));
+        laid_out.as_ref().filter(|_| its_type == data_type)
     }
 
     /// See [`crate::BatchRows::values`].

@@ -179,10 +179,8 @@ impl CodeColumn {
 
     /// Puts each value at the position that is given for it.
     pub fn scatter(&mut self, encoded: &Encoded, positions: impl Iterator<Item = usize> + Clone) {
-        positions
-            .clone()
-            .zip(&encoded.codes)
-            .for_each(|(position, &code)| self.codes[position] = code);
+        let codes = &mut self.codes[..];
+        positions.clone().zip(&encoded.codes).for_each(|(position, &code)| codes[position] = code);
         if encoded.nulls.is_some() || self.has_nulls() {
             self.is_null.resize(self.codes.len(), false);
             self.mark_nulls(encoded, positions);
@@ -215,7 +213,8 @@ impl CodeColumn {
     }
 
     pub fn gather(&self, positions: impl Iterator<Item = usize> + Clone) -> Encoded {
-        let codes = positions.clone().map(|position| self.codes[position]).collect();
+        let all = &self.codes[..];
+        let codes = positions.clone().map(move |position| all[position]).collect();
         let are_valid = positions.map(|position| !self.is_null[position]);
         let nulls = self.has_nulls().then(|| NullBuffer::from_iter(are_valid));
         Encoded { codes, nulls: nulls.filter(|nulls| nulls.null_count() > 0) }

@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 
+use multiversion::multiversion;
 use tallyfold_model::Result;
 
 use super::MOST_BLOCK_ROWS;
@@ -33,7 +34,7 @@ pub fn sort(
     let mut part = Writer::new();
     let mut are_all_by_tick = true;
     for rows in batches {
-        if rows.clone().map(by_tick).is_sorted() {
+        if are_sorted(&ticks[rows.clone()], &series[rows.clone()]) {
             part.bytes(BY_TICK);
             continue;
         }
@@ -49,7 +50,7 @@ pub fn sort(
         let positions = sorted_by(rows.clone().map(by_tick));
         let moved = positions.iter().map(|position| rows.start as u32 + position);
         sorted[rows.clone()].iter_mut().zip(moved).for_each(|(row, moved)| *row = moved);
-        if rows.clone().map(|row| (series[row], ticks[row])).is_sorted() {
+        if are_sorted(&series[rows.clone()], &ticks[rows.clone()]) {
             part.bytes(BY_SERIES);
             continue;
         }
@@ -59,6 +60,17 @@ pub fn sort(
         part.bytes(&listed.out);
     }
     (sorted, if are_all_by_tick { Writer::new() } else { part })
+}
+
+/// Whether rows are sorted by one number and then by another.
+#[multiversion(targets = "simd")]
+fn are_sorted(major: &[u32], minor: &[u32]) -> bool {
+    let (majors, minors) = (major.iter().zip(&major[1..]), minor.iter().zip(&minor[1..]));
+    let mut are_sorted = true;
+    for ((major, next_major), (minor, next_minor)) in majors.zip(minors) {
+        are_sorted &= (major < next_major) | ((major == next_major) & (minor <= next_minor));
+    }
+    are_sorted
 }
 
 /// The positions of some keys in the order of a stable sort. A key has at most 43 bits.
@@ -132,10 +144,6 @@ impl<'a> Order<'a> {
         }
         let mut input = Reader::new(part);
         (0..batches).map(|_| input.bytes().map(Self)).collect()
-    }
-
-    pub fn is_by_tick(self) -> bool {
-        self.0 == BY_TICK
     }
 
     /// The column whose values it needs, if any.

@@ -148,12 +148,12 @@ impl Presence {
             Self::Bands { firsts, gaps, gap_starts, .. } => {
                 let own = &gaps[gap_starts[series] as usize..gap_starts[series + 1] as usize];
                 let mut row = rows.start;
-                let mut passed = gaps_before(own, row);
+                let mut passed = if row == 0 { 0 } else { gaps_before(own, row) };
                 // The rows between one gap and the next have consecutive ticks.
                 while row < rows.end {
                     let next = own.get(passed as usize).map_or(rows.end, |gap| gap - passed);
                     let stop = next.clamp(row, rows.end);
-                    out.extend(firsts[series] + row + passed..firsts[series] + stop + passed);
+                    push_range(firsts[series] + row + passed..firsts[series] + stop + passed, out);
                     row = stop;
                     passed += 1;
                 }
@@ -165,6 +165,21 @@ impl Presence {
             }
         }
     }
+}
+
+/// Appends consecutive numbers sixteen at a time, since most ranges are short and their ends cannot be foreseen.
+#[inline(always)]
+fn push_range(mut numbers: Range<u32>, out: &mut Vec<u32>) {
+    const AT_ONCE: usize = 16;
+    let end = out.len() + numbers.len();
+    while !numbers.is_empty() && out.capacity() - out.len() >= AT_ONCE {
+        out.extend_from_slice(&std::array::from_fn::<_, AT_ONCE, _>(|lane| {
+            numbers.start + lane as u32
+        }));
+        numbers.start += AT_ONCE as u32;
+    }
+    out.extend(numbers);
+    out.truncate(end);
 }
 
 /// How many of a band's gaps come before its `row`th row.

@@ -69,8 +69,15 @@ pub fn write(column: &Encoded, starts: &[u32], (least, greatest): Bounds) -> (Wr
             rows.filter(|&row| nulls.is_null(row)).for_each(|row| values.to_mut()[row] = base);
         }
     }
+    let unit_at = |series: usize| {
+        unit_of(&values[starts[series] as usize..starts[series + 1] as usize], least[series])
+    };
     let mut units =
-        Vec::from_iter(runs.clone().zip(least).map(|(rows, &base)| unit_of(&values[rows], base)));
+        match (0..least.len()).step_by(least.len().div_ceil(4 * GLANCES)).any(|it| unit_at(it) > 1)
+        {
+            true => (0..least.len()).map(unit_at).collect(),
+            false => vec![1; least.len()],
+        };
     let bytes_in = |unit: &dyn Fn(usize) -> u32| {
         let width = |series: usize| width(least[series], greatest[series], unit(series));
         runs.clone()

@@ -80,13 +80,15 @@ fn choose(candidates: &[Candidate], sample_rows: usize, ticks: &[u32]) -> Option
     let first = Search { candidates, ticks: &ticks[..sample_rows], thinning: 0, horizon };
     let codes = Vec::from_iter(candidates.iter().map(|it| it.codes));
     let has_more = sample_rows < ticks.len();
-    let sparse = (0..candidates.len()).filter(|&at| has_more && first.is_sparse(&candidates[at]));
-    let seldom = sparse.take(MOST_SPARSE_KEYS).filter_map(|key| {
+    let alone = first.each_alone();
+    let sparse =
+        Vec::from_iter((0..candidates.len()).filter(|&at| has_more && alone[at].is_none()));
+    let seldom = sparse.into_iter().take(MOST_SPARSE_KEYS).filter_map(|key| {
         let mut sample = KeySample::new(key, candidates.len());
         sample.add(&codes, 0, ticks);
         sample.find(horizon, |at| Some((candidates[at].column, candidates[at].bits)))
     });
-    Some(seldom.chain(first.find(None)).max_by(|a, b| a.saving.total_cmp(&b.saving))?.columns)
+    Some(seldom.chain(first.find(alone)).max_by(|a, b| a.saving.total_cmp(&b.saving))?.columns)
 }
 
 /// The place of each series, if they come in a steady order. A batch's rows then need no order of their own.

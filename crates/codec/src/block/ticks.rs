@@ -54,13 +54,16 @@ impl Ticks {
         let mut ticks = Self { all: Vec::new(), of_row: Vec::with_capacity(batches.rows()) };
         let mut distinct = Vec::new();
         for (batch, rows) in (0..).zip(&batches.ranges) {
-            let times = times.slice(rows.clone());
-            let runs: Vec<&[i64]> = match times[1..] == times[..times.len() - 1] {
-                true => vec![&times],
-                false => times.chunk_by(|a, b| a == b).collect(),
+            let runs: Vec<(i64, usize)> = match times.only_code(rows.clone()) {
+                Some(time) => vec![(time, rows.len())],
+                None => times
+                    .slice(rows.clone())
+                    .chunk_by(|a, b| a == b)
+                    .map(|run| (run[0], run.len()))
+                    .collect(),
             };
             distinct.clear();
-            distinct.extend(runs.iter().map(|run| run[0]));
+            distinct.extend(runs.iter().map(|&(time, _)| time));
             distinct.sort_unstable();
             distinct.dedup();
             let first = ticks.all.len();
@@ -69,14 +72,14 @@ impl Ticks {
             }
             let empty = |&time| Tick { batch, time, is_straddling: false, rows: 0, first_row: 0 };
             ticks.all.extend(distinct.iter().map(empty));
-            for run in runs {
-                let tick = first + distinct.partition_point(|&time| time < run[0]);
+            for (time, count) in runs {
+                let tick = first + distinct.partition_point(|&other| other < time);
                 let row = ticks.of_row.len();
                 if ticks.all[tick].rows == 0 {
                     ticks.all[tick].first_row = row as u32;
                 }
-                ticks.all[tick].rows += run.len() as u32;
-                ticks.of_row.resize(row + run.len(), tick as u32);
+                ticks.all[tick].rows += count as u32;
+                ticks.of_row.resize(row + count, tick as u32);
             }
         }
         Some(ticks)

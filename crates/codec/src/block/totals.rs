@@ -11,6 +11,7 @@ use tallyfold_model::Result;
 
 use super::{
     MOST_BLOCK_ROWS,
+    codes::Encoded,
     head::{Body, Part, TotalsParts},
 };
 use crate::{Reader, Writer};
@@ -57,18 +58,18 @@ impl Totals {
         lengths: &[u32],
         wanted: Total,
     ) -> Option<Self> {
-        let mut totals = Self { counts: lengths.to_vec(), ..Self::default() };
+        let (mut totals, mut counts) = (Self::default(), Cow::Borrowed(lengths));
         let mut values = Cow::Borrowed(values);
         if let Some(nulls) = nulls {
             let mut start = 0;
-            for count in &mut totals.counts {
+            for count in counts.to_mut() {
                 let length = *count as usize;
                 *count = nulls.inner().slice(start, length).count_set_bits() as u32;
                 start += length;
             }
             values = nulls.valid_indices().map(|row| values[row]).collect();
         }
-        add_runs(&values, wanted, &mut totals).then_some(totals)
+        add_runs(&values, &counts, wanted, &mut totals).then_some(totals)
     }
 
     /// The totals of sets whose rows are mixed: row i belongs to set `sets[i]`, and `sizes` has the
@@ -198,15 +199,16 @@ fn magnitude_bits(values: &[i64]) -> u32 {
     i64::BITS - values.iter().fold(0, |bits, value| bits | value ^ (value >> 63)).leading_zeros()
 }
 
-/// Fills in the wanted totals of runs whose lengths are the counts, and says whether it could.
+/// Appends the wanted totals of runs that have so many values each, and says whether it could.
 #[multiversion(targets = "simd")]
-fn add_runs(values: &[i64], wanted: Total, totals: &mut Totals) -> bool {
+fn add_runs(values: &[i64], counts: &[u32], wanted: Total, totals: &mut Totals) -> bool {
     let bits = if wanted == Total::Bounds { 0 } else { magnitude_bits(values) };
     if bits > SUMMABLE_BITS {
         return false;
     }
     let mut rest = values;
-    for &count in &totals.counts {
+    totals.counts.extend_from_slice(counts);
+    for &count in counts {
         let run;
         (run, rest) = rest.split_at(count as usize);
         if wanted == Total::Bounds {
@@ -238,16 +240,37 @@ pub struct StoredTotals {
 impl StoredTotals {
     /// `None` if the runs are too short to be worth it.
     pub fn of(values: &[i64], nulls: Option<&NullBuffer>, lengths: &[u32]) -> Option<Self> {
-        let wanted = match values.len() / lengths.len() {
-            ..FEWEST_ROWS_FOR_SUMS => return None,
-            FEWEST_ROWS_FOR_SUMS..FEWEST_ROWS_FOR_SQUARES => Total::Sum,
-            _ => Total::Squares,
-        };
+        let wanted = Self::worth_storing(values.len(), lengths.len())?;
         Some(Self {
             bounds: Totals::of_runs(values, nulls, lengths, Total::Bounds)?,
             sums: Totals::of_runs(values, nulls, lengths, wanted),
             has_nulls: nulls.is_some(),
         })
+    }
+
+    /// The same for runs that come one by one, and so stay in the CPU's cache. They have so many `rows` in all.
+    pub fn of_each(runs: impl ExactSizeIterator<Item = Encoded>, rows: usize) -> Option<Self> {
+        let wanted = Self::worth_storing(rows, runs.len())?;
+        let mut all =
+            Self { bounds: Totals::default(), sums: Some(Totals::default()), has_nulls: false };
+        for Encoded { mut codes, nulls } in runs {
+            if let Some(nulls) = nulls {
+                (codes, all.has_nulls) =
+                    (nulls.valid_indices().map(|row| codes[row]).collect(), true);
+            }
+            let count = [codes.len() as u32];
+            add_runs(&codes, &count, Total::Bounds, &mut all.bounds);
+            all.sums.take_if(|sums| !add_runs(&codes, &count, wanted, sums));
+        }
+        Some(all)
+    }
+
+    fn worth_storing(rows: usize, sets: usize) -> Option<Total> {
+        match rows / sets {
+            ..FEWEST_ROWS_FOR_SUMS => None,
+            FEWEST_ROWS_FOR_SUMS..FEWEST_ROWS_FOR_SQUARES => Some(Total::Sum),
+            _ => Some(Total::Squares),
+        }
     }
 
     /// The least and the greatest value of each set.

@@ -6,22 +6,23 @@ use std::sync::Arc;
 use tallyfold_model::Result;
 
 use super::{
-    Axis, BlockReader, Total, Totals, Zone,
+    Axis, Batches, BlockReader, Level, SUMMABLE_BITS, Total, Totals, Zone,
     codes::{CodeColumn, Encoded},
     write::key_hashes,
 };
-use crate::scan::{Slice, Tile};
+use crate::{scan::Slice, unpacked::bounds};
 
 impl BlockReader {
-    /// Whether all its zone maps and stored totals are true of its rows. The block must have been
-    /// opened with [`Self::untyped`].
-    pub fn has_true_totals(self: &Arc<Self>) -> Result<bool> {
-        for mut tile in Tile::all_of(self, None, &[])? {
-            if !has_true_totals(&tile.next_slice(usize::MAX)?)? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    /// [Restores](Self::restore) all its batches into space that is still empty, and says whether all
+    /// its zone maps and stored totals are true of their rows.
+    pub fn read_back(self: &Arc<Self>, into: &mut Batches) -> Result<bool> {
+        assert_eq!(into.width(), 0, "no batch has been filled in");
+        let (pairs, mut is_true) = (Vec::from_iter((0..into.ranges.len()).zip(0..)), true);
+        self.restore_and_show(&pairs, into, |slice, at, column, values| {
+            is_true &= is_true_of(slice, at, column, values)?;
+            Ok(())
+        })?;
+        Ok(is_true && pairs.len() == self.batches())
     }
 
     /// What [`Block::keys`](super::Block::keys) must list for a column, unless it cannot be indexed.
@@ -36,54 +37,101 @@ impl BlockReader {
     }
 }
 
-/// `slice` has all the rows of its tile.
-fn has_true_totals(slice: &Slice) -> Result<bool> {
-    let tile = slice.tile();
-    let series = slice.series_of_rows();
-    for (at, head) in tile.head().columns.iter().enumerate() {
-        let stored = [Axis::Series, Axis::Tick].into_iter().flat_map(|axis| {
-            [Total::Sum, Total::Squares, Total::Bounds].map(|wanted| (axis, wanted))
-        });
-        let mut stored = Vec::from_iter(stored.filter(|&(axis, it)| tile.has_totals(at, axis, it)));
-        // The sums come along with the squares.
-        stored.retain(|&(axis, it)| {
-            it != Total::Sum || tile.totals(at, axis, Total::Squares).is_none()
-        });
-        if head.zone.is_none() && stored.is_empty() {
-            continue;
-        }
-        let mut column = CodeColumn::new(tile.block.types[at].clone());
-        let values = column.encode(slice.decode(at)?)?;
-        if !column.is_integer() || head.zone.as_ref().is_some_and(|it| !encloses(it, &values)) {
-            return Ok(false);
-        }
-        for (axis, wanted) in stored {
-            // A scan does without totals that it cannot read.
-            let Some(stored) = tile.totals(at, axis, wanted) else { continue };
-            let sets = if axis == Axis::Series { &series } else { slice.ticks()? };
-            let sets = (sets, tile.lengths(axis)?);
-            let found = Totals::of_sets(&values.codes, values.nulls.as_ref(), sets, wanted);
-            if !found.is_some_and(|found| agree(&stored, &found)) {
-                return Ok(false);
+/// The totals of one series or one tick. They share no code with those that were written.
+#[derive(Clone, Copy)]
+struct Tally {
+    least: i64,
+    greatest: i64,
+    sum: i64,
+    count: u32,
+    squares: u128,
+}
+
+impl Tally {
+    const EMPTY: Self = Self { least: i64::MAX, greatest: i64::MIN, sum: 0, count: 0, squares: 0 };
+
+    #[inline(always)]
+    fn add(&mut self, value: i64) {
+        (self.least, self.greatest) = (self.least.min(value), self.greatest.max(value));
+        (self.sum, self.count) = (self.sum.wrapping_add(value), self.count + 1);
+        self.squares = self.squares.wrapping_add((i128::from(value) * i128::from(value)) as u128);
+    }
+
+    /// The bounds of an empty set mean nothing. Sums must be of values that cannot make them overflow.
+    fn agrees_with(&self, stored: &Totals, set: usize) -> bool {
+        let is = |all: &[i64], own: i64| all.get(set).is_none_or(|&stored| stored == own);
+        let is_summable =
+            || self.least >> SUMMABLE_BITS >= -1 && self.greatest >> SUMMABLE_BITS <= 0;
+        stored.counts[set] == self.count
+            && (self.count == 0
+                || is(&stored.least, self.least) && is(&stored.greatest, self.greatest))
+            && (stored.sums.is_empty() || is(&stored.sums, self.sum) && is_summable())
+            && stored.squares.get(set).is_none_or(|&stored| stored == self.squares)
+    }
+}
+
+/// Whether what a tile says of a column is true of its `values`. `slice` has all the tile's rows.
+fn is_true_of(slice: &Slice, at: usize, column: &CodeColumn, values: &Encoded) -> Result<bool> {
+    let (tile, zone) = (slice.tile(), &slice.tile().head().columns[at].zone);
+    let stored = [Axis::Series, Axis::Tick].map(|axis| {
+        // The sums come along with the squares. A scan does without totals that it cannot read.
+        let sums =
+            tile.totals(at, axis, Total::Squares).or_else(|| tile.totals(at, axis, Total::Sum));
+        Vec::from_iter(sums.into_iter().chain(tile.totals(at, axis, Total::Bounds)))
+    });
+    if zone.as_ref().is_some_and(|zone| !column.is_integer() || !encloses(zone, values)) {
+        return Ok(false);
+    } else if stored.iter().all(Vec::is_empty) {
+        return Ok(true);
+    } else if !column.is_integer() || tile.level(at) != Level::Row {
+        return Ok(false);
+    }
+    let mut by_tick = vec![Tally::EMPTY; tile.head().batches.len()];
+    let rows = (&values.codes[..], slice.ticks()?);
+    let by_series = match (tile.lengths(Axis::Series)?, &values.nulls) {
+        (lengths, None) => tally(rows, lengths, &mut by_tick, |_| true),
+        (lengths, Some(nulls)) => tally(rows, lengths, &mut by_tick, |row| nulls.is_valid(row)),
+    };
+    Ok(stored.iter().zip([by_series, by_tick]).all(|(stored, found)| {
+        stored
+            .iter()
+            .all(|stored| found.iter().enumerate().all(|(set, it)| it.agrees_with(stored, set)))
+    }))
+}
+
+/// Tallies some rows by their ticks, and returns the tallies of their series, which have these `lengths`.
+#[inline(never)]
+fn tally(
+    (values, ticks): (&[i64], &[u32]),
+    lengths: &[u32],
+    by_tick: &mut [Tally],
+    is_valid: impl Fn(usize) -> bool,
+) -> Vec<Tally> {
+    let (mut by_series, mut rows) = (Vec::with_capacity(lengths.len()), 0..0);
+    for &length in lengths {
+        rows = rows.end..rows.end + length as usize;
+        let mut own = Tally::EMPTY;
+        for (row, (&value, &tick)) in
+            rows.clone().zip(values[rows.clone()].iter().zip(&ticks[rows.clone()]))
+        {
+            if is_valid(row) {
+                own.add(value);
+                by_tick[tick as usize].add(value);
             }
         }
+        by_series.push(own);
     }
-    Ok(true)
+    by_series
 }
 
 fn encloses(zone: &Zone, Encoded { codes, nulls }: &Encoded) -> bool {
     match nulls {
-        None => codes.iter().all(|code| zone.values.contains(code)),
+        None => {
+            let (least, greatest) = bounds(codes);
+            *zone.values.start() <= least && greatest <= *zone.values.end()
+        }
         Some(nulls) => {
             zone.has_nulls && nulls.valid_indices().all(|row| zone.values.contains(&codes[row]))
         }
     }
-}
-
-/// The bounds of an empty set mean nothing, and may differ.
-fn agree(one: &Totals, other: &Totals) -> bool {
-    let filled = (0..).zip(&one.counts).filter(|(_, count)| **count > 0);
-    let filled = Vec::from_iter(filled.map(|(set, _)| set));
-    (&one.counts, &one.sums, &one.squares) == (&other.counts, &other.sums, &other.squares)
-        && one.pick(&filled) == other.pick(&filled)
 }

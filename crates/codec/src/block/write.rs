@@ -60,8 +60,8 @@ struct Matrix<'a> {
 }
 
 /// The rows of one tile, as positions among the batches' rows.
-struct TileRows {
-    by_tick: Vec<u32>,
+struct TileRows<'a> {
+    by_tick: Vec<&'a [u32]>,
     by_series: Vec<u32>,
     tick_lengths: Vec<u32>,
     series_lengths: Vec<u32>,
@@ -153,7 +153,7 @@ impl<'a> Matrix<'a> {
         let text_bytes = head.long_texts.iter().map(|&(at, _)| self.text_bytes_per_row(at)).max();
         let most_rows = most_rows.min(TILE_TEXT_BYTES.div_ceil(text_bytes.unwrap_or(0).max(1)));
         for ticks in self.ticks.tiles(self.series.len(), most_rows) {
-            let rows = self.transpose(&Vec::from_iter(ticks.iter().copied().map(rows_of_tick)));
+            let rows = self.transpose(ticks.iter().copied().map(rows_of_tick).collect());
             head.tiles.push(self.write_tile(&ticks, &rows, &mut body)?);
         }
         Ok(Block { head: head.write(), body: body.0.into(), keys })
@@ -171,27 +171,27 @@ impl<'a> Matrix<'a> {
     }
 
     /// Sorts the rows of some ticks by series, with a counting sort.
-    fn transpose(&self, ticks: &[&[u32]]) -> TileRows {
-        let by_tick = ticks.concat();
-        let series_of = |row: u32| self.series.of_row[row as usize] as usize;
+    #[inline(never)]
+    fn transpose<'b>(&self, by_tick: Vec<&'b [u32]>) -> TileRows<'b> {
+        let series_of = &self.series.of_row[..];
         let mut series_lengths = vec![0; self.series.len()];
-        by_tick.iter().for_each(|&row| series_lengths[series_of(row)] += 1);
+        for rows in &by_tick {
+            rows.iter().for_each(|&row| series_lengths[series_of[row as usize] as usize] += 1);
+        }
         let series_starts = starts_of(series_lengths.iter().copied());
-        let mut next = series_starts.clone();
-        let mut by_series = vec![0; by_tick.len()];
-        let mut tick_of_row = vec![0; by_tick.len()];
-        for (tick, rows) in (0u32..).zip(ticks) {
+        let (mut next, count) = (series_starts.clone(), series_starts[self.series.len()] as usize);
+        let (mut by_series, mut tick_of_row) = (vec![0; count], vec![0; count]);
+        for (tick, rows) in (0u32..).zip(&by_tick) {
             for &row in *rows {
-                let place = &mut next[series_of(row)];
-                by_series[*place as usize] = row;
-                tick_of_row[*place as usize] = tick;
-                *place += 1;
+                let next = &mut next[series_of[row as usize] as usize];
+                let place = std::mem::replace(next, *next + 1) as usize;
+                (by_series[place], tick_of_row[place]) = (row, tick);
             }
         }
         TileRows {
+            tick_lengths: by_tick.iter().map(|rows| rows.len() as u32).collect(),
             by_tick,
             by_series,
-            tick_lengths: ticks.iter().map(|rows| rows.len() as u32).collect(),
             series_lengths,
             series_starts,
             ticks: tick_of_row,
@@ -209,7 +209,7 @@ impl<'a> Matrix<'a> {
         };
         let presence = (ticks.len() > 1).then(|| presence::write(&rows.ticks, &rows.series_starts));
         let mut tile = TileHead {
-            rows: rows.by_tick.len(),
+            rows: rows.by_series.len(),
             batches: ticks.clone().map(|tick| tick.batch).collect(),
             rows_by_tick: body.add(counts(&rows.tick_lengths)),
             rows_by_series: body.add(counts(&rows.series_lengths)),
@@ -266,25 +266,22 @@ fn write_measure(
     gather: impl Fn(&[u32]) -> Encoded,
     body: &mut Body,
 ) -> Result<ColumnHead> {
-    let totals = |values: &Encoded, lengths: &[u32]| {
-        StoredTotals::of(&values.codes, values.nulls.as_ref(), lengths)
-    };
     let values = gather(&rows.by_series);
-    let in_ticks = gather(&rows.by_tick);
-    let by_tick = totals(&in_ticks, &rows.tick_lengths);
+    let by_tick =
+        StoredTotals::of_each(rows.by_tick.iter().map(|rows| gather(rows)), values.codes.len());
     let has_series = rows.series_lengths.len() > 1;
     let ranges = || {
         offsets::Ranges::of(
             (&values.codes, &rows.series_starts),
-            (&in_ticks.codes, &rows.tick_lengths),
+            (&gather(&rows.by_tick.concat()).codes, &rows.tick_lengths),
         )
     };
     let offset_by = (is_time && has_series && values.nulls.is_none()).then(ranges).flatten();
-    drop(in_ticks);
+    let totals = || StoredTotals::of(&values.codes, values.nulls.as_ref(), &rows.series_lengths);
     // A series' totals of such a column would take more than its few values.
     let is_worth_totals =
         offset_by.is_none() || values.codes.len() >= LONG_RUN_ROWS * rows.series_lengths.len();
-    let by_series = is_worth_totals.then(|| totals(&values, &rows.series_lengths)).flatten();
+    let by_series = is_worth_totals.then(totals).flatten();
     let suits = |&bounds: &_| has_series && runs::suits(&values.codes, &rows.series_starts, bounds);
     let packed_by = by_series.as_ref().map(StoredTotals::extremes).filter(suits);
     let mut head = match (offset_by, packed_by) {

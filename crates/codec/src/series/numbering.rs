@@ -3,7 +3,7 @@
 use std::{borrow::Cow, ops::Range};
 
 use super::tuples::{Tuples, UNKNOWN};
-use crate::scalars::zigzag;
+use crate::{scalars::zigzag, survey::only_value};
 
 /// Tuples are looked up for so many rows at a time, which stay in the CPU's cache.
 const CHUNK_ROWS: usize = 2048;
@@ -29,6 +29,14 @@ impl<'a> Comparable<'a> {
         match self.index {
             Some(index) => index[rows].iter().map(|&at| self.codes[at as usize]).collect(),
             None => Cow::Borrowed(&self.codes[rows]),
+        }
+    }
+
+    /// The code that some rows all have, if that is quickly seen.
+    pub fn only_code(&self, rows: Range<usize>) -> Option<i64> {
+        match self.index {
+            Some(index) => only_value(&index[rows]).map(|at| self.codes[at as usize]),
+            None => only_value(&self.codes[rows]),
         }
     }
 
@@ -66,7 +74,8 @@ impl Numbering {
                 let count = columns[0].codes.len();
                 let of_value = numbers(&Vec::from_iter(&values), count, count)?;
                 let (mut as_they_appear, mut seen) = (vec![UNKNOWN; count], 0);
-                let number = |&at: &u32| {
+                let (as_they_appear, of_value) = (&mut as_they_appear[..], &of_value[..]);
+                let number = move |&at: &u32| {
                     let number = &mut as_they_appear[of_value[at as usize] as usize];
                     if *number == UNKNOWN {
                         (*number, seen) = (seen, seen + 1);
@@ -112,11 +121,18 @@ impl Numbering {
 }
 
 fn numbers(columns: &[&Comparable], rows: usize, most: usize) -> Option<Vec<u32>> {
-    let (mut tuples, mut of_row) = (Tuples::new(columns.len()), Vec::with_capacity(rows));
+    let mut tuples = Tuples::with_capacity(columns.len(), (rows / 8).max(CHUNK_ROWS).min(most));
+    let mut of_row = Vec::with_capacity(rows);
     for start in (0..rows).step_by(CHUNK_ROWS) {
         let chunk = start..rows.min(start + CHUNK_ROWS);
-        let field =
-            |it: &&Comparable| it.slice(chunk.clone()).iter().map(|&it| zigzag(it)).collect();
+        let field = |column: &&Comparable| {
+            let first = column.get(0);
+            column
+                .slice(chunk.clone())
+                .iter()
+                .map(move |it| zigzag(it.wrapping_sub(first)))
+                .collect()
+        };
         of_row.extend(tuples.number(&Vec::from_iter(columns.iter().map(field)), chunk.len()));
         (tuples.len() <= most).then_some(())?;
     }

@@ -61,20 +61,26 @@ pub(crate) struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Whether a column has so many values here that it may be the key of series that come seldom.
-    pub fn is_sparse(&self, candidate: &Candidate) -> bool {
-        self.number(&[candidate.codes]).is_none()
+    /// Each candidate's values, unless it has so many here that it may be the key of series that come seldom.
+    pub fn each_alone(&self) -> Vec<Option<Numbering>> {
+        self.candidates.iter().map(|it| self.number(&[it.codes])).collect()
     }
 
-    /// The best series that there are, or the best with this `key` among their columns.
-    pub fn find(&self, key: Option<usize>) -> Option<Found> {
-        let numbered = |it: &'_ Candidate| self.number(&[it.codes]);
-        if let Some(key) = key {
-            let own = numbered(self.candidates.iter().find(|it| it.column == key)?)?;
-            (self.horizon == Horizon::Lasting || self.is_matrix(&own)).then_some(())?;
-        }
-        let mut alone =
-            Vec::from_iter(self.candidates.iter().filter_map(|it| Some((it, numbered(it)?))));
+    /// The best series with this `key` among their columns.
+    pub fn find_with(&self, key: usize) -> Option<Found> {
+        let own = self.number(&[self.candidates.iter().find(|it| it.column == key)?.codes])?;
+        (self.horizon == Horizon::Lasting || self.is_matrix(&own)).then_some(())?;
+        self.grow(Some(key), self.each_alone())
+    }
+
+    /// The best series that there are, given [each candidate alone](Self::each_alone).
+    pub fn find(&self, alone: Vec<Option<Numbering>>) -> Option<Found> {
+        self.grow(None, alone)
+    }
+
+    fn grow(&self, key: Option<usize>, alone: Vec<Option<Numbering>>) -> Option<Found> {
+        let alone = self.candidates.iter().zip(alone);
+        let mut alone = Vec::from_iter(alone.filter_map(|(it, own)| Some((it, own?))));
         let saving = |(candidate, own): &(&Candidate, Numbering)| self.saving(own, candidate.bits);
         alone.sort_by(|one, other| saving(one).total_cmp(&saving(other)));
         let seed = match key {
@@ -246,7 +252,7 @@ impl KeySample {
         });
         let candidates = &Vec::from_iter(candidates);
         let search = Search { candidates, ticks: &self.ticks, thinning: self.thinning, horizon };
-        search.find(Some(describe(self.key)?.0))
+        search.find_with(describe(self.key)?.0)
     }
 }
 

@@ -28,6 +28,22 @@ impl Place {
     }
 }
 
+/// Rows mostly come in the order in which they first came. A few are missing, and a few that were missing at
+/// first have later numbers. So the neighbours of these two are tried before the hash table is.
+#[derive(Default)]
+struct Trail {
+    last: u32,
+    /// Where it was before it last jumped.
+    left: u32,
+}
+
+impl Trail {
+    #[inline(always)]
+    fn jump(&mut self, to: u32) {
+        (self.left, self.last) = (self.last, to);
+    }
+}
+
 pub(crate) struct Tuples {
     places: Vec<Place>,
     /// How many words a tuple takes.
@@ -47,6 +63,11 @@ impl Tuples {
             numbers: HashTable::new(),
             hasher: DefaultHashBuilder::default(),
         }
+    }
+
+    /// The same, with space for so many tuples.
+    pub fn with_capacity(fields: usize, tuples: usize) -> Self {
+        Self { numbers: HashTable::with_capacity(tuples), ..Self::new(fields) }
     }
 
     pub fn len(&self) -> usize {
@@ -77,7 +98,9 @@ impl Tuples {
     pub fn number(&mut self, fields: &[Field], rows: usize) -> Vec<u32> {
         self.make_room(fields);
         let keys = self.pack(fields, rows);
+        let bits: u32 = self.places.iter().map(|place| place.bits).sum();
         match self.stride {
+            1 if bits <= (8 * rows).max(1).ilog2() => self.number_narrow_keys(&keys, bits),
             1 => self.number_keys(&keys, 1),
             stride => self.number_keys(&keys, stride),
         }
@@ -96,41 +119,78 @@ impl Tuples {
     /// One field of the tuples that have these numbers.
     pub fn field(&self, field: usize, numbers: &[u32]) -> Field {
         let (place @ Place { word, shift, bits }, stride) = (self.places[field], self.stride);
-        let mask = place.mask();
+        let (mask, words) = (place.mask(), &self.words[..]);
         let numbers = if bits == 0 { &[] } else { numbers };
-        numbers.iter().map(|&it| self.words[it as usize * stride + word] >> shift & mask).collect()
+        numbers.iter().map(move |&it| words[it as usize * stride + word] >> shift & mask).collect()
     }
 
     #[inline(always)]
     fn find_keys(&self, keys: &[u64], stride: usize) -> Vec<u32> {
-        let mut last = 0;
-        let find = |key| {
-            let number = self.find_key(key, last, stride);
-            last = number.unwrap_or(last);
-            number.unwrap_or(UNKNOWN)
-        };
-        keys.chunks_exact(stride).map(find).collect()
+        let (mut numbers, mut trail) = (Vec::with_capacity(keys.len() / stride), Trail::default());
+        while self.follow(keys, stride, &mut trail, &mut numbers).is_some() {
+            numbers.push(UNKNOWN);
+        }
+        numbers
     }
 
     #[inline(always)]
     fn number_keys(&mut self, keys: &[u64], stride: usize) -> Vec<u32> {
-        let mut last = 0;
-        let number = |key| {
-            last = self.find_key(key, last, stride).unwrap_or_else(|| self.push(key));
-            last
-        };
-        keys.chunks_exact(stride).map(number).collect()
+        let (mut numbers, mut trail) = (Vec::with_capacity(keys.len() / stride), Trail::default());
+        while let Some(new) = self.follow(keys, stride, &mut trail, &mut numbers) {
+            trail.jump(self.push(new));
+            numbers.push(trail.last);
+        }
+        numbers
     }
 
-    /// Rows mostly come in the order in which they first came, so the neighbours of the `last` are tried first.
+    /// Adds the numbers of further rows until one's tuple is not known, and returns that tuple.
     #[inline(always)]
-    fn find_key(&self, key: &[u64], last: u32, stride: usize) -> Option<u32> {
-        let is_it = |&number: &u32| {
-            let start = number as usize * stride;
-            self.words.get(start..start + stride).is_some_and(|tuple| tuple.iter().eq(key))
-        };
-        let near = [last + 1, last].into_iter().find(is_it);
-        near.or_else(|| self.numbers.find(hash(&self.hasher, key), is_it).copied())
+    fn follow<'a>(
+        &self,
+        keys: &'a [u64],
+        stride: usize,
+        trail: &mut Trail,
+        numbers: &mut Vec<u32>,
+    ) -> Option<&'a [u64]> {
+        let words = &self.words[..];
+        loop {
+            let (key, later) = keys[numbers.len() * stride..].split_at_checked(stride)?;
+            let is_it = |&number: &u32| {
+                let start = number as usize * stride;
+                words.get(start..start + stride).is_some_and(|tuple| tuple.iter().eq(key))
+            };
+            if is_it(&(trail.last + 1)) {
+                let known = &words[(trail.last as usize + 2) * stride..];
+                let count = 1 + (common_start(later, known) / stride) as u32;
+                numbers.extend(trail.last + 1..trail.last + 1 + count);
+                trail.last += count;
+                continue;
+            } else if is_it(&(trail.last + 2)) {
+                trail.last += 2;
+            } else if !is_it(&trail.last) {
+                let resumed = Some(trail.left + 1).filter(is_it);
+                match resumed.or_else(|| self.numbers.find(hash(&self.hasher, key), is_it).copied())
+                {
+                    Some(number) => trail.jump(number),
+                    None => return Some(key),
+                }
+            }
+            numbers.push(trail.last);
+        }
+    }
+
+    /// The same as [`Self::number_keys`], for tuples that have so few bits that they index an array.
+    fn number_narrow_keys(&mut self, keys: &[u64], bits: u32) -> Vec<u32> {
+        let (mut known, mut numbers) = (vec![UNKNOWN; 1 << bits], vec![0; keys.len()]);
+        (0..self.len()).rev().for_each(|number| known[self.words[number] as usize] = number as u32);
+        for (number, &key) in numbers.iter_mut().zip(keys) {
+            let known = &mut known[key as usize];
+            if *known == UNKNOWN {
+                *known = self.push(&[key]);
+            }
+            *number = *known;
+        }
+        numbers
     }
 
     fn push(&mut self, key: &[u64]) -> u32 {
@@ -177,6 +237,7 @@ impl Tuples {
         for (at, &place) in wider.places.iter().enumerate() {
             put(&self.field(at, &all), place, wider.stride, &mut wider.words);
         }
+        wider.numbers = HashTable::with_capacity(self.numbers.capacity());
         (0..all.len()).for_each(|number| wider.index(number));
         *self = wider;
     }
@@ -192,6 +253,18 @@ pub(crate) fn reserve_gently<T>(items: &mut Vec<T>, more: usize) {
 #[inline(always)]
 fn hash(hasher: &DefaultHashBuilder, key: &[u64]) -> u64 {
     key.iter().fold(0, |hash: u64, &word| hasher.hash_one(hash.rotate_left(23) ^ word))
+}
+
+/// How many words are the same at the start of both.
+#[multiversion(targets = "simd")]
+fn common_start(one: &[u64], other: &[u64]) -> usize {
+    let differs = |(one, other): (&[u64; 8], &[u64; 8])| {
+        (0..8).fold(0, |bits, at| bits | one[at] ^ other[at]) != 0
+    };
+    let mut eights = one.as_chunks().0.iter().zip(other.as_chunks().0);
+    let whole = eights.len();
+    let start = 8 * eights.position(differs).unwrap_or(whole);
+    start + one[start..].iter().zip(&other[start..]).take_while(|(one, other)| one == other).count()
 }
 
 #[multiversion(targets = "simd")]

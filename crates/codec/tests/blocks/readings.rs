@@ -191,9 +191,8 @@ pub fn write(batches: &[RecordBatch], tile_rows: usize) -> Result<Block> {
     let block = Block::write(&space, tile_rows)?;
     // No sound block may fail its verification.
     let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone())).unwrap();
-    assert!(reader.has_true_totals().unwrap());
     let mut restored = capacity_for(batches);
-    reader.restore(&Vec::from_iter((0..batches.len()).zip(0..)), &mut restored).unwrap();
+    assert!(reader.read_back(&mut restored).unwrap());
     for (at, rows) in
         batches.iter().enumerate().filter(|(_, it)| it.num_columns() == reader.columns())
     {

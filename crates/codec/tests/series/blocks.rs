@@ -60,7 +60,7 @@ fn real_shapes_make_tiles_of_series_and_come_back_as_they_were_sent() {
         assert!(bytes <= budget, "{name}: {bytes}");
 
         let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone())).unwrap();
-        assert!(reader.has_true_totals().unwrap());
+        assert!(reader.read_back(&mut space_for(&batches)).unwrap());
         let some = Vec::from_iter(batches.iter().step_by(3).cloned());
         let mut back = space_for(&some);
         reader.restore(&Vec::from_iter((0..some.len()).map(|at| (3 * at, at))), &mut back).unwrap();

@@ -32,7 +32,7 @@ use crate::{
     config::StoreConfig,
     erasure::TrimPlan,
     folder::Folder,
-    index_verification::{is_true_of_its_rows, zone_map_of},
+    index_verification::{read_back, zone_map_of},
     segment::{self, CodedUnit, Contents, SegmentWriter, UnitHash, UnitReader, encloses},
     segment_handle::Segment,
     selection::Selection,
@@ -293,8 +293,9 @@ impl Compaction {
         block: &Block,
     ) -> Result<bool> {
         let (table, mut restored) = (self.folder.table()?, Batches::new(metadata.to_vec())?);
-        let reader = BlockReader::untyped(&block.head, Arc::new(block.body.clone()))?;
-        reader.restore(&Vec::from_iter((0..places.len()).zip(0..)), &mut restored)?;
+        if !read_back(block, &mut restored)? {
+            return Ok(false);
+        }
         for (nth, &at) in places.iter().enumerate() {
             let (batch, rows) = (self.batch(at), BatchRows::Among(&restored, nth));
             let trimmed = self.contents.trimmed_digest(batch);
@@ -304,8 +305,7 @@ impl Compaction {
                 return Ok(false);
             }
         }
-        drop(restored);
-        is_true_of_its_rows(block)
+        Ok(true)
     }
 
     /// Whether a batch's rows lie within the zone map that the new segment lists.

@@ -8,11 +8,12 @@
 //! A lookup reads two offsets and one bucket, however large the segment is. It may name a unit that
 //! lacks the value, about once in a hundred lookups, and never leaves out one that has it.
 
-use std::ops::Range;
+use std::{num::Wrapping, ops::Range};
 
 use bytes::Bytes;
 use crc32c::crc32c_append;
 use tallyfold_codec::{Reader, Writer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const ENTRIES_PER_BUCKET: usize = 512;
 const WORD_BYTES: usize = size_of::<u32>();
@@ -78,11 +79,20 @@ impl KeyIndex {
         Self { buckets: (0..buckets).map(|bucket| entries_of(bucket, read)).collect(), units }
     }
 
-    /// Whether a lookup of this hash would rule out this unit. A damaged bucket rules out none.
-    pub fn leaves_out(&self, hash: u64, unit: usize) -> bool {
-        let entry = first_entry(hash, self.units) + unit as i64;
-        let entries = self.buckets.get(bucket_of(hash, self.buckets.len() as u32) as usize);
-        entries.and_then(Option::as_ref).is_some_and(|it| it.binary_search(&entry).is_err())
+    /// Whether it lists just these hashes, each with its unit. That is told by the sums of their scrambled
+    /// entries, since a search for each would miss the CPU's cache.
+    pub fn lists_just(&self, keys: &[(u64, u32)]) -> bool {
+        let buckets = self.buckets.len() as u32;
+        let scrambled = |bucket: u32, entry: i64| {
+            Wrapping(xxh3_64_with_seed(&entry.to_le_bytes(), bucket.into()))
+        };
+        let expected = keys.iter().map(|&(hash, unit)| {
+            scrambled(bucket_of(hash, buckets), first_entry(hash, self.units) + i64::from(unit))
+        });
+        let listed = (0..).zip(&self.buckets).flat_map(|(bucket, entries)| {
+            entries.iter().flatten().map(move |&entry| scrambled(bucket, entry))
+        });
+        buckets == 0 || expected.sum::<Wrapping<u64>>() == listed.sum()
     }
 }
 

@@ -11,7 +11,7 @@ use tallyfold_model::{Error, Result};
 use super::{
     Contents, OpenSegment, SegmentMetadata, UnitHash,
     index::{self, Index, UnitStorage},
-    key_index::{self, KeyIndex},
+    key_index,
 };
 
 /// Units are gathered until they take this much, and then written.
@@ -140,12 +140,9 @@ impl SegmentWriter {
 
     /// Reads the index back from the draft, and fails unless it has all the batches and keys.
     fn verified_metadata(&self) -> Result<SegmentMetadata> {
-        let has_all = |index: KeyIndex| {
-            !self.keys.iter().any(|&(hash, unit)| index.leaves_out(hash, unit as usize))
-        };
         let is_true = |open: &OpenSegment| {
             open.follows_from_its_list() == Some(true)
-                && open.whole_key_index().is_some_and(has_all)
+                && open.whole_key_index().is_some_and(|index| index.lists_just(&self.keys))
         };
         let open = OpenSegment::of(self.draft.clone(), &self.path)?;
         Ok(open.filter(is_true).ok_or_else(wrong_index)?.metadata)
