@@ -71,6 +71,18 @@ impl TrimmedDigest {
     }
 }
 
+/// A quick hash of a copy's bytes, which stands in for its verification. It must be taken before that, so
+/// that it cannot vouch for a later change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyHash(u128);
+
+impl CopyHash {
+    /// That of these bytes.
+    pub fn of(copy: &[u8]) -> Self {
+        Self(xxh3_128(copy))
+    }
+}
+
 /// One copy of a committed batch. It is not to be trusted until it has been [verified](Self::is_verified_by).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchCopy {

@@ -77,7 +77,7 @@ mod superseded;
 mod wal;
 
 pub use batch::Wanted;
-pub use batch_copy::{BatchCopy, TrimmedDigest};
+pub use batch_copy::{BatchCopy, CopyHash, TrimmedDigest};
 pub use blobs::Blobs;
 pub use config::StoreConfig;
 pub use context::Tables;

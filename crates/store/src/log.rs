@@ -15,11 +15,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_host::{File, Host};
-use tallyfold_model::{Attempt, Error, Result, WriterId, ZoneMap};
+use tallyfold_model::{Attempt, Digest, Error, Result, WriterId, ZoneMap};
 
 use crate::{
     batch::{CopyName, Listing},
-    batch_copy::{BatchCopy, TrimmedDigest},
+    batch_copy::{BatchCopy, CopyHash, TrimmedDigest},
     frame::{Framing, OVERHEAD_BYTES},
 };
 
@@ -48,6 +48,8 @@ pub struct LogFile {
     pub is_spent: AtomicBool,
     /// Whether the copies at these offsets were found to match their digests.
     verdicts: Mutex<BTreeMap<u64, bool>>,
+    /// The digests that the copies at these offsets were found to have as they arrived, and their hashes then.
+    arrivals: Mutex<BTreeMap<u64, (Digest, CopyHash)>>,
     /// The zone maps that have been taken from the rows of the copies at these offsets.
     zone_maps: Mutex<BTreeMap<u64, Arc<ZoneMap>>>,
 }
@@ -59,6 +61,7 @@ impl LogFile {
             file,
             is_spent: false.into(),
             verdicts: Mutex::default(),
+            arrivals: Mutex::default(),
             zone_maps: Mutex::default(),
         })
     }
@@ -89,6 +92,17 @@ impl Place {
         self.file.verdicts.lock().insert(self.offset, is_right);
     }
 
+    pub fn note_verified_on_arrival(&self, digest: Digest, hash: CopyHash) {
+        self.file.arrivals.lock().insert(self.offset, (digest, hash));
+    }
+
+    /// Whether these very bytes were found to have this digest as they arrived.
+    pub fn was_verified_on_arrival(&self, digest: Digest, copy: &BatchCopy) -> bool {
+        let arrival = self.file.arrivals.lock().get(&self.offset).copied();
+        copy.trimmed.is_none()
+            && arrival.is_some_and(|it| it == (digest, CopyHash::of(&copy.bytes)))
+    }
+
     /// The zone map of the copy's rows, if it has been taken in this incarnation.
     pub fn zone_map(&self) -> Option<Arc<ZoneMap>> {
         self.file.zone_maps.lock().get(&self.offset).cloned()
@@ -100,6 +114,7 @@ impl Place {
 
     pub fn forget_verdict(&self) {
         self.file.verdicts.lock().remove(&self.offset);
+        self.file.arrivals.lock().remove(&self.offset);
     }
 
     /// The copy, unless it is damaged or known to be wrong.

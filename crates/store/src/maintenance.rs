@@ -8,6 +8,7 @@ use tallyfold_model::{Result, Snapshot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
+    batch_copy::CopyHash,
     compaction::write_units,
     config::StoreConfig,
     context::StoreContext,
@@ -28,6 +29,8 @@ const REST: Duration = Duration::from_secs(1);
 /// A copy that waits to be made durable.
 pub struct Put {
     pub copy: LogCopy,
+    /// Given if it has been verified.
+    pub hash: Option<CopyHash>,
     pub done: oneshot::Sender<Result<()>>,
     /// Its share of the store's budget, which is what bounds the queue.
     pub budget: Reservation,
@@ -61,8 +64,9 @@ async fn save(shard: &Arc<LocalShard>, mut puts: mpsc::UnboundedReceiver<Put>) {
     let mut group = Vec::new();
     while let Some(1..) = folder.removed.run_until_cancelled(puts.recv_many(&mut group, 4096)).await
     {
-        let copies: Vec<_> = group.iter().map(|put| put.copy.clone()).collect();
-        let saved = shard.io(move |shard| shard.wal.append(&copies)).await;
+        let (copies, hashes): (Vec<_>, Vec<_>) =
+            group.iter().map(|put| (put.copy.clone(), put.hash)).collect();
+        let saved = shard.io(move |shard| shard.wal.append_verified(&copies, &hashes)).await;
         for Put { done, budget, .. } in group.drain(..) {
             drop(budget);
             let _ = done.send(saved.clone());

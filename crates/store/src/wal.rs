@@ -11,11 +11,11 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyfold_codec::BatchRows;
-use tallyfold_model::{Result, Snapshot, ZoneMap};
+use tallyfold_model::{Digest, Result, Snapshot, ZoneMap};
 
 use crate::{
     batch::{Batch, CopyName},
-    batch_copy::BatchCopy,
+    batch_copy::{BatchCopy, CopyHash},
     folder::Folder,
     index_verification::zone_map_of,
     log::{Log, LogCopy, LogFile, Place, Salvage},
@@ -50,6 +50,11 @@ impl Wal {
 
     /// Makes copies durable, and takes along the entries that are not yet written.
     pub fn append(&self, copies: &[LogCopy]) -> Result<()> {
+        self.append_verified(copies, &[])
+    }
+
+    /// The same. The copies that have been verified against the digests in their names have `hashes`.
+    pub fn append_verified(&self, copies: &[LogCopy], hashes: &[Option<CopyHash>]) -> Result<()> {
         if !copies.is_empty() {
             self.notice
                 .give()
@@ -75,7 +80,10 @@ impl Wal {
         }
         let places =
             appended.map_err(|error| error.at(format!("cannot write to {}", self.folder.path)))?;
-        for (copy, place) in copies.iter().zip(places) {
+        for (at, (copy, place)) in copies.iter().zip(places).enumerate() {
+            if let Some(&Some(hash)) = hashes.get(at) {
+                place.note_verified_on_arrival(Digest(copy.name.1), hash);
+            }
             shard_state.add_copy(copy.name, place);
         }
         self.folder.advanced.notify_waiters();
@@ -113,7 +121,8 @@ impl Wal {
     /// The same whatever an earlier read has shown, for a copy that may be about to be trimmed.
     pub fn verify_anew(&self, batch: &Batch, place: &Place) -> Result<BatchCopy> {
         let copy = self.read_committed(batch, place)?;
-        let is_right = self.folder.is_right(batch, &copy)?;
+        let is_right = place.was_verified_on_arrival(batch.id.digest, &copy)
+            || self.folder.is_right(batch, &copy)?;
         place.note_right(is_right);
         // A corrupt copy fails this read, which quarantines it.
         if is_right { Ok(copy) } else { self.read_committed(batch, place) }

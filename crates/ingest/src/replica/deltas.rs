@@ -5,6 +5,7 @@ use std::{collections::btree_map::Entry, sync::Arc};
 use bytes::Bytes;
 use tallyfold_codec::{Decoded, DeltaStream, Labels, Reader};
 use tallyfold_model::{Attempt, Digest, Error, NodeId, Result, Shard, Table};
+use tallyfold_store::CopyHash;
 use tokio::time::Instant;
 
 use super::Replica;
@@ -29,8 +30,8 @@ struct Decoding {
     now: Instant,
 }
 
-/// A copy with its digest, or the reply that asks for it whole.
-type Expanded = std::result::Result<(Bytes, Digest), Kept>;
+/// A copy with its hash and its digest, or the reply that asks for it whole.
+type Expanded = std::result::Result<(Bytes, CopyHash, Digest), Kept>;
 
 impl Replica {
     pub(super) async fn keep_delta(
@@ -71,12 +72,12 @@ impl Replica {
         if extras.page.is_some() {
             self.expire_late_pages(shard);
         }
-        let (copy, digest) = match expanded {
+        let (copy, hash, digest) = match expanded {
             Ok(expanded) => expanded,
             Err(reply) => return Ok(reply),
         };
         let _reservation = budget::admit(&self.budget, copy.len())?;
-        self.put_new(shard, attempt, digest, copy).await?;
+        self.put_new(shard, attempt, digest, copy, Some(hash)).await?;
         Ok(if self.dictionaries.is_crowded() { Kept::Crowded } else { Kept::Durable })
     }
 
@@ -153,9 +154,10 @@ impl Decoding {
                 }
             };
         // The stream's next delta is being decoded meanwhile.
+        let hash = CopyHash::of(&copy);
         let digest = copies::digest_of(table, &copy)?;
         if DigestPrefix::of(digest) == delta.check {
-            return Ok(Ok((copy.into(), digest)));
+            return Ok(Ok((copy.into(), hash, digest)));
         }
         let count = |context: &mut Context| {
             context.mismatches += 1;

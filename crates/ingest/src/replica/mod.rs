@@ -25,11 +25,10 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyfold_host::{Budget, Host};
 use tallyfold_ledger::{Cursor, Fences, Follower};
-use tallyfold_model::{Attempt, Catalog, Digest, Layout, Result, Shard, Snapshot};
+use tallyfold_model::{Attempt, Catalog, Layout, Shard, Snapshot};
 use tallyfold_net::Net;
 use tallyfold_store::Store;
 use tokio::{
@@ -142,10 +141,6 @@ impl Replica {
             host.spawn(replica.clone().keep_scrubbing(config.scrub_bytes_per_second));
         }
         replica
-    }
-
-    async fn put(&self, shard: Shard, attempt: Attempt, digest: Digest, copy: Bytes) -> Result<()> {
-        self.disk.watch(copy.len(), self.store.put(shard, attempt, digest, copy)).await
     }
 
     async fn announce_start(self: Arc<Self>) {

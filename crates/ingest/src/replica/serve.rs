@@ -8,6 +8,7 @@ use tallyfold_model::{
     Attempt, Code, Digest, Error, NodeId, PartitionId, Result, Shard, Snapshot, Span, Table,
     TableId,
 };
+use tallyfold_store::{BatchCopy, CopyHash};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Replica, View};
@@ -98,15 +99,21 @@ impl Replica {
         let table = self.view.borrow().table_to_keep(self.net.me(), shard)?;
         let (table, digest, copy) = match form {
             Form::Whole { digest, copy } if self.is_verified_elsewhere(from, shard) => {
-                return self.put_new(shard, attempt, digest, copy).await.map(|()| Kept::Durable);
+                return self
+                    .put_new(shard, attempt, digest, copy, None)
+                    .await
+                    .map(|()| Kept::Durable);
             }
             Form::Whole { digest, copy } => (table, digest, copy),
             Form::Uncommitted { table, digest, copy } => (table, digest, copy),
             Form::Delta(delta) => return self.keep_delta(from, table, shard, attempt, delta).await,
         };
-        let check = move || copies::verify(&table, &copy, digest).map(|()| copy);
-        let copy = self.host.bulk(check).await?;
-        self.put_new(shard, attempt, digest, copy).await.map(|()| Kept::Durable)
+        let check = move || {
+            let hash = CopyHash::of(&copy);
+            copies::verify(&table, &copy, digest).map(|()| (copy, hash))
+        };
+        let (copy, hash) = self.host.bulk(check).await?;
+        self.put_new(shard, attempt, digest, copy, Some(hash)).await.map(|()| Kept::Durable)
     }
 
     /// Makes a copy durable that its sender has yet to commit.
@@ -116,9 +123,12 @@ impl Replica {
         attempt: Attempt,
         digest: Digest,
         copy: Bytes,
+        verified: Option<CopyHash>,
     ) -> Result<()> {
         self.follower.note_copy(shard, attempt, digest);
-        self.put(shard, attempt, digest, copy).await
+        let bytes = copy.len();
+        let put = self.store.put_verified(shard, attempt, digest, BatchCopy::whole(copy), verified);
+        self.disk.watch(bytes, put).await
     }
 
     /// Whether a whole copy needs no check here. This node's own intake has just made the copy and

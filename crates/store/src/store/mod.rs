@@ -17,7 +17,7 @@ use tallyfold_model::{Attempt, Code, Digest, Error, Result, Shard, Snapshot, Spa
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    batch_copy::BatchCopy,
+    batch_copy::{BatchCopy, CopyHash},
     config::StoreConfig,
     context::{StoreContext, Tables},
     erasure::{PlansForPeers, SharedPeers},
@@ -118,6 +118,18 @@ impl Store {
         digest: Digest,
         copy: BatchCopy,
     ) -> Result<()> {
+        self.put_verified(shard, attempt, digest, copy, None).await
+    }
+
+    /// The same. If the caller has verified the copy, the `hash` that it took before spares doing so again.
+    pub async fn put_verified(
+        &self,
+        shard: Shard,
+        attempt: Attempt,
+        digest: Digest,
+        copy: BatchCopy,
+        hash: Option<CopyHash>,
+    ) -> Result<()> {
         let all = self.context.config.put_budget_bytes;
         let budget = self
             .put_budget
@@ -131,7 +143,7 @@ impl Store {
         let copy = LogCopy { name: (attempt, digest.0), copy };
         let (done, saved) = oneshot::channel();
         // If the shard's task has ended, `done` is dropped, and that is the answer.
-        let _ = self.make(shard).puts.send(Put { copy, done, budget });
+        let _ = self.make(shard).puts.send(Put { copy, hash, done, budget });
         saved.await.unwrap_or_else(|_| Err(not_held(shard)))
     }
 
