@@ -47,7 +47,7 @@ impl Shared {
     fn near_replica(&self, table: &str, producer: &str) -> Option<NodeId> {
         let table = self.ledger.catalog().table(table).ok()?.id;
         let layout = self.ledger.layout();
-        let partition = layout.partitions.get(&self.ledger.home_of_producer(table, producer)?)?;
+        let partition = layout.partitions.get(&self.home_of_producer(table, producer)?)?;
         let mut near = partition.replicas.clone();
         near.retain(|&node| layout.site(node) == layout.site(self.net.me()));
         near.retain(|&node| !self.net.is_suspect(node));

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tallyfold_ledger::{Beat, Clause, Commit, Ledger, Outcome, Parts};
+use tallyfold_ledger::{Beat, Clause, Commit, HomeRequest, Ledger, Outcome, Parts, Placed};
 use tallyfold_model::{
-    Attempt, BatchId, Catalog, Entry, Error, Layout, NodeId, PartitionId, Result, Snapshot,
-    TableId, ZoneMap,
+    Attempt, BatchId, Catalog, Entry, Error, KeySet, Layout, NodeId, PartitionId, Result, Snapshot,
+    TableId,
 };
 
 use super::{
@@ -83,13 +83,13 @@ impl LedgerClient {
     pub async fn home(
         &self,
         table: TableId,
-        batch: &BatchId,
-        zone_map: &ZoneMap,
-        rows: u32,
-    ) -> Result<Option<PartitionId>> {
+        producer: &str,
+        keys: &KeySet,
+        request: HomeRequest,
+    ) -> Result<Option<Placed>> {
         match self {
-            Self::Gateway { ledger, .. } => ledger.home(table, batch, zone_map, rows).await,
-            Self::Worker(worker) => worker.home(table, batch, zone_map, rows).await,
+            Self::Gateway { ledger, .. } => ledger.home(table, request).await,
+            Self::Worker(worker) => worker.home(table, producer, keys, request).await,
         }
     }
 

@@ -12,6 +12,7 @@
 
 mod delta;
 mod hint;
+mod homes;
 mod ledger;
 mod owner_cache;
 mod pack;
@@ -42,9 +43,9 @@ use tallyfold_net::Net;
 
 pub(crate) use self::route::KEYS_IN_A_COMMAND;
 use self::{
-    delta::DeltaEncoder, hint::Urls, ledger::LedgerClient, owner_cache::OwnerCache, pack::Packer,
-    relayed::Relayed, stage::SqlProducer, timetable::Timetable, visitors::Visitors, window::Window,
-    write::Parcel, writer::Writer,
+    delta::DeltaEncoder, hint::Urls, homes::PooledHomes, ledger::LedgerClient,
+    owner_cache::OwnerCache, pack::Packer, relayed::Relayed, stage::SqlProducer,
+    timetable::Timetable, visitors::Visitors, window::Window, write::Parcel, writer::Writer,
 };
 pub use self::{
     relayed::with_token,
@@ -108,6 +109,7 @@ struct Shared {
     sql_producer: SqlProducer,
     owners: Arc<RwLock<OwnerCache>>,
     visitors: Visitors,
+    pooled_homes: PooledHomes,
 }
 
 impl Intake {
@@ -167,6 +169,7 @@ impl Intake {
             sql_producer: SqlProducer::new(net.me(), &host),
             owners: Arc::new(OwnerCache::new(config.delta_contexts_budget_bytes / 4).into()),
             visitors: Visitors::new(),
+            pooled_homes: PooledHomes::new(),
             host,
             net,
         }))

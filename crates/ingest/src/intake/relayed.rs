@@ -12,18 +12,19 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyfold_ledger::{
-    Arrival, Beat, Clause, Ledger, Outcome, Parts, RelativeBeat, unless_revoked,
+    Arrival, Beat, Clause, HomeRequest, Ledger, Outcome, Parts, Placed, RelativeBeat,
+    unless_revoked,
 };
 use tallyfold_model::{
-    Attempt, BatchId, Entry, KeySet, PartitionId, Result, Shard, Snapshot, TableId, TokenHash,
-    ZoneMap,
+    Attempt, BatchId, Entry, KeySet, NodeId, PartitionId, Result, Shard, Snapshot, TableId,
+    TokenHash,
 };
 use tallyfold_net::{Linger, Method, Net, Purpose, Request};
 use tokio::time::{Instant, timeout};
 
 use super::{
+    homes::has_homes,
     timetable::CommitTiming,
-    write::has_homes,
     writer::{Lease, OpenAttempt, RecallLease, Writer},
 };
 use crate::{Dictionaries, Relay, cache::Cache, dictionaries::ProducerHash};
@@ -69,12 +70,7 @@ struct Find(TableId, BatchId);
 struct Retract(TableId, BatchId, Option<TokenHash>);
 
 #[derive(Serialize, Deserialize)]
-struct Place {
-    table: TableId,
-    batch: BatchId,
-    zone_map: ZoneMap,
-    rows: u32,
-}
+struct Place(TableId, HomeRequest);
 
 /// Asks for so many names of attempts.
 #[derive(Serialize, Deserialize)]
@@ -96,7 +92,7 @@ struct RelayCommit {
 #[derive(Serialize, Deserialize)]
 struct Committed {
     outcome: Outcome,
-    /// See [`Ledger::home_of_producer`].
+    /// Where the producer's next batch with the same values should go, if that is known.
     home: Option<PartitionId>,
     /// The gateway's beat if it has one, as of the commit's arrival.
     beat: Option<RelativeBeat>,
@@ -122,7 +118,7 @@ impl Request for Retract {
 }
 
 impl Request for Place {
-    type Reply = Option<PartitionId>;
+    type Reply = Option<Placed>;
     const METHOD: Method = method(52);
 }
 
@@ -144,8 +140,8 @@ impl Request for RelayCommit {
 
 /// Answers the workers, on a gateway.
 pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
-    net.serve_with(ledger.clone(), |ledger, _, request: RelayCommit| {
-        unless_revoked(request.token, request.arrival.scope(relay_commit(ledger, request)))
+    net.serve_with(ledger.clone(), |ledger, worker, request: RelayCommit| {
+        unless_revoked(request.token, request.arrival.scope(relay_commit(ledger, worker, request)))
     });
     net.serve_with(writer.clone(), |writer, worker, TakeLease(count)| writer.lease(worker, count));
     net.serve_with(ledger.clone(), |ledger, _, Newest| async move {
@@ -158,23 +154,30 @@ pub fn serve(net: &Net, ledger: &Ledger, writer: &Arc<Writer>) {
     net.serve_with(ledger.clone(), |ledger, _, Retract(table, batch, token)| async move {
         unless_revoked(token, ledger.removals(table).retract(&batch)).await
     });
-    net.serve_with(ledger.clone(), |ledger, _, place: Place| async move {
-        ledger.home(place.table, &place.batch, &place.zone_map, place.rows).await
+    net.serve_with(ledger.clone(), |ledger, _, Place(table, request)| async move {
+        ledger.home(table, request).await
     });
 }
 
-async fn relay_commit(ledger: Ledger, request: RelayCommit) -> Result<Committed> {
+async fn relay_commit(ledger: Ledger, worker: NodeId, request: RelayCommit) -> Result<Committed> {
     let RelayCommit { parts, clause, .. } = request;
     let arrived = Instant::now();
     let table = parts.table();
     let producer = parts.batch().producer.clone();
-    if ledger.catalog().tables.get(&table).is_some_and(|table| has_homes(table)) {
+    let keys = parts.zone_map().keys;
+    let request = HomeRequest::new(parts.batch(), &keys, parts.rows(), worker);
+    // Only the worker knows which of several values is the main one, so it asks for each such batch.
+    let is_unclear =
+        keys.values().is_some_and(|it| it.len() > 1) && ledger.may_be_pooled(table, request);
+    if !is_unclear && ledger.catalog().tables.get(&table).is_some_and(|table| has_homes(table)) {
         // The worker may have guessed the home. A stream that has none must still claim one.
-        ledger.home(table, parts.batch(), &parts.zone_map(), parts.rows()).await?;
+        ledger.home(table, request).await?;
     }
     let outcome = ledger.commit_with(parts, clause).await?;
     let beat = ledger.beat().map(|beat| beat.relative_to(arrived));
-    Ok(Committed { outcome, home: ledger.home_of_producer(table, &producer), beat })
+    let pooled = || ledger.known_home(table, request).filter(|it| it.is_pooled && !is_unclear);
+    let home = ledger.home_of_producer(table, &producer).or_else(|| Some(pooled()?.partition));
+    Ok(Committed { outcome, home, beat })
 }
 
 pub struct Relayed {
@@ -280,20 +283,18 @@ impl Relayed {
     pub async fn home(
         &self,
         table: TableId,
-        batch: &BatchId,
-        zone_map: &ZoneMap,
-        rows: u32,
-    ) -> Result<Option<PartitionId>> {
-        let remembered = match self.producer(table, &batch.producer) {
-            Some(known) => known.home.filter(|_| known.keys == zone_map.keys),
-            None => self.partition_with_rows_of(table, &batch.producer),
+        producer: &str,
+        keys: &KeySet,
+        request: HomeRequest,
+    ) -> Result<Option<Placed>> {
+        let remembered = match self.producer(table, producer) {
+            Some(known) => known.home.filter(|_| known.keys == *keys),
+            None => self.partition_with_rows_of(table, producer),
         };
-        if remembered.is_some() {
-            return Ok(remembered);
+        match remembered {
+            Some(partition) => Ok(Some(Placed { partition, is_pooled: false })),
+            None => self.relay.call(&Place(table, request)).await,
         }
-        self.relay
-            .call(&Place { table, batch: batch.clone(), zone_map: zone_map.clone(), rows })
-            .await
     }
 
     pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {

@@ -76,7 +76,7 @@ impl Shared {
         keys: &Arc<RowKeys>,
         shares: &[Share],
     ) {
-        let home = self.ledger.home_of_producer(table.id, producer);
+        let home = self.home_of_producer(table.id, producer);
         let Some(home) = home.filter(|_| table.spec.key_time_column().is_some()) else { return };
         let name = (table.id, xxh3_64(producer.as_bytes()));
         let earlier = self.visitors.0.lock().take(&name).unwrap_or_default();

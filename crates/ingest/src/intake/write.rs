@@ -10,13 +10,14 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Route};
 use tallyfold_model::{
-    Attempt, BatchId, Code, Digest, Error, Partition, PartitionId, Placement, Result, RowKeys,
+    Attempt, BatchId, ClusterKey, Code, Digest, Error, Partition, PartitionId, Result, RowKeys,
     Shard, Snapshot, Table, WriterId, ZoneMap,
 };
 use tokio::time::sleep;
 
 use super::{
     Receipt, Shared, conflict,
+    homes::main_key,
     parts::{Rest, Within},
     place::place,
     route::Share,
@@ -35,6 +36,8 @@ pub struct Parcel {
     pub digest: Digest,
     pub rows: u32,
     pub zone_map: ZoneMap,
+    /// See [`main_key`].
+    pub main_key: Option<ClusterKey>,
     pub copy: Bytes,
     /// Present for a whole batch of a keyed table.
     pub keys: Option<Arc<RowKeys>>,
@@ -56,12 +59,14 @@ impl Parcel {
     /// The same for rows that need no routing.
     pub fn unkeyed(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
         let zone_map = ZoneMap::of(&table.spec, &rows);
+        let main_key = main_key(table, &rows, &zone_map.keys);
         let rows = table.stored_form(rows);
         Ok(Self {
             batch,
             digest: tallyfold_codec::digest(&rows),
             rows: rows.num_rows() as u32,
             zone_map,
+            main_key,
             copy: copies::encode(&rows)?,
             keys: None,
             within: None,
@@ -126,11 +131,7 @@ impl<'a> Copier<'a> {
         parcel: &'a Parcel,
         transfer: Transfer,
     ) -> Result<Self> {
-        let Parcel { batch, rows, zone_map, .. } = parcel;
-        let home = match has_homes(table) {
-            true => intake.ledger.home(table.id, batch, zone_map, *rows).await?,
-            false => None,
-        };
+        let home = intake.home(table, parcel).await?;
         Ok(Self {
             intake,
             table,
@@ -294,12 +295,6 @@ impl<'a> Copier<'a> {
             Transfer::Staged | Transfer::Produced => Form::Whole { digest, copy },
         }
     }
-}
-
-/// Whether the ledger gives each producer of a table a home.
-pub fn has_homes(table: &Table) -> bool {
-    let is_hashed = table.is_keyed() && table.spec.key_time_column().is_none();
-    table.spec.placement == Placement::Packed && !is_hashed
 }
 
 fn kept_changing() -> Error {

@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 
 use tallyfold_model::{
-    Attempt, BatchId, Code, Error, PartitionId, RESTORING, Result, Snapshot, TableId, TableSpec,
-    WriterId, ZoneMap,
+    Attempt, Code, Error, PartitionId, RESTORING, Result, Snapshot, TableId, TableSpec, WriterId,
 };
 
 use super::Ledger;
 use crate::{
     Advance, Clause, Commit, Config, Offsets, Outcome, Parts, Staged, Step, Transaction,
-    rules::{Change, Command, Done, Stream, taken, unexpected},
+    rules::{Change, Command, Done, HomeRequest, Placed, taken, unexpected},
     time,
 };
 
@@ -19,26 +18,29 @@ use crate::{
 const LONGEST_PRODUCER_BYTES: usize = 1024;
 
 impl Ledger {
-    /// The partition that a batch should go to, if there is any. Only a producer's first batch with
-    /// a `cluster_by` value has to ask the leader.
-    pub async fn home(
-        &self,
-        table: TableId,
-        batch: &BatchId,
-        zone_map: &ZoneMap,
-        rows: u32,
-    ) -> Result<Option<PartitionId>> {
-        let (stream, seq) = (Stream::of(&batch.producer, zone_map), batch.seq);
-        if let Some(home) = self.0.state(|state| state.homes.get(&table)?.find(stream, seq)) {
+    /// Where a batch should go, if there is any partition. Only a producer's first batch with a
+    /// `cluster_by` value may have to ask the leader.
+    pub async fn home(&self, table: TableId, request: HomeRequest) -> Result<Option<Placed>> {
+        if let Some(home) = self.known_home(table, request) {
             return Ok(Some(home));
         }
-        match self.command(Command::Claim { table, stream, seq, rows }).await? {
+        match self.command(Command::Claim(table, request)).await? {
             Done::Home(home) => Ok(home),
             other => Err(unexpected(other)),
         }
     }
 
-    /// The partition that all of a producer's batches go to, if there is just one.
+    /// The same, if this replica can tell.
+    pub fn known_home(&self, table: TableId, request: HomeRequest) -> Option<Placed> {
+        self.0.state(|state| state.homes.get(&table)?.find(&state.membership.layout, request))
+    }
+
+    /// Whether a batch's home may depend on [its main value](HomeRequest::mostly).
+    pub fn may_be_pooled(&self, table: TableId, request: HomeRequest) -> bool {
+        self.0.state(|state| state.homes.get(&table).is_some_and(|it| it.may_be_pooled(request)))
+    }
+
+    /// The partition that all of a producer's batches go to, if it has just one of its own.
     pub fn home_of_producer(&self, table: TableId, producer: &str) -> Option<PartitionId> {
         self.0.state(|state| state.homes.get(&table)?.of_producer(producer))
     }

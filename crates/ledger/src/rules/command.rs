@@ -7,8 +7,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyfold_model::{
-    Amount, Attempt, Code, Error, Layout, Loss, NodeId, PartitionId, RetentionWatermark, Shard,
-    Snapshot, TableId, TableSpec, Tombstone, WriterId,
+    Amount, Attempt, Code, Error, Layout, Loss, NodeId, RetentionWatermark, Shard, Snapshot,
+    TableId, TableSpec, Tombstone, WriterId,
 };
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     clock::Anchor,
     commit::{Clause, Outcome, Parts},
     epochs::{Closing, Resealing},
-    homes::Stream,
+    homes::{HomeRequest, Placed},
     keys::RemainingKeys,
     locks::WriteSet,
     membership::MembershipChange,
@@ -44,13 +44,8 @@ pub enum Command {
         basis: Snapshot,
         change: Change,
     },
-    /// Asks where a batch should go, when its stream has no home yet.
-    Claim {
-        table: TableId,
-        stream: Stream,
-        seq: u64,
-        rows: u32,
-    },
+    /// Asks where a batch should go, when it has no home yet.
+    Claim(TableId, HomeRequest),
     /// The sender has found no batch with this identity that counts, through the snapshot `checked`.
     CheckedCommit {
         parts: Parts,
@@ -162,7 +157,7 @@ pub enum Done {
     Commit(Outcome),
     Changed(Snapshot),
     Writer(WriterId),
-    Home(Option<PartitionId>),
+    Home(Option<Placed>),
     /// What the sender looked up is out of date: batches were sealed or removed since, or a writer opened.
     /// It is also the answer to a write that must wait for a lock.
     CheckAgain,

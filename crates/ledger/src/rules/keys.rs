@@ -14,7 +14,7 @@ use tallyfold_model::{ClusterKey, KeySet, Shard, Snapshot, Span};
 pub struct KeySpans {
     pub(super) listed: SharedMap<ClusterKey, Span>,
     /// The batches of this span may have other values too, which were too many or too long to list.
-    unlisted: Option<Span>,
+    pub(super) unlisted: Option<Span>,
     /// When a value was last forgotten. An earlier snapshot may have had rows with it.
     forgotten_at: Snapshot,
 }

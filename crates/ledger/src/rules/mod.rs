@@ -68,7 +68,7 @@ pub use dependencies::Dependencies;
 pub use epochs::{Closing, Epoch, Resealing, Sealing, Seals, TableSeals};
 pub use fences::Fences;
 pub(crate) use founding::founding_layout;
-pub use homes::{Homes, Stream};
+pub use homes::{Home, HomeRequest, Homes, Placed, Stream};
 pub use keys::{KeySpans, RemainingKeys};
 pub use locks::{CheckedWrites, WriteSet};
 pub use membership::{Membership, MembershipChange};

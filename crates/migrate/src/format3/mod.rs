@@ -9,13 +9,13 @@ use std::{
 };
 
 use serde::Deserialize;
-use tallyfold_ledger::rules::{Answer, Homes, Offsets, Stamps, TableSeals};
+use tallyfold_ledger::rules::{Answer, Offsets, Stamps, TableSeals};
 use tallyfold_model::{
     self as model, Alteration, Hidden, NodeId, PartitionId, PlainView, RetentionWatermark,
     Snapshot, Span, TableId, Token, TokenHash, View, ViewId, WriterId,
 };
 
-use crate::format4::{self, Layout, Loss, ShardStatus, TableSpec};
+use crate::format4::{self, Homes, Layout, Loss, ShardStatus, TableSpec};
 
 #[derive(Deserialize)]
 pub struct State {

@@ -112,7 +112,12 @@ impl Command {
                 rules::Command::Once { nonce, basis, change: change.convert(catalog) }
             }
             Self::Claim { table, stream, seq, rows } => {
-                rules::Command::Claim { table, stream, seq, rows }
+                // No node has this id, so the claim prefers no site, as it did not then.
+                let nowhere = NodeId(u32::MAX);
+                rules::Command::Claim(
+                    table,
+                    rules::HomeRequest::of_stream(stream, seq, rows, nowhere),
+                )
             }
             Self::CheckedCommit { commit, checked } => {
                 rules::Command::CheckedCommit { parts: commit.into(), checked }

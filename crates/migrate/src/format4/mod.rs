@@ -6,6 +6,7 @@
 mod catalog;
 mod command;
 mod entry;
+mod homes;
 pub mod index;
 mod layout;
 pub mod manifest;
@@ -26,6 +27,7 @@ pub use self::{
     catalog::{Catalog, Table, TableSpec},
     command::{Command, EVERYTHING, NOTHING},
     entry::Entry,
+    homes::Homes,
     layout::Layout,
     state::State,
     timeline::Timeline,

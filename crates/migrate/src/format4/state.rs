@@ -8,11 +8,11 @@ use std::{
 use serde::Deserialize;
 use tallyfold_ledger::{
     IdentitySet,
-    rules::{self, Answer, Clock, Fences, Homes, Offsets, Stamps, TableSeals, TimelineHistory},
+    rules::{self, Answer, Clock, Fences, Offsets, Stamps, TableSeals, TimelineHistory},
 };
 use tallyfold_model::{NodeId, PartitionId, Snapshot, TableId, Token, TokenHash};
 
-use super::{Catalog, Layout, ShardStatus, owner_of_tombstones};
+use super::{Catalog, Homes, Layout, ShardStatus, owner_of_tombstones};
 
 #[derive(Default, Deserialize)]
 pub struct State {
@@ -59,21 +59,19 @@ impl From<State> for rules::State {
                 None => shards.0.insert(id, Arc::new(statuses(id, old))),
             };
         }
+        let layout = Arc::<tallyfold_model::Layout>::from(old.layout);
+        let homes = old.homes.into_iter().map(|(id, old)| (id, old.convert(&layout))).collect();
         Self {
             definitions: rules::Definitions {
                 catalog: Arc::new(old.catalog.into()),
                 names_made: old.names_made,
             },
-            membership: rules::Membership {
-                layout: old.layout.into(),
-                stamps: old.stamps,
-                retired: old.retired,
-            },
+            membership: rules::Membership { layout, stamps: old.stamps, retired: old.retired },
             fences: old.fences,
             tokens: rules::Tokens { by_hash: old.tokens, last_revocation: old.last_revocation },
             shards,
             retracted,
-            homes: old.homes,
+            homes,
             ownership: rules::Ownership::default(),
             seals: rules::Sealing(old.seals),
             offsets: rules::ProducerOffsets(old.offsets),

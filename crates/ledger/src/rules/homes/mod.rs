@@ -2,30 +2,52 @@
 //!
 //! Three wishes pull against each other. The rows of one `cluster_by` value should lie in one
 //! partition, where its groups can be finished. A producer should never move, or whatever it reports
-//! on is in two places. And no partition should get much more than the mean.
+//! on is in two places. And no partition should get much more than the mean of its region.
 //!
-//! A producer's batches with one value are a *stream*. At its first batch a stream *claims* a home:
-//! a partition that has its value and space, or failing that the emptiest. The ledger decides, so
-//! all gateways agree however many first batches arrive at once. Afterwards a gateway reads the home
-//! in its own replica. Only the [`review`] moves a stream, and only to mend a clear imbalance.
+//! A producer's batches with one value are a *stream*. At its first batch a stream *claims* a home in
+//! the region where it enters: a partition that has its value and space, or failing that the emptiest.
+//! The ledger decides, so all gateways agree however many first batches arrive at once. Afterwards a
+//! gateway reads the home in its own replica.
+//!
+//! Only a table's first streams get homes of their own. They are a [`sample`] of what each value
+//! weighs, by which [`pools`] are laid out for all later producers. Only the [`review`] moves anybody,
+//! and only to mend a clear imbalance.
 
+mod areas;
+#[cfg(test)]
+mod fleet_tests;
+mod loads;
+mod period;
+mod pools;
+mod request;
 mod review;
+mod sample;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use rpds::RedBlackTreeMapSync as SharedMap;
 use serde::{Deserialize, Serialize};
-use tallyfold_model::{ClusterKey, KeySet, Layout, PartitionId, ZoneMap};
+use tallyfold_model::{ClusterKey, KeySet, Layout, PartitionId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::storage::encode;
+pub use self::request::{HomeRequest, Placed, Stream};
+use self::{
+    areas::{Area, Areas, Origin},
+    loads::Loads,
+    period::Period,
+    pools::{Bucket, PoolId, Pools},
+    request::{Value, value_of},
+    sample::Samples,
+};
 
-/// Beyond this many streams in a table, the lightest are forgotten. They claim again if they return.
+/// So many streams of a table get homes of their own. That is a hundred for each partition of a
+/// thousand nodes, and foretells a partition's load to within a tenth.
+const EARLY_STREAMS: usize = 1 << 15;
+/// The trials of pools may raise the streams to this many.
+const MOST_STREAMS_WITH_TRIALS: usize = MOST_STREAMS - MOST_STREAMS / 16;
+/// Beyond this many streams in a table, the lightest are forgotten.
 const MOST_STREAMS: usize = 1 << 16;
 /// How full a partition may get, in means, before a value that it holds takes one more. Splitting a
 /// whole value costs every query far more than widening one that is split already.
@@ -34,41 +56,18 @@ const SPACE_FOR_A_SPLIT_VALUE: f64 = 1.1;
 /// A producer with more streams than this deals in many values, and has no one place.
 const MOST_STREAMS_OF_A_SETTLER: usize = 8;
 
-/// A producer's batches with one `cluster_by` value. A clash of hashes only makes two share a home.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Stream {
-    #[serde(with = "postcard::fixint::le")]
-    producer: u64,
-    /// None if the table has no `cluster_by`, or the batch has several values.
-    value: Option<Value>,
-}
-
-type Value = u32;
-
-fn value_of(key: &ClusterKey) -> Value {
-    xxh3_64(&encode(&std::slice::from_ref(key))) as Value
-}
-
-impl Stream {
-    pub fn of(producer: &str, zone_map: &ZoneMap) -> Self {
-        let value = match &zone_map.keys {
-            KeySet::Only(keys) if keys.len() == 1 => keys.first().map(value_of),
-            _ => None,
-        };
-        Self { producer: xxh3_64(producer.as_bytes()), value }
-    }
-}
-
 /// The partitions that a stream's batches go to in turn: one, unless it is too heavy for one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Home {
-    lanes: Vec<PartitionId>,
-    /// Its rows in a *round*, the time in which the table gets as many batches as it has streams.
-    weight: f64,
+pub struct Home {
+    pub lanes: Vec<PartitionId>,
+    /// Its rows in a *round*, the time in which the table gets as many batches as it has senders.
+    pub weight: f64,
     /// Its rows since the last review.
-    new_rows: u64,
+    pub new_rows: u64,
     /// Its batches ever, up to 255.
-    batches: u8,
+    pub batches: u8,
+    /// The site where it entered, if only some of the region's partitions have a replica there.
+    pub site: Option<Area>,
 }
 
 impl Home {
@@ -77,27 +76,64 @@ impl Home {
     }
 }
 
-/// The homes of one table's streams. Cheap to clone, as every step of the ledger does.
+/// The homes of one table's producers. Cheap to clone, as every step of the ledger does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Homes {
     streams: SharedMap<Stream, Home>,
     /// Where each value has streams.
     values: SharedMap<Value, Vec<PartitionId>>,
     /// The weight of the streams in each partition.
-    loads: Arc<BTreeMap<PartitionId, f64>>,
-    period: review::Period,
+    loads: Arc<Loads>,
+    period: Period,
+    samples: Samples,
+    pools: Pools,
+    #[serde(skip)]
+    areas: Arc<Areas>,
 }
 
 impl Homes {
-    /// Where a batch of the stream should go, if the stream has a home.
-    pub fn find(&self, stream: Stream, seq: u64) -> Option<PartitionId> {
-        let lanes = &self.streams.get(&stream)?.lanes;
-        // Steps of the golden ratio deal the batches evenly, whatever the stride of their numbers.
-        let turn = u128::from(seq.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        lanes.get(((turn * lanes.len() as u128) >> 64) as usize).copied()
+    /// Homes in which these streams keep their places, after a table has had so many batches.
+    pub fn of_streams(
+        layout: &Arc<Layout>,
+        streams: impl Iterator<Item = (Stream, Home)>,
+        batches: u64,
+    ) -> Self {
+        let (streams, period) = (streams.collect(), Period::after(batches));
+        let mut homes = Self { streams, period, ..Self::default() };
+        homes.follow(layout);
+        homes.recount();
+        for (stream, home) in &homes.streams {
+            let origin = homes.areas.origin_beside(home.lanes[0], None);
+            let pool = PoolId::of(origin, Bucket::of(stream.value));
+            homes.samples.add_early(origin.region, pool, home.weight as u32);
+        }
+        homes
     }
 
-    /// The partition that all of a producer's batches go to, if there is just one.
+    /// Where a batch should go, unless that takes a claim.
+    pub fn find(&self, layout: &Arc<Layout>, request: HomeRequest) -> Option<Placed> {
+        let HomeRequest { stream, bucket, seq, entry, .. } = request;
+        if let Some(Home { lanes, .. }) = self.streams.get(&stream) {
+            // Steps of the golden ratio deal the batches evenly, whatever the stride of their numbers.
+            let turn = u128::from(seq.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            let partition = *lanes.get(((turn * lanes.len() as u128) >> 64) as usize)?;
+            return Some(Placed { partition, is_pooled: false });
+        } else if !self.may_be_pooled(request) || !self.areas.is_of(layout) {
+            return None;
+        }
+        let origin = self.areas.origin(entry)?;
+        Some(Placed {
+            partition: self.pools.find(origin, bucket, stream.producer)?,
+            is_pooled: true,
+        })
+    }
+
+    /// Whether the table has pools, and a batch's producer has no home of its own.
+    pub fn may_be_pooled(&self, request: HomeRequest) -> bool {
+        !self.pools.is_empty() && self.streams_of(request.stream.producer).is_empty()
+    }
+
+    /// The partition that all of a producer's batches go to, if it has just one of its own.
     pub fn of_producer(&self, producer: &str) -> Option<PartitionId> {
         let streams = self.streams_of(xxh3_64(producer.as_bytes()));
         if streams.len() > MOST_STREAMS_OF_A_SETTLER {
@@ -115,24 +151,52 @@ impl Homes {
         self.streams.range(all).take(MOST_STREAMS_OF_A_SETTLER + 1).collect()
     }
 
-    /// Gives a stream a home, unless it has one. `rows` are those of its first batch.
-    pub(super) fn claim(&mut self, layout: &Layout, stream: Stream, rows: u32) {
-        if self.streams.contains_key(&stream) {
-            return;
+    fn follow(&mut self, layout: &Arc<Layout>) {
+        if !self.areas.is_of(layout) {
+            self.areas = Arc::new(Areas::of(layout));
         }
-        if self.streams.size() >= MOST_STREAMS {
-            self.forget_the_lightest(layout);
+    }
+
+    /// Gives a batch a home, unless it has one or there is no partition.
+    pub(super) fn claim(&mut self, layout: &Arc<Layout>, request: HomeRequest) -> Option<Placed> {
+        self.follow(layout);
+        if let Some(placed) = self.find(layout, request) {
+            return Some(placed);
         }
-        if self.loads.len() != layout.partitions.len() {
-            self.recount(layout);
+        let (stream, rows) = (request.stream, request.rows.max(1));
+        let origin = self.areas.origin(request.entry)?;
+        let (pool, streams) = (PoolId::of(origin, request.bucket), self.streams.size());
+        if let Some(earlier) = self.streams_of(stream.producer).first().map(|(_, it)| it.lanes[0]) {
+            self.settle(self.areas.origin_beside(earlier, origin.site), stream, rows);
+        } else if streams < EARLY_STREAMS {
+            self.samples.add_early(origin.region, pool, rows);
+            self.settle(origin, stream, rows);
+        } else if self.samples.add_to_trial(origin.region, pool, rows)
+            && streams < MOST_STREAMS_WITH_TRIALS
+        {
+            self.settle(origin, stream, rows);
+        } else {
+            self.pools.open(&self.areas, origin, pool, self.samples.conclude(origin.region, pool));
         }
-        let weight = f64::from(rows.max(1));
-        let chosen = self.choose(stream.value, weight).map(|partition| (partition, weight));
+        self.find(layout, request)
+    }
+
+    /// Gives a stream a home of its own. `rows` are those of its first batch.
+    fn settle(&mut self, origin: Origin, stream: Stream, rows: u32) {
+        let weight = f64::from(rows);
+        let chosen = self.choose(origin, stream.value, weight).map(|partition| (partition, weight));
         if let Some((partition, weight)) = self.inherit(stream).or(chosen) {
-            self.add(stream.value, partition, weight);
-            let home = Home { lanes: vec![partition], weight, ..Home::default() };
-            self.streams.insert_mut(stream, home);
+            let site = origin.site;
+            self.insert(stream, Home { lanes: vec![partition], weight, site, ..Home::default() });
         }
+    }
+
+    fn insert(&mut self, stream: Stream, home: Home) {
+        if self.streams.size() >= MOST_STREAMS {
+            self.forget_the_lightest();
+        }
+        self.add(stream.value, home.lanes[0], home.weight);
+        self.streams.insert_mut(stream, home);
     }
 
     /// A producer that seldom changes its value stays put when it does, and so a hot spot can move
@@ -151,39 +215,40 @@ impl Homes {
         Some((partition, weight))
     }
 
-    fn choose(&self, value: Option<Value>, weight: f64) -> Option<PartitionId> {
-        let mean = self.mean();
-        let is_whole = self.places(value).len() == 1;
+    fn choose(&self, origin: Origin, value: Option<Value>, weight: f64) -> Option<PartitionId> {
+        let mean = self.loads.mean(&self.areas.regions[&origin.region]);
         // While streams are few, a partition is ahead of the others by luck alone.
         let luck = (mean * weight).sqrt();
-        let space = match is_whole {
-            true => SPACE_FOR_A_WHOLE_VALUE * mean + 2.5 * luck,
-            false => SPACE_FOR_A_SPLIT_VALUE * mean + luck,
+        let most_space = SPACE_FOR_A_WHOLE_VALUE * mean + 2.5 * luck;
+        let among = self.nearest_within(origin, most_space);
+        let space = match self.places_among(value, among).count() {
+            1 => most_space,
+            _ => SPACE_FOR_A_SPLIT_VALUE * mean + luck,
         };
-        self.fit(value, space - weight)
+        self.loads.emptiest_of(self.places_among(value, among), space - weight, among)
     }
 
-    /// The emptiest of a value's partitions if its load is within `limit`, or else of all.
-    fn fit(&self, value: Option<Value>, limit: f64) -> Option<PartitionId> {
-        let own = self.emptiest(self.places(value).iter());
-        own.filter(|partition| self.loads[partition] <= limit)
-            .or_else(|| self.emptiest(self.loads.keys()))
-    }
-
-    fn emptiest<'a>(&self, among: impl Iterator<Item = &'a PartitionId>) -> Option<PartitionId> {
-        among.min_by(|a, b| self.loads[a].total_cmp(&self.loads[b])).copied()
+    /// The partitions of an origin's site if the load of any is within `limit`, or else of its region.
+    fn nearest_within(&self, origin: Origin, limit: f64) -> &[PartitionId] {
+        let near = self.areas.near(origin.site);
+        let has_space = near.iter().any(|&partition| self.loads.of(partition) <= limit);
+        if has_space { near } else { &self.areas.regions[&origin.region] }
     }
 
     fn places(&self, value: Option<Value>) -> &[PartitionId] {
         value.and_then(|value| self.values.get(&value)).map_or(&[], Vec::as_slice)
     }
 
-    fn mean(&self) -> f64 {
-        self.loads.values().sum::<f64>() / self.loads.len() as f64
+    fn places_among(
+        &self,
+        value: Option<Value>,
+        sorted: &[PartitionId],
+    ) -> impl Iterator<Item = &PartitionId> {
+        self.places(value).iter().filter(|place| sorted.binary_search(place).is_ok())
     }
 
     fn add(&mut self, value: Option<Value>, partition: PartitionId, weight: f64) {
-        *Arc::make_mut(&mut self.loads).entry(partition).or_default() += weight;
+        Arc::make_mut(&mut self.loads).add(partition, weight);
         let places = self.places(value);
         if let Some(value) = value.filter(|_| !places.contains(&partition)) {
             self.values.insert_mut(value, [places, &[partition]].concat());
@@ -191,32 +256,39 @@ impl Homes {
     }
 
     /// Works out the loads and the values' places afresh, from the streams.
-    fn recount(&mut self, layout: &Layout) {
-        self.loads = Arc::new(layout.partitions.keys().map(|&id| (id, 0.0)).collect());
-        self.values = SharedMap::default();
+    fn recount(&mut self) {
+        (self.loads, self.values) = Default::default();
         for (stream, home) in &self.streams.clone() {
             home.lanes.iter().for_each(|&lane| self.add(stream.value, lane, home.lane_weight()));
         }
     }
 
-    fn forget_the_lightest(&mut self, layout: &Layout) {
+    fn forget_the_lightest(&mut self) {
         let mut streams: Vec<_> =
             self.streams.iter().map(|(&it, home)| (it, home.weight)).collect();
         streams.sort_by(|(_, a), (_, b)| a.total_cmp(b));
         for (stream, _) in &streams[..MOST_STREAMS / 4] {
             self.streams.remove_mut(stream);
         }
-        self.recount(layout);
+        self.recount();
     }
 
     /// Forgets the hashes of all other values, since those would give erased values away. A producer
     /// keeps its partition as a stream without a value, which its next stream [inherits](Self::inherit).
+    ///
+    /// If the table `has_unlisted` values too, any pool that is in use may be theirs, and stays.
     pub(super) fn keep_only_values<'a>(
         &mut self,
-        layout: &Layout,
         kept: impl Iterator<Item = &'a ClusterKey>,
+        has_unlisted: bool,
     ) {
         let kept = BTreeSet::from_iter(kept.map(value_of));
+        let buckets =
+            BTreeSet::from_iter(kept.iter().copied().map(Some).chain([None]).map(Bucket::of));
+        self.samples.retain(|pool| buckets.contains(&pool.bucket));
+        self.pools
+            .retain(|pool, is_in_use| buckets.contains(&pool.bucket) || has_unlisted && is_in_use);
+
         let is_erased = |value: &Value| !kept.contains(value);
         let in_streams = self.streams.keys().filter_map(|stream| stream.value.as_ref());
         if !in_streams.chain(self.values.keys()).any(is_erased) {
@@ -230,17 +302,42 @@ impl Homes {
                 }
             }
         }
-        self.recount(layout);
+        self.recount();
     }
 
-    /// Counts a committed batch for its stream, even if a failure sent it elsewhere.
-    pub(super) fn count(&mut self, layout: &Layout, stream: Stream, rows: u32) {
-        let Some(home) = self.streams.get_mut(&stream) else { return };
-        self.period.count(home);
-        home.new_rows += u64::from(rows.max(1));
-        home.batches = home.batches.saturating_add(1);
+    /// Counts a committed batch with these values for its stream or slot, even if a failure sent it
+    /// elsewhere.
+    pub(super) fn count(
+        &mut self,
+        layout: &Arc<Layout>,
+        (stream, keys): (Stream, &KeySet),
+        went_to: PartitionId,
+        rows: u32,
+    ) {
+        self.follow(layout);
+        let rows = rows.max(1);
+        if self.streams.size() >= EARLY_STREAMS {
+            self.samples.count_commit(self.areas.region_of(went_to), rows);
+        }
+        if let Some(home) = self.streams.get_mut(&stream) {
+            self.period.count_stream(home.new_rows == 0);
+            home.new_rows += u64::from(rows);
+            home.batches = home.batches.saturating_add(1);
+        } else {
+            // A commit says neither where its batch entered, nor which of several values most rows have.
+            let several = keys.values().filter(|_| stream.value.is_none()).into_iter().flatten();
+            let buckets =
+                several.map(|key| Some(value_of(key))).chain([stream.value]).map(Bucket::of);
+            let areas = self.areas.around(went_to);
+            let pools =
+                buckets.flat_map(|bucket| areas.clone().map(move |area| PoolId { area, bucket }));
+            if !self.pools.count(pools, stream, went_to, rows) {
+                return;
+            }
+            self.period.count_pooled(stream.producer);
+        }
         if self.period.is_over(layout.partitions.len()) {
-            self.review(layout);
+            self.review();
         }
     }
 }

@@ -1,15 +1,14 @@
-//! Weighs the streams by what they have sent, and moves some if the partitions are clearly uneven.
+//! Weighs the streams and slots by what they have sent, and moves some if the partitions of a region
+//! are clearly uneven.
 //!
-//! The ledger has no clock, so time is counted in batches: a period lasts until each stream has had
-//! about two. Claims stop short of the load at which a review steps in, and a review leaves the
-//! loads well within it. So streams move only when the traffic has changed.
+//! Claims stop short of the load at which a review steps in, and a review leaves the loads well within
+//! it. So producers move only when the traffic has changed, and never to another region.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use serde::{Deserialize, Serialize};
-use tallyfold_model::{Layout, PartitionId};
+use tallyfold_model::PartitionId;
 
-use super::{Home, Homes, SharedMap, Stream};
+use super::{Area, Home, Homes, Loads, SharedMap, Stream};
 
 /// Loads, in means. A crowded partition is relieved, and a starved one (a new one, mostly) is fed.
 const CROWDED: f64 = 1.4;
@@ -18,76 +17,103 @@ const STARVED: f64 = 0.35;
 const FED: f64 = 0.9;
 /// A stream that fits nowhere whole is cut into lanes of at most this many means.
 const LANE: f64 = 0.2;
-/// The first periods are short, so that a lone producer is soon spread. They double until each
-/// partition gets enough batches in one for luck to matter little.
-const FIRST_PERIOD_BATCHES: u64 = 16;
-const PERIOD_BATCHES_PER_PARTITION: u64 = 128;
 
-/// What has been committed since the last review.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Period {
-    batches: u64,
-    streams: u64,
-    earlier_batches: u64,
-}
+/// The load that each of some partitions is to come down to.
+type Goals = BTreeMap<PartitionId, f64>;
 
-impl Period {
-    pub fn count(&mut self, home: &Home) {
-        self.batches += 1;
-        self.streams += u64::from(home.new_rows == 0);
+/// `batches` is how many the loads of the region were measured over.
+fn goals(loads: &Loads, region: &[PartitionId], batches: f64) -> Goals {
+    let mean = loads.mean(region);
+    let all = || region.iter().map(|&id| (id, loads.of(id)));
+    let luck = mean / (batches / region.len() as f64).sqrt();
+    let crowded = all().filter(|&(_, load)| load > CROWDED * mean + luck);
+    let mut goals: Goals = crowded.map(|(id, _)| (id, RELIEVED * mean)).collect();
+    let starved = all().filter(|&(_, load)| load < STARVED * mean - luck);
+    let hunger: f64 = starved.map(|(_, load)| FED * mean - load).sum();
+    if hunger > 0.0 {
+        // Each partition above the mean gives the same part of what it has to spare.
+        let rich = || all().filter(|&(_, load)| load > mean);
+        let part = hunger / rich().map(|(_, load)| load - mean).sum::<f64>();
+        for (id, load) in rich() {
+            let goal = load - part * (load - mean);
+            goals.entry(id).and_modify(|it| *it = it.min(goal)).or_insert(goal);
+        }
     }
-
-    pub fn is_over(&self, partitions: usize) -> bool {
-        let grown = self.earlier_batches.min(PERIOD_BATCHES_PER_PARTITION * partitions as u64);
-        self.batches >= grown.max(FIRST_PERIOD_BATCHES).max(2 * self.streams)
-    }
+    goals
 }
 
 impl Homes {
-    pub(super) fn review(&mut self, layout: &Layout) {
-        let Period { batches, streams, earlier_batches } = std::mem::take(&mut self.period);
-        self.period.earlier_batches = earlier_batches + batches;
-        self.weigh(batches as f64 / streams as f64);
-        self.recount(layout);
+    pub(super) fn review(&mut self) {
+        let (batches, rounds) = (self.period.batches as f64, self.period.rounds());
+        self.period = self.period.next();
+        self.weigh(rounds);
+        self.settle_heavy_producers(rounds);
 
-        let mean = self.mean();
-        let luck = mean / (batches as f64 / self.loads.len() as f64).sqrt();
-        let crowded = self.loads.iter().filter(|&(_, &load)| load > CROWDED * mean + luck);
-        let mut goals: BTreeMap<_, _> = crowded.map(|(&id, _)| (id, RELIEVED * mean)).collect();
-        let starved = self.loads.values().filter(|&&load| load < STARVED * mean - luck);
-        let hunger: f64 = starved.map(|load| FED * mean - load).sum();
-        if hunger > 0.0 {
-            // Each partition above the mean gives the same part of what it has to spare.
-            let rich = || self.loads.iter().filter(|&(_, &load)| load > mean);
-            let part = hunger / rich().map(|(_, load)| load - mean).sum::<f64>();
-            for (&id, load) in rich() {
-                let goal = load - part * (load - mean);
-                goals.entry(id).and_modify(|it| *it = it.min(goal)).or_insert(goal);
+        // Until the recount below, the loads include those of the pools.
+        self.loads = Arc::new(self.loads_with_pools(rounds));
+        let (areas, total) = (self.areas.clone(), self.loads.total());
+        for region in areas.regions.values() {
+            let (share, mean) = (self.loads.sum(region) / total, self.loads.mean(region));
+            let goals = (share > 0.0).then(|| goals(&self.loads, region, share * batches));
+            if let Some(goals) = goals.filter(|goals| !goals.is_empty()) {
+                self.shed(&goals, mean);
+                self.pools.shed(&areas, Arc::make_mut(&mut self.loads), &goals, rounds);
             }
         }
-        if !goals.is_empty() {
-            self.shed(&goals, mean);
-        }
+        let mut of_pools = Loads::clone(&self.loads);
+        self.recount();
+        areas
+            .regions
+            .values()
+            .flatten()
+            .for_each(|&id| of_pools.add(id, -self.loads.of(id).min(of_pools.of(id))));
+        self.pools.begin_period(&areas, &of_pools);
+    }
+
+    fn loads_with_pools(&self, rounds: f64) -> Loads {
+        let mut loads = Loads::clone(&self.loads);
+        self.pools.new_rows().for_each(|(partition, rows)| loads.add(partition, rows / rounds));
+        loads
+    }
+
+    fn means(&self, loads: &Loads) -> BTreeMap<Area, f64> {
+        self.areas.regions.iter().map(|(&id, region)| (id, loads.mean(region))).collect()
     }
 
     /// Blends the period's rows into the weights, which remember a few periods.
     fn weigh(&mut self, rounds: f64) {
         let rate = |home: &Home| home.new_rows as f64 / rounds;
         // Only shares matter, so a past of large batches must not outweigh the present.
-        let scale = self.streams.values().map(rate).sum::<f64>() / self.loads.values().sum::<f64>();
-        let light = LANE * scale * self.mean();
+        let (rates, weights) = (self.streams.values().map(rate).sum::<f64>(), self.loads.total());
+        let scale = if weights > 0.0 { rates / weights } else { 0.0 };
+        let means = self.means(&self.loads);
         let weighed = self.streams.iter().map(|(&stream, home)| {
             let weight = (home.weight * scale + rate(home)) / 2.0;
             // A stream that was heavy only for a while goes back to one partition.
+            let light = LANE * scale * means[&self.areas.region_of(home.lanes[0])];
             let lanes = if weight < light { &home.lanes[..1] } else { &home.lanes };
-            (stream, Home { lanes: lanes.into(), weight, new_rows: 0, batches: home.batches })
+            (stream, Home { lanes: lanes.into(), weight, new_rows: 0, ..*home })
         });
         self.streams = weighed.collect::<SharedMap<_, _>>();
+        self.recount();
+    }
+
+    /// A pooled producer that is heavy by itself gets a home of its own, which can be moved alone.
+    fn settle_heavy_producers(&mut self, rounds: f64) {
+        let means = self.means(&self.loads_with_pools(rounds));
+        let fewest_rows = |partition| LANE * rounds * means[&self.areas.region_of(partition)];
+        for (stream, partition, rows) in self.pools.take_heavy(fewest_rows) {
+            let weight = rows / rounds;
+            self.insert(
+                stream,
+                Home { lanes: vec![partition], weight, batches: u8::MAX, ..Home::default() },
+            );
+        }
     }
 
     /// Moves streams out of partitions until each is down to its goal. Those of the heaviest values
     /// go first, since these are split already or have to be.
-    fn shed(&mut self, goals: &BTreeMap<PartitionId, f64>, mean: f64) {
+    fn shed(&mut self, goals: &Goals, mean: f64) {
         let mut weights = BTreeMap::new();
         for (stream, home) in &self.streams {
             *weights.entry(stream.value).or_insert(0.0) += home.weight;
@@ -99,7 +125,9 @@ impl Homes {
             by_value.then(a.value.cmp(&b.value)).then(at_b.weight.total_cmp(&at_a.weight))
         });
         for (&stream, home) in streams {
-            let is_over = |lane| goals.get(lane).is_some_and(|&goal| self.loads[lane] > goal);
+            let is_over = |lane: &PartitionId| {
+                goals.get(lane).is_some_and(|&goal| self.loads.of(*lane) > goal)
+            };
             if home.lanes.iter().any(is_over) {
                 self.resettle(stream, home, mean);
             }
@@ -108,15 +136,20 @@ impl Homes {
 
     fn resettle(&mut self, stream: Stream, home: &Home, mean: f64) {
         home.lanes.iter().for_each(|&lane| self.add(stream.value, lane, -home.lane_weight()));
-        let least = self.loads.values().copied().fold(mean, f64::min);
+        let origin = self.areas.origin_beside(home.lanes[0], home.site);
+        let region = self.areas.regions[&origin.region].iter();
+        let least = region.map(|&id| self.loads.of(id)).fold(mean, f64::min);
         let fits = least + home.weight <= RELIEVED * mean;
         let count = if fits { 1 } else { (home.weight / (LANE * mean)).ceil() as usize };
         let weight = home.weight / count as f64;
         let mut lanes: Vec<PartitionId> = Vec::new();
         for _ in 0..count {
-            let has_capacity = |lane: &PartitionId| self.loads[lane] + weight <= mean;
+            let has_capacity = |lane: &PartitionId| self.loads.of(*lane) + weight <= mean;
             let lane = lanes.last().copied().filter(has_capacity);
-            let lane = lane.or_else(|| self.fit(stream.value, mean - weight));
+            let lane = lane.or_else(|| {
+                let among = self.nearest_within(origin, mean - weight);
+                self.loads.emptiest_of(self.places_among(stream.value, among), mean - weight, among)
+            });
             let lane = lane.expect("a stream has a home, so there is a partition");
             self.add(stream.value, lane, weight);
             lanes.push(lane);

@@ -1,16 +1,16 @@
 //! Each skew that a table may have, played through the rules.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
-use tallyfold_model::Partition;
+use tallyfold_model::{NodeId, Partition};
 
 use super::*;
 
 /// A table, and where its rows went.
 #[derive(Default)]
 struct Table {
-    layout: Layout,
+    layout: Arc<Layout>,
     homes: Homes,
     seq: u64,
     rows: BTreeMap<PartitionId, u64>,
@@ -27,7 +27,7 @@ impl Table {
 
     fn grow_to(&mut self, partitions: u32) {
         let partition = Partition { epoch: Default::default(), replicas: vec![], leaving: vec![] };
-        self.layout.partitions =
+        Arc::make_mut(&mut self.layout).partitions =
             (0..partitions).map(|id| (PartitionId(id), partition.clone())).collect();
     }
 
@@ -36,13 +36,15 @@ impl Table {
         for flight in streams.chunks(256) {
             for &stream in flight {
                 self.seq += 1;
-                self.homes.claim(&self.layout, stream, rows(stream));
-                let partition = self.homes.find(stream, self.seq).unwrap();
+                let request = HomeRequest::of_stream(stream, self.seq, rows(stream), NodeId(0));
+                let partition = self.homes.claim(&self.layout, request).unwrap().partition;
                 *self.rows.entry(partition).or_default() += u64::from(rows(stream));
                 self.of_value.entry(stream.value).or_default().insert(partition);
                 self.of_producer.entry(stream.producer).or_default().insert(partition);
             }
-            flight.iter().for_each(|&it| self.homes.count(&self.layout, it, rows(it)));
+            flight.iter().for_each(|&it| {
+                self.homes.count(&self.layout, (it, &KeySet::Any), PartitionId(0), rows(it))
+            });
         }
     }
 
@@ -78,7 +80,7 @@ fn fleet(producers: u64, value: impl Fn(u64) -> Option<Value>) -> Vec<Stream> {
 }
 
 /// 35% in district 0, and the rest in district k as 1/k, in the order of the districts.
-fn districts(producers: u64) -> Vec<Stream> {
+pub fn districts(producers: u64) -> Vec<Stream> {
     let through = |district| (1..=district).map(|k| 1.0 / f64::from(k)).sum::<f64>();
     let ends: Vec<_> = (0..100).map(|it| 0.35 + 0.65 * through(it) / through(99)).collect();
     fleet(producers, |it| {

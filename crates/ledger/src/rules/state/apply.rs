@@ -117,8 +117,8 @@ impl State {
             Command::Once { nonce, basis, change } => {
                 return self.once(at, nonce, basis, change, records);
             }
-            Command::Claim { table, stream, seq, rows } => {
-                return Ok(self.claim_home(table, stream, seq, rows).map(Done::Home));
+            Command::Claim(table, request) => {
+                return Ok(self.claim_home(table, request).map(Done::Home));
             }
             Command::FenceAround(attempt, spared) => {
                 Arc::make_mut(&mut self.fences).raise(at, attempt, spared)

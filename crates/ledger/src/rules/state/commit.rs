@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use tallyfold_model::{
-    BatchId, Code, Entry, Error, PartitionId, Result, Shard, Snapshot, Span, Table, TableId,
+    BatchId, Code, Entry, Error, KeySet, Result, Shard, Snapshot, Span, Table, TableId,
 };
 
 use super::State;
 use crate::rules::{
     command::Done,
     commit::{Commit, Outcome, Parts},
-    homes::Stream,
+    homes::{HomeRequest, Placed, Stream},
     records::{Record, Records},
     refusals::{dropped, too_old},
 };
@@ -48,7 +48,8 @@ impl State {
         if parts.iter().any(|commit| self.turns_away(at, commit)) {
             return Ok(Ok(Done::CheckAgain));
         }
-        self.count_for_home(id, Stream::of(&parts.batch().producer, &zone_map), parts.rows());
+        let largest = parts.iter().max_by_key(|commit| commit.rows).unwrap_or(&parts.first);
+        self.count_for_home(largest, &zone_map.keys, parts.rows());
         for commit in std::iter::once(parts.first).chain(parts.others) {
             if !table.limit.is_above(commit.zone_map.times) {
                 records.add(commit.shard, self.count_batch(at, &table, commit));
@@ -104,9 +105,11 @@ impl State {
         Ok(done)
     }
 
-    pub(super) fn count_for_home(&mut self, table: TableId, stream: Stream, rows: u32) {
-        if let Some(homes) = self.homes.get_mut(&table) {
-            homes.count(&self.membership.layout, stream, rows);
+    /// `keys` and `rows` are those of the whole batch, of which the commit may be a part.
+    pub(super) fn count_for_home(&mut self, commit: &Commit, keys: &KeySet, rows: u32) {
+        if let Some(homes) = self.homes.get_mut(&commit.shard.table) {
+            let stream = Stream::of(&commit.batch.producer, keys);
+            homes.count(&self.membership.layout, (stream, keys), commit.shard.partition, rows);
         }
     }
 
@@ -171,13 +174,9 @@ impl State {
     pub(super) fn claim_home(
         &mut self,
         table: TableId,
-        stream: Stream,
-        seq: u64,
-        rows: u32,
-    ) -> Result<Option<PartitionId>> {
+        request: HomeRequest,
+    ) -> Result<Option<Placed>> {
         self.definitions.catalog.tables.get(&table).ok_or_else(|| dropped(table))?;
-        let homes = self.homes.entry(table).or_default();
-        homes.claim(&self.membership.layout, stream, rows);
-        Ok(homes.find(stream, seq))
+        Ok(self.homes.entry(table).or_default().claim(&self.membership.layout, request))
     }
 }

@@ -143,7 +143,8 @@ impl State {
         let statuses = self.shards.0.get(&id).cloned().unwrap_or_default();
         if let Some(homes) = self.homes.get_mut(&id) {
             let listed = statuses.values().flat_map(|status| status.key_spans.listed.keys());
-            homes.keep_only_values(&self.membership.layout, listed);
+            let has_unlisted = statuses.values().any(|it| it.key_spans.unlisted.is_some());
+            homes.keep_only_values(listed, has_unlisted);
         }
         let is_erased = |key: &ClusterKey| {
             removed.may_have(key)

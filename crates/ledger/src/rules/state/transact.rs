@@ -8,7 +8,6 @@ use super::State;
 use crate::rules::{
     alter::AlterTable,
     commit::Commit,
-    homes::Stream,
     records::{Record, Records},
     refusals::{conflict, too_old},
     staged::{Staged, taken, unusable},
@@ -273,8 +272,7 @@ impl State {
             if table.is_keyed() != commit.route.is_some() || self.ownership.is_misrouted(&commit) {
                 return Err(unusable("a key has moved to another partition"));
             }
-            let stream = Stream::of(&commit.batch.producer, &commit.zone_map);
-            self.count_for_home(table.id, stream, commit.rows);
+            self.count_for_home(&commit, &commit.zone_map.keys, commit.rows);
             records.push((commit.shard, self.count_batch(at, &table, commit)));
         }
         Ok(records)
