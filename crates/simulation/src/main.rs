@@ -17,6 +17,7 @@
 //! - [`forgetting`] is the trouble from seed 6,000,000 on: most voters go back to older disks at once.
 //! - [`stalls`] is the trouble from seed 8,000,000 on: the syncs of some files are far slower than others.
 //! - [`keyed`] adds, from seed 9,000,000 on, a keyed table to most of these troubles.
+//! - [`regions`] is the trouble from seed 20,000,000 on: one of two regions is lost, and both grow.
 //! - [`fading`] adds, in every other seed, a table whose batches expire within seconds.
 //!
 //! `cargo simulate 0 --count 10000` runs many seeds, and `cargo simulate 812 --log debug` looks
@@ -33,6 +34,7 @@ mod keyed;
 mod mixing;
 mod outages;
 mod reconfiguration;
+mod regions;
 mod scene;
 mod sealing;
 mod stalls;
@@ -182,7 +184,12 @@ mod tests {
         let seeds = (0..6).chain(reconfiguration::FIRST_SEED..reconfiguration::FIRST_SEED + 2);
         let seeds = seeds.chain(mixing::FIRST_SEED..mixing::FIRST_SEED + 2);
         let seeds = seeds.chain(sealing::FIRST_SEED..sealing::FIRST_SEED + 2);
-        let seeds = seeds.chain([outages::FIRST_SEED, tailing::FIRST_SEED, stalls::FIRST_SEED]);
+        let seeds = seeds.chain([
+            outages::FIRST_SEED,
+            tailing::FIRST_SEED,
+            stalls::FIRST_SEED,
+            regions::FIRST_SEED,
+        ]);
         let seeds = seeds.chain(keyed::FIRST_SEED..keyed::FIRST_SEED + 2);
         std::thread::scope(|scope| seeds.for_each(|seed| drop(scope.spawn(move || passes(seed)))));
     }

@@ -12,7 +12,7 @@ use crate::{
     fading::Fading,
     forgetting,
     keyed::{self, Keyed},
-    mixing, outages, reconfiguration, scene, sealing, stalls, storm,
+    mixing, outages, reconfiguration, regions, scene, sealing, stalls, storm,
     tailing::{self, Tailing},
     world::World,
 };
@@ -40,6 +40,7 @@ enum Plot {
     Forgetting,
     AcceptedLoss,
     Stalls,
+    Regions,
 }
 
 /// What the clients saw, and whether the cluster came out of it whole.
@@ -50,6 +51,7 @@ pub async fn tell(seed: u64) -> Result<(History, Result<()>)> {
     let pace = if seed >= keyed::FIRST_SEED { PACE_BESIDE_KEYS } else { PACE };
     let load = Load::start(world.clone(), seed, pace).await?.with_transactions().await?;
     let plot = match seed {
+        regions::FIRST_SEED.. => Regions,
         keyed::FIRST_SEED.. => [
             Storm,
             Storm,
@@ -121,6 +123,7 @@ async fn trouble(world: &World, load: &Load<World>, plot: Plot, is_unruly: bool)
         Plot::Outages => return outages::play(world, load).await,
         Plot::Sealing => return sealing::play(world, load).await,
         Plot::Stalls => return stalls::play(world, load).await,
+        Plot::Regions => return regions::play(world, load).await,
         _ => {}
     }
     scene::play(world, load).await?;

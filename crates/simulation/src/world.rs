@@ -11,15 +11,16 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
 use tallyfold_host::{DiskImage, Host, MemoryMachine};
 use tallyfold_ledger::{Outdated, Storage};
-use tallyfold_model::{Member, NodeId, Roles};
+use tallyfold_model::{Member, NodeId, Regions, Roles};
 use tallyfold_net::{MemoryNetwork, Weather};
 use tallyfold_node::{Config, Node};
 use tallyfold_query::{RoundsConfig, ScanConfig, SummaryConfig};
 use tokio::time::sleep;
 
-use crate::tailing;
+use crate::{regions, tailing};
 
 /// As many as there are gateways: node `i` lies in site `i % SITES`, and the first of each is one.
+/// With several regions, each has so many sites.
 pub const SITES: u32 = 3;
 /// Short, so that many faults outlast it and set partitions moving.
 pub const REPLACE_AFTER: Duration = Duration::from_secs(4);
@@ -40,6 +41,7 @@ struct State {
     chance: Xoshiro256PlusPlus,
     /// How many nodes start with the role `ledger`. The cluster promotes further ones as it needs.
     voters: u32,
+    regions: u32,
     /// Whether thresholds are so low that a few batches reach the paths of a large cluster.
     is_cramped: bool,
     /// Whether all but the smallest results are spilled and shuffled.
@@ -51,6 +53,12 @@ struct State {
     /// How many nodes there have been: one that has retired takes its id with it.
     added: u32,
     forgotten_manifests: Files,
+}
+
+impl State {
+    fn region(&self, node: NodeId) -> String {
+        format!("r{}", node.0 % self.regions)
+    }
 }
 
 struct Slot {
@@ -86,6 +94,8 @@ impl World {
     pub async fn found(seed: u64) -> Result<Self> {
         let mut chance = Xoshiro256PlusPlus::seed_from_u64(!seed);
         let nodes: u32 = [3, 3, 4, 5, 6, 7, 9, 9, 12][chance.random_range(0..9)];
+        let regions = if seed >= regions::FIRST_SEED { regions::REGIONS } else { 1 };
+        let nodes = if regions > 1 { regions * SITES + nodes % 3 } else { nodes };
         let slowest = Duration::from_millis([1, 5, 30][chance.random_range(0..3)]);
         let fair_weather = Weather { delay: Duration::ZERO..=slowest, ..Weather::default() };
         let network = MemoryNetwork::new(chance.random());
@@ -99,6 +109,7 @@ impl World {
         let state = Arc::new(Mutex::new(State {
             chance,
             voters,
+            regions,
             is_cramped,
             is_sliced,
             epoch_batches: [1, 2, 4, 8, 24][(seed % 5) as usize],
@@ -113,7 +124,9 @@ impl World {
             sleep(Duration::from_millis(10)).await;
         }
         let first = world.node(NodeId(0)).context("the first node has stopped")?;
-        first.ledger()?.init(founders).await?;
+        let mut of_sites = Regions::default();
+        founders.iter().for_each(|it| of_sites.set(&it.site, &world.state.lock().region(it.id)));
+        first.ledger()?.init_regions(founders, of_sites).await?;
         Ok(world)
     }
 
@@ -136,7 +149,7 @@ impl World {
             gateway: number < SITES,
             worker: true,
         };
-        let (id, site) = (NodeId(number), format!("s{}", number % SITES));
+        let (id, site) = (NodeId(number), format!("s{}", number % (SITES * state.regions)));
         let member = Member { id, site, peer: id.to_string(), roles, retiring: false };
         let machine = MemoryMachine::new(state.chance.random());
         let slot = Slot {
@@ -168,11 +181,13 @@ impl World {
     pub fn start(&self, id: NodeId) {
         let state = &mut *self.state.lock();
         let seeds = (0..state.voters).map(|voter| NodeId(voter).to_string()).collect();
+        let region = state.region(id);
         let Some(slot) = state.slots.get_mut(&id).filter(|slot| slot.host.is_none()) else {
             return;
         };
         tracing::info!("{id} starts");
         let mut config = Config::new(slot.member.clone(), seeds, Storage::Plain);
+        config.ledger.region = region;
         config.ingest.url = Some(id.to_string());
         config.ingest.replace_after = REPLACE_AFTER;
         config.ingest.erase_within = state.erase_within;
