@@ -21,6 +21,7 @@ mod digest;
 mod floats;
 mod ints;
 mod ipc;
+mod key_page;
 mod lazy;
 mod packing;
 mod prefetch;
@@ -41,6 +42,7 @@ pub use block::{
 };
 pub use delta::{Decoded, DeltaStream, NumberedRows};
 pub use digest::digest;
+pub use key_page::PlacedKey;
 pub use prefetch::{PREFETCH_ROWS, prefetch};
 pub use scalars::{Reader, Writer};
 pub use scan::{Best, Buckets, Codes, Condition, Entries, Evaluated, Expression, Slice, Tile};

@@ -35,6 +35,8 @@ pub enum Share {
     Rollups,
     /// Key dictionaries.
     Dictionaries,
+    /// What key directories do not have on disk: their strays, and their newest keys.
+    Directories,
     /// Which stored rows are deleted or superseded.
     Masks,
     /// What repeated queries leave behind.
@@ -73,7 +75,7 @@ impl Share {
             Self::Rollups => 3 * part,
             // Each of these has space for the largest batch.
             Self::Uploads | Self::Unpacking | Self::Fetches | Self::Tiles => 4 * part,
-            Self::Sessions | Self::Replies | Self::JoinSides => 4 * part,
+            Self::Sessions | Self::Replies | Self::JoinSides | Self::Directories => 4 * part,
             Self::Groups => 12 * part,
         }
     }

@@ -5,6 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use tallyfold_codec::PlacedKey;
 use tallyfold_model::{
     Error, KeyFingerprint, Owners, PartitionId, Result, RowKeys, Shard, Snapshot, TableId,
 };
@@ -40,12 +41,30 @@ impl Ledger {
         self.0.read_view(self.0.furthest(), |view| view.owners(table, keys))
     }
 
-    /// Whether each series key of a keyed table has all its rows in one partition, at every readable
-    /// snapshot that this replica has applied.
-    pub fn has_sole_owners(&self, table: TableId) -> bool {
+    /// The last snapshot at which a key of a table was handed over, which is the empty one if none ever
+    /// was. Nothing is known of a table that has been dropped.
+    pub fn last_hand_over(&self, table: TableId) -> Option<Snapshot> {
         self.0.state(|state| {
-            state.definitions.table(table).is_some() && !state.ownership.has_handed_over(table)
+            state.definitions.table(table).map(|_| state.ownership.last_hand_over(table))
         })
+    }
+
+    /// At least the keys that have been handed over after a snapshot, each with every owner. That holds
+    /// through the snapshot that is returned, which is as far as this replica has ever come.
+    pub async fn handed_over(
+        &self,
+        table: TableId,
+        after: Snapshot,
+    ) -> Result<(Vec<PlacedKey>, Snapshot)> {
+        let read = move |view: &Arc<View>| {
+            view.head.state.definitions.table(table).ok_or_else(|| dropped(table))?;
+            let mut keys = Vec::new();
+            view.handed_over(table, after, |key, owners| {
+                keys.extend(owners.tenures().map(|(_, owner)| (key.0, owner)));
+            })?;
+            Ok((keys, view.head.snapshot()))
+        };
+        self.0.read_at_length(self.0.furthest(), read).await
     }
 
     /// The partition that has every version of each of some rows, if its series key has any rows.
@@ -69,7 +88,7 @@ impl Ledger {
             let read = move |view: &Arc<View>| view.claimed(table, &asked);
             match self.0.read_at_length(self.0.furthest(), read).await? {
                 Ok(claimed) => return Ok(claimed),
-                Err(unmet) => self.change_keys(table, KeyChange::Claim(unmet)).await?,
+                Err(unmet) => self.change_keys(table, unmet).await?,
             };
         }
     }
@@ -140,17 +159,25 @@ impl Ledger {
 
 impl View {
     /// The answer to a claim, or else the part of it that would change something.
-    fn claimed(&self, table: TableId, claim: &Claim) -> Result<Result<Claimed, Claim>> {
+    fn claimed(&self, table: TableId, claim: &Claim) -> Result<Result<Claimed, KeyChange>> {
         let mut claimed = Claimed::default();
-        let mut unmet = Vec::new();
+        let (mut unmet, mut are_new) = (Vec::new(), true);
         for (&key, owners) in claim.keys.iter().zip(self.owners(table, &claim.keys)?) {
+            let is_new = owners.is_none();
             match owners.filter(|it| claim.applied_to(key, Some(it.clone())).as_ref() == Some(it)) {
                 Some(owners) => claimed.owners.push(owners),
-                None => unmet.push(key),
+                None => {
+                    unmet.push(key);
+                    are_new &= is_new;
+                }
             }
         }
         if !unmet.is_empty() {
-            return Ok(Err(Claim { keys: unmet, ..claim.clone() }));
+            let unmet = Claim { keys: unmet, ..claim.clone() };
+            return Ok(Err(match are_new {
+                true => KeyChange::ClaimNew(unmet, self.head.snapshot()),
+                false => KeyChange::Claim(unmet),
+            }));
         }
         for (_, partition) in claimed.owners.iter().flat_map(Owners::tenures) {
             let last = || self.head.state.ownership.last_cession(Shard { table, partition });

@@ -74,6 +74,8 @@ pub struct QueryConfig {
     pub rollups_budget_bytes: usize,
     /// The most memory that a worker's key dictionaries take.
     pub dictionaries_budget_bytes: usize,
+    /// The most memory that a gateway's key directories take. All but their strays can be on disk.
+    pub directories_budget_bytes: usize,
     /// The most memory that cached partials take, on a gateway and on a worker. 0 keeps none.
     pub cache_budget_bytes: usize,
     /// When a `LIMIT`, a `HAVING` or an exact percentile is answered in rounds.
@@ -102,6 +104,7 @@ impl QueryConfig {
             aggregation_bypass: AggregationBypass::default(),
             rollups_budget_bytes: of(Share::Rollups),
             dictionaries_budget_bytes: of(Share::Dictionaries),
+            directories_budget_bytes: of(Share::Directories),
             cache_budget_bytes: of(Share::Cache),
             joins: JoinLimits {
                 small_bytes: of(Share::JoinSides) as u64 / 4,

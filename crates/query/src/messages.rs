@@ -11,6 +11,7 @@ use tallyfold_model::{
 use tallyfold_net::{Method, Purpose, Request};
 use tallyfold_sql::SideVersion;
 
+use crate::fingerprint::Fingerprinting;
 use crate::log::{QueryId, Serial};
 use crate::slice::{Sample, Slice};
 
@@ -86,6 +87,7 @@ pub enum Privacy {
 pub struct Proof {
     pub column: usize,
     pub directory: u32,
+    pub fingerprinting: Fingerprinting,
 }
 
 /// One partition's part in a query, as the caller's ledger has it.
@@ -197,18 +199,38 @@ pub struct DirectoryRefresh {
     pub span: Span,
     pub batches: u64,
     pub watermark: RowWatermark,
-    /// Whether only those in [the sample](crate::fingerprint::is_sampled) are wanted.
-    pub is_trial: bool,
+    pub wanted: WantedValues,
 }
 
-/// The reply to a [`DirectoryRefresh`], unless the values are too many to be worth listing. It may
-/// go on past the span's end, and list some that came before its start.
+/// Which of a shard's new values are to be listed, and how.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct WantedValues {
+    pub fingerprinting: Fingerprinting,
+    /// Whether only those in [the sample](crate::fingerprint::is_sampled) are.
+    pub is_trial: bool,
+    /// The least fingerprint.
+    pub from: u64,
+}
+
+/// The reply to a [`DirectoryRefresh`].
+#[derive(Serialize, Deserialize)]
+pub enum Listed {
+    /// The values are too many to be worth listing.
+    TooMany,
+    Values(Values),
+    /// The worker has only their [narrow](Fingerprinting::Narrow) fingerprints.
+    OnlyNarrow,
+}
+
+/// It may go on past the span's end, and list some that came before its start.
 #[derive(Serialize, Deserialize)]
 pub struct Values {
     pub through: Snapshot,
     /// How many values the shard holds in all, which tells a directory how many of its own have expired.
     pub held: u64,
     pub fingerprints: Bytes,
+    /// The fingerprint from which there are more.
+    pub next: Option<u64>,
 }
 
 /// From a worker to a gateway: the fingerprints of a partition's strays, from this position on.
@@ -397,7 +419,7 @@ requests! {
 scheduled! {
     64: Fold => Option<Folded>,
     65: Merge => Folded,
-    67: DirectoryRefresh => Option<Values>,
+    67: DirectoryRefresh => Listed,
     84: OpenRows => RowPage,
     85: NextRows => Option<RowPage>,
     90: SpillGroups => SpillMetadata,

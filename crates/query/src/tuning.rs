@@ -155,8 +155,8 @@ pub mod worker {
     pub const HOUSEKEEPING: Duration = Duration::from_secs(1);
     /// A trial of rows against states has enough rows for the codec to show what it can do.
     pub const TRIAL_ROWS: u32 = 4096;
-    /// A worker's lists of strays take a few bytes for each of these.
-    pub const MOST_FINGERPRINTS: usize = 8 << 20;
+    /// A worker's lists of strays take 16 bytes for each of these.
+    pub const MOST_FINGERPRINTS: usize = 3 << 20;
     /// What a list of strays weighs when it is empty.
     pub const LIST_WEIGHT: usize = 1024;
     /// A gateway lists strays from memory, so one that takes this long is gone.
@@ -176,19 +176,21 @@ pub mod directory {
     pub const MOST_TRIED: usize = 16;
     /// A directory refresh of fewer costs little more than such a trial.
     pub const TRIAL_FROM_ROWS: u64 = 4096;
-    /// A longer list of fingerprints expands so much that it waits its turn to be decoded.
-    pub const LARGE_DIRECTORY_REFRESH_BYTES: usize = 256 << 10;
+    /// A partition lists no more values than this in one reply.
+    pub const VALUES_A_REPLY: usize = 1 << 17;
+    /// About what such a reply takes, with its copy in the network's buffers.
+    pub const REPLY_BYTES: usize = 8 * VALUES_A_REPLY;
+    /// So many keys are merged in some tens of microseconds, which no other thread is woken for.
+    pub const BRIEF_KEYS: u64 = 2048;
+    /// A directory that could not be written is tried again after this long.
+    pub const DISK_PAUSE: Duration = Duration::from_secs(300);
     /// A directory is made for a query only if that spans this share of some partition's rows,
     /// since a directory refresh reads them all.
     pub const LEAST_SHARE_OF_ROWS: f64 = 0.2;
     /// So few strays cost nothing to list, whatever share of the values they are.
     pub const FEW_STRAYS: u64 = 1000;
-    /// A directory is given up beyond so many values, which take about 2 B each in memory.
-    pub const MOST_VALUES: u64 = 128 << 20;
     /// A register is stale once the partitions no longer hold one in this many of its values.
     pub const STALE_AT_ONE_IN: u64 = 8;
-    /// A partition's keys are written again once they have grown by one in this many.
-    pub const REWRITE_AT_ONE_IN: u64 = 32;
     /// The pause between directory refreshes while they find new values.
     pub const BUSY_PAUSE: Duration = Duration::from_secs(1);
     /// The same pause while they find none. A query that meets new values takes its own directory
@@ -216,8 +218,6 @@ pub mod lookups {
     pub const LEAST_NOVELTY: f32 = 0.25;
     /// A directory reads a whole column, so it is not made for a question that is asked only a few times.
     pub const NEW_KEYS_BEFORE_DIRECTORY: u64 = 16;
-    /// What a directory takes for each long key, which it keeps by a hash.
-    pub const DIRECTORY_BYTES_A_KEY: u64 = 17;
     /// A longer list of keys has some in nearly every partition.
     pub const MOST_ROUTED_KEYS: usize = 1024;
     /// A lookup does not wait longer for the partitions that have changed to register.

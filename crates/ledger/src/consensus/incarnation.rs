@@ -174,8 +174,10 @@ pub(crate) async fn live(node: Arc<Node>) {
     let mut promises = None;
     loop {
         node.reserve_space().await;
-        let replica =
-            Arc::new(Replica::new(node.host.clone(), node.storage.clone(), folder.clone()));
+        let replica = Arc::new(
+            Replica::new(node.host.clone(), node.storage.clone(), folder.clone())
+                .with_new_claims_bytes(node.config.new_claims_bytes),
+        );
         let incarnation = one_incarnation(&node, &folder, replica.clone(), &mut promises);
         let Err(error) = OnHost::scope(node.host.clone(), incarnation).await;
         if matches!(error.code, Code::Unsupported | Code::AlreadyExists) {

@@ -74,6 +74,16 @@ pub trait Directory {
         table: TableId,
         key: KeyFingerprint,
         amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
+    ) -> Result<()> {
+        self.amend_knowing(at, (table, key), None, amend)
+    }
+    /// The same, given a snapshot at which the key had no owner, if one is known. That may spare a read.
+    fn amend_knowing(
+        &mut self,
+        at: Snapshot,
+        key: (TableId, KeyFingerprint),
+        unclaimed_at: Option<Snapshot>,
+        amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
     ) -> Result<()>;
     /// Adds a key to the list of those that a shard has given up at a snapshot.
     fn list_cession(&mut self, shard: Shard, at: Snapshot, key: KeyFingerprint);
@@ -87,11 +97,11 @@ pub(crate) type MemoryDirectory = std::collections::BTreeMap<KeyFingerprint, Own
 
 #[cfg(test)]
 impl Directory for MemoryDirectory {
-    fn amend(
+    fn amend_knowing(
         &mut self,
         _: Snapshot,
-        _: TableId,
-        key: KeyFingerprint,
+        (_, key): (TableId, KeyFingerprint),
+        _: Option<Snapshot>,
         amend: impl FnOnce(Option<Owners>) -> Option<Owners>,
     ) -> Result<()> {
         let owners = amend(self.remove(&key));

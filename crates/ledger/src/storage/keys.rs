@@ -11,8 +11,10 @@
 //! | 6 | the fingerprint at which folding goes on |
 //! | 7, partition, last snapshot | a resealed epoch, with its new manifest |
 //! | 8, 9 | as 0 and 1, for a tombstone |
-//! | 10, number | a page of the key directory |
+//! | 10, least fingerprint | a page of the key directory |
 //! | 11, partition, snapshot | the keys that the shard gave up then |
+//! | 12, snapshot | a record in the journal of the key directory |
+//! | 13 | the layout of its pages |
 
 use std::ops::Range;
 
@@ -94,13 +96,16 @@ pub fn fold_cursor(table: TableId) -> Bytes {
     key(table, 6, &[])
 }
 
-pub fn directory_page(table: TableId, number: u32) -> Bytes {
-    key(table, 10, &[&number.to_be_bytes()])
+pub fn directory_page(table: TableId, start: u64) -> Bytes {
+    key(table, 10, &[&start.to_be_bytes()])
 }
 
-/// The number in the key of such a page.
-pub fn page_number_in(key: &[u8]) -> u32 {
-    key.last_chunk().map_or(0, |bytes| u32::from_be_bytes(*bytes))
+pub fn directory_journal(table: TableId, at: Snapshot) -> Bytes {
+    key(table, 12, &[&at.0.to_be_bytes()])
+}
+
+pub fn directory_layout(table: TableId) -> Bytes {
+    key(table, 13, &[])
 }
 
 pub fn cession(shard: Shard, at: Snapshot) -> Bytes {

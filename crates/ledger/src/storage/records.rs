@@ -220,7 +220,7 @@ impl<'a> Additions<'a> {
     }
 
     pub fn writes(&mut self) -> Result<Writes> {
-        let mut writes = self.directory.writes()?;
+        let mut writes = self.directory.writes();
         let batches = self.added.values().flat_map(|(shard, record)| pairs_of(*shard, record));
         let tombstones = self.tombstones.values().flat_map(|(shard, it)| pairs_of(*shard, it));
         let records = batches.chain(tombstones);

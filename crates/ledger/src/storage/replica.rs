@@ -19,6 +19,7 @@ use tallyfold_model::{Code, PartitionId, Result, Snapshot};
 
 use super::{
     Index, decode,
+    directory::Directories,
     frame::{self, Salt},
     index,
     records::Additions,
@@ -53,8 +54,7 @@ impl Head {
 pub struct View {
     pub head: Head,
     pub index: Arc<dyn Index>,
-    /// Held from reading a page of the key directory until it is written again.
-    pub(super) directory_writer: Arc<Mutex<()>>,
+    pub(super) directories: Arc<Directories>,
     /// Names the index on disk.
     pub(super) generation: u64,
     /// The size of the commands that have been applied since it was loaded or made.
@@ -67,7 +67,6 @@ impl View {
         &self,
         entries: Vec<LogEntry>,
     ) -> Result<(Self, Vec<Answers>, BTreeSet<PartitionId>)> {
-        let _only_writer = self.directory_writer.lock();
         let mut additions = Additions::to(self);
         let (view, answers) = self.after(entries, &mut additions)?;
         self.index.write(additions.writes()?)?;
@@ -105,7 +104,7 @@ impl View {
         let view = Self {
             head,
             index: self.index.clone(),
-            directory_writer: self.directory_writer.clone(),
+            directories: self.directories.clone(),
             generation: self.generation,
             applied_bytes,
         };
@@ -124,6 +123,8 @@ pub struct Replica {
     swept: Mutex<Snapshot>,
     /// The `applied_bytes` of the view on disk.
     saved_bytes: AtomicU64,
+    /// See [`crate::Config::new_claims_bytes`].
+    new_claims_bytes: u64,
 }
 
 impl Replica {
@@ -135,7 +136,13 @@ impl Replica {
             saved: Mutex::default(),
             swept: Mutex::default(),
             saved_bytes: AtomicU64::new(0),
+            new_claims_bytes: u64::MAX,
         }
+    }
+
+    /// The same with a limit on the memory of the claims that its sweeps have yet to fold.
+    pub fn with_new_claims_bytes(self, new_claims_bytes: u64) -> Self {
+        Self { new_claims_bytes, ..self }
     }
 
     /// The last checkpoint, if there is one and it can be read.
@@ -157,7 +164,7 @@ impl Replica {
         Ok(View {
             head,
             index: self.open_index(generation)?,
-            directory_writer: Arc::default(),
+            directories: Arc::default(),
             generation,
             applied_bytes: 0,
         })
@@ -190,9 +197,12 @@ impl Replica {
             return Ok(());
         }
         let may_hold_garbage = self.may_hold_garbage(view);
-        // The pages of the key directory settle their changes as far as a sweep has begun.
+        // No replay may begin before the changes that the pages of a key directory take in.
         if may_hold_garbage || !view.head.state.ownership.0.is_empty() {
             view.index.begin_sweep(view.head.snapshot())?;
+        }
+        for table in view.unfolded_tables(self.new_claims_bytes) {
+            view.fold_directory(table)?;
         }
         if view.unpurged_through()?.is_some() {
             view.purge_directory()?;
@@ -225,6 +235,7 @@ impl Replica {
         let replay_bytes = view.applied_bytes.saturating_sub(self.saved_bytes.load(Relaxed));
         replay_bytes > MOST_REPLAY_BYTES
             || self.may_hold_garbage(view)
+            || !view.unfolded_tables(self.new_claims_bytes).is_empty()
             || view.unpurged_through() != Ok(None)
     }
 

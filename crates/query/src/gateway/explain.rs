@@ -197,7 +197,7 @@ fn rollup(gateway: &Shared, catalog: &Catalog, plan: &Plan) -> String {
 
 fn window_places(plan: &Plan, scope: &Scope) -> String {
     let proofs = scope.directories.iter().map(|directory| {
-        let name = &plan.table.spec.columns[directory.column].name;
+        let name = &plan.table.spec.columns[directory.subject.column].name;
         format!("where each {name} lives, {}", exceptions(directory))
     });
     match scope.directories.len() {
@@ -210,7 +210,10 @@ fn window_places(plan: &Plan, scope: &Scope) -> String {
 /// What a directory does not prove.
 fn exceptions(directory: &Directory) -> String {
     match directory.register.lock().counts() {
-        _ if directory.is_by_claims => "since each key has one owner".into(),
+        (0, _) if directory.is_by_claims() => "since each key has one owner at a time".into(),
+        (_, strays) if directory.is_by_claims() => {
+            format!("but for the {strays} that changed hands")
+        }
         (0, _) => "after a census".into(),
         (values, strays) => {
             format!("but for {strays} of {values} values that are in several partitions")
@@ -224,12 +227,12 @@ fn locality(plan: &Arc<Plan>, scope: &Scope) -> String {
         return "every group, since one partition has all the rows".into();
     }
     let proofs = scope.directories.iter().map(|directory| {
-        let name = &spec.columns[directory.column].name;
+        let name = &spec.columns[directory.subject.column].name;
         let is_key = groups
             .grouping
             .keys
             .iter()
-            .any(|key| identifying_column(key, spec) == Some(directory.column));
+            .any(|key| identifying_column(key, spec) == Some(directory.subject.column));
         let what = if is_key { format!("groups by {name}") } else { format!("counts of {name}") };
         format!("{what}, {}", exceptions(directory))
     });

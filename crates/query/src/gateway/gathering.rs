@@ -336,7 +336,7 @@ impl Gathering {
             pieces.iter().flat_map(|piece| scope.directories.iter().zip(&piece.listings));
         listings.any(|(directory, it)| {
             it.strays != it.strays_before
-                && (self.focus.is_some() || columns.contains(&directory.column))
+                && (self.focus.is_some() || columns.contains(&directory.subject.column))
         })
     }
 

@@ -93,7 +93,11 @@ impl Gateway {
             origin: Origin { gateway: net.me(), incarnation: host.random().to_le_bytes() },
             running: Queue::new(config.most_running),
             scans: Scans::new(host.clone(), config.most_running),
-            directories: Directories::new(ledger.clone()),
+            directories: Directories::new(
+                host.clone(),
+                ledger.clone(),
+                config.directories_budget_bytes,
+            ),
             is_warm: watch::Sender::new(false),
             results: ResultCache::new(results_bytes),
             sides: SideVersions::default(),

@@ -74,8 +74,11 @@ impl Scope {
         stats: &Stats,
     ) -> Result<Vec<(PartitionId, Error)>> {
         for directory in &self.directories {
-            let due: Vec<_> =
-                self.asked.iter().filter(|it| is_due(directory, it.partition)).collect();
+            let due: Vec<_> = self
+                .asked
+                .iter()
+                .filter(|it| is_due(directory, it.partition) || directory.is_told_by_ledger(it))
+                .collect();
             let unreached = directory
                 .refresh_directory(tree, ledger, &due, stats)
                 .await
@@ -94,7 +97,8 @@ impl Scope {
     /// A worker that says `Conflict` cannot serve some directory, and does not say which. That of
     /// `cluster_by` seldom needs a worker's help, so it goes last.
     pub fn heed(&self, gateway: &Shared, plan: &Plan, error: &Error) {
-        let is_clustered = |it: &&Arc<Directory>| Some(it.column) == plan.table.spec.cluster_by;
+        let is_clustered =
+            |it: &&Arc<Directory>| Some(it.subject.column) == plan.table.spec.cluster_by;
         let suspect = self.directories.iter().min_by_key(is_clustered);
         if let Some(suspect) = suspect.filter(|_| error.code == Code::Conflict) {
             gateway.directories.give_up(suspect, &self.all);
@@ -135,7 +139,11 @@ impl Scope {
     }
 
     pub fn privacy(&self) -> Privacy {
-        let proof = |it: &Arc<Directory>| Proof { column: it.column, directory: it.id };
+        let proof = |it: &Arc<Directory>| Proof {
+            column: it.subject.column,
+            directory: it.id,
+            fingerprinting: it.subject.fingerprinting,
+        };
         match self.asked.len() {
             1 => Privacy::Alone,
             _ => Privacy::Proven(self.directories.iter().map(proof).collect()),

@@ -30,7 +30,6 @@ use super::{
 use crate::{
     Memory,
     error::OrModelError,
-    fingerprint,
     fold::{batch_of, expression},
     messages::{Consumer, Keep, LEASE, NextRows, OpenRows, Privacy, RowPage, Share, Ticket},
     plan::Plan,
@@ -288,15 +287,15 @@ impl SortFold {
 
 /// A tile has long runs of each key, so only the first row of each run is looked up.
 fn are_listed(keys: &ArrayRef, strays: &StraySet) -> Result<BooleanBuffer> {
-    if strays.fingerprints.is_empty() {
+    if strays.is_empty() {
         return Ok(BooleanBuffer::new_unset(keys.len()));
     }
     let runs = partition(std::slice::from_ref(keys)).or_model()?.ranges();
     let heads = UInt32Array::from_iter_values(runs.iter().map(|run| run.start as u32));
     let heads = take(keys, &heads, None).or_model()?;
     let mut are_listed = BooleanBufferBuilder::new(keys.len());
-    for (run, fingerprint) in runs.iter().zip(fingerprint::of_column(&heads)) {
-        are_listed.append_n(run.len(), strays.fingerprints.contains(fingerprint));
+    for (run, is_listed) in runs.iter().zip(strays.has_each(&heads)?) {
+        are_listed.append_n(run.len(), is_listed);
     }
     Ok(are_listed.finish())
 }

@@ -23,7 +23,6 @@ use super::{
     venn::take_subsets,
 };
 use crate::{
-    fingerprint,
     fold::{CellTypes, Cells, Keys, Members, StateColumn},
     memory::Allowance,
     partial::{Outgoing, Subsets, Tally, encode_groups, encode_no_groups, finished},
@@ -53,12 +52,17 @@ impl Known {
         let mut are_private = vec![self.is_alone; keys.len()];
         for (column, strays) in &self.keys {
             let are_own = keys.test_column(*column, |values| {
+                let are_listed = match strays.is_empty() {
+                    true => vec![false; values.len()],
+                    false => strays.has_each(values)?,
+                };
                 // A NULL may stand for a key that a grouping set leaves out, whose group is everywhere.
-                let is_own = |(at, it)| !strays.fingerprints.contains(it) && values.is_valid(at);
-                match strays.fingerprints.is_empty() {
-                    true if values.null_count() == 0 => vec![true; values.len()],
-                    _ => fingerprint::of_column(values).enumerate().map(is_own).collect(),
-                }
+                let nulls = values.nulls();
+                let is_valid = |at| nulls.is_none_or(|nulls| nulls.is_valid(at));
+                Ok((0..)
+                    .zip(are_listed)
+                    .map(|(at, is_listed)| !is_listed && is_valid(at))
+                    .collect())
             })?;
             are_private
                 .iter_mut()
@@ -175,7 +179,7 @@ impl Export {
         for (state, strays, used) in &self.known.counts {
             let dictionary =
                 self.folder.dictionaries[*state].as_ref().expect("a tally has a dictionary");
-            let fresh = strays.numbers_since(*used, dictionary);
+            let fresh = strays.numbers_since(*used, dictionary)?;
             let (members, groups) = (members(whole, *state), 0..whole.keys().len());
             let hit = groups.take_while(|_| !fresh.is_empty());
             let hit: Vec<usize> =
@@ -334,7 +338,7 @@ impl Export {
             ));
         };
         let strays = self.known.counts.iter().find(|(counted, ..)| *counted == state);
-        let strays = strays.map(|(_, strays, _)| strays.numbers(dictionary));
+        let strays = strays.map(|(_, strays, _)| strays.numbers(dictionary)).transpose()?;
         let (kind, input) = &self.folder.plan.types.states[state];
         let mut states = States::new(*kind, input)?;
         let mut sets = Vec::from_iter(groups.iter().map(|&group| {

@@ -85,9 +85,9 @@ impl Export {
             StateColumn::Members(members) => {
                 let tallied = self.known.counts.iter().find(|(counted, ..)| *counted == state);
                 match tallied.zip(self.folder.dictionaries[state].as_ref()) {
-                    Some(((_, strays, _), dictionary)) => {
-                        !members.of(group).is_disjoint(&strays.numbers(dictionary))
-                    }
+                    Some(((_, strays, _), dictionary)) => !strays
+                        .numbers(dictionary)
+                        .is_ok_and(|it| members.of(group).is_disjoint(&it)),
                     None => column.has_values(group),
                 }
             }

@@ -57,8 +57,8 @@ use crate::{
     log::Log,
     merger::write_rows,
     messages::{
-        DirectoryRefresh, Fold, Folded, Health, Merge, MergeSlice, Merged, OpenRows, Origin, Piece,
-        Probe, Pulse, Recall, RowWatermark, SpillGroups, Task, Values, Wording,
+        DirectoryRefresh, Fold, Folded, Health, Listed, Merge, MergeSlice, Merged, OpenRows,
+        Origin, Piece, Probe, Pulse, Recall, RowWatermark, SpillGroups, Task, Wording,
     },
     partial::encode_no_groups,
     plan::Plan,
@@ -112,7 +112,7 @@ impl Worker {
             ),
             memos: Memos::new(config.cache_budget_bytes),
             plans: Recent::new(PLANS_BYTES),
-            strays: StrayLists::new(net.clone()),
+            strays: StrayLists::new(net.clone(), follower.clone()),
             side_shares: SideShares::default(),
             lot: SpillStore::default(),
             cursors: Cursors::default(),
@@ -348,8 +348,8 @@ impl Worker {
 
     async fn directory_refresh(
         self: Arc<Self>,
-        DirectoryRefresh { shard, column, span, batches, watermark, is_trial }: DirectoryRefresh,
-    ) -> Result<Option<Values>> {
+        DirectoryRefresh { shard, column, span, batches, watermark, wanted }: DirectoryRefresh,
+    ) -> Result<Listed> {
         let _running = self.admit()?;
         let reader = self.reader(watermark, shard, span.through, batches).await?;
         let check_unerased = || match span.through < reader.erasing_since() {
@@ -360,15 +360,16 @@ impl Worker {
         let table = self.table_in(&self.follower.catalog(), shard.table)?;
         let summaries = self.summaries(shard, &reader).await?;
         let Some(keys) = summaries.dictionaries.keys(&table, column, &reader).await? else {
-            return Ok(None);
+            return Ok(Listed::TooMany);
         };
-        let mut values =
-            self.tree.host.compute(move || keys.directory_refresh(span.after, is_trial)).await?;
+        let mut listed = self.tree.host.compute(move || keys.list(span.after, wanted)).await?;
         // Only within the span is it proven that the caller's batches have not expired here.
-        if let Some(values) = values.as_mut().filter(|_| table.spec.retention.is_some()) {
+        if let Listed::Values(values) = &mut listed
+            && table.spec.retention.is_some()
+        {
             values.through = span.through;
         }
         // Others may have taken the dictionary on to a later erasure or watermark meanwhile.
-        check_unerased().and(reader.check_generation()).map(|()| values)
+        check_unerased().and(reader.check_generation()).map(|()| listed)
     }
 }

@@ -126,15 +126,8 @@ async fn side_for(scan: &ShardScan<'_>, used: &SideUse) -> Result<Arc<SmallSide>
         {
             return Ok(held.clone());
         }
-        let directory_refresh = worker
-            .tree
-            .host
-            .compute(move || keys.directory_refresh(known.unwrap_or(Snapshot::EMPTY), false));
-        if let Some(values) = directory_refresh.await? {
-            lacking = Some(
-                RoaringBitmap::from_iter(fingerprint::decode(&values.fingerprints)?) - &share.keys,
-            );
-        }
+        let list = move || keys.narrow_fingerprints(known.unwrap_or(Snapshot::EMPTY));
+        lacking = worker.tree.host.compute(list).await?.map(|new| new - &share.keys);
     }
 
     let side = match held {

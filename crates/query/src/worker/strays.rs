@@ -2,61 +2,99 @@
 
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use tallyfold_model::{Error, PartitionId, Result};
+use tallyfold_ledger::Follower;
+use tallyfold_model::{Error, PartitionId, Result, Table};
 use tallyfold_net::Net;
 
-use super::dictionary::KeyDictionary;
+use super::dictionary::{KeyDictionary, Sought};
 use crate::{
-    fingerprint,
-    messages::{Listing, Origin, Piece, Privacy, Strays, Task},
+    fingerprint::{self, Fingerprinting},
+    messages::{Listing, Origin, Piece, Privacy, Proof, Strays, Task},
     recent::Recent,
     tuning::worker::{LIST_WEIGHT, MOST_FINGERPRINTS, STRAYS_TIMEOUT},
 };
 
-/// A dictionary, its length at the time, and the strays as its numbers.
-type Numbered = (Arc<KeyDictionary>, usize, Arc<RoaringBitmap>);
-
 /// One version of one partition's list.
 pub struct StraySet {
-    list: Vec<u32>,
-    pub fingerprints: RoaringBitmap,
+    table: Arc<Table>,
+    fingerprinting: Fingerprinting,
+    list: Vec<u64>,
+    sorted: Vec<u64>,
     numbered: Mutex<Option<Numbered>>,
 }
 
+/// The numbers that the first entries of a dictionary have for the first strays of a list.
+#[derive(Clone)]
+struct Numbered {
+    dictionary: Arc<KeyDictionary>,
+    entries: usize,
+    strays: usize,
+    numbers: Arc<RoaringBitmap>,
+}
+
 impl StraySet {
-    fn new(list: Vec<u32>) -> Self {
-        Self { fingerprints: list.iter().copied().collect(), list, numbered: Mutex::default() }
+    /// Another version of the same list.
+    fn with_list(&self, list: Vec<u64>) -> Self {
+        let (mut sorted, numbered) = match list.get(self.list.len()..) {
+            Some(more) => ([&self.sorted, more].concat(), self.numbered.lock().clone()),
+            None => (list.clone(), None),
+        };
+        sorted.sort();
+        let (table, fingerprinting) = (self.table.clone(), self.fingerprinting);
+        Self { table, fingerprinting, list, sorted, numbered: numbered.into() }
     }
 
-    pub fn numbers(&self, dictionary: &Arc<KeyDictionary>) -> Arc<RoaringBitmap> {
+    pub fn is_empty(&self) -> bool {
+        self.list.is_empty()
+    }
+
+    /// Whether each of some values is listed.
+    pub fn has_each(&self, values: &ArrayRef) -> Result<Vec<bool>> {
+        self.sought(&self.sorted).has_each(values)
+    }
+
+    pub fn numbers(&self, dictionary: &Arc<KeyDictionary>) -> Result<Arc<RoaringBitmap>> {
         let mut numbered = self.numbered.lock();
-        let known = numbered.take().filter(|(of, ..)| Arc::ptr_eq(of, dictionary));
-        let (first, mut numbers) =
-            known.map(|(_, length, numbers)| (length, numbers)).unwrap_or_default();
-        let length = dictionary.len();
-        if first < length {
-            *Arc::make_mut(&mut numbers) |= dictionary.matching(&self.fingerprints, first);
+        let known = numbered.take().filter(|it| Arc::ptr_eq(&it.dictionary, dictionary));
+        let (entries, strays) = (dictionary.len(), self.list.len());
+        let (known_entries, known_strays, mut numbers) =
+            known.map_or((entries, 0, Arc::default()), |it| (it.entries, it.strays, it.numbers));
+        if known_strays < strays {
+            *Arc::make_mut(&mut numbers) |= self.numbers_since(known_strays as u32, dictionary)?;
         }
-        numbered.insert((dictionary.clone(), length, numbers)).2.clone()
+        if known_entries < entries {
+            let all = self.sought(&self.sorted);
+            *Arc::make_mut(&mut numbers) |= dictionary.matching_after(known_entries, &all)?;
+        }
+        let dictionary = dictionary.clone();
+        Ok(numbered.insert(Numbered { dictionary, entries, strays, numbers }).numbers.clone())
     }
 
     /// The numbers of those that were listed after an earlier version.
-    pub fn numbers_since(&self, version: u32, dictionary: &KeyDictionary) -> RoaringBitmap {
-        dictionary.matching(&self.list.iter().skip(version as usize).copied().collect(), 0)
+    pub fn numbers_since(&self, version: u32, dictionary: &KeyDictionary) -> Result<RoaringBitmap> {
+        let mut later = Vec::from_iter(self.list.iter().skip(version as usize).copied());
+        later.sort_unstable();
+        dictionary.matching(&self.sought(&later))
+    }
+
+    fn sought<'a>(&'a self, fingerprints: &'a [u64]) -> Sought<'a> {
+        Sought { table: &self.table, fingerprinting: self.fingerprinting, fingerprints }
     }
 }
 
 pub struct StrayLists {
     net: Net,
+    follower: Follower,
     known: Recent<(Origin, u32, PartitionId), Arc<StraySet>>,
 }
 
 impl StrayLists {
-    pub fn new(net: Net) -> Self {
-        Self { net, known: Recent::new(MOST_FINGERPRINTS) }
+    pub fn new(net: Net, follower: Follower) -> Self {
+        Self { net, follower, known: Recent::new(MOST_FINGERPRINTS) }
     }
 
     pub fn forget_idle(&self) {
@@ -67,38 +105,40 @@ impl StrayLists {
     pub async fn of(&self, task: &Task, piece: &Piece) -> Result<Vec<Arc<StraySet>>> {
         let Privacy::Proven(proofs) = &task.privacy else { return Ok(Vec::new()) };
         let listed = proofs.iter().zip(&piece.listings);
-        try_join_all(
-            listed.map(|(it, &listing)| {
-                self.get(task.origin, it.directory, piece.partition, listing)
-            }),
-        )
-        .await
+        try_join_all(listed.map(|(&it, &listing)| self.get(task, it, piece.partition, listing)))
+            .await
     }
 
     /// Exactly the version that the listing names. What is new is fetched from the gateway.
     async fn get(
         &self,
-        origin: Origin,
-        directory: u32,
+        &Task { origin, table, .. }: &Task,
+        Proof { directory, fingerprinting, .. }: Proof,
         partition: PartitionId,
         listing: Listing,
     ) -> Result<Arc<StraySet>> {
         let (key, length) = ((origin, directory, partition), listing.strays as usize);
-        let known = self.known.get(&key).unwrap_or_else(|| Arc::new(StraySet::new(Vec::new())));
+        let empty = || {
+            let table = self.follower.catalog().tables.get(&table)?.clone();
+            let (list, sorted, numbered) = Default::default();
+            Some(Arc::new(StraySet { table, fingerprinting, list, sorted, numbered }))
+        };
+        let unknown = || Error::unavailable(format!("table {table} is unknown here"));
+        let known = self.known.get(&key).or_else(empty).ok_or_else(unknown)?;
         if known.list.len() == length {
             return Ok(known);
         }
         if known.list.len() > length {
-            return Ok(Arc::new(StraySet::new(known.list[..length].to_vec())));
+            return Ok(Arc::new(known.with_list(known.list[..length].to_vec())));
         }
         let more = Strays { origin, directory, partition, from: known.list.len() as u32 };
-        let more =
-            fingerprint::decode(&self.net.call(origin.gateway, &more, STRAYS_TIMEOUT).await?)?;
-        let list: Vec<u32> = known.list.iter().copied().chain(more).take(length).collect();
+        let more = self.net.call(origin.gateway, &more, STRAYS_TIMEOUT).await?;
+        let more = fingerprint::decode_any(&more)?;
+        let list = Vec::from_iter(known.list.iter().copied().chain(more).take(length));
         if list.len() < length {
             return Err(Error::corrupt("a gateway has fewer strays than it named"));
         }
-        let set = Arc::new(StraySet::new(list));
+        let set = Arc::new(known.with_list(list));
         self.known.put(key, set.clone(), LIST_WEIGHT + length);
         Ok(set)
     }

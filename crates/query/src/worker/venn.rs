@@ -68,7 +68,7 @@ fn choose_groups(
         return Ok(Vec::new());
     }
     // A fingerprint is the value itself if that is a small integer, and otherwise a hash.
-    let fingerprints = dictionary.fingerprints(&union)?;
+    let fingerprints = Vec::from_iter(crate::fingerprint::of_column(&dictionary.values(&union)?));
     let least = fingerprints.iter().min().unwrap_or(&0);
     let span = fingerprints.iter().max().unwrap_or(&0) - least;
     let bits_of = |set: &RoaringBitmap| kind.expected_set_bits(set.len(), span.into());

@@ -59,6 +59,9 @@ pub enum KeyChange {
     },
     /// Ends the [`KeySearch`] of a partition that fell due at a snapshot.
     Searched(PartitionId, Snapshot),
+    /// A [`Self::Claim`] of keys that had no owner at a snapshot. Its sender has read the disk for each,
+    /// so the other replicas need look only at what has changed since.
+    ClaimNew(Claim, Snapshot),
 }
 
 /// A request for the owners of some keys, which must have one afterwards.
@@ -104,7 +107,7 @@ pub(crate) struct TableOwnership {
     pub rows_expired_at: Snapshot,
     /// The last snapshot at which a key was vacated.
     pub vacated_at: Snapshot,
-    has_handed_over: bool,
+    last_hand_over: Snapshot,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -193,6 +196,12 @@ impl Ownership {
                     directory.amend(at, id, key, |owners| claim.applied_to(key, owners))?;
                 }
             }
+            KeyChange::ClaimNew(claim, unclaimed_at) => {
+                for &key in &claim.keys {
+                    let claimed = |owners| claim.applied_to(key, owners);
+                    directory.amend_knowing(at, (id, key), Some(unclaimed_at), claimed)?;
+                }
+            }
             KeyChange::HandOver(hand_over) => {
                 for &key in &hand_over.keys {
                     self.hand_over(at, table, key, &hand_over, directory)?;
@@ -244,7 +253,7 @@ impl Ownership {
         let Some((partition, from)) = ceded else { return Ok(()) };
         let shard = Shard { table: table.id, partition };
         directory.list_cession(shard, at, key);
-        self.0.entry(table.id).or_default().has_handed_over = true;
+        self.0.entry(table.id).or_default().last_hand_over = at;
         let ownership = self.of_mut(shard);
         let cessions = Arc::make_mut(&mut ownership.cessions);
         match cessions.back_mut().filter(|(last, _)| *last == at) {
@@ -275,9 +284,9 @@ impl Ownership {
         self.0.get(&table).map_or(Snapshot::EMPTY, |it| it.rows_expired_at)
     }
 
-    /// Whether any key of a table has ever had a second owner beside its first.
-    pub fn has_handed_over(&self, table: TableId) -> bool {
-        self.0.get(&table).is_some_and(|it| it.has_handed_over)
+    /// The last snapshot at which a key of a table got a further owner, or the empty one.
+    pub fn last_hand_over(&self, table: TableId) -> Snapshot {
+        self.0.get(&table).map_or(Snapshot::EMPTY, |it| it.last_hand_over)
     }
 
     /// Calls for a search of a shard that has lost rows, unless its keys are only slots.

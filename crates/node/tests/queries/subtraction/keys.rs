@@ -43,7 +43,7 @@ pub async fn private_by_claims() -> Result<()> {
     ensure!(ask(busiest).await? == json!([[7, HOURS + 1]]));
     ensure!(ask(meters).await? == json!([[PRODUCERS * METERS_EACH]]));
     let plan = ask(&explain).await?.to_string();
-    ensure!(plan.contains("but for 1 of 800 values"), "{plan}");
+    ensure!(plan.contains("but for the 1 that changed hands"), "{plan}");
     Ok(())
 }
 

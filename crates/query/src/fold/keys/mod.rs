@@ -144,10 +144,10 @@ impl Keys {
     pub fn test_column(
         &self,
         column: usize,
-        test: impl FnOnce(&ArrayRef) -> Vec<bool>,
+        test: impl FnOnce(&ArrayRef) -> Result<Vec<bool>>,
     ) -> Result<Vec<bool>> {
         let values = &self.columns[column];
-        let results = test(&values.array(&Vec::from_iter(0..values.len()))?);
+        let results = test(&values.array(&Vec::from_iter(0..values.len()))?)?;
         Ok((0..self.len()).map(|number| results[self.value(number, column)]).collect())
     }
 

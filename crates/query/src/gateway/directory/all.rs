@@ -2,58 +2,93 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tallyfold_host::{Budget, Host};
 use tallyfold_ledger::{Ledger, ShardStatus};
 use tallyfold_model::{Code, Error, Placement, Result, Snapshot, Table, TableId};
 use tallyfold_summary::Kind;
+use tokio::time::Instant;
 
-use super::{Directory, register::Register, total_rows};
+use super::{Directory, Setback, Subject, run::RunStore, total_rows};
 use crate::{
-    fingerprint,
+    fingerprint::{self, Fingerprinting},
     fold::identifying_column,
     messages::Strays,
     plan::Plan,
-    tuning::directory::{LEAST_SHARE_OF_ROWS, MOST_DIRECTORIES_PER_QUERY},
+    tuning::directory::{DISK_PAUSE, LEAST_SHARE_OF_ROWS, MOST_DIRECTORIES_PER_QUERY},
 };
 
 /// All of one gateway's directories.
 pub struct Directories {
+    host: Host,
     ledger: Ledger,
+    memory: Budget,
+    /// See [`RunStore::open_names`].
+    open_names: Arc<Mutex<Vec<Weak<String>>>>,
     kept: Mutex<Kept>,
-    /// For each table, the last removal whose keys have been erased. Whoever writes to the disk holds it.
+    /// For each table, the last removal whose keys have been erased. Whoever writes a checkpoint holds it.
     pub(super) erased: tokio::sync::Mutex<BTreeMap<TableId, Snapshot>>,
     /// Lookups have one directory made at a time.
-    pub(super) sampling: tokio::sync::Mutex<()>,
+    pub(super) making: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Kept {
     by_column: BTreeMap<(TableId, usize), Slot>,
     made: u32,
+    last_damage: Option<Instant>,
 }
 
 enum Slot {
     InUse(Arc<Directory>),
-    /// When the table had this many rows. It is tried again once they have doubled.
-    GivenUp(u64),
+    GivenUp(Subject, Retry),
+}
+
+/// When a directory that was given up is tried again.
+enum Retry {
+    /// Once the table has so many rows.
+    AtRows(u64),
+    At(Instant),
 }
 
 impl Slot {
     fn directory(&self) -> Option<&Arc<Directory>> {
         match self {
             Self::InUse(directory) => Some(directory),
-            Self::GivenUp(_) => None,
+            Self::GivenUp(..) => None,
         }
     }
 }
 
+impl Retry {
+    fn is_due(&self, shards: &[ShardStatus]) -> bool {
+        match *self {
+            Self::AtRows(rows) => rows <= total_rows(shards),
+            Self::At(time) => time <= Instant::now(),
+        }
+    }
+}
+
+/// Not once a table has had an erasure: an old file may have been put back, and the ledger's zone
+/// maps, which no erasure narrows, tell a directory of values too.
+pub(super) fn may_be_stored(ledger: &Ledger, table: TableId) -> bool {
+    ledger.removals(table).erasing() == Snapshot::EMPTY
+}
+
+/// Whether the ledger lets each value of a column have rows only in the partitions that own it.
+fn is_claimed(table: &Table, column: usize) -> bool {
+    table.spec.series_key().is_some_and(|key| key == [column])
+}
+
 impl Directories {
-    pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, kept: <_>::default(), erased: <_>::default(), sampling: <_>::default() }
+    pub fn new(host: Host, ledger: Ledger, budget_bytes: usize) -> Self {
+        let memory = host.memory().child(0, budget_bytes);
+        let (open_names, kept, erased, making) = Default::default();
+        Self { host, ledger, memory, open_names, kept, erased, making }
     }
 
     /// The directories that could spare a query some bytes. `shards` are all of its table's.
@@ -67,7 +102,7 @@ impl Directories {
         let keys = keys
             .filter_map(|key| identifying_column(key, &table.spec))
             .chain(partitioning.map(|&(column, _)| column));
-        let is_free = |it| Some(it) == table.spec.cluster_by || self.is_proven_by_claims(table, it);
+        let is_free = |it| Some(it) == table.spec.cluster_by || is_claimed(table, it);
         let keys = keys.map(|column| (column, is_broad || is_free(column)));
         // A sketch is smaller than a directory refresh, so only a rollup's standing need pays for
         // one.
@@ -82,12 +117,6 @@ impl Directories {
         by_id.into_values().collect()
     }
 
-    /// What holds now has held at every earlier snapshot.
-    fn is_proven_by_claims(&self, table: &Table, column: usize) -> bool {
-        table.spec.series_key().is_some_and(|key| key == [column])
-            && self.ledger.has_sole_owners(table.id)
-    }
-
     pub fn get(
         &self,
         table: &Table,
@@ -95,27 +124,33 @@ impl Directories {
         shards: &[ShardStatus],
         may_make: bool,
     ) -> Option<Arc<Directory>> {
-        let Kept { by_column, made } = &mut *self.kept.lock();
-        let last_correction = table.last_correction();
-        let is_by_claims = self.is_proven_by_claims(table, column);
+        let Kept { by_column, made, .. } = &mut *self.kept.lock();
+        let (last_correction, is_by_claims) = (table.last_correction(), is_claimed(table, column));
         let is_void = |slot: &Slot| {
-            slot.directory().is_some_and(|it| {
-                it.last_correction < last_correction || it.is_by_claims && !is_by_claims
-            })
+            slot.directory().is_some_and(|it| it.subject.last_correction < last_correction)
         };
         let directory = match by_column.get(&(table.id, column)).filter(|slot| !is_void(slot)) {
             Some(Slot::InUse(directory)) if may_make || directory.is_filled.load(Relaxed) => {
                 directory.clone()
             }
             Some(Slot::InUse(_)) => return None,
-            Some(Slot::GivenUp(rows)) if total_rows(shards) < rows * 2 => return None,
+            Some(Slot::GivenUp(_, retry)) if !retry.is_due(shards) => return None,
             _ if !may_make => return None,
             _ if !is_by_claims && table.spec.placement == Placement::Scattered => return None,
             slot => {
+                let subject = Subject {
+                    table: table.id,
+                    column,
+                    fingerprinting: match is_by_claims {
+                        true => Fingerprinting::Claims,
+                        false => Fingerprinting::Wide,
+                    },
+                    is_cluster_by: Some(column) == table.spec.cluster_by,
+                    last_correction,
+                    is_trial: false,
+                };
                 *made += 1;
-                let directory =
-                    Directory::new(*made, table.id, last_correction, column, Register::default());
-                let directory = Arc::new(Directory { is_by_claims, ..directory });
+                let directory = Directory::new(*made, subject, self.run_store(subject));
                 if slot.is_some() {
                     directory.ignore_disk();
                 }
@@ -123,22 +158,55 @@ impl Directories {
                 directory
             }
         };
-        if directory.is_by_claims || Some(column) == table.spec.cluster_by {
-            directory.read_ledger(shards);
-        }
+        directory.pass_over_unchanged(&self.ledger, shards);
         Some(directory)
+    }
+
+    fn run_store(&self, subject: Subject) -> RunStore {
+        let ledger = self.ledger.clone();
+        RunStore {
+            host: self.host.clone(),
+            memory: self.memory.clone(),
+            folder: subject.folder_of_runs(),
+            may_name: Arc::new(move || may_be_stored(&ledger, subject.table)),
+            open_names: self.open_names.clone(),
+        }
+    }
+
+    /// Those that may have files which no directory will open again.
+    pub(super) fn run_stores_to_sweep(&self) -> Vec<RunStore> {
+        let of_slot = |slot: &Slot| match slot {
+            Slot::InUse(directory) => directory.stored.get().map(|_| directory.runs.clone()),
+            Slot::GivenUp(subject, _) => Some(self.run_store(*subject)),
+        };
+        self.kept.lock().by_column.values().filter_map(of_slot).collect()
     }
 
     /// Whether a column's directory is filled, or has been given up for now.
     pub(super) fn has_tried(&self, table: TableId, column: usize, shards: &[ShardStatus]) -> bool {
         self.kept.lock().by_column.get(&(table, column)).is_some_and(|slot| match slot {
             Slot::InUse(directory) => directory.is_filled.load(Relaxed),
-            Slot::GivenUp(rows) => total_rows(shards) < rows * 2,
+            Slot::GivenUp(_, retry) => !retry.is_due(shards),
         })
     }
 
+    /// Takes a directory out of use. Another takes its place at once, if that is likely to fare better.
     pub fn give_up(&self, directory: &Directory, shards: &[ShardStatus]) {
-        self.set_slot(directory, Slot::GivenUp(total_rows(shards).max(1)));
+        let (subject, now) = (directory.subject, Instant::now());
+        let is_first_damage =
+            || self.kept.lock().last_damage.replace(now).is_none_or(|it| it + DISK_PAUSE < now);
+        let slot = match directory.setback.get() {
+            Some(Setback::TooWide) if subject.fingerprinting == Fingerprinting::Wide => {
+                let fingerprinting = Fingerprinting::Narrow;
+                Slot::InUse(self.another(Subject { fingerprinting, ..subject }))
+            }
+            Some(Setback::Damaged) if is_first_damage() => Slot::InUse(self.successor(directory)),
+            Some(Setback::Damaged | Setback::CannotWrite) => {
+                Slot::GivenUp(subject, Retry::At(now + DISK_PAUSE))
+            }
+            _ => Slot::GivenUp(subject, Retry::AtRows(total_rows(shards).max(1) * 2)),
+        };
+        self.set_slot(directory, slot);
     }
 
     pub(super) fn in_use(&self) -> Vec<Arc<Directory>> {
@@ -147,12 +215,15 @@ impl Directories {
 
     /// An empty directory of the same column, which takes nothing from the disk.
     pub(super) fn successor(&self, old: &Directory) -> Arc<Directory> {
+        let new = self.another(old.subject);
+        new.ignore_disk();
+        new
+    }
+
+    fn another(&self, subject: Subject) -> Arc<Directory> {
         let made = &mut self.kept.lock().made;
         *made += 1;
-        let new =
-            Directory::new(*made, old.table, old.last_correction, old.column, Register::default());
-        new.ignore_disk();
-        Arc::new(new)
+        Directory::new(*made, subject, self.run_store(subject))
     }
 
     /// Says whether the old one was still in use.
@@ -163,7 +234,7 @@ impl Directories {
     /// Does nothing if the directory has been replaced or given up meanwhile.
     fn set_slot(&self, of: &Directory, new: Slot) -> bool {
         let by_column = &mut self.kept.lock().by_column;
-        let slot = by_column.get_mut(&(of.table, of.column));
+        let slot = by_column.get_mut(&(of.subject.table, of.subject.column));
         let slot = slot.filter(|slot| slot.directory().is_some_and(|it| it.id == of.id));
         slot.map(|slot| *slot = new).is_some()
     }

@@ -11,15 +11,13 @@ use tallyfold_ledger::ShardStatus;
 use tallyfold_model::{Catalog, Code, Result, Snapshot, Table, TableId, View};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Directory, register::Register, stored, total_rows};
+use super::{Directory, all::may_be_stored, run::RunStore, stored};
 use crate::{
     error::contained,
-    fingerprint::SAMPLED_ONE_IN,
     gateway::{Shared, Stats},
     tuning::directory::{
-        BUSY_PAUSE, DIRECTORY_REFRESH_TIMEOUT, MOST_TRIED, QUIET_PAUSE, SAVE_PAUSE, WARM_UP_TIMEOUT,
+        BUSY_PAUSE, DIRECTORY_REFRESH_TIMEOUT, QUIET_PAUSE, SAVE_PAUSE, WARM_UP_TIMEOUT,
     },
-    tuning::lookups::DIRECTORY_BYTES_A_KEY,
     worker::RollupPlan,
 };
 
@@ -73,7 +71,8 @@ async fn keep_saving(gateway: &Shared) {
     loop {
         let catalog = gateway.ledger.catalog();
         let tables = catalog.tables.keys().copied();
-        let kept = BTreeSet::from_iter(tables.filter(|&table| may_be_stored(gateway, table)));
+        let kept =
+            BTreeSet::from_iter(tables.filter(|&table| may_be_stored(&gateway.ledger, table)));
         let now = Some((catalog.version, kept.clone()));
         if catalog.version > Default::default() && now != swept {
             let mut erased = gateway.directories.erased.lock().await;
@@ -88,21 +87,19 @@ async fn keep_saving(gateway: &Shared) {
                 tracing::debug!(%error, "a key directory cannot be saved");
             }
         }
+        let stores = gateway.directories.run_stores_to_sweep();
+        if !stores.is_empty() {
+            gateway.tree.host.io(move || stores.iter().try_for_each(RunStore::sweep)).await.ok();
+        }
     }
 }
 
-/// Not once a table has had an erasure: an old file may have been put back, and the ledger's zone
-/// maps, which no erasure narrows, tell a directory of values too.
-fn may_be_stored(gateway: &Shared, table: TableId) -> bool {
-    gateway.ledger.removals(table).erasing() == Snapshot::EMPTY
-}
-
 async fn save(gateway: &Shared, directory: &Directory) -> Result<()> {
-    let Shared { tree, directories, .. } = gateway;
+    let Shared { ledger, directories, .. } = gateway;
     let _disk = directories.erased.lock().await;
     let is_in_use = directories.in_use().iter().any(|it| it.id == directory.id);
-    match is_in_use && may_be_stored(gateway, directory.table) {
-        true => directory.save(&tree.host).await,
+    match is_in_use && may_be_stored(ledger, directory.subject.table) {
+        true => directory.save().await,
         false => Ok(()),
     }
 }
@@ -123,13 +120,14 @@ pub async fn erase(gateway: &Shared, table: TableId) -> Result<Snapshot> {
 
 /// A directory only ever adds keys. Once too many of them have expired, another is filled beside it
 /// and takes its place. Each key is thus sent a bounded number of times for each that expires.
+/// The same goes for one in which a lookup has found damage.
 async fn renewed(gateway: &Shared, old: Arc<Directory>) -> Arc<Directory> {
-    if !old.register.lock().is_stale() {
+    if !old.register.lock().is_stale() && old.setback.get().is_none() {
         return old;
     }
     let new = gateway.directories.successor(&old);
     let Shared { ledger, tree, directories, .. } = gateway;
-    let Ok(shards) = shards_now(gateway, old.table) else { return old };
+    let Ok(shards) = shards_now(gateway, old.subject.table) else { return old };
     let all = Vec::from_iter(&shards);
     let stats = Stats::default();
     let directory_refresh = loop {
@@ -149,31 +147,16 @@ async fn renewed(gateway: &Shared, old: Arc<Directory>) -> Arc<Directory> {
     old
 }
 
-/// Makes the directory of a column that lookups go by, if a sample shows that it fits the cache's budget.
-pub async fn make_if_affordable(
-    gateway: Arc<Shared>,
-    table: Arc<Table>,
-    column: usize,
-) -> Result<()> {
-    let Shared { ledger, tree, directories, .. } = &*gateway;
-    let (shards, stats) = (shards_now(&gateway, table.id)?, Stats::default());
-    let Ok(_alone) = directories.sampling.try_lock() else { return Ok(()) };
-    if directories.has_tried(table.id, column, &shards) {
-        return Ok(());
-    }
-    let most_keys = tree.config.cache_budget_bytes as u64 / DIRECTORY_BYTES_A_KEY;
-    if total_rows(&shards) > most_keys {
-        let trial = Arc::new(Directory::new(0, table.id, None, column, Register::trial()));
-        let some =
-            Vec::from_iter(shards.iter().step_by(shards.len().div_ceil(MOST_TRIED)).cloned());
-        let scale = SAMPLED_ONE_IN as f64 * total_rows(&shards) as f64 / total_rows(&some) as f64;
-        let sampling = timeout(WARM_UP_TIMEOUT, trial.count_all(tree, ledger, some, &stats)).await;
-        let is_whole = sampling.is_ok_and(|it| it.is_ok_and(|unreached| unreached.is_empty()));
-        if !is_whole || trial.register.lock().counts().0 as f64 * scale > most_keys as f64 {
-            return Ok(());
+/// Makes the directory of a column that lookups go by.
+pub async fn make(gateway: Arc<Shared>, table: Arc<Table>, column: usize) -> Result<()> {
+    let Ok(_alone) = gateway.directories.making.try_lock() else { return Ok(()) };
+    // The first may give way to a narrower one.
+    for _ in 0..2 {
+        while !gateway.directories.has_tried(table.id, column, &shards_now(&gateway, table.id)?)
+            && timeout(DIRECTORY_REFRESH_TIMEOUT, count(&gateway, &table, column)).await.is_err()
+        {
         }
     }
-    while timeout(DIRECTORY_REFRESH_TIMEOUT, count(&gateway, &table, column)).await.is_err() {}
     Ok(())
 }
 

@@ -2,84 +2,97 @@
 //!
 //! A meter nearly always reports through one collector, and so lives in one partition. But some
 //! roam, and an engine that *assumes* they do not gives wrong answers. So each gateway keeps, for
-//! the columns that matter, a register of which partition holds which value. Those held by more than
+//! the columns that matter, a `register` of which partition holds which value. Those held by more than
 //! one are *strays*, and all others are *private*: a group with a private key is finished where it
 //! is, and private values are counted where they are.
 //!
 //! "Private" is proven only once every partition asked has registered all that it was asked about.
-//! Workers say in their replies when they have not, and the gateway then takes a directory refresh
-//! of those and asks again. Each value crosses the network once, and is `stored` for the next
-//! start. A directory can always be made again.
+//! Workers say in their replies when they have not, and the gateway then takes a directory `refresh`
+//! of those and asks again. Each value crosses the network once, and takes about four bytes of a `run` on
+//! disk, which is `stored` for the next start. Only strays take memory. A directory can always be made again.
 //!
-//! A keyed table's series key needs none of that until one is handed over, since the ledger lets each have
-//! rows in only one partition. Its directory then lists no values, and is never behind.
+//! The ledger's claims are such a directory already, of a keyed table's series key. A register of that
+//! column lists only the keys that have been handed over, and no worker is among its `sources`.
 
 mod all;
 pub mod maintenance;
+mod merge;
+mod refresh;
 mod register;
+mod run;
+mod sources;
 mod stored;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
-use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use tallyfold_ledger::{Ledger, ShardStatus};
-use tallyfold_model::{Code, Error, KeySet, PartitionId, Result, Shard, Snapshot, Span, TableId};
+use tallyfold_ledger::ShardStatus;
+use tallyfold_model::{ClusterKey, Code, Error, PartitionId, Snapshot, TableId};
 use tokio::sync::OnceCell;
 
 pub use self::all::Directories;
-use self::{register::Register, stored::Manifest};
-use super::Stats;
-use crate::{
-    error::contained,
-    fingerprint,
-    messages::{DirectoryRefresh, RowWatermark},
-    tree::{Tree, is_out_of_reach},
-    tuning::directory::{
-        DIRECTORY_REFRESHES_AT_ONCE, LARGE_DIRECTORY_REFRESH_BYTES, MOST_TRIED, TRIAL_FROM_ROWS,
-    },
-};
+use self::{register::Register, run::RunStore, sources::Inbox, stored::Manifest};
+use crate::fingerprint::Fingerprinting;
+
+/// What a directory lists.
+#[derive(Clone, Copy)]
+pub struct Subject {
+    table: TableId,
+    pub column: usize,
+    pub fingerprinting: Fingerprinting,
+    /// The ledger's zone maps list the values of that column, while they are few.
+    is_cluster_by: bool,
+    /// The table's last correction when this was begun. After another, the directory may lack a key.
+    last_correction: Option<Snapshot>,
+    /// Whether it lists only a sample of the values, to find out if all are worth listing.
+    is_trial: bool,
+}
 
 pub struct Directory {
     pub id: u32,
-    pub column: usize,
-    table: TableId,
-    /// The table's last correction when this was begun. After another, the directory may lack a key.
-    last_correction: Option<Snapshot>,
+    pub subject: Subject,
     pub register: Mutex<Register>,
-    /// Whether the ledger's claims prove every value private, so that the register has none.
-    pub is_by_claims: bool,
-    /// One directory refresh at a time, or every waiting query would take its own.
-    counting: tokio::sync::Mutex<()>,
+    runs: RunStore,
+    /// Held through a directory refresh, or every waiting query would take its own.
+    inbox: Arc<tokio::sync::Mutex<Inbox>>,
     /// What the disk has of it. That is read before the first directory refresh.
-    stored: OnceCell<Mutex<Manifest>>,
+    stored: OnceCell<Mutex<Option<Manifest>>>,
     /// Whether a directory refresh has ever come to its end. The first may wait for workers to read
     /// their whole history, and only a query that would make the directory itself waits with it.
     is_filled: AtomicBool,
+    setback: OnceLock<Setback>,
+}
+
+/// Why a directory cannot go on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Setback {
+    TooManyStrays,
+    /// A worker has only [narrow](Fingerprinting::Narrow) fingerprints to tell.
+    TooWide,
+    Damaged,
+    CannotWrite,
 }
 
 impl Directory {
-    fn new(
-        id: u32,
-        table: TableId,
-        last_correction: Option<Snapshot>,
-        column: usize,
-        register: Register,
-    ) -> Self {
-        Self {
+    fn new(id: u32, subject: Subject, runs: RunStore) -> Arc<Self> {
+        Arc::new(Self {
             id,
-            column,
-            table,
-            last_correction,
-            register: register.into(),
-            is_by_claims: false,
-            counting: Default::default(),
+            subject,
+            register: Register::new(runs.memory.empty_reservation()).into(),
+            runs,
+            inbox: Arc::default(),
             stored: OnceCell::new(),
             is_filled: AtomicBool::new(false),
-        }
+            setback: OnceLock::new(),
+        })
+    }
+
+    /// Whether the ledger's claims prove every value private that the register does not have.
+    pub fn is_by_claims(&self) -> bool {
+        self.subject.fingerprinting == Fingerprinting::Claims
     }
 
     /// Whether a partition has never registered, so that asking it first would be wasted.
@@ -87,157 +100,48 @@ impl Directory {
         self.register.lock().registered(partition) == Snapshot::EMPTY
     }
 
-    /// Registers the values of those shards that have changed since they last did. Returns those
-    /// that are out of reach, and fails with `Conflict` if the directory is not worth keeping.
-    pub async fn refresh_directory(
-        self: &Arc<Self>,
-        tree: &Tree,
-        ledger: &Ledger,
-        shards: &[&ShardStatus],
-        stats: &Stats,
-    ) -> Result<Vec<(PartitionId, Error)>> {
-        let unreached = self.count_those_behind(tree, ledger, shards, stats).boxed().await?;
-        self.is_filled.fetch_or(!shards.is_empty(), Relaxed);
-        Ok(unreached)
-    }
-
-    async fn count_those_behind(
-        self: &Arc<Self>,
-        tree: &Tree,
-        ledger: &Ledger,
-        shards: &[&ShardStatus],
-        stats: &Stats,
-    ) -> Result<Vec<(PartitionId, Error)>> {
-        let is_behind =
-            |shard: &&ShardStatus| self.register.lock().registered(shard.partition) < shard.changed;
-        if !shards.iter().any(is_behind) {
-            return Ok(Vec::new());
-        }
-        let _counting = self.counting.lock().await;
-        let restore = async || contained(self.restore(&tree.host)).await.unwrap_or_default().into();
-        self.stored.get_or_init(restore).await;
-        let behind: Vec<ShardStatus> = shards.iter().copied().filter(is_behind).cloned().collect();
-        let is_large = behind.iter().any(|shard| shard.rows >= TRIAL_FROM_ROWS);
-        if is_large && behind.len() > 1 && self.register.lock().counts().0 == 0 {
-            let Self { id, table, last_correction, column, .. } = **self;
-            let trial = Arc::new(Self::new(id, table, last_correction, column, Register::trial()));
-            let some = behind.iter().step_by(behind.len().div_ceil(MOST_TRIED)).cloned().collect();
-            let unreached = trial.count_all(tree, ledger, some, stats).await?;
-            if !unreached.is_empty() {
-                return Ok(unreached);
-            }
-        }
-        self.count_all(tree, ledger, behind, stats).await
-    }
-
-    async fn count_all(
-        self: &Arc<Self>,
-        tree: &Tree,
-        ledger: &Ledger,
-        shards: Vec<ShardStatus>,
-        stats: &Stats,
-    ) -> Result<Vec<(PartitionId, Error)>> {
-        let count = |shard: ShardStatus| async move {
-            (shard.partition, self.count_past_erasures(tree, ledger, shard, stats).await)
+    /// Those of some shards that may have one of some values, unless the directory cannot be read. It must
+    /// not be by claims.
+    pub fn holders<'a>(
+        &self,
+        values: impl Iterator<Item = &'a ClusterKey>,
+        shards: &[ShardStatus],
+    ) -> Option<BTreeSet<PartitionId>> {
+        let (runs, mut holders) = {
+            let register = self.register.lock();
+            let behind = shards.iter().filter(|it| register.registered(it.partition) < it.changed);
+            (register.runs(), BTreeSet::from_iter(behind.map(|shard| shard.partition)))
         };
-        let mut counted =
-            stream::iter(shards).map(count).buffer_unordered(DIRECTORY_REFRESHES_AT_ONCE);
-        let mut unreached = Vec::new();
-        while let Some((partition, outcome)) = counted.next().await {
-            match outcome {
-                Err(error) if is_out_of_reach(&error) => unreached.push((partition, error)),
-                outcome => outcome?,
-            }
+        let sought = BTreeSet::from_iter(values.map(|it| self.subject.fingerprinting.of_key(it)));
+        let mut found = Vec::new();
+        for mut cursor in runs.iter().map(|run| run.cursor()) {
+            let search = sought.iter().try_for_each(|&it| cursor.take(it, &mut found));
+            search.map_err(|error| self.fail(&error)).ok()?;
         }
-        Ok(unreached)
+        holders.extend(found.into_iter().map(|(_, partition)| partition));
+        Some(holders)
     }
 
-    /// The workers may hear of an erasure before this gateway does. They then refuse a directory
-    /// refresh for an earlier snapshot, even one that can still be read, so it is taken again for a
-    /// later one.
-    async fn count_past_erasures(
-        self: &Arc<Self>,
-        tree: &Tree,
-        ledger: &Ledger,
-        status: ShardStatus,
-        stats: &Stats,
-    ) -> Result<()> {
-        let mut status = since_erasure(ledger, self.table, status)?;
-        loop {
-            let outcome = self.count(tree, ledger, &status, stats).await;
-            let may_be_overtaken = outcome.as_ref().is_err_and(is_out_of_reach)
-                && ledger.removals(self.table).state().is_some();
-            if !may_be_overtaken || ledger.newest().await.is_err() {
-                return outcome;
-            }
-            let asked = status.changed;
-            status = since_erasure(ledger, self.table, status)?;
-            if status.changed <= asked {
-                return outcome;
-            }
+    /// Takes note of an error with its runs, and gives the one that has it [given up](Directories::give_up).
+    fn fail(&self, error: &Error) -> Error {
+        if error.code != Code::Conflict && self.setback.get().is_none() {
+            tracing::warn!(%error, "a key directory must be made again");
         }
+        self.set_back(match error.code {
+            Code::Conflict => Setback::TooManyStrays,
+            Code::Corrupt => Setback::Damaged,
+            _ => Setback::CannotWrite,
+        })
     }
 
-    async fn count(
-        self: &Arc<Self>,
-        tree: &Tree,
-        ledger: &Ledger,
-        status: &ShardStatus,
-        stats: &Stats,
-    ) -> Result<()> {
-        let &ShardStatus { partition, changed, batches, .. } = status;
-        let span = Span { after: self.register.lock().registered(partition), through: changed };
-        let shard = Shard { table: self.table, partition };
-        let is_trial = self.register.lock().is_trial;
-        let watermark = ledger.catalog().tables.get(&self.table).map(|it| RowWatermark::of(it));
-        let (column, watermark) = (self.column, watermark.unwrap_or_default());
-        let directory_refresh =
-            DirectoryRefresh { shard, column, span, batches, watermark, is_trial };
-        let (values, edge) =
-            tree.ask_holder(&ledger.layout(), shard, changed, &directory_refresh).await?;
-        stats.costs().edges.push(edge);
-        let not_worthwhile = || Error::new(Code::Conflict, "a directory would not pay");
-        let (values, directory) = (values.ok_or_else(not_worthwhile)?, self.clone());
-        // Millions of fingerprints expand when they are decoded, so only a few such lists are at
-        // once.
-        let _permit = match values.fingerprints.len() > LARGE_DIRECTORY_REFRESH_BYTES {
-            true => Some(tree.memory.serving.enter().await),
-            false => None,
-        };
-        let note = move || {
-            let fingerprints = fingerprint::decode(&values.fingerprints)?.into_iter().collect();
-            let mut register = directory.register.lock();
-            register.note(partition, values.through.max(changed), fingerprints);
-            register.note_held(partition, values.held);
-            register.is_worthwhile().then_some(()).ok_or_else(not_worthwhile)
-        };
-        tree.host.compute(note).await
-    }
-
-    /// The ledger knows the `cluster_by` values of each shard, while they are few. Claims need no values.
-    fn read_ledger(&self, shards: &[ShardStatus]) {
-        let mut register = self.register.lock();
-        for ShardStatus { partition, changed, zone_map, .. } in shards {
-            if *changed <= register.registered(*partition) {
-                continue;
-            } else if self.is_by_claims {
-                register.note(*partition, *changed, Default::default());
-            } else if let KeySet::Only(keys) = &zone_map.keys {
-                register.note(*partition, *changed, keys.iter().map(fingerprint::of_key).collect());
-            }
-        }
+    fn set_back(&self, setback: Setback) -> Error {
+        self.setback.set(setback).ok();
+        not_worthwhile()
     }
 }
 
-/// A worker that has erased some keys lists the others only for a snapshot at which every replica
-/// knows to do the same. Otherwise one might take a key for registered that the list had left out.
-fn since_erasure(ledger: &Ledger, table: TableId, status: ShardStatus) -> Result<ShardStatus> {
-    let since = ledger.removals(table).state().map_or(Snapshot::EMPTY, |it| it.erasing_since);
-    if since <= status.changed {
-        return Ok(status);
-    }
-    let mut later = ledger.shards(table, since)?.into_iter();
-    Ok(later.find(|later| later.partition == status.partition).unwrap_or(status))
+fn not_worthwhile() -> Error {
+    Error::new(Code::Conflict, "a directory would not pay")
 }
 
 fn total_rows(shards: &[ShardStatus]) -> u64 {

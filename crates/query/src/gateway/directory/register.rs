@@ -1,56 +1,112 @@
 //! Which partitions hold which values of one column.
+//!
+//! What partitions tell is first set aside as [`Arrivals`], and counts only once it has been
+//! [merged](super::merge). So a value that two registered partitions share is a stray of both.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use roaring::RoaringBitmap;
-use tallyfold_model::{PartitionId, Snapshot};
+use tallyfold_host::Reservation;
+use tallyfold_model::{KeySet, PartitionId, Snapshot};
 
+use super::{merge::Merged, run::Run};
 use crate::{
     fingerprint::SAMPLED_ONE_IN,
-    tuning::directory::{FEW_STRAYS, MOST_VALUES, STALE_AT_ONE_IN},
+    tuning::directory::{FEW_STRAYS, STALE_AT_ONE_IN},
 };
 
 /// Fingerprints are only ever added, so a value that is a stray stays one.
-#[derive(Default)]
 pub struct Register {
-    values: RoaringBitmap,
-    strays: RoaringBitmap,
-    /// Whether it is told only of a sample of the values, to find out if all are worth telling.
-    pub is_trial: bool,
+    runs: Vec<Arc<Run>>,
     holders: BTreeMap<PartitionId, Holder>,
+    values: u64,
+    strays: u64,
+    /// In a directory by claims, it has all keys that were handed over through this snapshot.
+    pub(super) hand_overs: Snapshot,
+    strays_memory: Reservation,
 }
 
 #[derive(Default)]
 struct Holder {
     registered: Snapshot,
-    values: RoaringBitmap,
+    values: u64,
     /// Those of its values that another partition holds too, in the order they were found.
-    strays: Vec<u32>,
+    strays: Vec<Stray>,
     /// How many of its values it no longer held at its last directory refresh.
     expired: u64,
+    /// The values of its zone map, when those were last registered.
+    listed: KeySet,
+}
+
+/// A fingerprint in no more memory than it needs.
+#[derive(Clone, Copy)]
+pub struct Stray([u8; 6]);
+
+impl From<u64> for Stray {
+    fn from(fingerprint: u64) -> Self {
+        Self(std::array::from_fn(|at| fingerprint.to_le_bytes()[at]))
+    }
+}
+
+impl From<Stray> for u64 {
+    fn from(Stray(bytes): Stray) -> Self {
+        bytes.iter().rfold(0, |high, &byte| high << 8 | Self::from(byte))
+    }
+}
+
+/// What has been told and is yet to be merged. Told twice, or of too much, a register is none the worse.
+#[derive(Default)]
+pub struct Arrivals {
+    pub runs: Vec<Arc<Run>>,
+    pub reports: BTreeMap<PartitionId, Report>,
+    /// See [`Register::hand_overs`].
+    pub hand_overs: Snapshot,
+}
+
+/// The end of what a partition has told.
+#[derive(Default)]
+pub struct Report {
+    /// With the earlier ones, its values are all that it held at this snapshot.
+    pub through: Snapshot,
+    /// How many it holds in all, if it has said.
+    pub held: Option<u64>,
+    /// Its values, if they come from its zone map.
+    pub listed: KeySet,
 }
 
 impl Register {
-    pub fn trial() -> Self {
-        Self { is_trial: true, ..Self::default() }
+    pub(super) fn new(strays_memory: Reservation) -> Self {
+        let (runs, holders, values, strays, hand_overs) = Default::default();
+        Self { runs, holders, values, strays, hand_overs, strays_memory }
     }
 
-    /// Takes in values that a partition holds, which with the earlier ones are all that it held at
-    /// a snapshot. Told twice, or told of more than that, it is none the worse.
-    pub fn note(&mut self, partition: PartitionId, through: Snapshot, values: RoaringBitmap) {
-        let holder = self.holders.entry(partition).or_default();
-        let new = values - &holder.values;
-        let shared = &new & &self.values;
-        holder.registered = holder.registered.max(through);
-        holder.strays.extend(&shared);
-
-        let first_shared = shared - &self.strays;
-        for other in self.holders.values_mut().filter(|_| !first_shared.is_empty()) {
-            other.strays.extend(&other.values & &first_shared);
+    /// Takes in some arrivals, given the merge of their runs into its own.
+    pub(super) fn take_in(&mut self, arrivals: Arrivals, merged: Merged) {
+        self.runs = merged.runs;
+        self.values += merged.new_values;
+        self.strays += merged.new_strays;
+        self.hand_overs = self.hand_overs.max(arrivals.hand_overs);
+        for (partition, gain) in merged.gains {
+            let Holder { values, strays, .. } = self.holders.entry(partition).or_default();
+            *values += gain.values;
+            if strays.capacity() < strays.len() + gain.strays.len() {
+                strays.reserve_exact(gain.strays.len() + strays.len() / 8);
+            }
+            strays.extend(gain.strays);
         }
-        self.holders.entry(partition).or_default().values |= &new;
-        self.strays |= first_shared;
-        self.values |= new;
+        for (partition, Report { through, held, listed }) in arrivals.reports {
+            let holder = self.holders.entry(partition).or_default();
+            holder.registered = holder.registered.max(through);
+            holder.expired = held.map_or(holder.expired, |it| holder.values.saturating_sub(it));
+            holder.listed = listed;
+        }
+        let listed: usize = self.holders.values().map(|it| it.strays.capacity()).sum();
+        self.strays_memory.set(listed * size_of::<Stray>());
+    }
+
+    /// Notes that a partition has nothing to tell through a snapshot.
+    pub(super) fn pass_over(&mut self, partition: PartitionId, through: Snapshot) {
+        let registered = &mut self.holders.entry(partition).or_default().registered;
+        *registered = through.max(*registered);
     }
 
     /// The snapshot through which all of a partition's values are here.
@@ -58,71 +114,38 @@ impl Register {
         self.holders.get(&partition).map_or(Snapshot::EMPTY, |holder| holder.registered)
     }
 
-    /// Takes in how many values a partition holds, just after it has told of the new ones.
-    pub fn note_held(&mut self, partition: PartitionId, held: u64) {
-        let holder = self.holders.entry(partition).or_default();
-        holder.expired = holder.values.len().saturating_sub(held);
+    /// The same for each partition.
+    pub(super) fn progress(&self) -> BTreeMap<PartitionId, Snapshot> {
+        self.holders.iter().map(|(&partition, holder)| (partition, holder.registered)).collect()
+    }
+
+    /// Whether a partition last registered by a zone map with just these values.
+    pub(super) fn has_listed(&self, partition: PartitionId, keys: &KeySet) -> bool {
+        self.holders.get(&partition).is_some_and(|holder| holder.listed == *keys)
     }
 
     /// Whether so many values have expired that it pays to take the directory refresh anew.
-    pub fn is_stale(&self) -> bool {
+    pub(super) fn is_stale(&self) -> bool {
         let expired: u64 = self.holders.values().map(|holder| holder.expired).sum();
-        expired > FEW_STRAYS && expired * STALE_AT_ONE_IN >= self.values.len()
+        expired > FEW_STRAYS && expired * STALE_AT_ONE_IN >= self.values
     }
 
-    /// Whether a partition has registered just so many values, through just this snapshot.
-    pub fn has(&self, partition: PartitionId, registered: Snapshot, count: u64) -> bool {
-        let holder = self.holders.get(&partition);
-        holder.is_some_and(|it| it.registered == registered && it.values.len() == count)
+    pub(super) fn runs(&self) -> Vec<Arc<Run>> {
+        self.runs.clone()
     }
 
-    pub fn partitions(&self) -> Vec<PartitionId> {
-        self.holders.keys().copied().collect()
-    }
-
-    /// # Panics
-    /// Unless it is one of [`Self::partitions`].
-    pub fn values(&self, partition: PartitionId) -> &RoaringBitmap {
-        &self.holders[&partition].values
-    }
-
-    pub fn holds(&self, partition: PartitionId, fingerprint: u32) -> bool {
-        self.holders.get(&partition).is_some_and(|holder| holder.values.contains(fingerprint))
-    }
-
-    pub fn strays(&self, partition: PartitionId) -> &[u32] {
+    pub fn strays(&self, partition: PartitionId) -> &[Stray] {
         self.holders.get(&partition).map_or(&[], |holder| &holder.strays)
     }
 
     /// How many values there are, and how many of them are strays.
     pub fn counts(&self) -> (u64, u64) {
-        (self.values.len(), self.strays.len())
+        (self.values, self.strays)
     }
 
     /// Where most values stray, a directory proves little and costs much.
-    pub fn is_worthwhile(&self) -> bool {
-        let weight = if self.is_trial { SAMPLED_ONE_IN } else { 1 };
-        let (values, strays) = (self.values.len() * weight, self.strays.len() * weight);
-        values <= MOST_VALUES && strays <= FEW_STRAYS.max(values / 2)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_value_in_two_partitions_is_a_stray_of_both_and_is_listed_once() {
-        let mut register = Register::default();
-        let mut note = |partition, values: &[u32]| {
-            register.note(PartitionId(partition), Snapshot(1), values.iter().copied().collect());
-        };
-        note(0, &[1, 2, 3]);
-        note(0, &[3, 4]);
-        note(1, &[3, 5]);
-        note(1, &[3, 5]);
-        note(2, &[3, 1, 6]);
-        let strays = [0, 1, 2].map(|partition| register.strays(PartitionId(partition)));
-        assert_eq!(strays, [&[3, 1][..], &[3], &[1, 3]]);
+    pub(super) fn is_worthwhile(&self, is_of_a_sample: bool) -> bool {
+        let weight = if is_of_a_sample { SAMPLED_ONE_IN } else { 1 };
+        self.strays * weight <= FEW_STRAYS.max(self.values * weight / 2)
     }
 }

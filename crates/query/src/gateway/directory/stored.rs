@@ -1,44 +1,53 @@
 //! Key directories on the gateway's disk, so that one that restarts fetches only the new keys.
 //!
-//! Each directory has a [checkpoint](crate::checkpoint) with a blob for each partition. "This
-//! partition held no other keys than these at that snapshot" stays true for ever, so entries of any
-//! age can be used together, and a lost one costs a directory refresh of that partition alone.
+//! Each directory has a [checkpoint](crate::checkpoint) with a blob that describes each run, and beside
+//! that a folder with the files of the large runs. "This partition held no other keys than these at that
+//! snapshot" stays true for ever, so a checkpoint of any age will do.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tallyfold_host::Host;
 use tallyfold_model::{PartitionId, Result, Snapshot, TableId};
 use tallyfold_store::Blobs;
 
-use super::Directory;
+use super::{Directory, Subject, register::Report, run::Run, sources::Inbox};
 use crate::{
     checkpoint::{BlobId, Checkpoint, Draft},
-    fingerprint,
-    tuning::directory::REWRITE_AT_ONE_IN,
+    fingerprint::Fingerprinting,
 };
 
 const ROOT: &str = "directories";
+/// Change this with the encoding of runs. A directory in another is made again.
+const ENCODING: [u8; 8] = *b"key runs";
 
 /// What the disk has of one directory.
-pub type Manifest = BTreeMap<PartitionId, StoredHolder>;
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    encoding: [u8; 8],
+    fingerprinting: Fingerprinting,
+    registered: BTreeMap<PartitionId, Snapshot>,
+    runs: Vec<BlobId>,
+}
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoredHolder {
-    registered: Snapshot,
-    count: u64,
-    fingerprints: BlobId,
+impl Subject {
+    fn folder(&self) -> String {
+        match self.last_correction {
+            None => format!("{ROOT}/{}-{}", self.table, self.column),
+            Some(at) => format!("{ROOT}/{}-{}-{at}", self.table, self.column),
+        }
+    }
+
+    pub(super) fn folder_of_runs(&self) -> String {
+        format!("{ROOT}/{}-{}-runs", self.table, self.column)
+    }
 }
 
 impl Directory {
-    fn checkpoint(&self, host: &Host) -> Checkpoint {
-        let folder = match self.last_correction {
-            None => format!("{ROOT}/{}-{}", self.table, self.column),
-            Some(at) => format!("{ROOT}/{}-{}-{at}", self.table, self.column),
-        };
-        Checkpoint::new(host.clone(), Blobs::new(host.clone(), folder))
+    fn checkpoint(&self) -> Checkpoint {
+        let host = &self.runs.host;
+        Checkpoint::new(host.clone(), Blobs::new(host.clone(), self.subject.folder()))
     }
 
     /// For a directory that takes the place of one whose keys were no good.
@@ -46,77 +55,53 @@ impl Directory {
         self.stored.set(Mutex::default()).ok();
     }
 
-    /// Registers what the disk has, and says which entries could be read.
-    pub(super) async fn restore(self: &Arc<Self>, host: &Host) -> Manifest {
-        let checkpoint = self.checkpoint(host);
-        let mut restored = Manifest::new();
-        for (partition, stored) in checkpoint.manifest::<Manifest>().await.unwrap_or_default() {
-            // An earlier try may have got this far before it was cancelled.
-            if self.register.lock().has(partition, stored.registered, stored.count) {
-                restored.insert(partition, stored);
-                continue;
-            }
-            let Some(bytes) = checkpoint.blob(stored.fingerprints).await else { continue };
-            let directory = self.clone();
-            let note = move || -> Result<()> {
-                let values = fingerprint::decode(&bytes)?.into_iter().collect();
-                directory.register.lock().note(partition, stored.registered, values);
-                Ok(())
-            };
-            if host.compute(note).await.is_ok() {
-                restored.insert(partition, stored);
-            }
+    /// Has what the disk has arrive in the inbox, if all of it is there. Its merge will find any damage.
+    pub(super) async fn restore(self: &Arc<Self>, inbox: &Inbox) -> Option<Manifest> {
+        let checkpoint = self.checkpoint();
+        let manifest = checkpoint.manifest().await.filter(|it: &Manifest| {
+            it.encoding == ENCODING && it.fingerprinting == self.subject.fingerprinting
+        })?;
+        let mut runs = Vec::new();
+        for &blob in &manifest.runs {
+            let (description, store) = (checkpoint.blob(blob).await?, self.runs.clone());
+            runs.push(self.runs.host.io(move || Run::open(&store, &description)).await.ok()?);
         }
-        restored
+        let report = |(&partition, &through)| (partition, Report { through, ..Report::default() });
+        let mut arrivals = inbox.arrivals.lock();
+        arrivals.runs.extend(runs);
+        arrivals.reports.extend(manifest.registered.iter().map(report));
+        Some(manifest)
     }
 
     /// Writes a checkpoint, if that would spare a restart anything. One task calls this.
-    pub(super) async fn save(&self, host: &Host) -> Result<()> {
-        let Some(before) = self.stored.get().map(|stored| stored.lock().clone()) else {
+    pub(super) async fn save(&self) -> Result<()> {
+        let Some(stored) = self.stored.get().filter(|_| !self.is_by_claims()) else {
             return Ok(());
         };
-        let partitions = self.register.lock().partitions();
-        let mut manifest = Manifest::new();
-        let mut draft = Draft::default();
-        for partition in partitions {
-            let stored = match self.change(partition, before.get(&partition)) {
-                Change::Keep(stored) => stored,
-                Change::Write(registered, values) => {
-                    let count = values.len();
-                    let bytes = host.compute(move || fingerprint::encode(values.iter())).await;
-                    StoredHolder { registered, count, fingerprints: draft.add(bytes.into()) }
+        let (registered, runs) = {
+            let register = self.register.lock();
+            (register.progress(), register.runs())
+        };
+        let (mut draft, mut blobs) = (Draft::default(), Vec::new());
+        for run in &runs {
+            blobs.push(match run.stored_as.get() {
+                Some(&blob) => draft.keep(blob),
+                None => {
+                    let run = run.clone();
+                    draft.add(self.runs.host.io(move || run.describe()).await?)
                 }
-            };
-            draft.keep(stored.fingerprints);
-            manifest.insert(partition, stored);
+            });
         }
-        if manifest != before {
-            self.checkpoint(host).commit(&manifest, draft).await?;
-            self.stored.get().expect("it was read above").lock().clone_from(&manifest);
+        let fingerprinting = self.subject.fingerprinting;
+        let manifest = Manifest { encoding: ENCODING, fingerprinting, registered, runs: blobs };
+        // Until its first merge it has less than the disk.
+        if !runs.is_empty() && stored.lock().as_ref() != Some(&manifest) {
+            self.checkpoint().commit(&manifest, draft).await?;
+            runs.iter().zip(&manifest.runs).for_each(|(run, &blob)| _ = run.stored_as.set(blob));
+            *stored.lock() = Some(manifest);
         }
         Ok(())
     }
-
-    fn change(&self, partition: PartitionId, stored: Option<&StoredHolder>) -> Change {
-        let register = self.register.lock();
-        let registered = register.registered(partition);
-        let values = register.values(partition);
-        match stored {
-            // Keys are only ever added, so an equal count means the same keys.
-            Some(&it) if it.count == values.len() => {
-                Change::Keep(StoredHolder { registered, ..it })
-            }
-            Some(&it) if values.len().abs_diff(it.count) * REWRITE_AT_ONE_IN < it.count => {
-                Change::Keep(it)
-            }
-            _ => Change::Write(registered, values.clone()),
-        }
-    }
-}
-
-enum Change {
-    Keep(StoredHolder),
-    Write(Snapshot, RoaringBitmap),
 }
 
 /// Deletes the directories of the tables that fail a test.

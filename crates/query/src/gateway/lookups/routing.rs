@@ -15,7 +15,6 @@ use tokio::time::timeout;
 use super::{NamedKeys, traffic::Verdict};
 use crate::{
     error::{OrModelError, contained},
-    fingerprint,
     gateway::{
         Shared,
         directory::{Directory, maintenance},
@@ -38,14 +37,7 @@ impl Holders {
         }
         let holders =
             directories(gateway, &plan.table, &named, shards).filter_map(|(keys, directory)| {
-                let fingerprints =
-                    Vec::from_iter(keys_of(&keys.values)?.iter().map(fingerprint::of_key));
-                let register = directory.register.lock();
-                let holding = shards.iter().filter(|shard| {
-                    register.registered(shard.partition) < shard.changed
-                        || fingerprints.iter().any(|&it| register.holds(shard.partition, it))
-                });
-                Some(BTreeSet::from_iter(holding.map(|shard| shard.partition)))
+                directory.holders(keys_of(&keys.values)?.iter(), shards)
             });
         Ok(Self(holders.reduce(|some, others| &some & &others)))
     }
@@ -96,7 +88,7 @@ fn directories<'a>(
     let routable = named.iter().filter(|keys| is_routable(table, keys, shards));
     routable.filter_map(|keys| {
         let directory = gateway.directories.get(table, keys.column, shards, false)?;
-        (!directory.is_by_claims).then_some((keys, directory))
+        (!directory.is_by_claims()).then_some((keys, directory))
     })
 }
 
@@ -123,7 +115,7 @@ impl Run<'_> {
         let shards = gateway.shards(&table, self.snapshot)?;
         let routable = named.iter().filter(|keys| is_routable(&table, keys, &shards));
         for column in routable.map(|keys| keys.column).filter(|it| worth_a_directory.contains(it)) {
-            let making = maintenance::make_if_affordable(gateway.clone(), table.clone(), column);
+            let making = maintenance::make(gateway.clone(), table.clone(), column);
             gateway.tree.host.spawn(async move { drop(contained(making).await) });
         }
         let reached = shards.iter().filter(|it| !self.left_out.contains(&it.partition));

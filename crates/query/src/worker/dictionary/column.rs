@@ -9,6 +9,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
+use roaring::RoaringBitmap;
 use tallyfold_model::{
     Error, KeySet, Result, RetentionWatermark, Shard, Snapshot, Span, Table, TimeSpan,
 };
@@ -22,9 +23,10 @@ use super::{
 };
 use crate::{
     effect::Effect,
-    fingerprint,
-    messages::Values,
+    fingerprint::{self, Fingerprinting},
+    messages::{Listed, Values, WantedValues},
     region::Region,
+    tuning::directory::VALUES_A_REPLY,
     worker::summaries::{Context, Step, Stride},
 };
 
@@ -60,6 +62,23 @@ pub struct State {
     pub unsaved_rows: u64,
 }
 
+impl State {
+    fn is_worth_listing(&self) -> bool {
+        let held = self.presence.held().len();
+        held <= FEW_VALUES || held * FEWEST_ROWS_PER_VALUE <= self.presence.rows()
+    }
+
+    /// Their fingerprints, which without a dictionary are narrow in any case.
+    fn arrived_after(&self, after: Snapshot, is_narrow: bool) -> Result<Vec<u64>> {
+        let new = self.presence.arrived_after(after);
+        let Some(dictionary) = self.dictionary.as_ref().filter(|_| !new.is_empty()) else {
+            return Ok(new.iter().map(u64::from).collect());
+        };
+        let cut = |wide| if is_narrow { fingerprint::narrow(wide).into() } else { wide };
+        Ok(fingerprint::wide_of_column(&dictionary.values(&new)?).map(cut).collect())
+    }
+}
+
 impl ColumnKeys {
     pub(super) fn new(context: Arc<Context>, shard: Shard, column: usize, state: State) -> Self {
         let stride = Stride::default().into();
@@ -85,22 +104,35 @@ impl ColumnKeys {
         self.state.read().presence.grew_after(snapshot)
     }
 
-    /// At least the keys that first came after a snapshot, unless a directory would not pay.
-    pub fn directory_refresh(&self, after: Snapshot, is_trial: bool) -> Result<Option<Values>> {
-        let State { dictionary, presence, .. } = &*self.state.read();
-        let held = presence.held().len();
-        if held > FEW_VALUES && presence.rows() < held * FEWEST_ROWS_PER_VALUE {
-            return Ok(None);
+    /// At least the keys that first came after a snapshot, or the first reply's worth of them.
+    pub fn list(&self, after: Snapshot, wanted: WantedValues) -> Result<Listed> {
+        let state = self.state.read();
+        let is_narrow = wanted.fingerprinting == Fingerprinting::Narrow;
+        if !state.is_worth_listing() {
+            return Ok(Listed::TooMany);
+        } else if state.dictionary.is_none() && !is_narrow {
+            return Ok(Listed::OnlyNarrow);
         }
-        let new = presence.arrived_after(after);
-        let mut new = match dictionary {
-            Some(dictionary) => dictionary.fingerprints(&new)?,
-            None => new.iter().collect(),
-        };
-        new.retain(|&it| !is_trial || fingerprint::is_sampled(it));
+        let (through, held) = (state.presence.through, state.presence.held().len());
+        let mut new = state.arrived_after(after, is_narrow)?;
+        drop(state);
+        new.retain(|&it| wanted.from <= it && (!wanted.is_trial || fingerprint::is_sampled(it)));
+        let next =
+            (new.len() > VALUES_A_REPLY).then(|| *new.select_nth_unstable(VALUES_A_REPLY).1 + 1);
+        new.retain(|&it| next.is_none_or(|next| it < next));
         new.sort_unstable();
         let fingerprints = fingerprint::encode(new.into_iter());
-        Ok(Some(Values { through: presence.through, held, fingerprints }))
+        Ok(Listed::Values(Values { through, held, fingerprints, next }))
+    }
+
+    /// The narrow fingerprints of all those keys, unless they are not worth listing.
+    pub fn narrow_fingerprints(&self, after: Snapshot) -> Result<Option<RoaringBitmap>> {
+        let state = self.state.read();
+        let new = state.is_worth_listing().then(|| state.arrived_after(after, true)).transpose()?;
+        Ok(new.map(|mut new| {
+            new.sort_unstable();
+            new.into_iter().map(fingerprint::narrow).collect()
+        }))
     }
 
     /// Reads what it lacks of the batches through a snapshot, under the reader's watermark. It goes

@@ -4,13 +4,15 @@
 //! of distinct values can be kept as a bitmap of their numbers. A dictionary that outgrows the budget
 //! gives way to fingerprints alone, which take a fraction of the memory and serve only the first end.
 //!
-//! `numbering` maps values to numbers, `presence` knows which are held and since when, `column` keeps
+//! `numbering` maps values to numbers, `search` finds them by fingerprint,
+//! `presence` knows which are held and since when, `column` keeps
 //! both up with the shard, and `stored` puts them in a checkpoint.
 
 mod column;
 mod key_scan;
 mod numbering;
 mod presence;
+mod search;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -36,6 +38,7 @@ use self::{
 };
 pub use self::{
     numbering::{KeyDictionary, Lineage},
+    search::Sought,
     stored::StoredKeys,
 };
 use super::summaries::Context;

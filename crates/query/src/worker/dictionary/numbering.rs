@@ -7,12 +7,13 @@ use arrow::{
     compute::filter,
     datatypes::DataType,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
 use tallyfold_codec::{Reader, Writer};
 use tallyfold_model::{Code, Error, Result};
 
-use crate::{error::OrModelError, fingerprint, fold::Keys};
+use super::search::Buckets;
+use crate::{error::OrModelError, fold::Keys};
 
 /// Dictionaries of one lineage give the same number to every value that they share.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,16 +27,17 @@ pub struct KeyDictionary {
     pub lineage: Lineage,
     /// Written only when there are new values. A scan of low priority may lose its core while it
     /// reads here, and a query that had to write would wait until it had one again.
-    entries: RwLock<Entries>,
+    pub(super) entries: RwLock<Entries>,
+    /// Whoever locks both takes this first.
+    pub(super) buckets: Mutex<Option<Buckets>>,
 }
 
-/// Three columns of equal length. An entry's position is less than its number by as many values as
+/// Two columns of equal length. An entry's position is less than its number by as many values as
 /// have been forgotten before it.
-struct Entries {
+pub(super) struct Entries {
     values: Keys,
     /// In rising order.
     numbers: Vec<u32>,
-    fingerprints: Vec<u32>,
     next_number: u32,
 }
 
@@ -47,8 +49,11 @@ impl Entries {
         if keys.len() != numbers.len() || !rises {
             return Err(Error::corrupt("a key dictionary is malformed"));
         }
-        let fingerprints = fingerprint::of_column(values).collect();
-        Ok(Self { values: keys, numbers, fingerprints, next_number })
+        Ok(Self { values: keys, numbers, next_number })
+    }
+
+    pub fn len(&self) -> usize {
+        self.numbers.len()
     }
 
     fn position(&self, number: u32) -> Result<usize> {
@@ -59,11 +64,11 @@ impl Entries {
         self.numbers.binary_search(&number).map_err(unknown)
     }
 
-    fn numbers_at(&self, positions: Vec<usize>) -> Vec<u32> {
+    pub fn numbers_at(&self, positions: Vec<usize>) -> Vec<u32> {
         positions.into_iter().map(|position| self.numbers[position]).collect()
     }
 
-    fn values_at(&self, positions: &[usize]) -> Result<ArrayRef> {
+    pub fn values_at(&self, positions: &[usize]) -> Result<ArrayRef> {
         Ok(self.values.columns(positions)?.remove(0))
     }
 
@@ -72,10 +77,9 @@ impl Entries {
             return Err(Error::new(Code::TooLarge, "a key dictionary has run out of numbers"));
         }
         let positions = self.values.number(&[values])?;
-        let new = self.values_at(&Vec::from_iter(self.numbers.len()..self.values.len()))?;
-        self.fingerprints.extend(fingerprint::of_column(&new));
-        self.numbers.extend((self.next_number..).take(new.len()));
-        self.next_number += new.len() as u32;
+        let new = self.values.len() - self.numbers.len();
+        self.numbers.extend((self.next_number..).take(new));
+        self.next_number += new as u32;
         Ok(self.numbers_at(positions))
     }
 }
@@ -83,7 +87,7 @@ impl Entries {
 impl KeyDictionary {
     pub fn new(lineage: Lineage, data_type: &DataType) -> Result<Self> {
         let entries = Entries::new(&arrow::array::new_empty_array(data_type), Vec::new(), 0)?;
-        Ok(Self { lineage, entries: entries.into() })
+        Ok(Self { lineage, entries: entries.into(), buckets: Mutex::default() })
     }
 
     pub fn len(&self) -> usize {
@@ -91,10 +95,9 @@ impl KeyDictionary {
     }
 
     pub fn heap_bytes(&self) -> usize {
+        let buckets_bytes = self.buckets.lock().as_ref().map_or(0, Buckets::heap_bytes);
         let entries = self.entries.read();
-        entries.values.heap_bytes()
-            + size_of_val(&entries.numbers[..])
-            + size_of_val(&entries.fingerprints[..])
+        entries.values.heap_bytes() + size_of_val(&entries.numbers[..]) + buckets_bytes
     }
 
     /// The number of each value, adding those that are new. Here NULL is a value like any other.
@@ -131,28 +134,11 @@ impl KeyDictionary {
         entries.values_at(&positions.collect::<Result<Vec<_>>>()?)
     }
 
-    /// The fingerprints of the values that have these numbers.
-    pub fn fingerprints(&self, numbers: &RoaringBitmap) -> Result<Vec<u32>> {
-        let entries = self.entries.read();
-        numbers.iter().map(|number| Ok(entries.fingerprints[entries.position(number)?])).collect()
-    }
-
-    /// The numbers of the values that have one of these fingerprints, leaving out the first
-    /// `skipped` entries.
-    pub fn matching(&self, fingerprints: &RoaringBitmap, skipped: usize) -> RoaringBitmap {
-        if fingerprints.is_empty() {
-            return RoaringBitmap::new();
-        }
-        let entries = self.entries.read();
-        let pairs = entries.numbers.iter().zip(&entries.fingerprints).skip(skipped);
-        pairs.filter(|(_, it)| fingerprints.contains(**it)).map(|(number, _)| number).collect()
-    }
-
     /// A copy with only some of the values. Running queries go on using the original.
     pub(super) fn retaining(&self, numbers: &RoaringBitmap) -> Result<Self> {
         let next_number = self.entries.read().next_number;
         let entries = Entries::new(&self.values(numbers)?, numbers.iter().collect(), next_number)?;
-        Ok(Self { lineage: self.lineage, entries: entries.into() })
+        Ok(Self { lineage: self.lineage, entries: entries.into(), buckets: Mutex::default() })
     }
 
     /// Differs between any two states of one lineage.
@@ -182,7 +168,7 @@ impl KeyDictionary {
         let numbers = input.ints(count)?.into_iter().map(|number| number as u32).collect();
         let entries = Entries::new(&input.column(data_type, count)?, numbers, next_number)?;
         input.finish()?;
-        Ok(Self { lineage, entries: entries.into() })
+        Ok(Self { lineage, entries: entries.into(), buckets: Mutex::default() })
     }
 }
 
