@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tallyfold_host::Disk;
-use tallyfold_model::{KeySet, NodeId, Shard, Span};
-use tallyfold_store::Scan;
+use tallyfold_model::{KeySet, NodeId, Shard, Span, Table};
+use tallyfold_store::{Scan, ShardReader};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::world::World;
@@ -63,31 +63,38 @@ pub async fn replicated(world: &World) -> Result<()> {
                 let shard = Shard { table: table.id, partition: status.partition };
                 let replicas = &layout.partitions[&status.partition].replicas;
                 same_manifests(world, shard, replicas)?;
-                // The ledger does not know how many rows a `DELETE` took, but the replicas must agree.
-                let mut expected =
-                    ledger.removals(table.id).state().is_none().then_some(status.rows);
+                // The ledger does not know how many rows a `DELETE` took or a key has superseded,
+                // but the replicas must agree.
+                let stored = ledger.removals(table.id).state().is_none().then_some(status.rows);
+                let mut counting = stored.filter(|_| !table.is_keyed());
                 for &replica in replicas {
-                    let count = async {
+                    let check = async {
                         let node = world.node(replica).context("it is down")?;
                         let reader = node.store()?.reader(shard, status.changed, status.batches);
-                        let (span, schema) =
-                            (Span::through(status.changed), table.spec.arrow_schema());
-                        let columns = (0..schema.fields().len()).collect();
-                        let scan = Scan { span, times: None, keys: KeySet::Any, columns };
-                        let batches = timeout(ONE_LOOK / 2, reader).await??.scan(scan, &schema);
-                        batches.map(|batch| Ok(batch?.num_rows() as u64)).sum::<Result<u64>>()
+                        let reader = timeout(ONE_LOOK / 2, reader).await??;
+                        let rows = count_rows(&reader, table)?;
+                        ensure!(rows == *counting.get_or_insert(rows), "{rows} rows count");
+                        if let Some(stored) = stored.filter(|_| table.is_keyed()) {
+                            let rows = count_rows(&reader.with_unerased_rows(), table)?;
+                            ensure!(rows == stored, "{rows} rows of {stored} are stored");
+                        }
+                        Ok(())
                     };
-                    let rows = count.await.with_context(|| format!("{shard} on {replica}"))?;
-                    ensure!(
-                        rows == *expected.get_or_insert(rows),
-                        "{replica} has {rows} rows of {shard}"
-                    );
+                    check.await.with_context(|| format!("{shard} on {replica}"))?;
                 }
             }
         }
         Ok(())
     };
     eventually(is_replicated).await.context("the data is not on three disks")
+}
+
+/// Reads every column of every row that a reader gives.
+fn count_rows(reader: &ShardReader, table: &Table) -> Result<u64> {
+    let (span, schema) = (Span::through(reader.through()), table.spec.arrow_schema());
+    let columns = (0..schema.fields().len()).collect();
+    let batches = reader.scan(Scan { span, times: None, keys: KeySet::Any, columns }, &schema);
+    batches.map(|batch| Ok(batch?.num_rows() as u64)).sum()
 }
 
 /// Returns once all removed rows are said to be erased, if that is due soon. An erasure waits for
