@@ -95,14 +95,14 @@ impl<'a> Copier<'a> {
     }
 
     async fn route(&self, keys: &Arc<RowKeys>) -> Result<Vec<Share>> {
-        let Self { intake, table, parcel, .. } = *self;
-        if table.limit.is_above(parcel.zone_map.times) {
+        let Self { intake, table, parcel, limit, .. } = *self;
+        if limit.is_above(parcel.zone_map.times) {
             return Err(too_old(table));
         }
         let mut rows =
             self.rest.as_ref().map_or_else(|| (0..parcel.rows).collect(), |it| it.rows.clone());
-        if parcel.expired_rows > 0 {
-            rows.retain(|&row| table.limit.0 <= keys.times[row as usize]);
+        if parcel.begins_below(limit) {
+            rows.retain(|&row| limit.0 <= keys.times[row as usize]);
         }
         if rows.is_empty() {
             // It rests on no claim, so no cession concerns it.

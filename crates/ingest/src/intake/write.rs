@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tallyfold_ledger::{Clause, Commit, Outcome, Parts, Route};
 use tallyfold_model::{
-    Attempt, BatchId, ClusterKey, Code, Digest, Error, Partition, PartitionId, Result, RowKeys,
-    Shard, Snapshot, Table, WriterId, ZoneMap,
+    Attempt, BatchId, ClusterKey, Code, Digest, Error, Partition, PartitionId, Result,
+    RetentionWatermark, RowKeys, Shard, Snapshot, Table, WriterId, ZoneMap,
 };
 use tokio::time::sleep;
 
@@ -51,9 +51,18 @@ impl Parcel {
     /// `rows` have the table's schema.
     pub fn of(table: &Table, batch: BatchId, rows: RecordBatch) -> Result<Self> {
         let keys = table.is_keyed().then(|| RowKeys::of(table, &rows)).transpose()?;
-        let times = keys.iter().flat_map(|keys| keys.times.iter());
-        let expired_rows = times.filter(|&&time| time < table.limit.0).count() as u32;
-        Ok(Self { keys: keys.map(Arc::new), expired_rows, ..Self::unkeyed(table, batch, rows)? })
+        let parcel = Self { keys: keys.map(Arc::new), ..Self::unkeyed(table, batch, rows)? };
+        Ok(Self { expired_rows: parcel.rows_below(table.limit), ..parcel })
+    }
+
+    /// How many of its rows a keyed table with this limit leaves out.
+    fn rows_below(&self, limit: RetentionWatermark) -> u32 {
+        let keys = self.keys.iter().filter(|_| self.begins_below(limit));
+        keys.flat_map(|keys| keys.times.iter()).filter(|&&time| time < limit.0).count() as u32
+    }
+
+    pub fn begins_below(&self, limit: RetentionWatermark) -> bool {
+        self.zone_map.times.is_some_and(|times| times.first < limit.0)
     }
 
     /// The same for rows that need no routing.
@@ -110,6 +119,8 @@ pub struct Copier<'a> {
     pub(super) intake: &'a Shared,
     pub table: &'a Arc<Table>,
     pub parcel: &'a Parcel,
+    /// The table's, as it was last heard of.
+    pub limit: RetentionWatermark,
     /// Given if only these rows are to be saved.
     pub rest: Option<Rest>,
     /// How the last try has divided a batch of a keyed table.
@@ -136,6 +147,7 @@ impl<'a> Copier<'a> {
             intake,
             table,
             parcel,
+            limit: table.limit,
             rest: None,
             shares: Vec::new(),
             reserved: Vec::new(),
@@ -341,11 +353,16 @@ impl Shared {
                         self.note_visitors(table, &parcel.batch.producer, keys, &copier.shares)
                             .await;
                     }
-                    return Ok(Receipt::new(snapshot, parcel, false));
+                    let expired_rows = parcel.rows_below(copier.limit);
+                    return Ok(Receipt { expired_rows, ..Receipt::new(snapshot, parcel, false) });
                 }
                 Outcome::Duplicate(snapshot) => return Ok(Receipt::new(snapshot, parcel, true)),
                 Outcome::Conflict => return Err(conflict(&parcel.batch)),
-                Outcome::Stale => self.ledger.newest().await?,
+                Outcome::Stale => {
+                    self.ledger.newest().await?;
+                    let now = self.ledger.catalog().tables.get(&table.id).map(|now| now.limit);
+                    copier.limit = now.unwrap_or(copier.limit);
+                }
                 Outcome::Fenced => self.ledger.was_fenced(copies.parts.first.attempt).await,
                 Outcome::Misrouted(at) => {
                     if copier.reroute(&mut copies, at).await? {

@@ -76,7 +76,8 @@ pub enum Outcome {
     Duplicate(Snapshot),
     /// The identity is taken by other rows.
     Conflict,
-    /// The partition's replicas have changed since the copies were written, or the table has.
+    /// The partition's replicas have changed since the copies were written, or the table has, or some
+    /// of a keyed table's rows have expired.
     Stale,
     /// The attempt was given up for dead, and its copies may be gone.
     Fenced,

@@ -51,9 +51,7 @@ impl State {
         let largest = parts.iter().max_by_key(|commit| commit.rows).unwrap_or(&parts.first);
         self.count_for_home(largest, &zone_map.keys, parts.rows());
         for commit in std::iter::once(parts.first).chain(parts.others) {
-            if !table.limit.is_above(commit.zone_map.times) {
-                records.add(commit.shard, self.count_batch(at, &table, commit));
-            }
+            records.add(commit.shard, self.count_batch(at, &table, commit));
         }
         Ok(Ok(Done::Commit(Outcome::Saved(at))))
     }
@@ -62,9 +60,15 @@ impl State {
     fn refusal_of(&self, at: Snapshot, table: &Table, commit: &Commit) -> Option<Outcome> {
         let partition = self.membership.layout.partitions.get(&commit.shard.partition);
         let epoch = partition.map(|now| now.epoch.max(table.history.last_altered()));
+        // Its sender must leave those rows out, so that its reply can say how many they are.
+        let has_expired_rows = table.is_keyed()
+            && commit.zone_map.times.is_some_and(|times| times.first < table.limit.0);
         if !self.fences.admits(commit.attempt) {
             Some(Outcome::Fenced)
-        } else if epoch != Some(commit.epoch) || table.is_keyed() != commit.route.is_some() {
+        } else if epoch != Some(commit.epoch)
+            || table.is_keyed() != commit.route.is_some()
+            || has_expired_rows
+        {
             Some(Outcome::Stale)
         } else {
             self.ownership.is_misrouted(commit).then_some(Outcome::Misrouted(at))
